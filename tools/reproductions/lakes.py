@@ -213,17 +213,11 @@ def an_added_iceberg_column_is_read_from_files_imported_later(folder):
     expect(found == ["1,", "2,Oslo"], f"expected ['1,', '2,Oslo'], and the table has {found}")
 
 
-@open_bug
+@case
 def a_delta_file_that_spark_has_removed_is_not_read(folder):
     """A Delta file that was added by its absolute path is no longer read once Spark has removed it.
 
     Bug: 741
-    Class: WRONG (deleted rows come back, and the others count twice)
-    Promise: 1.1, 8.1
-    Takes: plain use: a file that was registered as `/folder/a.parquet`, as the protocol allows, and any DELETE, UPDATE, MERGE or OPTIMIZE by Spark.
-    Cause: confirmed. Spark qualifies such a path before it replays the log, and so logs the removal as `file:///folder/a.parquet`. `list_files`
-        (crates/data/lake/src/delta/read.rs) relies on the kernel, which pairs `add` and `remove` by their text.
-    Fix: pair them by the location that they resolve to, also for checkpoints, or refuse a table with a live path that is not in Spark's form.
     """
     from deltalake import DeltaTable, write_deltalake
     from deltalake.transaction import AddAction
@@ -288,17 +282,11 @@ def a_checkpoint_keeps_the_bounds_of_remote_timestamps(folder):
     expect(found == [[1]], f"after Tidewater's INSERT, Spark's WHERE valid_to > '2027-01-01' should find [[1]], and finds {found}")
 
 
-@open_bug
+@case
 def an_export_converts_nested_timestamps_in_the_sessions_zone(folder):
     """`--output` to a Delta table converts a timestamp in a struct, a list or a map as it converts one at the top level.
 
     Bug: 744
-    Class: WRONG
-    Promise: 11.21, and guide/output.md: "timestamps are converted to the table's types, in the session's time zone"
-    Takes: plain use: `--time-zone`, and local times that go into nested TIMESTAMP fields. The reverse fails as "rounded". INSERT is right.
-    Cause: confirmed. `with_time_zones` (crates/programs/client/src/output/mod.rs) marks only top-level columns, and `cast_column`
-        (crates/data/export/src/rewrite.rs) converts each leaf with a new field that has no zone, and so in UTC.
-    Fix: pass the zone down to every leaf, or have the query cast the result to the table's types, as INSERT does.
     """
     table, zone = folder / "table", ["--time-zone", "America/Chicago"]
     query = "SELECT x AS at, named_struct('at', x) AS stop FROM (SELECT CAST('2027-01-01 03:00:00' AS TIMESTAMP_NTZ) AS x)"
@@ -311,18 +299,11 @@ def an_export_converts_nested_timestamps_in_the_sessions_zone(folder):
         expect(found == wanted, f"one local time was exported to a column and to a struct's field: expected {wanted}, and the table has {found}")
 
 
-@open_bug
+@case
 def a_nested_iceberg_uuid_keeps_its_type(folder):
     """PyIceberg can still read a table with a `uuid` or `fixed` in a struct or a list after Tidewater has changed it.
 
     Bug: 745
-    Class: WRONG
-    Promise: 7.1, 11.24
-    Takes: plain use: any INSERT, DELETE, UPDATE, MERGE or OPTIMIZE. A value of the wrong length is accepted too, and Spark then reads
-        a UUID that was given as text as a different one.
-    Cause: confirmed. `ResultWriter::new` and `parquet_schema` (crates/data/datasource) apply `StoredAs` only to top-level columns, so a nested
-        one is written as BYTE_ARRAY, where the specification requires FIXED_LEN_BYTE_ARRAY.
-    Fix: apply `StoredAs` to every leaf of the written schema, or refuse such tables.
     """
     with rest_catalog(folder) as (url, catalog):
 
@@ -380,18 +361,11 @@ def full_iceberg_bounds_are_values_of_the_file(folder):
     expect(found <= {"a" * 70}, f"the only value is 70 times a, and the bounds are {sorted(found)}")
 
 
-@open_bug
+@case
 def a_delete_keeps_the_early_dates_that_spark_reads_in_its_legacy_mode(folder):
     """After Tidewater deletes one row of a Delta table, Spark with the LEGACY rebase mode still reads 0001-01-01 in another.
 
     Bug: 748
-    Class: WRONG
-    Promise: 2.11, 7.5, 12.10
-    Takes: plain use, beside a Spark that has `datetimeRebaseModeInRead` and `InWrite` set to LEGACY, as its own errors advise for such
-        placeholder dates. Spark's next rewrite of the file stores 0001-01-03 for good, and Tidewater then reads that too.
-    Cause: confirmed. The reader rebases the values (crates/data/parquet/src/reader/calendar.rs), and the writer's footer does not say that
-        they are now Gregorian. Spark applies its session's mode to every file without `org.apache.spark.version`.
-    Fix: write that key, with a version from 3.1 on, into the footers of lake tables and exports.
     """
     with filling.spark_session(folder) as spark:
         def dates(name, delete):
@@ -410,17 +384,11 @@ def a_delete_keeps_the_early_dates_that_spark_reads_in_its_legacy_mode(folder):
         expect(found == ["0001-01-01"] * 2, f"expected 0001-01-01. Spark reads {found[0]}, and after its UPDATE of another column Tidewater reads {found[1]}")
 
 
-@open_bug
+@case
 def a_delta_commit_that_is_cut_at_the_end_of_a_line_is_refused(folder):
     """A commit that Tidewater wrote is not read as whole when it has lost its last line.
 
     Bug: 749
-    Class: WRONG
-    Promise: 1.1, 8.1
-    Takes: a damaged or partly copied commit file that happens to end with a line. Spark and deltalake read such a commit too.
-    Cause: confirmed. Only an empty commit is refused (crates/data/lake/src/delta/), and Tidewater writes no `.crc` file.
-    Fix: put the number of actions into the `commitInfo` on a commit's first line, and check it. For other writers, check
-        `operationMetrics` or `N.crc` where they exist.
     """
     out = folder / "out"
     write = ("run", TOTALS, "--output", out, "--output-format", "delta", "--partition-by", "day", *ONE_WORKER)
@@ -433,16 +401,11 @@ def a_delta_commit_that_is_cut_at_the_end_of_a_line_is_refused(folder):
     expect(found in (["111"], REFUSED), f"expected the sum 111 or a refusal, got {found}")
 
 
-@open_bug
+@case
 def a_truncated_decimal_that_does_not_fit_fails_cleanly(folder):
     """An Iceberg partition value that does not fit its type fails the statement, and does not abort the process.
 
     Bug: 750
-    Class: CRASH
-    Promise: 9.1
-    Takes: plain use: `truncate` of a negative decimal, with a width beyond the column's range. Spark refuses the row.
-    Cause: confirmed. `add_files` (crates/data/lake/src/iceberg/new_snapshot.rs) passes the value on unchecked, and the Avro library panics.
-    Fix: check each computed partition value against its type in `transform.rs`.
     """
     with rest_catalog(folder) as (url, _):
         path = f"db.t#catalog={url}"
@@ -452,17 +415,11 @@ def a_truncated_decimal_that_does_not_fit_fails_cleanly(folder):
     expect(done.returncode in (0, 1, 2), f"expected an error, and the client ends with {done.returncode}: {' '.join(done.stderr.split())[:330]}")
 
 
-@open_bug
+@case
 def a_null_struct_does_not_pass_not_null_of_its_delta_field(folder):
     """Tidewater commits no row that breaks a Delta table's NOT NULL on a struct's field, after which Spark cannot change that file.
 
     Bug: 751
-    Class: PROMISE
-    Promise: 11.21
-    Takes: plain use: a NULL for a STRUCT<zip: INT NOT NULL>, or an INSERT that leaves the column out.
-    Cause: confirmed. `cast_column` (crates/data/export/src/rewrite.rs) leaves nested fields to Arrow, which accepts a NULL under a NULL parent.
-        Delta's Spark checks `address.zip IS NOT NULL` for every row that it writes, and so also in UPDATE, DELETE, MERGE and OPTIMIZE.
-    Fix: for Delta, refuse a NULL struct that has a NOT NULL field at any depth of structs.
     """
     table = folder / "table"
     with spark_session(folder) as spark:

@@ -251,17 +251,11 @@ def a_stalled_export_adds_no_rows_in_a_store_that_cannot_list_uploads(folder):
                f"the confirmed export has no rows, and the stalled one exited with {slow.returncode}, but a query gives {found}")
 
 
-@open_bug
+@case
 def a_char_partition_of_the_previous_release_is_replaced(folder):
     """The same --replace-partitions command, before and after the upgrade, leaves each row once.
 
     Bug: 708
-    Class: WRONG
-    Promise: 27.1, 11.10, 2.7
-    Takes: plain use: a partition column that is declared as CHAR(n) and stored unpadded, and the upgrade. The manual warns only of
-        folders from 0.2.0, but 0.2.1 writes the same one here.
-    Cause: confirmed. Values are now padded, and crates/programs/client/src/output/partition_key.rs takes `a` and `a  ` for two partitions.
-    Fix: for a CHAR column, match partitions without their trailing spaces, as its `=` does.
     """
     fields = [{"name": "code", "type": "string", "nullable": True, "metadata": {"__CHAR_VARCHAR_TYPE_STRING": "char(4)"}},
               {"name": "n", "type": "long", "nullable": True, "metadata": {}}]

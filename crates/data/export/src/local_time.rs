@@ -11,7 +11,7 @@ use tidewater_types::zone_rules::with_known_offset;
 /// A key in a column's metadata. Without it, local times are in UTC.
 const TIME_ZONE: &str = "tidewater.time_zone";
 
-/// Names the zone for a column of the output whose values are instants and the result's are not, or the reverse.
+/// Names the zone for a column of the output that has instants, at any depth, where the result has local times, or the reverse.
 pub fn with_time_zone(mut column: Field, zone: &str) -> Field {
     column.metadata_mut().insert(TIME_ZONE.to_owned(), zone.to_owned());
     column
@@ -19,11 +19,14 @@ pub fn with_time_zone(mut column: Field, zone: &str) -> Field {
 
 /// If the field names a zone, converts the times to the field's kind of timestamp. They keep their unit.
 pub(crate) fn convert(times: &ArrayRef, field: &Field) -> Result<ArrayRef, ArrowError> {
-    let (Some(zone), DataType::Timestamp(unit, _), DataType::Timestamp(_, wanted_zone)) =
+    let (Some(zone), DataType::Timestamp(unit, own_zone), DataType::Timestamp(_, wanted_zone)) =
         (field.metadata().get(TIME_ZONE), times.data_type(), field.data_type())
     else {
         return Ok(times.clone());
     };
+    if own_zone.is_some() == wanted_zone.is_some() {
+        return Ok(times.clone());
+    }
     let zone: Tz = zone.parse()?;
     let per_second: i64 = match unit {
         TimeUnit::Second => 1,

@@ -132,13 +132,16 @@ fn cast_exactly(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, 
 fn cast_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef, String> {
     let column = &local_time::convert(column, field).map_err(|error| error.to_string())?;
     if !field.is_nullable() && column.logical_null_count() > 0 {
-        return Err("it has a NULL, and the table's column is NOT NULL".into());
+        return Err("it has a NULL, and the table's column is NOT NULL or has a field that is".into());
     } else if column.data_type() == field.data_type() {
         return Ok(column.clone());
     } else if column.data_type().is_nested() {
         let leaf = |values: &ArrayRef, to: &DataType| match values.data_type().is_nested() {
             true => Err(ArrowError::CastError("it has another shape".into())),
-            false => cast_column(values, &Field::new("", to.clone(), true)).map_err(ArrowError::CastError),
+            false => {
+                let leaf = Field::new("", to.clone(), true).with_metadata(field.metadata().clone());
+                cast_column(values, &leaf).map_err(ArrowError::CastError)
+            }
         };
         return tidewater_nested::convert(column, field.data_type(), &leaf)
             .map_err(|error| error.to_string());

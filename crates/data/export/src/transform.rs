@@ -52,6 +52,10 @@ fn apply(source: &ArrayRef, transform: &str) -> Result<ArrayRef, ArrowError> {
     let divided = |divisor: i64| -> ArrayRef {
         Arc::new(integers().unary::<_, Int64Type>(|it| it.div_euclid(divisor)))
     };
+    let truncate = |value: i128, least: i128| match value - value.rem_euclid(width.into()) {
+        truncated if truncated >= least => Ok(truncated),
+        _ => Err(ArrowError::ComputeError(format!("its {transform} does not fit a {}", source.data_type()))),
+    };
     Ok(match (name, source.data_type()) {
         ("identity", _) if matches!(plain.data_type(), Boolean | Int64 | Utf8 | Decimal128(..)) => plain,
         ("bucket", _) if matches!(plain.data_type(), Int64 | Utf8 | Binary | Decimal128(..)) => {
@@ -65,12 +69,15 @@ fn apply(source: &ArrayRef, transform: &str) -> Result<ArrayRef, ArrowError> {
             Arc::new(months(&apply(source, "day")?)?.unary::<_, Int64Type>(|it| it.div_euclid(12)))
         }
         ("truncate", Int32 | Int64) => {
-            Arc::new(integers().unary::<_, Int64Type>(|it| it.wrapping_sub(it.rem_euclid(width.into()))))
+            let least = if *source.data_type() == Int32 { i32::MIN.into() } else { i64::MIN };
+            Arc::new(integers().try_unary::<_, Int64Type, _>(|it| {
+                Ok::<_, ArrowError>(truncate(it.into(), least.into())? as i64)
+            })?)
         }
-        ("truncate", Decimal128(..)) => {
-            let values: Decimal128Array = plain
-                .as_primitive::<Decimal128Type>()
-                .unary(|it| it.wrapping_sub(it.rem_euclid(width.into())));
+        ("truncate", &Decimal128(precision, _)) => {
+            let least = 1 - 10_i128.pow(precision.into());
+            let values: Decimal128Array =
+                plain.as_primitive::<Decimal128Type>().try_unary(|it| truncate(it, least))?;
             Arc::new(values.with_data_type(UNSCALED))
         }
         ("truncate", Utf8) => {
@@ -121,5 +128,19 @@ fn hashes_are_those_of_the_specification() {
     for (value, hash) in cases {
         let bucket = apply(&value, &format!("bucket[{}]", i32::MAX)).unwrap();
         assert_eq!(bucket.as_primitive::<Int64Type>().value(0), i64::from(hash & i32::MAX));
+    }
+}
+
+#[test]
+fn a_truncated_value_must_fit_its_type() {
+    let decimal = |unscaled| Decimal128Array::from(vec![unscaled]).with_precision_and_scale(3, 1).unwrap();
+    let cases: [(ArrayRef, bool); 4] = [
+        (Arc::new(decimal(-990)), true),
+        (Arc::new(decimal(-991)), false),
+        (Arc::new(arrow::array::Int32Array::from(vec![i32::MIN])), false),
+        (Arc::new(Int64Array::from(vec![i64::MIN])), false),
+    ];
+    for (value, fits) in cases {
+        assert_eq!(apply(&value, "truncate[10]").is_ok(), fits, "{value:?}");
     }
 }

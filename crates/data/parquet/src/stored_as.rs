@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, TimeUnit};
-use parquet::basic::{ConvertedType, LogicalType, Repetition};
+use parquet::basic::{ConvertedType, LogicalType};
 use parquet::errors::Result;
 use parquet::schema::types::{BasicTypeInfo, Type, TypePtr};
 
@@ -116,7 +116,7 @@ impl StoredAs {
             }
         };
         let builder = Type::primitive_type_builder(column.name(), column.get_physical_type());
-        let builder = builder.with_repetition(Repetition::OPTIONAL).with_length(length);
+        let builder = builder.with_repetition(column.get_basic_info().repetition()).with_length(length);
         let id = Some(column.get_basic_info()).filter(|info| info.has_id()).map(BasicTypeInfo::id);
         builder.with_id(id).with_logical_type(Some(logical)).build().map(Arc::new)
     }

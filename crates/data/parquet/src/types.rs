@@ -2,10 +2,12 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DataType, FieldRef, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef, TimeUnit};
 use serde::de::IgnoredAny;
 use tidewater_nested::{convert, row_offsets};
 use tidewater_types::Failure;
+
+use crate::StoredAs;
 
 /// Casts a scan's dictionaries and narrow decimals to the schema's logical types.
 pub fn cast_to_schema(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
@@ -59,10 +61,21 @@ pub fn max_value_len(array: &dyn Array) -> usize {
     offsets.lengths().max().unwrap_or(0)
 }
 
+/// The mark that a written field keeps. It tells our reader to show such a duration as a number again.
+pub(crate) fn kept_mark(field: &Field) -> Option<StoredAs> {
+    StoredAs::of(field).filter(|it| matches!(it, StoredAs::Duration(_)))
+}
+
+/// The type of the arrays that are encoded for a field.
+pub(crate) fn encoded_type(field: &Field) -> DataType {
+    StoredAs::of(field).map_or_else(|| stored_type(field.data_type()), StoredAs::array_type)
+}
+
 /// Returns the type that Parquet stores for a logical type. Parquet has no unit of seconds, and only one date type.
 /// The parts of a list and a map get the names that its specification gives them.
 pub(crate) fn stored_type(logical: &DataType) -> DataType {
-    let stored = |field: &FieldRef| field.as_ref().clone().with_data_type(stored_type(field.data_type()));
+    let stored =
+        |it: &FieldRef| StoredAs::mark(it.as_ref().clone().with_data_type(encoded_type(it)), kept_mark(it));
     match logical {
         DataType::List(element) | DataType::LargeList(element) | DataType::FixedSizeList(element, _) => {
             DataType::List(stored(element).with_name("element").into())

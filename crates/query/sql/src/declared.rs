@@ -45,7 +45,7 @@ pub fn declare_char(field: &mut Field, length: usize) {
     field.metadata_mut().insert(KEY, format!("CHAR({length})"));
 }
 
-pub(crate) fn char_length(field: &Field) -> Option<usize> {
+pub fn char_length(field: &Field) -> Option<usize> {
     field.metadata().get(KEY)?.strip_prefix("CHAR(")?.strip_suffix(')')?.parse().ok()
 }
 

@@ -56,7 +56,7 @@ use tidewater_expr::relation::{Node, Relation, RelationalPlan};
 use tidewater_types::{ByteCount, Failure};
 
 pub use self::column_uses::column_names;
-pub use self::declared::{DeclaredTimestamp, declare_char, declare_like};
+pub use self::declared::{DeclaredTimestamp, char_length, declare_char, declare_like};
 pub use self::define::{INFORMATION_SCHEMA, creates_temporary, defines_names};
 pub use self::expand::expand;
 pub use self::functions::ScalarFunction;

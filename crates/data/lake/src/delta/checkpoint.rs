@@ -33,6 +33,12 @@ impl DeltaEngine {
         if may_copy_int96(&snapshot) {
             return Ok(());
         }
+        // A checkpoint would lose the order of such a file's actions, and in time its removal.
+        let mut live = Vec::new();
+        for files in snapshot.clone().scan_builder().build()?.scan_metadata(engine)? {
+            live = files?.visit_scan_files(live, |live, file| live.push(file.path))?;
+        }
+        self.check_spellings(&snapshot, &live).map_err(KernelError::generic)?;
         let checkpoint = with_plain_retention(&snapshot)?.create_checkpoint_writer(engine)?;
         let actions = checkpoint.checkpoint_data(engine)?;
         let state = actions.state();

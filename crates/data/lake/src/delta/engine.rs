@@ -14,6 +14,7 @@ use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::{Failure, FailureKind};
 use url::Url;
 
+use super::counted_commits::CountedCommits;
 use super::escaped_listing::EscapingEngine;
 use super::restricted_store::RestrictedStore;
 use crate::storage;
@@ -58,7 +59,7 @@ impl DeltaEngine {
                 "the Delta table {name} has a backslash in its path, which is not supported: rename that folder"
             )));
         }
-        let store = RestrictedStore::wrap(store, s3.as_ref(), allowed);
+        let store = Arc::new(CountedCommits(RestrictedStore::wrap(store, s3.as_ref(), allowed)));
         let mut engine: Arc<dyn Engine> = Arc::new(DefaultEngineBuilder::new(store).build());
         if url.path().contains("%25") {
             engine = Arc::new(EscapingEngine(engine));

@@ -42,6 +42,7 @@ impl DeltaWriter {
                     self.refuse(&format!("has \"{name}\" as {wanted}, and the result has {found}. Cast it"))
                 );
             }
+            let column = with_required_parents(column);
             let field = Field::new(column.name(), column.data_type().clone(), column.is_nullable());
             fields.push(match column.metadata().get(DECLARED_TYPE) {
                 None => field,
@@ -121,6 +122,14 @@ impl DeltaWriter {
         }
         Ok(layout)
     }
+}
+
+/// Spark takes a field of a NULL struct for NULL, so a struct with a NOT NULL field cannot be NULL either.
+fn with_required_parents(field: &FieldRef) -> Field {
+    let DataType::Struct(fields) = field.data_type() else { return field.as_ref().clone() };
+    let fields = Vec::from_iter(fields.iter().map(with_required_parents));
+    let is_nullable = field.is_nullable() && fields.iter().all(Field::is_nullable);
+    field.as_ref().clone().with_data_type(DataType::Struct(fields.into())).with_nullable(is_nullable)
 }
 
 pub(super) fn find_column<'a>(schema: &'a Schema, name: &str) -> Option<&'a FieldRef> {

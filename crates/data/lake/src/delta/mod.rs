@@ -3,6 +3,7 @@
 mod add_actions;
 mod checkpoint;
 mod committer;
+mod counted_commits;
 mod engine;
 mod escaped_listing;
 mod features;
@@ -10,6 +11,7 @@ mod history;
 mod layout;
 mod local_times;
 mod read;
+mod respelled_paths;
 mod restricted_store;
 mod statistics;
 mod swap;

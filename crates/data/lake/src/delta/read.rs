@@ -224,7 +224,7 @@ fn list_files(
     let scan = snapshot.clone().scan_builder().with_stats(StatsOptions::none()).without_row_transforms();
     let scan = scan.build().map_err(failed)?;
     let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(table, snapshot));
-    let mut files = Vec::new();
+    let (mut files, mut logged_paths) = (Vec::new(), Vec::new());
     for batch in scan.scan_metadata(&*table.engine).map_err(failed)? {
         let collect = |listed: &mut Vec<ScanFile>, file| listed.push(file);
         let listed = batch.and_then(|batch| batch.visit_scan_files(Vec::new(), collect)).map_err(failed)?;
@@ -256,7 +256,9 @@ fn list_files(
             })
         };
         files.extend(parallel_map_with(&listed, || (), file)?);
+        logged_paths.extend(listed.into_iter().map(|file| file.path));
     }
+    table.check_spellings(snapshot, &logged_paths)?;
     files.sort_by_cached_key(InputFile::name);
     match files.windows(2).find(|pair| pair[0].location == pair[1].location) {
         Some(pair) => {

@@ -18,19 +18,21 @@ use std::io::Write;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use parquet::arrow::{ArrowSchemaConverter, PARQUET_FIELD_ID_META_KEY, add_encoded_arrow_schema_to_metadata};
 use parquet::errors::{ParquetError, Result as ParquetResult};
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{Type, TypePtr};
 use tidewater_memory::WriterBudget;
+use tidewater_nested::leaves;
 use tidewater_types::{ByteCount, Failure, TaskError};
 
 use self::buffer::{ColumnBuffer, value_bytes};
 use self::encoder::{ColumnEncoder, Encoders, idle_bytes, may_pack};
 use crate::StoredAs;
-use crate::types::{cast_to_schema, max_value_len, stored_type};
+use crate::types::{cast_to_schema, encoded_type, kept_mark, max_value_len};
 
 /// What a writer needs for each column beyond its `memory`, not counting the column's name: the schema in
 /// several forms, the headers of buffered arrays, and the footer's entries for the last two row groups.
@@ -74,20 +76,17 @@ impl RowGroup {
 
 impl<W: Write + Send> ResultWriter<W> {
     pub fn new(out: W, schema: SchemaRef, memory: usize) -> Result<Self, TaskError> {
-        let store = |field: &Arc<Field>| {
-            let data_type =
-                StoredAs::of(field).map_or_else(|| stored_type(field.data_type()), StoredAs::array_type);
-            // The mark tells our reader to show such a duration as a number again.
-            let mark = StoredAs::of(field).filter(|it| matches!(it, StoredAs::Duration(_)));
-            let mut stored = Field::new(field.name(), data_type, true);
+        let store = |field: &FieldRef| {
+            let mut stored = Field::new(field.name(), encoded_type(field), true);
             if let Some(id) = field.metadata().get(PARQUET_FIELD_ID_META_KEY) {
                 stored.metadata_mut().insert(PARQUET_FIELD_ID_META_KEY, id);
             }
-            StoredAs::mark(stored, mark)
+            StoredAs::mark(stored, kept_mark(field))
         };
         let stored = Arc::new(Schema::new(schema.fields().iter().map(store).collect::<Vec<_>>()));
         let root = parquet_schema(&schema, &stored).map_err(failed)?;
-        let mut properties = WriterProperties::builder().set_offset_index_disabled(true).build();
+        let properties = WriterProperties::builder().set_offset_index_disabled(true);
+        let mut properties = properties.set_key_value_metadata(calendar_keys(&stored)).build();
         add_encoded_arrow_schema_to_metadata(&stored, &mut properties);
         let file = SerializedFileWriter::new(out, root.clone(), properties.into()).map_err(failed)?;
         let fields = stored.fields().iter();
@@ -207,16 +206,40 @@ impl<W: Write + Send> ResultWriter<W> {
     }
 }
 
+/// Spark takes the dates and times of a file for Gregorian only if it names a Spark from 3.1 on. Otherwise its settings decide.
+fn calendar_keys(stored: &Schema) -> Option<Vec<KeyValue>> {
+    let mut types = stored.fields().iter().flat_map(|field| leaves(field.data_type()));
+    let key = || vec![KeyValue::new("org.apache.spark.version".into(), "3.1.0".to_owned())];
+    types.any(|it| matches!(it, DataType::Date32 | DataType::Timestamp(..))).then(key)
+}
+
 /// `stored` has the columns of `schema`, with the types of the arrays that are encoded.
 fn parquet_schema(schema: &Schema, stored: &Schema) -> ParquetResult<TypePtr> {
-    let root = ArrowSchemaConverter::new().convert(stored)?.root_schema_ptr();
-    let columns = root.get_fields().iter().zip(schema.fields());
-    let columns = columns
-        .map(|(column, field)| StoredAs::of(field).map_or(Ok(column.clone()), |it| it.annotate(column)));
-    Ok(Type::group_type_builder(root.name())
-        .with_fields(columns.collect::<ParquetResult<_>>()?)
-        .build()?
-        .into())
+    let mut marks = Vec::new();
+    schema.fields().iter().for_each(|field| add_marks(field, &mut marks));
+    annotate(&ArrowSchemaConverter::new().convert(stored)?.root_schema_ptr(), &mut marks.into_iter())
+}
+
+fn add_marks(field: &Field, marks: &mut Vec<Option<StoredAs>>) {
+    match field.data_type() {
+        DataType::List(inner)
+        | DataType::LargeList(inner)
+        | DataType::FixedSizeList(inner, _)
+        | DataType::Map(inner, _) => {
+            add_marks(inner, marks);
+        }
+        DataType::Struct(fields) => fields.iter().for_each(|field| add_marks(field, marks)),
+        _ => marks.push(StoredAs::of(field)),
+    }
+}
+
+/// `marks` has one entry for each leaf, in order.
+fn annotate(part: &TypePtr, marks: &mut dyn Iterator<Item = Option<StoredAs>>) -> ParquetResult<TypePtr> {
+    let Type::GroupType { basic_info, fields } = &**part else {
+        return marks.next().flatten().map_or(Ok(part.clone()), |mark| mark.annotate(part));
+    };
+    let fields = fields.iter().map(|field| annotate(field, marks)).collect::<ParquetResult<_>>()?;
+    Ok(Type::GroupType { basic_info: basic_info.clone(), fields }.into())
 }
 
 /// An I/O error is local to this machine. Any other error would recur on every machine.

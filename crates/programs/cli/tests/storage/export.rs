@@ -292,6 +292,8 @@ fn a_result_that_ends_in_the_client_is_partitioned_and_committed_too() {
         for _ in 0..2 {
             cluster.run(&[&run[..], &BY_DAY_AND_CITY].concat()).succeeded();
         }
-        check_rows(&output, &format!("FROM '{input}' {latest}"));
     }
+    let expected = format!("FROM '{input}' {latest}");
+    check_rows(&cluster.path("folder"), &expected);
+    assert_eq!(crate::delta_output::compare(&cluster.path("delta"), &expected), "version 0, 0 wrong");
 }

@@ -1382,7 +1382,8 @@ fn outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_d
     write("2027-01-15", 1, "--output-format delta --partition-by day").succeeded();
     // This is what Spark may log for midnight, in any zone.
     let commit = format!("{output}/_delta_log/{:020}.json", 0);
-    let log = fs::read_to_string(&commit).unwrap().replace("2027-01-15T00:00:00Z", "2027-01-15 00:00:00");
+    let log =
+        fs::read_to_string(&commit).unwrap().replace("2027-01-15T00:00:00.000000Z", "2027-01-15 00:00:00");
     fs::write(&commit, log).unwrap();
 
     let in_oslo = "--replace-partitions --time-zone Europe/Oslo";

@@ -10,7 +10,7 @@
 //! each partition must hold, and not which steps have been taken, so finishing it twice is harmless. Whoever locks the
 //! table finishes it before doing anything else, and Tidewater does not read the table meanwhile.
 //!
-//! Each partition is swapped by one `renameat2(RENAME_EXCHANGE)`, so other programs never find it missing or mixed.
+//! Each partition is swapped by one `renameat2(RENAME_EXCHANGE)`, so its path always leads to a whole version of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;

@@ -276,9 +276,9 @@ impl OutputLocation {
     fn with_time_zones(&self, layout: &OutputLayout, result: &Schema) -> Result<OutputLayout, Failure> {
         let mut fields = Vec::new();
         for (from, to) in result.fields().iter().zip(layout.schema.fields()) {
-            let zone = match (from.data_type(), to.data_type()) {
-                (DataType::Timestamp(_, Some(zone)), DataType::Timestamp(_, None)) => zone,
-                (DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => {
+            let zone = match time_that_changes_kind(from.data_type(), to.data_type()) {
+                Some(DataType::Timestamp(_, Some(zone))) => &**zone,
+                Some(_) => {
                     self.time_zone.as_deref().ok_or_else(|| {
                         Failure::invalid(format!(
                             "the output has \"{}\" as an instant, and the cluster does not know the time zone of the \
@@ -288,7 +288,7 @@ impl OutputLocation {
                         ))
                     })?
                 }
-                _ => UTC,
+                None => UTC,
             };
             let field = to.as_ref().clone();
             fields.push(if zone.eq_ignore_ascii_case(UTC) { field } else { with_time_zone(field, zone) });
@@ -387,6 +387,15 @@ impl TableSnapshot {
     pub fn is_exported_once(&self) -> bool {
         self.direct.is_some()
     }
+}
+
+/// The first leaf of `from` that is an instant where `to` has a local time, or the reverse.
+fn time_that_changes_kind<'a>(from: &'a DataType, to: &DataType) -> Option<&'a DataType> {
+    if let (DataType::Timestamp(_, own), DataType::Timestamp(_, wanted)) = (from, to) {
+        return (own.is_some() != wanted.is_some()).then_some(from);
+    }
+    let mut children = tidewater_nested::children(from).iter().zip(tidewater_nested::children(to));
+    children.find_map(|(from, to)| time_that_changes_kind(from.data_type(), to.data_type()))
 }
 
 #[cfg(test)]

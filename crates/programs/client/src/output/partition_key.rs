@@ -2,8 +2,9 @@
 //!
 //! The parse is exact. One that rounded, or that read a string as a number, would replace another partition.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime};
+use tidewater_sql::char_length;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum PartitionKey {
@@ -21,16 +22,18 @@ pub(super) enum PartitionKey {
 }
 
 impl PartitionKey {
-    /// Returns `None` if the text is not a value of this type.
-    pub fn parse(text: Option<&str>, data_type: &DataType) -> Option<Self> {
+    /// Returns `None` if the text is not a value of the column's type.
+    pub fn parse(text: Option<&str>, column: &Field) -> Option<Self> {
         let Some(text) = text else { return Some(Self::Null) };
-        match data_type {
+        match column.data_type() {
             DataType::Boolean => text.to_lowercase().parse().ok().map(Self::Boolean),
             DataType::Date32 => {
                 parse_time(text, false).filter(|it| it.time() == NaiveTime::MIN).map(Self::Time)
             }
             DataType::Timestamp(_, zone) => parse_time(text, zone.is_some()).map(Self::Time),
             number if number.is_numeric() => parse_number(text),
+            // Not every writer pads the values of a `CHAR`.
+            _ if char_length(column).is_some() => Some(Self::Text(text.trim_end_matches(' ').into())),
             _ => Some(Self::Text(text.into())),
         }
     }
@@ -80,7 +83,7 @@ mod tests {
 
     #[track_caller]
     fn check(data_type: DataType, same: &[&str], different: &[&str], invalid: &[&str]) {
-        let parse = |text: &&str| PartitionKey::parse(Some(text), &data_type);
+        let parse = |text: &&str| PartitionKey::parse(Some(text), &Field::new("", data_type.clone(), true));
         let key = parse(&same[0]).unwrap();
         same.iter().for_each(|text| assert_eq!(parse(text).as_ref(), Some(&key), "{text}"));
         different.iter().for_each(|text| assert!(parse(text).is_some_and(|it| it != key), "{text}"));

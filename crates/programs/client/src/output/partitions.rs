@@ -62,7 +62,7 @@ impl<'a> Partitions<'a> {
         let mut place = PathBuf::new();
         for (name, column) in partition.iter().zip(&self.columns) {
             let key = parse_partition_folder(&name.to_string_lossy())
-                .and_then(|(_, value)| PartitionKey::parse(value.as_deref(), column.data_type()));
+                .and_then(|(_, value)| PartitionKey::parse(value.as_deref(), column));
             keys.extend(key);
             place.push(self.folders.get(&keys).and_then(|it| it.file_name()).unwrap_or(name));
         }
@@ -148,7 +148,7 @@ fn list_folders(table: &Path, columns: &[Field]) -> Result<Folders, Failure> {
                     .filter(|(found, _)| found == column.name() && path.is_dir());
                 let (_, value) = parsed
                     .ok_or_else(|| refuse(&path, &format!("is not a folder like {}=…", column.name())))?;
-                let key = PartitionKey::parse(value.as_deref(), column.data_type()).ok_or_else(|| {
+                let key = PartitionKey::parse(value.as_deref(), column).ok_or_else(|| {
                     refuse(&path, &format!("does not name a value of type {}", column.data_type()))
                 })?;
                 if let Some(other) = level.insert([&outer_keys[..], &[key]].concat(), path.clone()) {

@@ -1,0 +1,133 @@
+//! Notices a commit of ours that has lost its last lines. What is left of it is valid, and would be read as all of it.
+//!
+//! Each commit records its number of lines in its `commitInfo`, which is its first line and may have any key.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use serde_json::Value;
+use tidewater_types::Failure;
+
+const LINES: &str = "tidewaterLines";
+
+/// A store that adds the number to each commit that is put, and checks it in each that is read.
+#[derive(Debug)]
+pub(super) struct CountedCommits(pub Arc<dyn ObjectStore>);
+
+fn commit_version(path: &Path) -> Option<u64> {
+    let (folder, name) = path.as_ref().strip_suffix(".json")?.rsplit_once('/')?;
+    name.parse().ok().filter(|_| folder.ends_with(super::LOG_FOLDER))
+}
+
+fn lines_of(commit: &[u8]) -> impl Iterator<Item = &[u8]> {
+    commit.split(|&byte| byte == b'\n').filter(|line| !line.is_empty())
+}
+
+fn with_count(commit: &[u8]) -> Option<Vec<u8>> {
+    let first = lines_of(commit).next()?;
+    let mut action: Value = serde_json::from_slice(first).ok()?;
+    action.get_mut("commitInfo")?.as_object_mut()?.insert(LINES.into(), lines_of(commit).count().into());
+    Some([action.to_string().as_bytes(), &commit[first.len()..]].concat())
+}
+
+fn check_count(commit: &[u8], version: u64) -> Result<(), Failure> {
+    let first = lines_of(commit).next().and_then(|line| serde_json::from_slice::<Value>(line).ok());
+    let found = lines_of(commit).count() as u64;
+    match first.and_then(|action| action["commitInfo"][LINES].as_u64()) {
+        Some(written) if found < written => Err(Failure::data(format!(
+            "the file of commit {version} has only {found} of its {written} lines. Restore it, or take {LINES} out of its \
+             first line to go on without the others"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn failed(failure: Failure) -> Error {
+    Error::Generic { store: "log", source: failure.into() }
+}
+
+#[async_trait]
+impl ObjectStore for CountedCommits {
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let version = commit_version(path).filter(|_| options.range.is_none() && !options.head);
+        let mut result = self.0.get_opts(path, options).await?;
+        let Some(version) = version else { return Ok(result) };
+        let payload =
+            std::mem::replace(&mut result.payload, GetResultPayload::Stream(stream::empty().boxed()));
+        let (meta, range) = (result.meta.clone(), result.range.clone());
+        let commit = GetResult {
+            payload,
+            meta,
+            range,
+            attributes: Default::default(),
+            extensions: Default::default(),
+        };
+        let commit = commit.bytes().await?;
+        check_count(&commit, version).map_err(failed)?;
+        result.payload = GetResultPayload::Stream(stream::iter([Ok(commit)]).boxed());
+        Ok(result)
+    }
+
+    async fn put_opts(&self, path: &Path, mut payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        if commit_version(path).is_some() {
+            let counted = with_count(&Bytes::from(payload));
+            payload = counted.ok_or_else(|| failed(Failure::internal("a commit has no commitInfo")))?.into();
+        }
+        self.0.put_opts(path, payload, options).await
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.0.list(prefix)
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.0.list_with_offset(prefix, offset)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.0.list_with_delimiter(prefix).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.0.put_multipart_opts(path, options).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.0.copy_opts(from, to, options).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.0.delete_stream(paths)
+    }
+}
+
+impl fmt::Display for CountedCommits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[test]
+fn a_commit_is_refused_without_any_of_its_later_lines() {
+    let plain = b"{\"commitInfo\":{\"timestamp\":1}}\n{\"txn\":{}}\n{\"add\":{}}\n";
+    let counted = with_count(plain).unwrap();
+    let lines = Vec::from_iter(counted.split_inclusive(|&byte| byte == b'\n'));
+    assert_eq!([1, 2, 3].map(|kept| check_count(&lines[..kept].concat(), 0).is_ok()), [false, false, true]);
+    assert!(check_count(plain, 0).is_ok());
+}

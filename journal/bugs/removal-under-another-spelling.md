@@ -1,0 +1,15 @@
+# A file that Spark had removed was still read
+
+Bug 741, found by an independent model tester of lake tables.
+
+**How it showed.** A file was added as `/folder/a.parquet`, and Spark's DELETE logged its removal as `file:///folder/a.parquet`. Tidewater read both it and its replacement.
+
+**Cause.** The kernel pairs `add` and `remove` by their text.
+
+**Fix.** If a live file has an absolute path, the log's removals are read too. One that resolves to the same place under another spelling makes the table unreadable, with the remedy, and no checkpoint is written for it.
+
+**Test.** `a_delta_file_that_spark_has_removed_is_not_read` in `tools/reproductions/lakes.py`.
+
+**Cost.** Tables with absolute paths, such as shallow clones, read their log twice. So does each checkpoint.
+
+**What failed.** Qualifying every path as the log is read, as Spark does, was weighed and not built. Our own removals would then be respelled too, and `deltalake`, which also pairs by text, would bring their rows back.
