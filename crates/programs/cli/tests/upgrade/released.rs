@@ -7,7 +7,8 @@ use crate::common::{Machines, Running, in_repository};
 
 const DAYS: &str = "SELECT n % 2 AS day, sum(n) AS total FROM numbers GROUP BY day";
 
-fn check_release(version: u8) {
+/// `end_open_job` deals with the job that was open when the folders were copied, which would take hours.
+fn check_release(version: u8, end_open_job: fn(&Machines)) {
     let mut machines = Machines::start(&["a", "b", "c"]);
     for worker in 0..3 {
         machines.kill(worker);
@@ -20,7 +21,7 @@ fn check_release(version: u8) {
     (0..3).for_each(|worker| machines.restart(worker));
     machines.await_all_up();
 
-    machines.run(&["job", "wait", "--request-id", "open"]).ended_with(1, "upgraded from release 0.2");
+    end_open_job(&machines);
     check_tables(&machines, 101);
     check_outputs(&machines);
     machines.run(&["run", "INSERT INTO compacted SELECT max(n) + 2 FROM numbers"]).succeeded();
@@ -30,6 +31,10 @@ fn check_release(version: u8) {
     (0..3).for_each(|worker| machines.restart(worker));
     machines.await_all_up();
     check_tables(&machines, 102);
+}
+
+fn check_open_job_has_failed(machines: &Machines) {
+    machines.run(&["job", "wait", "--request-id", "open"]).ended_with(1, "upgraded from release 0.2");
 }
 
 fn check_tables(machines: &Machines, compacted_rows: u64) {
@@ -53,6 +58,8 @@ fn check_outputs(machines: &Machines) {
         machines.run(&query).succeeded().stdout
     };
     assert_eq!(read("plain"), "day,total\n0,2550\n1,2500\n");
+    let retry = ["run", DAYS, "--output", &path("delta"), "--partition-by", "day", "--request-id", "delta"];
+    machines.run(&retry).ended_with(0, "nothing is written again");
     for (output, format, day_1) in [("days", "parquet", 1), ("delta", "delta", 2500)] {
         assert_eq!(read(output), format!("day,total\n0,2550\n1,{day_1}\n"));
         let day_0 = "SELECT n % 2 AS day, sum(n) AS total FROM numbers WHERE n = 2 GROUP BY day";
@@ -64,10 +71,18 @@ fn check_outputs(machines: &Machines) {
 
 #[test]
 fn what_release_0_2_0_stored_opens_whole() {
-    check_release(10);
+    check_release(10, check_open_job_has_failed);
 }
 
 #[test]
 fn what_release_0_2_1_stored_opens_whole() {
-    check_release(11);
+    check_release(11, check_open_job_has_failed);
+}
+
+#[test]
+fn what_release_0_3_0_stored_opens_whole() {
+    check_release(12, |machines| {
+        machines.run(&["job", "cancel", "--request-id", "open"]).succeeded();
+        machines.run(&["job", "wait", "--request-id", "open"]).ended_with(1, "cancel");
+    });
 }
