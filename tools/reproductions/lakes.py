@@ -470,17 +470,11 @@ def a_change_feed_under_its_older_name_takes_only_inserts(folder):
     expect(found == [[1, "delete"]], f"expected a refusal or [[1, 'delete']], and the feed has {found}")
 
 
-@open_bug
+@case
 def a_partitions_version_changes_with_a_field_inside_an_array(folder):
     """`_version` changes when a field of an array's structs is dropped and added again, which makes it NULL in every row.
 
     Bug: 754
-    Class: PROMISE
-    Promise: 15.4
-    Takes: plain use of an Iceberg table. A state that was made from the old values then passes for current.
-    Cause: confirmed. `digest_columns` in crates/programs/client/src/fingerprint.rs takes field ids only for the names in the
-        table's schema, which has the fields of structs, but nothing below an array or a map.
-    Fix: digest every entry of the column mapping that lies under a column.
     """
     from pyiceberg.catalog.sql import SqlCatalog
     from pyiceberg.types import LongType
@@ -507,17 +501,11 @@ def a_partitions_version_changes_with_a_field_inside_an_array(folder):
     expect(second[1] != third[1], f"the rows changed from {second[0]} to {third[0]}, and the version is still {third[1]}")
 
 
-@open_bug
+@case
 def optimize_compacts_an_iceberg_table_with_a_partition_transform(folder):
     """OPTIMIZE joins the small files of each partition of an Iceberg table that is partitioned by `day(at)`, and then leaves them alone.
 
     Bug: 755
-    Class: PROMISE
-    Promise: 7.5
-    Takes: plain use: any transform but the identity, and loads that each cover all partitions.
-    Cause: confirmed. `worth_compacting` and `subset` (crates/programs/client/src/planner/change.rs) group and sort by `partition_values`, which
-        has only identity fields. So all small files form one group, and each task gets one load's files, and splits them up as before.
-    Fix: give each file its whole partition, with its spec, as the key for grouping and sorting.
     """
     with rest_catalog(folder) as (url, catalog):
 
@@ -541,16 +529,11 @@ def optimize_compacts_an_iceberg_table_with_a_partition_transform(folder):
     expect(is_compact(left, rewritten), f"expected about 16 files for 16 days. OPTIMIZE leaves {left}, and a second one rewrites {rewritten} of them")
 
 
-@open_bug
+@case
 def equality_deletes_that_outgrow_a_task_are_applied(folder):
     """An Iceberg file with a million equality deletes is read on workers of 64 MiB.
 
     Bug: 756
-    Class: PROMISE
-    Promise: B7 ("Excess data spills to disk"). 8.7 excepts it.
-    Takes: plain use of a table that Flink or another writer of upserts has changed.
-    Cause: confirmed by the message. A task keeps all its file's deletes in memory (crates/data/datasource/src/deletes.rs).
-    Fix: apply the deletes in chunks to the file's key columns, and keep only a bitmap of its deleted positions.
     """
     schema, statements = pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})]), []
     for count in 1000, 1_000_000:
@@ -586,17 +569,11 @@ def a_delta_table_with_a_widened_partition_column_can_be_changed(folder):
     expect(holds, f"expected the row ['2,1.5000'] to be left, and the DELETE exits with {done.returncode}: {done.stderr.strip()[-100:]}")
 
 
-@open_bug
+@case
 def an_upgraded_iceberg_table_without_its_old_partition_column_can_be_changed(folder):
     """An INSERT works after a partition column was dropped in Iceberg's version 1, whatever the type of the table's first column.
 
     Bug: 758
-    Class: REFUSAL
-    Promise: 7.1, 7.15
-    Takes: plain use of such a table, after its upgrade to version 2, if its first column is a struct.
-    Cause: suspected. `replace_void_sources` (crates/data/lake/src/iceberg/metadata_file.rs) makes the first column the source of the `void`
-        field, which suits reading. `add_files` (new_snapshot.rs) then builds the new manifest's partition type from that column.
-    Fix: keep such stand-ins out of what is written, and give a `void` field without a source a fixed primitive type.
     """
     with rest_catalog(folder) as (url, _), spark_session(folder, url) as spark:
 
@@ -630,16 +607,11 @@ def a_delta_partition_column_may_start_with_an_underscore(folder):
     expect(found == ["2,5"], f"expected ['2,5'], and got {found}")
 
 
-@open_bug
+@case
 def a_column_of_local_times_can_be_added_to_a_delta_table(folder):
     """`--add-columns` adds a CSV file's new column of timestamps to a Delta table that Tidewater has created.
 
     Bug: 760
-    Class: REFUSAL
-    Promise: docs/guide/output.md, "`--add-columns` adds new ones". `ALTER TABLE … ADD COLUMN at TIMESTAMP_NTZ` fails likewise.
-    Takes: plain use. The message is `delta_kernel`'s, and names no remedy.
-    Cause: suspected. The commit that changes the schema (crates/data/lake/src/delta/) does not add the feature `timestampNtz`.
-    Fix: add the features that new columns need, as when a table is created, or say to cast the column to TIMESTAMPTZ.
     """
     def add(name, time):
         ok(retrying.run(folder, "SELECT 1 AS id", "--output", name, "--output-format", "delta"))

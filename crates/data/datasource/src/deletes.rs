@@ -2,14 +2,14 @@
 //!
 //! The client resolves Delta's deletion vectors and Iceberg's position deletes to one Roaring bitmap of row positions
 //! for each file, so a worker knows neither format. Iceberg's equality deletes depend on the rows' values, so a worker
-//! loads their keys into a hash set, which must fit in the scan's memory.
+//! loads their keys into a hash set. Keys that outgrow it are turned into positions, by one pass over the file for each set.
 
 use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder};
 use arrow::compute::{FilterBuilder, cast};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use arrow::row::{RowConverter, Rows, SortField};
 use bytes::Bytes;
 use roaring::RoaringTreemap;
@@ -25,6 +25,9 @@ use tidewater_types::{InputFile, PartitionColumns, ReadOptions};
 
 use crate::partition_columns;
 use crate::schema::decode_schema;
+
+/// The keys of equality deletes get a scan's memory divided by this. The rest is for reading their file and the data file at once.
+const MEMORY_SHARES: usize = 4;
 
 /// The decoded form of [`InputFile::deletes`].
 #[derive(Default, Serialize, Deserialize)]
@@ -83,32 +86,37 @@ impl DeleteFilter {
         if file.deletes.is_empty() {
             return Ok(None);
         }
-        let reserved = budget.reserve(2 * file.deletes.len(), "a bitmap of deleted rows")?;
+        let reserve = |bytes: usize| budget.reserve(2 * bytes, "a bitmap of deleted rows");
+        let mut reserved = reserve(file.deletes.len())?;
         let RowDeletes { positions, equality } = format::decode(&file.deletes).map_err(invalid)?;
-        let positions = match positions.is_empty() {
+        let mut positions = match positions.is_empty() {
             true => RoaringTreemap::new(),
             false => RoaringTreemap::deserialize_from(&positions[..]).map_err(invalid)?,
         };
-        let key_sets = equality.iter().map(|deletes| {
-            let mut set = KeySet::load(deletes, options, open, budget)?;
-            let texts = partition_columns::texts(file, &set.schema, partitions)?;
-            set.partition_values = partition_columns::parse(&texts, &set.schema)?;
-            Ok(set)
-        });
-        Ok(Some(Self { positions, key_sets: key_sets.collect::<Result<_>>()?, _reserved: reserved }))
+        let source = Source { options, open, budget };
+        let mut key_sets = Vec::new();
+        for deletes in &equality {
+            let mut set = KeySet::new(deletes, file, partitions)?;
+            set.load(deletes, budget.total() / MEMORY_SHARES / equality.len(), &source, |full| {
+                full.add_matches(file, &source, &mut positions)?;
+                reserved = reserve(positions.serialized_size())?;
+                Ok(())
+            })?;
+            key_sets.push(set);
+        }
+        Ok(Some(Self { positions, key_sets, _reserved: reserved }))
     }
 
     /// Returns the columns that the file must be read with: the wanted ones, and then the keys that they lack, other
     /// than partition columns.
     pub fn columns_to_read(&self, wanted: &SchemaRef) -> SchemaRef {
         let mut fields = wanted.fields().to_vec();
-        let keys = self.key_sets.iter().flat_map(|set| set.schema.fields().iter().zip(&set.partition_values));
-        for (key, partition_value) in keys {
-            if partition_value.is_none() && !fields.iter().any(|field| field.name() == key.name()) {
+        for key in self.key_sets.iter().flat_map(KeySet::columns_in_file) {
+            if !fields.iter().any(|field| field.name() == key.name()) {
                 fields.push(key.clone());
             }
         }
-        arrow::datatypes::Schema::new(fields).into()
+        Schema::new(fields).into()
     }
 
     /// Wraps a slice that reads [`Self::columns_to_read`]. The result returns the first `wanted` of them.
@@ -120,6 +128,24 @@ impl DeleteFilter {
 
 fn invalid(error: impl ToString) -> ScanError {
     corrupt(format!("its deleted rows cannot be applied: {}", error.to_string()))
+}
+
+/// How a scan reads files.
+struct Source<'a> {
+    options: &'a ReadOptions,
+    open: &'a dyn FileOpener,
+    budget: &'a ScanMemory,
+}
+
+impl Source<'_> {
+    fn read(&self, file: &InputFile, columns: &SchemaRef) -> Result<ParquetSlice> {
+        let file = OpenFile::new(file, self.open, &ReadPool::default())?;
+        let whole = 0..file.size;
+        // Two files may be read at once, so each reads only as far ahead as a sample does.
+        let mut budget = self.budget.clone();
+        budget.reads_to_end = false;
+        ParquetSlice::open(file, &whole, columns, self.options, None, &budget)
+    }
 }
 
 /// The keys of some equality deletes, in Arrow's row format.
@@ -136,45 +162,74 @@ impl KeySet {
     /// What a key takes beyond its bytes: its allocation, and its entries while the table doubles.
     const BYTES_PER_KEY: usize = 80;
 
-    fn load(
-        deletes: &EqualityDeletes,
-        options: &ReadOptions,
-        open: &dyn FileOpener,
-        budget: &ScanMemory,
-    ) -> Result<Self> {
+    fn new(deletes: &EqualityDeletes, file: &InputFile, partitions: &PartitionColumns) -> Result<Self> {
         let schema = decode_schema(&deletes.key_schema).map_err(invalid)?;
         let fields = schema.fields().iter().map(|field| SortField::new(field.data_type().clone()));
         let converter = RowConverter::new(fields.collect()).map_err(invalid)?;
-        let mut set = Self {
-            schema,
-            partition_values: Vec::new(),
-            converter,
-            keys: HashSet::new(),
-            reserved: Vec::new(),
-        };
-        let pool = ReadPool::default();
+        let texts = partition_columns::texts(file, &schema, partitions)?;
+        let partition_values = partition_columns::parse(&texts, &schema)?;
+        Ok(Self { schema, partition_values, converter, keys: HashSet::new(), reserved: Vec::new() })
+    }
+
+    /// Each time the set would outgrow `max_bytes`, it is passed to `apply` and emptied.
+    fn load(
+        &mut self,
+        deletes: &EqualityDeletes,
+        max_bytes: usize,
+        source: &Source,
+        mut apply: impl FnMut(&Self) -> Result<()>,
+    ) -> Result<()> {
+        const WHAT: &str = "a set of equality deletes";
+        let mut held_bytes = 0;
         for file in &deletes.files {
-            // The limit on memory is for the whole set, and a sample must be able to recognize it.
+            // A sample must be able to recognize the limit on memory.
             let locate = |error: ScanError| {
                 if error.is_too_large() { error } else { error.in_file(&file.name()).into() }
             };
-            set.add(OpenFile::new(file, open, &pool)?, options, budget).map_err(locate)?;
-        }
-        Ok(set)
-    }
-
-    fn add(&mut self, file: OpenFile, options: &ReadOptions, budget: &ScanMemory) -> Result<()> {
-        let whole = 0..file.size;
-        let mut slice = ParquetSlice::open(file, &whole, &self.schema, options, None, budget)?;
-        while let Some(batch) = slice.next(None)? {
-            let rows = self.encode(batch.unfiltered().arrays.iter())?;
-            let bytes = rows.iter().map(|row| row.data().len() + Self::BYTES_PER_KEY).sum();
-            let total = (self.keys.len() + rows.num_rows()) * (bytes / rows.num_rows());
-            let too_large = |_| budget.too_large(total, "a set of equality deletes");
-            self.reserved.push(budget.reserve(bytes, "").map_err(too_large)?);
-            self.keys.extend(rows.iter().map(|row| row.data().into()));
+            let mut slice = source.read(file, &self.schema).map_err(locate)?;
+            while let Some(batch) = slice.next(None).map_err(locate)? {
+                let rows = self.encode(batch.unfiltered().arrays.iter()).map_err(locate)?;
+                let bytes: usize = rows.iter().map(|row| row.data().len() + Self::BYTES_PER_KEY).sum();
+                held_bytes += bytes;
+                if held_bytes > max_bytes && !self.keys.is_empty() {
+                    if !source.budget.reads_to_end {
+                        return Err(source.budget.too_large(held_bytes, WHAT));
+                    }
+                    apply(self)?;
+                    (self.keys, self.reserved, held_bytes) = (HashSet::new(), Vec::new(), bytes);
+                }
+                self.reserved.push(source.budget.reserve(bytes, WHAT)?);
+                self.keys.extend(rows.iter().map(|row| row.data().into()));
+            }
         }
         Ok(())
+    }
+
+    fn columns_in_file(&self) -> impl Iterator<Item = &FieldRef> {
+        self.schema.fields().iter().zip(&self.partition_values).filter(|it| it.1.is_none()).map(|it| it.0)
+    }
+
+    /// Adds the positions of the file's rows that the set deletes.
+    fn add_matches(&self, file: &InputFile, source: &Source, positions: &mut RoaringTreemap) -> Result<()> {
+        let columns = Schema::new(Vec::from_iter(self.columns_in_file().cloned())).into();
+        let mut slice = source.read(file, &columns)?;
+        let mut first_row = 0;
+        while let Some(batch) = slice.next(None)? {
+            let batch = batch.unfiltered();
+            positions.extend(self.matches(&columns, &batch)?.into_iter().map(|row| first_row + row as u64));
+            first_row += batch.rows as u64;
+        }
+        Ok(())
+    }
+
+    /// The rows of a batch that the set deletes. `columns` are the batch's, and include [`Self::columns_in_file`].
+    fn matches(&self, columns: &Schema, batch: &DecodedColumns) -> Result<Vec<usize>> {
+        let key = self.schema.fields().iter().zip(&self.partition_values).map(|(field, value)| match value {
+            Some(value) => partition_columns::repeat(value, batch.rows),
+            None => batch.arrays[columns.index_of(field.name()).expect("every other key is read")].clone(),
+        });
+        let keys = self.encode(Vec::from_iter(key).iter())?;
+        Ok((0..batch.rows).filter(|&row| self.keys.contains(keys.row(row).data())).collect())
     }
 
     fn encode<'a>(&self, arrays: impl Iterator<Item = &'a ArrayRef>) -> Result<Rows> {
@@ -214,23 +269,13 @@ impl LiveRows {
         is_live
     }
 
-    fn remove_deleted(&mut self, DecodedColumns { rows, arrays }: DecodedColumns) -> Result<DecodedColumns> {
-        let mut is_live = self.next_positions(rows);
+    fn remove_deleted(&mut self, batch: DecodedColumns) -> Result<DecodedColumns> {
+        let mut is_live = self.next_positions(batch.rows);
         for set in &self.deletes.key_sets {
-            let columns =
-                set.schema.fields().iter().zip(&set.partition_values).map(|(field, value)| match value {
-                    Some(value) => partition_columns::repeat(value, rows),
-                    None => {
-                        arrays[self.columns.index_of(field.name()).expect("every other key is read")].clone()
-                    }
-                });
-            let keys = set.encode(Vec::from_iter(columns).iter())?;
-            for (row, _) in keys.iter().enumerate().filter(|(_, key)| set.keys.contains(key.data())) {
-                is_live.set_bit(row, false);
-            }
+            set.matches(&self.columns, &batch)?.into_iter().for_each(|row| is_live.set_bit(row, false));
         }
         let filter = FilterBuilder::new(&BooleanArray::new(is_live.finish(), None)).optimize().build();
-        let arrays = arrays[..self.wanted].iter().map(|array| filter.filter(array));
+        let arrays = batch.arrays[..self.wanted].iter().map(|array| filter.filter(array));
         Ok(DecodedColumns {
             rows: filter.count(),
             arrays: arrays.collect::<Result<_, _>>().map_err(invalid)?,

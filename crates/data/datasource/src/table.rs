@@ -54,6 +54,11 @@ pub trait FileStatistics: Debug + Send + Sync {
         is_wanted: &(dyn Fn(&str) -> bool + Sync),
         visit: &mut dyn FnMut(&str, Vec<Option<ArrayRef>>),
     ) -> Result<(), Failure>;
+
+    /// Identifies each file's partition, by the file's name, in a table whose partitions are not only values of its columns.
+    fn hidden_partitions(&self) -> Result<std::collections::HashMap<String, String>, Failure> {
+        Ok(Default::default())
+    }
 }
 
 /// What was found while a table was opened, and matters only to a query that uses the column or the file.

@@ -134,6 +134,10 @@ impl ScanMemory {
         self.all.try_reserve(bytes).ok_or_else(|| self.too_large(bytes, what))
     }
 
+    pub fn total(&self) -> usize {
+        self.limits.total
+    }
+
     pub fn too_large(&self, bytes: usize, what: &'static str) -> ScanError {
         ScanError::TooLarge {
             what,

@@ -4,6 +4,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use delta_kernel::KernelResult;
 use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use delta_kernel::schema::StructType;
+use delta_kernel::table_features::TableFeature;
 use tidewater_datasource::{DECLARED_TYPE, StoredAs, StringLength};
 use tidewater_export::with_plain_folder_names;
 use tidewater_types::Failure;
@@ -115,6 +116,22 @@ impl DeltaWriter {
         }
         kernel_schema(&layout.schema).map_err(|error| self.table.failure(error))?;
         if let Some(snapshot) = &self.snapshot {
+            let has_local_times = |field: &&FieldRef| {
+                tidewater_nested::leaves(field.data_type())
+                    .iter()
+                    .any(|it| matches!(it, DataType::Timestamp(_, None)))
+            };
+            if let Some(field) = result.fields().iter().find(has_local_times)
+                && !snapshot
+                    .table_configuration()
+                    .is_feature_supported(&TableFeature::TimestampWithoutTimezone)
+            {
+                return Err(self.refuse(&format!(
+                    "lacks the feature timestampNtz, which the local times of \"{}\" need and older readers refuse. Cast \
+                     them to TIMESTAMPTZ, or set delta.feature.timestampNtz to supported in Spark",
+                    field.name()
+                )));
+            }
             let kind = UpdateKind { columns: Some(&layout.schema), ..UpdateKind::WRITE };
             self.begin_update(snapshot, kind, &CountingCommitter::dry_run())
                 .map(drop)

@@ -189,6 +189,16 @@ impl FileStatistics for Manifests {
             visit(&name, bounds)
         })
     }
+
+    fn hidden_partitions(&self) -> Result<HashMap<String, String>, Failure> {
+        let describe = |entry: LiveFile| {
+            let partition = format!("{} {:?}", entry.spec.spec_id(), entry.file.partition);
+            Ok(Some((storage::normalize(&entry.file.path)?, partition)))
+        };
+        let mut partitions = HashMap::new();
+        self.map_entries(ManifestContentType::Data, describe, |it| partitions.extend([it]))?;
+        Ok(partitions)
+    }
 }
 
 /// Returns a data or delete file, and refuses one that is not plain Parquet.

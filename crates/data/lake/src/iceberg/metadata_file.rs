@@ -135,11 +135,21 @@ fn replace_unknown_types(node: &mut Value) {
     }
 }
 
-/// A `void` partition field is always NULL, so any column that still exists can stand in for its source.
+/// The id of the first field of a struct, at any depth of structs, whose type a partition can have.
+fn first_primitive_id(parent: &Value) -> Option<&Value> {
+    let id_in = |field| match &Value::get(field, "type")? {
+        Value::String(name) => (name != "variant").then(|| &field["id"]),
+        nested => first_primitive_id(nested),
+    };
+    parent["fields"].as_array()?.iter().find_map(id_in)
+}
+
+/// A `void` partition field is always NULL, so a column that still exists can stand in for its source.
 fn replace_void_sources(metadata: &mut Value) {
     let mut schemas = metadata["schemas"].as_array().into_iter().flatten();
     let current = schemas.find(|schema| schema["schema-id"] == metadata["current-schema-id"]);
-    let column_id = current.unwrap_or(&metadata["schema"])["fields"][0]["id"].clone();
+    let schema = current.unwrap_or(&metadata["schema"]);
+    let column_id = first_primitive_id(schema).unwrap_or(&schema["fields"][0]["id"]).clone();
     let specs = metadata.get_mut("partition-specs").and_then(Value::as_array_mut).into_iter().flatten();
     let fields = specs.filter_map(|spec| spec.get_mut("fields")?.as_array_mut()).flatten();
     for field in fields.filter(|field| field["transform"] == "void") {

@@ -3,11 +3,12 @@
 //! [`tidewater_sql::change`] writes the queries. This module gives them their tables, which are subsets of the target's
 //! files. A row's file is a partition column like any other, so the workers know nothing of changes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Field, Int64Type};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::LakeVersion;
 use tidewater_expr::TableRead;
@@ -58,6 +59,8 @@ pub(super) struct PendingChange {
     affected: BTreeSet<u32>,
     /// By [`Tally`].
     totals: BTreeMap<i64, u64>,
+    /// For OPTIMIZE. See [`tidewater_datasource::FileStatistics::hidden_partitions`].
+    hidden_partitions: HashMap<String, String>,
 }
 
 impl PendingChange {
@@ -91,6 +94,7 @@ impl PendingChange {
             matched: BTreeSet::new(),
             affected: BTreeSet::new(),
             totals: BTreeMap::new(),
+            hidden_partitions: HashMap::new(),
         }))
     }
 
@@ -233,7 +237,10 @@ impl PendingChange {
     ) -> Result<StatementPlan, Failure> {
         let files = &tables[self.target].table.files;
         if self.is_compacting() {
-            self.affected = worth_compacting(files, &self.affected);
+            if let Some(statistics) = &tables[self.target].table.statistics {
+                self.hidden_partitions = statistics.hidden_partitions()?;
+            }
+            self.affected = self.worth_compacting(files);
         }
         if self.step() == ChangeStep::Rewrite && self.operation != TableOperation::Insert {
             self.record(self.target, FilesRead::Named(self.removed_files(tables)));
@@ -267,7 +274,7 @@ impl PendingChange {
                 }
             }
         }
-        files.sort_by_cached_key(|(file, _)| (file.partition_values.clone(), file.holders().to_vec()));
+        files.sort_by_cached_key(|(file, _)| (self.partition_of(file), file.holders().to_vec()));
         let (files, positions): (_, Vec<_>) = files.into_iter().unzip();
         subset.table.files = files;
         if name != AFFECTED_FILES {
@@ -278,6 +285,26 @@ impl PendingChange {
         let share = subset.table.size().0 as f64 / whole.size.0.max(1) as f64;
         let rows = whole.rows.map(|rows| (rows as f64 * share) as u64);
         (TableInfo { rows, ..subset.info(name.into(), false) }, subset)
+    }
+
+    fn partition_of(&self, file: &InputFile) -> (Bytes, Option<&String>) {
+        (file.partition_values.clone(), self.hidden_partitions.get(&file.name()))
+    }
+
+    /// Chooses the files that have deleted rows, and the small ones that can be joined with another.
+    fn worth_compacting(&self, files: &[InputFile]) -> BTreeSet<u32> {
+        let mut groups = BTreeMap::<_, Vec<u32>>::new();
+        let has_deletes = |position: u32| !files[position as usize].deletes.is_empty();
+        for &position in &self.affected {
+            let file = &files[position as usize];
+            if file.size.0 < COMPACTED_FILE_SIZE.0 / 2 || has_deletes(position) {
+                groups
+                    .entry((self.partition_of(file), BTreeSet::from_iter(file.holders())))
+                    .or_default()
+                    .push(position);
+            }
+        }
+        groups.into_values().filter(|group| group.len() > 1 || has_deletes(group[0])).flatten().collect()
     }
 
     fn is_compacting(&self) -> bool {
@@ -336,20 +363,4 @@ impl PendingChange {
         let removed_files = self.affected.iter().map(|&at| files[at as usize].clone()).collect();
         Some(RowBalance { removed_files, deleted, inserted: self.total(Tally::InsertedRows) })
     }
-}
-
-/// Chooses the files that have deleted rows, and the small ones that can be joined with another.
-fn worth_compacting(files: &[InputFile], candidates: &BTreeSet<u32>) -> BTreeSet<u32> {
-    let mut groups = BTreeMap::<_, Vec<u32>>::new();
-    let has_deletes = |position: u32| !files[position as usize].deletes.is_empty();
-    for &position in candidates {
-        let file = &files[position as usize];
-        if file.size.0 < COMPACTED_FILE_SIZE.0 / 2 || has_deletes(position) {
-            groups
-                .entry((&file.partition_values, BTreeSet::from_iter(file.holders())))
-                .or_default()
-                .push(position);
-        }
-    }
-    groups.into_values().filter(|group| group.len() > 1 || has_deletes(group[0])).flatten().collect()
 }

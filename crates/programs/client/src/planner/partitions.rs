@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::row::{RowConverter, SortField};
 use tidewater_datasource::InputTable;
 use tidewater_types::{Failure, InputFile};
@@ -28,7 +28,11 @@ pub fn of(table: &InputTable) -> Result<RecordBatch, Failure> {
     }
     let values = converter.convert_rows(partitions.keys().flatten().map(|row| row.row())).map_err(failure)?;
 
-    let columns = digest_columns(table.schema.fields().iter(), &table.options);
+    // The fields below an array or a map have an identity too, but are not columns.
+    let inner =
+        table.options.column_mapping.iter().filter(|it| table.schema.fields().find(&it.name).is_none());
+    let inner = Vec::from_iter(inner.map(|it| Arc::new(Field::new(&it.name, DataType::Null, true))));
+    let columns = digest_columns(table.schema.fields().iter().chain(&inner), &table.options);
     let digest = |file: &&InputFile| {
         xxh3_128(
             [columns, digest_files([*file]), file.stamp.changed_ns as u64]
