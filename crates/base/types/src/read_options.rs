@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::Since;
+use crate::format::{OptionalSince, Since};
 
 /// The default suits a cluster table, whose files all have exactly the table's columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,10 @@ pub struct ReadOptions {
     /// The columns that hold durations in Parquet files, each with the table's unit as digits of a second.
     #[serde(with = "Since::<12>")]
     pub duration_units: Vec<(String, u8)>,
+    /// The columns that only break ties. A field of text that does not fit its type is read as NULL, and an INT96 loses its
+    /// nanoseconds. Without this, the scan fails at such a value.
+    #[serde(with = "OptionalSince::<13>")]
+    pub lenient_columns: Vec<String>,
 }
 
 /// The identity of a column, which survives its renaming.
