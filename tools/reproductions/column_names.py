@@ -1,5 +1,6 @@
 """Names inside a query: columns, views, macros and PIVOT."""
 
+import json
 import os
 import subprocess
 
@@ -7,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from fixtures.changing import database, said
 from fixtures.querying import REFUSED, rows, table
-from harness import case, expect, local_cluster, main, ok, options, tidewater
+from harness import LocalCluster, case, expect, local_cluster, main, ok, options, released, tidewater
 
 
 @case
@@ -140,6 +141,49 @@ def a_view_picks_the_same_row_of_a_tie_whichever_columns_are_read(folder):
         assert db.rows(script.format(1)) == ["1", "2"]
         found = db.rows(script.format(0))
         expect(found == ["1", "2"], f"expected the ids 1 and 2 in the table and its archive, got {found}")
+
+
+@case
+def a_window_does_not_fail_for_a_column_that_the_query_never_names(folder):
+    """`row_number` works although another column of FROM cannot be read.
+
+    Bug: 921
+    """
+    (folder / "mix").mkdir()
+    table(folder / "mix", "a", ts=[1], x=["a"], s=[{"n": 1, "y": "a"}])
+    table(folder / "mix", "b", ts=[2], x=[1], s=[{"n": 1, "y": 2}])
+    pq.write_table(pa.table({"ts": [1, 2], "x": pa.array([1, 1001], pa.timestamp("ns"))}), folder / "int96.parquet",
+                   use_deprecated_int96_timestamps=True, store_schema=False)
+    many = range(1, 6000)
+    (folder / "late.csv").write_text("ts,x\n" + "".join(f"{n},{'x' if n == 3000 else n}\n" for n in many))
+    (folder / "late.json").write_text("".join(json.dumps({"ts": n} | ({"x": 1} if n == 3000 else {})) + "\n" for n in many))
+    with local_cluster(folder, workers=1) as cluster:
+        for path in "mix", "int96.parquet", "late.csv#sample_rows=100", "late.json#sample_rows=100":
+            for flags in [], [*cluster, "--save", "first"]:
+                def first(columns):
+                    sql = f"SELECT {columns} FROM (SELECT * FROM t) QUALIFY row_number() OVER (ORDER BY ts) = 1"
+                    return tidewater("run", sql, f"--table=t={folder / path}", *flags)
+
+                done = first("ts")
+                expect(done.returncode == 0, f"expected a row of {path}, and got {said(done)}")
+                assert first("ts, x").returncode != 0, path
+            assert rows("SELECT * FROM first", *cluster) == [(1,)]
+
+
+@case
+def a_delete_keeps_a_column_that_is_named_like_a_field(folder):
+    """A column "address.zip" that 0.3.0 saved beside a struct `address` is in `SELECT *`, and keeps its values through a DELETE.
+
+    Bug: 905
+    """
+    numbers = table(folder, "n", k=list(range(200_000)))
+    create = """CREATE TABLE t AS SELECT k, -k AS "address.zip", named_struct('zip', k + 1) AS address FROM n"""
+    with LocalCluster(released("0.3.0"), folder / "cluster", "--workers", 3, "--cores", 1, "--memory", "64MiB"):
+        subprocess.run([released("0.3.0"), "run", create, numbers, "--cluster", folder / "cluster"], check=True, capture_output=True)
+    with local_cluster(folder) as cluster:
+        ok(tidewater("run", "DELETE FROM t WHERE k = 4", *cluster))
+        got = rows("SELECT * FROM t WHERE k IN (4, 5)", *cluster)
+        expect(got == [(5, -5, {"zip": 6})], f"expected 5, -5 and the zip 6, and got {got}")
 
 
 @case

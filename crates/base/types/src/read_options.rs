@@ -134,6 +134,11 @@ impl ReadOptions {
             && (self.stated_columns.is_empty() || self.stated_columns.iter().any(|it| it == column))
     }
 
+    /// Whether the files have exactly the table's columns, as those of a cluster table do. No name then means a struct's field.
+    pub fn has_exact_columns(&self) -> bool {
+        !self.ignores_case && self.column_mapping.is_empty()
+    }
+
     /// Whether a file may have this column in another case. If some of a table's columns must be spelled exactly, it
     /// does not set `ignores_case`, and maps each of the others to its spellings.
     pub fn ignores_case_of(&self, column: &str) -> bool {

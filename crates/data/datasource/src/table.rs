@@ -316,6 +316,17 @@ impl InputTable {
         }
     }
 
+    /// The columns whose use [fails](Self::check_columns) whichever files are read. A struct fails with any of its fields.
+    pub fn refused_columns(&self) -> Vec<String> {
+        let with_structs = |(name, _): &(String, Failure)| {
+            let is_nested =
+                |it: &&str| self.schema.field_with_name(it).is_ok_and(|it| it.data_type().is_nested());
+            let structs = name.match_indices('.').map(|(dot, _)| &name[..dot]).filter(is_nested);
+            Vec::from_iter(structs.chain([name.as_str()]).map(String::from))
+        };
+        self.checks.conflicts.iter().flat_map(with_structs).collect()
+    }
+
     /// Fails if these columns cannot be read from the files that pruning has left. Call it before reading them.
     pub fn check_columns(&self, used: &Schema, open: &dyn FileOpener) -> Result<(), Failure> {
         let is_whole =

@@ -17,6 +17,6 @@ pub use arrays::{Lists, convert, fields_of, with_canonical_floats};
 pub use packing::{pack, unpack};
 pub use sizes::{bytes_of, row_offsets};
 pub use types::{
-    MAX_DEPTH, canonical, children, combine, depth, fits, is_field, leaves, list_of, map_leaves, map_of,
-    struct_of, top_level, try_map_leaves, unsupported, with_children,
+    MAX_DEPTH, canonical, children, combine, depth, fits, is_field, leaves, list_of, listing_no_fields,
+    map_leaves, map_of, struct_of, top_level, try_map_leaves, unsupported, with_children,
 };

@@ -7,6 +7,9 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 /// Types are walked by recursion, and Arrow's IPC format cannot hold much deeper ones.
 pub const MAX_DEPTH: usize = 24;
 
+/// This key is in the metadata of a column that is named like a field, but has values of its own.
+const OWN_COLUMN: &str = "tidewater.own_column";
+
 pub fn list_of(element: DataType) -> DataType {
     DataType::new_list(element, true)
 }
@@ -119,7 +122,17 @@ pub fn is_field(table: &Schema, name: &str) -> bool {
         let is_it = |field: &FieldRef| field.name().to_lowercase() == name[dot + 1..].to_lowercase();
         matches!(parent, Some(DataType::Struct(fields)) if fields.iter().any(is_it))
     };
-    name.match_indices('.').any(has_it)
+    let is_own = || table.fields().find(name).is_some_and(|(_, it)| it.metadata().contains_key(OWN_COLUMN));
+    name.match_indices('.').any(has_it) && !is_own()
+}
+
+/// The schema of a table that lists no [fields](is_field), as a cluster table does. A column that is named like one says so.
+pub fn listing_no_fields(table: &Schema) -> SchemaRef {
+    let mut columns = table.fields().to_vec();
+    for column in columns.iter_mut().filter(|column| is_field(table, column.name())) {
+        Arc::make_mut(column).metadata_mut().insert(OWN_COLUMN, "");
+    }
+    Arc::new(Schema::new_with_metadata(columns, table.metadata().clone()))
 }
 
 /// A table's columns without the [fields](is_field) of its structs.

@@ -136,7 +136,7 @@ impl QueryEnvironment {
             }
             Some((stored, _)) => {
                 let snapshot = TableSnapshot::open(client, ReadTarget::Table(stored.into())).await?;
-                let schema = snapshot.schema();
+                let schema = tidewater_nested::listing_no_fields(&snapshot.schema());
                 snapshot.close().await;
                 Ok(schema)
             }

@@ -64,6 +64,7 @@ fn plan_over(
     let info = |name: &String| TableInfo {
         rows: None,
         char_columns: Vec::new(),
+        refused_columns: Vec::new(),
         name: name.clone(),
         schema: open(name).schema,
         size: open(name).files[0].size,

@@ -10,6 +10,9 @@ use crate::typed::TypedExpr;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Clock {
     Local,
+    /// It comes from a column that is [declared](crate::declared) as TIMESTAMP. So it is an instant, even where it is stored
+    /// without a zone. DuckDB's TIMESTAMP is local, so `AT TIME ZONE` takes the time that the table has, which is in UTC.
+    Declared,
     Unknown,
     Instant,
 }

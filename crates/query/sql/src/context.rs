@@ -160,6 +160,7 @@ impl Context {
             size: Default::default(),
             rows: None,
             char_columns: Vec::new(),
+            refused_columns: Vec::new(),
         });
     }
 

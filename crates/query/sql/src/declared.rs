@@ -32,7 +32,7 @@ impl DeclaredTimestamp {
     }
 
     /// The type that a column stands for, if it has instants and no zone. They are then in UTC.
-    pub(crate) fn instant_of(field: &Field) -> Option<DataType> {
+    pub fn instant_of(field: &Field) -> Option<DataType> {
         match (field.data_type(), Self::of(field)?) {
             (DataType::Timestamp(unit, None), Self::Instant) => Some(crate::time_zone::utc(*unit)),
             _ => None,

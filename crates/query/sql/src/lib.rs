@@ -97,6 +97,7 @@ pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
             size: ByteCount(0),
             rows: None,
             char_columns: Vec::new(),
+            refused_columns: Vec::new(),
         };
         let catalog =
             PlanningCatalog { tables: tables.into_iter().map(table).collect(), ..PlanningCatalog::default() };

@@ -257,8 +257,11 @@ fn cast(mut operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<
         WITHOUT_ZONE => coerce::cast_exactly(operand, data_type, on_failure),
         _ => coerce::cast(operand, data_type, on_failure),
     };
-    let clock =
-        if operand.storage.is_numeric() { Some(Clock::Instant) } else { Clock::of_type(to.data_type()) };
+    let clock = match (Clock::of(&operand), Clock::of_type(to.data_type())) {
+        _ if operand.storage.is_numeric() => Some(Clock::Instant),
+        (Some(Clock::Declared), Some(Clock::Local)) => Some(Clock::Declared),
+        (_, of_target) => of_target,
+    };
     let result = cast(coerce::round_for_cast(operand, to.data_type(), cast)?, to.data_type())?;
     Ok(clock.unwrap_or(Clock::Instant).given_to(result))
 }

@@ -135,4 +135,6 @@ pub struct TableInfo {
     /// The number of its rows, or a good estimate, if that is known without reading them.
     pub rows: Option<u64>,
     pub char_columns: Vec<CharColumn>,
+    /// The columns that fail every statement which reads them, as when their types conflict between files.
+    pub refused_columns: Vec<String>,
 }

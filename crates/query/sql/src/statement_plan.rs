@@ -11,10 +11,10 @@ use crate::algebra::{Columns, Plan};
 use crate::change::{AFFECTED_FILES, ChangeStep};
 use crate::column_uses::{implied, written};
 use crate::context::Context;
-use crate::declared::{self, DeclaredTimestamp};
+use crate::declared::{self, DeclaredTimestamp, declare_like};
 use crate::emit::emit;
 use crate::names::sql_type_name;
-use crate::optimize::{Estimator, optimize};
+use crate::optimize::{Estimator, TableColumns, optimize, read_only_for_ties};
 use crate::origins::{self, ColumnOrigins};
 use crate::parse::{ParsedStatement, parse};
 use crate::statement::{PlanningCatalog, StatementKind};
@@ -23,8 +23,16 @@ use crate::{bind, deferred, insert, time_zone};
 
 pub struct StatementPlan {
     statement: UntypedStatement,
+    main: EmittedPlan,
+    prerequisite: Option<(Subquery, EmittedPlan)>,
+}
+
+#[derive(Default)]
+struct EmittedPlan {
     plan: RelationalPlan,
-    prerequisite: Option<(Subquery, RelationalPlan)>,
+    /// See [`Output::declared_timestamps`].
+    declared_timestamps: Vec<Option<DeclaredTimestamp>>,
+    read_only_for_ties: TableColumns,
 }
 
 struct UntypedStatement {
@@ -45,20 +53,26 @@ impl StatementPlan {
     /// because it keeps the time zone.
     pub fn new(sql: &str, catalog: PlanningCatalog) -> Result<Self, Failure> {
         let statement = UntypedStatement::new(sql, catalog).map_err(|error| planning_failure(&error))?;
-        let mut planned = Self { statement, plan: RelationalPlan::default(), prerequisite: None };
+        let mut planned = Self { statement, main: EmittedPlan::default(), prerequisite: None };
         planned.update().map_err(|error| planning_failure(&error))?;
         Ok(planned)
     }
 
     /// While there is a [prerequisite](Self::prerequisite), this has the right columns, but must not be run.
     pub fn plan(&self) -> &RelationalPlan {
-        &self.plan
+        &self.main.plan
     }
 
     /// A plan of one row and one column, whose value must be [supplied](Self::supply) before the statement can run. There is one
     /// only if a subquery stands where planning needs a constant, as in `LIMIT (SELECT n FROM settings)`.
     pub fn prerequisite(&self) -> Option<&RelationalPlan> {
-        self.prerequisite.as_ref().map(|(_, plan)| plan)
+        self.prerequisite.as_ref().map(|(_, emitted)| &emitted.plan)
+    }
+
+    /// The columns of a table that the prerequisite, or else the plan, reads only to break ties.
+    pub fn read_only_for_ties(&self, table: usize) -> Vec<String> {
+        let next = self.prerequisite.as_ref().map_or(&self.main, |(_, emitted)| emitted);
+        next.read_only_for_ties.iter().filter(|it| it.0 == table).map(|it| it.1.clone()).collect()
     }
 
     /// Plans the statement again with the value of its prerequisite. It may then have another.
@@ -72,15 +86,21 @@ impl StatementPlan {
     }
 
     pub fn result_schema(&self) -> SchemaRef {
-        self.plan.result_schema()
+        self.plan().result_schema()
     }
 
     /// The [result's schema](Self::result_schema), with the types that a table of it must record.
     pub fn declared_schema(&self) -> SchemaRef {
-        let UntypedStatement { char_lengths, declared_timestamps, .. } = &self.statement;
+        let UntypedStatement { char_lengths, declared_timestamps, inserted_into, .. } = &self.statement;
         let mut fields = Vec::from_iter(self.result_schema().fields().iter().map(|it| it.as_ref().clone()));
-        for (field, declared) in fields.iter_mut().zip(declared_timestamps) {
-            declared.inspect(|it| it.record_in(field));
+        if let Some(table) = inserted_into {
+            fields.iter_mut().zip(table.fields()).for_each(|(field, column)| declare_like(field, column));
+            return Schema::new(fields).into();
+        }
+        for declarations in [&self.main.declared_timestamps, declared_timestamps] {
+            for (field, declared) in fields.iter_mut().zip(declarations) {
+                declared.inspect(|it| it.record_in(field));
+            }
         }
         if char_lengths.iter().any(Option::is_some) {
             for ((field, &length), origins) in fields.iter_mut().zip(char_lengths).zip(self.result_origins())
@@ -122,7 +142,7 @@ impl StatementPlan {
         let purpose = if statement.is_stored_source { Purpose::StoredSource } else { Purpose::Result };
         let (plan, mut needed) =
             statement.plan_with_stand_ins(&statement.plan, purpose(&statement.result_names))?;
-        self.plan = plan;
+        self.main = plan;
         while let Some(subquery) = needed {
             let value = datafusion_expr::Expr::ScalarSubquery(subquery.clone());
             let query = LogicalPlanBuilder::empty(true).project([value])?.build()?;
@@ -196,6 +216,7 @@ impl UntypedStatement {
         let schema = statement
             .plan_with_stand_ins(&statement.plan, Purpose::Result(&statement.result_names))?
             .0
+            .plan
             .result_schema();
         let rows =
             schema.fields().iter().map(|field| vec![field.name().clone(), sql_type_name(field.data_type())]);
@@ -228,16 +249,18 @@ impl UntypedStatement {
         &self,
         query: &LogicalPlan,
         purpose: Purpose,
-    ) -> Result<(RelationalPlan, Option<Subquery>)> {
+    ) -> Result<(EmittedPlan, Option<Subquery>)> {
         let (mut plan, mut output, needed) = self.translate(query, purpose)?;
         let estimator = Estimator::new(self.context.tables());
         let returned = Columns::from_iter(
             output.columns.iter().copied().chain(output.order.iter().map(|key| key.column)),
         );
         optimize(&mut plan, &estimator, &mut output.rel, &returned);
+        let read_only_for_ties = read_only_for_ties(&plan, &output.rel, &returned);
+        let declared_timestamps = output.declared_timestamps.clone();
         let emitted = emit(&mut plan, self.context.tables(), &Estimator::new(self.context.tables()), output)?;
         emitted.check().map_err(|failure| DataFusionError::Internal(failure.to_string()))?;
-        Ok((emitted, needed))
+        Ok((EmittedPlan { plan: emitted, declared_timestamps, read_only_for_ties }, needed))
     }
 
     fn translate(&self, query: &LogicalPlan, purpose: Purpose) -> Result<(Plan, Output, Option<Subquery>)> {

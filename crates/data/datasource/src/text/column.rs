@@ -15,6 +15,7 @@ use super::types;
 pub(super) struct ColumnParser {
     pub field: FieldRef,
     is_stated: bool,
+    is_lenient: bool,
     notation: Notation,
     zone: Option<Tz>,
 }
@@ -29,13 +30,25 @@ impl ColumnParser {
         Ok(Self {
             field: field.clone(),
             is_stated: options.stated_columns.contains(field.name()),
+            is_lenient: options.lenient_columns.contains(field.name()),
             notation: notation.map_or(Notation::Standard, |(_, notation)| *notation),
             zone: options.values.time_zone.as_ref().filter(|_| is_instant).map(parse).transpose()?,
         })
     }
 
-    /// The error is the first row whose field does not parse. A batch in the standard form is not rewritten.
+    /// The error is the first row whose field does not parse.
     pub fn parse(&self, fields: &BinaryArray, options: &ValueOptions) -> Result<ArrayRef, usize> {
+        let parsed = self.parse_all(fields, options);
+        if parsed.is_ok() || !self.is_lenient {
+            return parsed;
+        }
+        let fits = |row| self.parse_all(&BinaryArray::from_iter_values([fields.value(row)]), options).is_ok();
+        let fitting = fields.iter().enumerate().map(|(row, field)| field.filter(|_| fits(row)));
+        self.parse_all(&fitting.collect(), options)
+    }
+
+    /// A batch in the standard form is not rewritten.
+    fn parse_all(&self, fields: &BinaryArray, options: &ValueOptions) -> Result<ArrayRef, usize> {
         if matches!(self.field.data_type(), DataType::Utf8 | DataType::Binary | DataType::Null) {
             return self.parse_standard(fields.clone());
         }

@@ -123,6 +123,16 @@ pub(super) fn int96_timestamps(plain: &[u8], out: &mut Vec<i64>) -> Result<()> {
     try_each(plain, out, int96_microseconds)
 }
 
+/// Like [`int96_timestamps`], but drops any nanoseconds.
+pub(super) fn truncated_int96_timestamps(plain: &[u8], out: &mut Vec<i64>) -> Result<()> {
+    try_each(plain, out, |mut bytes: [u8; 12]| {
+        let [nanoseconds @ .., _, _, _, _] = &mut bytes;
+        let exact = i64::from_le_bytes(*nanoseconds);
+        *nanoseconds = (exact - exact % NANOSECONDS_PER_MICROSECOND).to_le_bytes();
+        int96_microseconds(bytes)
+    })
+}
+
 /// Converts an INT96 timestamp, which is nanoseconds into the day and then the Julian day, to
 /// microseconds since 1970. Only microseconds reach the years 1 and 9999 that Spark writes, and the type
 /// is chosen before any value is seen, so a value with finer digits is refused.

@@ -60,7 +60,10 @@ pub(super) fn project(
     let find = |field: &Field| {
         let mut matcher = Matcher { annotations: &annotations, options, leaves: Vec::new() };
         let column = find_file_column(&footer.columns, field.name(), options)?;
-        Ok::<_, ScanError>(ProjectedField { shape: matcher.shape(column, field)?, leaves: matcher.leaves })
+        let shape = matcher.shape(column, field)?;
+        let is_lenient = options.lenient_columns.contains(field.name());
+        matcher.leaves.iter_mut().for_each(|it| it.leaf.is_lenient = is_lenient);
+        Ok::<_, ScanError>(ProjectedField { shape, leaves: matcher.leaves })
     };
     let found = Vec::from_iter(wanted.fields().iter().map(|field| (field, find(field))));
     // The type of a column that has no values conflicts with no other.
@@ -319,8 +322,9 @@ fn find_by_name<'a>(
     };
     let is_rival =
         |other: &FileColumn| other.is_field != found.is_field && other.name.eq_ignore_ascii_case(&found.name);
-    if name.contains('.') && columns.iter().any(is_rival) {
-        return Err(ScanError::InvalidData(ambiguous_name(name)));
+    if !name.contains('.') || !columns.iter().any(is_rival) {
+        return Ok(Some(found));
     }
-    Ok(Some(found))
+    let own = columns.iter().find(|it| options.has_exact_columns() && !it.is_field && it.name == name);
+    own.map(Some).ok_or_else(|| ScanError::InvalidData(ambiguous_name(name)))
 }

@@ -58,6 +58,8 @@ pub(super) struct LeafColumn {
     /// The position of its column chunk in each row group.
     pub index: usize,
     pub physical: Type,
+    /// See [`tidewater_types::ReadOptions::lenient_columns`].
+    pub is_lenient: bool,
     /// The size of a value in bytes, for fixed-width types.
     pub width: Option<usize>,
     /// The definition level of a value that is not NULL. It is the number of optional fields on the column's path.
@@ -179,6 +181,7 @@ impl LeafColumn {
             max_definition_level: leaf.max_def_level() as u8,
             max_repetition_level: leaf.max_rep_level() as u8,
             is_half_float: *data_type == DataType::Float16,
+            is_lenient: false,
             has_sort_order: leaf.physical_type() != Type::INT96 && leaf.sort_order() != SortOrder::UNDEFINED,
             rebase: None,
         }

@@ -13,7 +13,9 @@ use tidewater_fileio::{
 };
 use tidewater_sys::look_up;
 
-use super::convert::{big_endian, decimal_from_bytes, each, int96_timestamps, narrowed};
+use super::convert::{
+    big_endian, decimal_from_bytes, each, int96_timestamps, narrowed, truncated_int96_timestamps,
+};
 use super::encodings::{
     SpilledDictionary, ValueBuffer, ValueEncoding, invalid_dictionary_index, plain_length,
 };
@@ -108,6 +110,9 @@ pub(super) fn value_decoder(
         }
         (Type::INT64 | Type::DOUBLE, _) => {
             fixed(narrow(data_type, 8), 8, |plain, _, out| each(plain, out, i64::from_le_bytes), scratch)
+        }
+        (Type::INT96, _) if leaf.is_lenient => {
+            fixed(same, 12, |plain, _, out| truncated_int96_timestamps(plain, out), scratch)
         }
         (Type::INT96, _) => fixed(same, 12, |plain, _, out| int96_timestamps(plain, out), scratch),
         _ if leaf.is_half_float => {

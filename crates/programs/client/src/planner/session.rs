@@ -241,6 +241,9 @@ impl PlannerSession {
 
     /// Returns the statement's next job, or runs it here if it is tiny.
     pub fn advance(&mut self, request: &JobRequest, memory: ByteCount) -> Result<PlannerProgress, Failure> {
+        if request.destination.table.is_some() && self.change.is_none() {
+            written_types::check_saved_names(&self.plan.result_schema())?;
+        }
         if let Some(tables) = self.tiny_inputs.take().filter(|_| !request.needs_job) {
             let request = tiny::request(request, memory);
             loop {
@@ -323,6 +326,7 @@ impl PlannerSession {
     fn scanned_tables(&self, plan: &RelationalPlan) -> Vec<InputTable> {
         let pruned = |read: &TableRead| {
             let mut table = self.tables[read.table].table.clone();
+            table.options.lenient_columns = self.plan.read_only_for_ties(read.table);
             prune(&mut table, read);
             table
         };
@@ -364,6 +368,7 @@ impl BoundTable {
             size: self.table.size(),
             rows: estimates_rows.then(|| self.estimated_rows()).flatten(),
             char_columns: self.table.char_columns.clone(),
+            refused_columns: self.table.refused_columns(),
         }
     }
 
@@ -406,7 +411,8 @@ pub(super) fn open_path(path: &str, allowed: AllowedPaths) -> Result<BoundTable,
 }
 
 fn open_stored(stored: &StoredTable, opener: &Arc<dyn FileOpener>) -> Result<BoundTable, Failure> {
-    let table = InputTable::new(InputFormat::Parquet, stored.files.clone(), decode_schema(&stored.schema)?);
+    let schema = tidewater_nested::listing_no_fields(&*decode_schema(&stored.schema)?);
+    let table = InputTable::new(InputFormat::Parquet, stored.files.clone(), schema);
     Ok(BoundTable { table, opener: opener.clone() })
 }
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use arrow::datatypes::{Field, FieldRef, Schema};
 use tidewater_lake::{ChangeIntent, LakeWriter};
 use tidewater_s3::without_passwords;
 use tidewater_sql::{DeclaredTimestamp, IfExists, StatementKind};
@@ -117,18 +117,13 @@ impl CheckedQuery {
         };
         let result = self.result_schema()?;
         // In UTC a query gives a TIMESTAMP no zone, and a lake has a type for each kind.
-        let as_declared = |(position, field): (usize, &FieldRef)| match (
-            self.summary.declared_timestamps.get(position),
-            field.data_type(),
-        ) {
-            (Some(Some(DeclaredTimestamp::Instant)), &DataType::Timestamp(unit, _)) => {
-                Field::new(field.name(), DataType::Timestamp(unit, Some(crate::UTC.into())), true).into()
-            }
-            _ => field.clone(),
+        let as_declared = |field: &FieldRef| match DeclaredTimestamp::instant_of(field) {
+            Some(instant) => Field::new(field.name(), instant, true).into(),
+            None => field.clone(),
         };
         Ok(Some(ChangeIntent {
             operation,
-            columns: Schema::new(Vec::from_iter(result.fields().iter().enumerate().map(as_declared))),
+            columns: Schema::new(Vec::from_iter(result.fields().iter().map(as_declared))),
             partition_by: self
                 .summary
                 .partition_by

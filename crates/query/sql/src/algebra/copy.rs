@@ -74,29 +74,11 @@ impl Plan {
             let reader = Rel::Shared { subplan: self.subplans.len(), columns };
             self.subplans.push(std::mem::replace(rel, reader));
         }
-        self.fix_ties(rel);
         // The new ids have the order of the old ones, which is the order in which columns break ties.
         let defined = Columns::from_iter(rel.operators().flat_map(Rel::own_columns));
         let renaming = Renaming(defined.into_iter().map(|old| (old, self.add_column_like(old))).collect());
         let mut copy = rel.clone();
         renaming.tree(&mut copy);
         (copy, renaming)
-    }
-
-    /// Makes the choices of limits and windows independent of which columns their readers need.
-    fn fix_ties(&self, rel: &mut Rel) {
-        let add_all = |ties: &mut Vec<ColumnId>, input: &Rel| {
-            let mut others = input.columns();
-            others.retain(|column| {
-                !ties.contains(column) && !crate::rules::is_unreadable(self.data_type(*column))
-            });
-            ties.extend(others);
-        };
-        match rel {
-            Rel::Window(window) => add_all(&mut window.ties, &window.input),
-            Rel::Limit(limit) => add_all(&mut limit.ties, &limit.input),
-            _ => {}
-        }
-        rel.inputs_mut().into_iter().for_each(|input| self.fix_ties(input));
     }
 }

@@ -155,6 +155,14 @@ impl Join {
     pub fn new(kind: JoinType, left: Rel, right: Rel, terms: Vec<Term>) -> Self {
         Self { kind, left, right, terms, mark: None, compared: None, estimated_rows: None }
     }
+
+    /// Whether it only adds columns to the left rows.
+    pub fn keeps_each_row_once(&self) -> bool {
+        match self.kind {
+            JoinType::Mark | JoinType::NullAwareMark | JoinType::Single => true,
+            _ => self.kind == JoinType::Left && self.right.has_at_most_one_row(),
+        }
+    }
 }
 
 impl From<Join> for Rel {
@@ -347,8 +355,24 @@ impl Rel {
         }
     }
 
-    /// Whether storing its rows for a second reader is likely to cost less than computing them again. A limit or a window
-    /// must be shared in any case, since two copies could break their ties differently.
+    /// Whether its rows come in the order of their files, whichever columns are read. A join loses that order, and every
+    /// subquery becomes one.
+    pub fn is_in_file_order(&self) -> bool {
+        let keeps_order = |operator: &Self| {
+            let mut nodes = operator.scalars().into_iter().flat_map(scalars::nodes);
+            matches!(
+                operator,
+                Self::Scan { .. }
+                    | Self::Values { .. }
+                    | Self::Map { .. }
+                    | Self::Filter { .. }
+                    | Self::Union { .. }
+            ) && nodes.all(|node| scalars::as_constant(node).is_none())
+        };
+        self.operators().all(keeps_order) && self.free_columns().is_empty()
+    }
+
+    /// Whether storing its rows for a second reader is likely to cost less than computing them again.
     pub fn is_worth_sharing(&self) -> bool {
         const MAX_COPIED_OPERATORS: usize = 32;
         self.operators().any(|it| matches!(it, Self::Aggregate(_) | Self::Window(_) | Self::Limit(_)))

@@ -11,7 +11,7 @@ use super::{ColumnId, Columns, Definition, Rel, Term, failures, scalars};
 /// A position in [`Plan::subplans`].
 pub type SubplanId = usize;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Plan {
     pub columns: Vec<ColumnDef>,
     /// Shared relations and constant subqueries. None has free columns.

@@ -390,7 +390,9 @@ impl Binder<'_> {
                 JoinOutput::Either => expressions.defer(call_of("coalesce", pair))?,
                 _ => pair[0].clone(),
             };
-            merged.push(ScopeColumn { relation: None, expr, ..left.columns[left_position].clone() });
+            let own = left.columns[left_position].clone();
+            let is_hidden = own.is_hidden || own.is_field;
+            merged.push(ScopeColumn { relation: None, expr, is_hidden, is_field: false, ..own });
         }
         if let JoinConstraint::On(condition) = constraint {
             search::find_node(&*condition, |node| earlier.hiding(crate::parse::bare_call(node)?))
@@ -477,7 +479,7 @@ fn shared_columns(left: &Scope, right: &Scope, constraint: &JoinConstraint) -> R
                 return plan_err!("USING takes the bare names of columns, unlike {name}: write ON");
             };
             let position = |side: &Scope| {
-                side.position(&[], name)?
+                side.position_for_using(name)?
                     .ok_or_else(|| plan_datafusion_err!("the USING column \"{name}\" is not on both sides"))
             };
             shared.push((position(left)?, position(right)?));

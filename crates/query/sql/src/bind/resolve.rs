@@ -24,16 +24,29 @@ pub struct Resolved<'a> {
 }
 
 /// One reading of a name: a bound value, and the fields to take from it.
-struct Reading<'p> {
+struct Reading {
     value: ast::Expr,
-    fields: &'p [Ident],
+    fields: Vec<Ident>,
 }
 
-impl<'p> Reading<'p> {
-    fn of(scope: &Scope, found: Found<'_, 'p>) -> Self {
-        let (column, fields) = scope.narrow(found);
-        Self { value: column.expr.clone(), fields }
+impl Reading {
+    fn of(scope: &Scope, (column, parts): Found) -> Self {
+        let path = column.data_type.as_ref().and_then(|whole| path_in(whole, parts));
+        let (column, fields) = scope.narrow((column, path.as_deref().unwrap_or(parts)));
+        Self { value: column.expr.clone(), fields: fields.to_vec() }
     }
+}
+
+/// Groups the parts of a name into the fields of a type. A field's own name may have dots, as `http.method` does.
+fn path_in(data_type: &DataType, parts: &[Ident]) -> Option<Vec<Ident>> {
+    if parts.is_empty() || !matches!(data_type, DataType::Struct(_)) {
+        return (parts.is_empty() || has_fields(data_type)).then(|| parts.to_vec());
+    }
+    (1..=parts.len()).find_map(|length| {
+        let name = dotted(&parts[..length]);
+        let rest = path_in(field_named(data_type, &name)?.1.data_type(), &parts[length..])?;
+        Some([vec![quoted(&name)], rest].concat())
+    })
 }
 
 impl<'a> ExprBinder<'a> {
@@ -83,11 +96,7 @@ impl<'a> ExprBinder<'a> {
     }
 
     /// Lists the readings of a name, from the innermost. Each but the last applies only if its value has fields.
-    fn readings<'p>(
-        &self,
-        parts: &'p [Ident],
-        is_in_aggregate: bool,
-    ) -> Result<(Vec<Reading<'p>>, Option<&'a Item>)> {
+    fn readings(&self, parts: &[Ident], is_in_aggregate: bool) -> Result<(Vec<Reading>, Option<&'a Item>)> {
         let first = &parts[0].value;
         let names_table = self.scopes().any(|scope| !matches!(scope.find_qualified(parts), Ok(None)));
         let gives_way =
@@ -110,7 +119,7 @@ impl<'a> ExprBinder<'a> {
                 && !(self.prefers_outer
                     && self.scopes().skip(1).any(|it| !matches!(column_in(it, parts), Ok(None))))
             {
-                let reading = Reading { value: self.only_meaning(first, item)?, fields: &parts[1..] };
+                let reading = Reading { value: self.only_meaning(first, item)?, fields: parts[1..].to_vec() };
                 own = Some((reading, item.data_type.is_some()));
                 alias = Some(item);
             }
@@ -133,15 +142,19 @@ impl<'a> ExprBinder<'a> {
 
     /// A field that a table lists may be written as one name, `"address.city"`.
     fn with_fields_apart(&self, parts: &[Ident]) -> Vec<Ident> {
-        let is_field = |part: &Ident| {
+        let is_field = |position: usize, part: &Ident| {
+            // The column that USING makes of two fields belongs to no table.
             let mut columns = self.scopes().flat_map(|scope| &scope.columns);
-            columns.find(|it| is_same_name(&it.name, &part.value)).is_some_and(|it| it.is_field)
+            let found = columns
+                .find(|it| is_same_name(&it.name, &part.value) && (position == 0 || it.relation.is_some()));
+            found.is_some_and(|it| it.is_field)
         };
-        let apart = |part: &Ident| match part.value.contains('.') && is_field(part) {
-            true => part.value.split('.').map(quoted).collect(),
-            false => vec![part.clone()],
-        };
-        parts.iter().flat_map(apart).collect()
+        let apart =
+            |(position, part): (usize, &Ident)| match part.value.contains('.') && is_field(position, part) {
+                true => part.value.split('.').map(quoted).collect(),
+                false => vec![part.clone()],
+            };
+        parts.iter().enumerate().flat_map(apart).collect()
     }
 }
 

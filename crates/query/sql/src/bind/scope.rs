@@ -127,6 +127,15 @@ impl Scope {
         Ok(matches.first().map(|(position, _)| *position))
     }
 
+    /// Like [`Self::position`], but also finds the only listed field of this name, such as `user.id`.
+    pub fn position_for_using(&self, name: &str) -> Result<Option<usize>> {
+        let is_it = |(_, it): &(usize, &ScopeColumn)| it.is_field && is_same_name(&it.name, name);
+        Ok(match Vec::from_iter(self.columns.iter().enumerate().filter(is_it))[..] {
+            [(field, _)] => self.position(&[], name)?.or(Some(field)),
+            _ => self.position(&[], name)?,
+        })
+    }
+
     /// Reads a name as a relation's, and then one of its columns'. As in Spark, the longest qualifier wins.
     pub fn find_qualified<'p>(&self, parts: &'p [Ident]) -> Result<Option<Found<'_, 'p>>> {
         let mut lengths = (1..parts.len().min(RelationName::MAX_PARTS + 1)).rev();

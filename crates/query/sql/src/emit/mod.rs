@@ -37,7 +37,7 @@ pub fn emit(
     estimator: &Estimator,
     output: Output,
 ) -> Result<RelationalPlan> {
-    let Output { rel, columns, order } = output;
+    let Output { rel, columns, order, .. } = output;
     let mut emitter =
         Emitter { plan, tables, estimator, emitted: RelationalPlan::default(), subplans: HashMap::new() };
     match limit_on_top(emitter.plan, rel) {

@@ -91,6 +91,9 @@ pub(super) fn at_time_zone(call: Call) -> Result<TypedExpr> {
         (DataType::Timestamp(unit, _), Some(Clock::Local)) => {
             time.clone().cast(&DataType::Timestamp(*unit, None))?
         }
+        (DataType::Timestamp(unit, _), Some(Clock::Declared)) => {
+            time.clone().cast(&time_zone::utc(*unit))?.cast(&DataType::Timestamp(*unit, None))?
+        }
         (DataType::Timestamp(unit, _), _) => time.clone().cast(&instant(*unit))?,
         _ => time.clone(),
     };

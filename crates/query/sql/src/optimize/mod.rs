@@ -23,6 +23,7 @@ mod prune;
 mod windows;
 
 pub use self::estimate::Estimator;
+pub use self::prune::{TableColumns, read_only_for_ties};
 use crate::algebra::{Columns, Plan, Rel};
 
 /// `needed` are the columns of `root` that the statement returns or sorts by.

@@ -1,8 +1,6 @@
 //! Removes the columns that nothing reads, and the operators that only compute such columns.
 
-use std::collections::HashMap;
-
-use tidewater_expr::relation::JoinType;
+use std::collections::{BTreeSet, HashMap};
 
 use crate::algebra::{Columns, Plan, Rel, SubplanId, scalars};
 
@@ -16,6 +14,38 @@ pub fn statement(plan: &mut Plan, root: &mut Rel, needed: &Columns) {
         }
     }
     plan.read_columns = of_subplans;
+}
+
+/// Columns of the catalog's tables, each as its table's position and its name.
+pub type TableColumns = BTreeSet<(usize, String)>;
+
+/// The columns that a pruned statement would not read if it had no ties to break.
+pub fn read_only_for_ties(plan: &Plan, root: &Rel, needed: &Columns) -> TableColumns {
+    let mut other_plan = plan.clone();
+    let mut other_root = root.clone();
+    other_plan.subplans.iter_mut().chain([&mut other_root]).for_each(forget_ties);
+    statement(&mut other_plan, &mut other_root, needed);
+    &scanned_columns(plan, root) - &scanned_columns(&other_plan, &other_root)
+}
+
+fn forget_ties(rel: &mut Rel) {
+    match rel {
+        Rel::Window(window) => window.ties.clear(),
+        Rel::Limit(limit) => limit.ties.clear(),
+        _ => {}
+    }
+    rel.inputs_mut().into_iter().for_each(forget_ties);
+}
+
+fn scanned_columns(plan: &Plan, root: &Rel) -> TableColumns {
+    let subplans = plan.subplans_below(root).into_iter().map(|subplan| &plan.subplans[subplan]);
+    let mut scanned = TableColumns::new();
+    for operator in subplans.chain([root]).flat_map(Rel::operators) {
+        if let Rel::Scan { table, columns } = operator {
+            scanned.extend(columns.iter().map(|&column| (*table, plan.name(column).into())));
+        }
+    }
+    scanned
 }
 
 fn prune(rel: &mut Rel, mut needed: Columns, of_subplans: &mut HashMap<SubplanId, Columns>) {
@@ -41,11 +71,8 @@ fn prune(rel: &mut Rel, mut needed: Columns, of_subplans: &mut HashMap<SubplanId
             is_idle = definitions.is_empty();
         }
         Rel::Join(join) => {
-            let keeps_each_row_once = match join.kind {
-                JoinType::Mark | JoinType::NullAwareMark | JoinType::Single => true,
-                _ => join.kind == JoinType::Left && join.right.has_at_most_one_row(),
-            };
-            is_idle = keeps_each_row_once && is_kept != [true] && join.right.columns().is_disjoint(&needed);
+            is_idle =
+                join.keeps_each_row_once() && is_kept != [true] && join.right.columns().is_disjoint(&needed);
         }
         Rel::Aggregate(aggregate) => aggregate.calls.retain(|call| needed.contains(&call.column)),
         Rel::Window(window) => {

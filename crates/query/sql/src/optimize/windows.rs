@@ -31,6 +31,7 @@ fn merge_with_input(upper: &mut Window) {
         |spec: &WindowSpec| spec.top.is_none().then(|| Columns::from_iter(spec.partition.iter().copied()));
     if partition(&upper.spec).is_none_or(|keys| Some(keys) != partition(&lower.spec))
         || lower.columns.iter().any(|column| reads.contains(column))
+        || !(upper.ties.is_empty() || lower.ties.is_empty() || upper.ties == lower.ties)
     {
         return;
     }

@@ -261,7 +261,10 @@ fn percentile(call: &WrittenCall, written: &[Value], filtered: &Value) -> Result
     let argument = storable(filtered)?.map(|typed| to_supported_type(typed.days_as_number(), name))?;
     let typed = match is_continuous {
         true => TypedExpr::null(&DataType::Float64)?,
-        false => TypedExpr::null(&argument.typed.storage)?.with_nominal(argument.typed.nominal.clone()),
+        false => TypedExpr {
+            clock: value.typed.clock,
+            ..TypedExpr::null(&argument.typed.storage)?.with_nominal(argument.typed.nominal.clone())
+        },
     };
     Ok(TypedCall {
         function: Function::Percentile(percentile),

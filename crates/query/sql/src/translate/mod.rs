@@ -19,7 +19,7 @@ mod windows;
 
 use std::collections::HashMap;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use datafusion_common::tree_node::TreeNodeRecursion;
 use datafusion_common::{Column, DFSchemaRef, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion_expr::{Distinct, Expr, LogicalPlan, Projection, Sort, Subquery, SubqueryAlias};
@@ -73,6 +73,8 @@ pub struct Output {
     pub rel: Rel,
     pub columns: Vec<ColumnId>,
     pub order: Vec<SortColumn>,
+    /// For each column, what its type may fail to say.
+    pub declared_timestamps: Vec<Option<DeclaredTimestamp>>,
 }
 
 /// A translated operator.
@@ -184,7 +186,11 @@ impl<'a> Translator<'a> {
                 .push(Definition { column: self.plan.add_column(name, typed.storage), scalar: typed.scalar });
         }
         let columns = definitions.iter().map(|it| it.column).collect();
-        Ok(Output { rel: rel.map(definitions), columns, order })
+        let declared = |it: &Value| {
+            (Clock::of(&it.typed) == Some(Clock::Declared)).then_some(DeclaredTimestamp::Instant)
+        };
+        let declared_timestamps = values.iter().map(declared).collect();
+        Ok(Output { rel: rel.map(definitions), columns, order, declared_timestamps })
     }
 
     fn rows(&mut self, plan: &LogicalPlan) -> Result<Rows> {
@@ -231,14 +237,7 @@ impl<'a> Translator<'a> {
         let mut values = Vec::new();
         for field in self.context.tables()[table].schema.fields() {
             let column = self.plan.add_column(field.name(), field.data_type().clone());
-            let mut typed = TypedExpr::column(column, field.data_type());
-            if let Some(in_utc) = DeclaredTimestamp::instant_of(field).filter(|_| !time_zone::is_utc()) {
-                typed = typed.cast(&in_utc)?;
-            }
-            if let Some(in_session) = time_zone::in_session(&typed.storage) {
-                typed = typed.cast(&in_session)?;
-            }
-            typed.clock = Clock::of_type(field.data_type());
+            let typed = scanned_value(column, field)?;
             columns.push(column);
             values.push(Value { typed, name: field.name().clone() });
         }
@@ -332,13 +331,15 @@ impl<'a> Translator<'a> {
         if count.is_none() && offset == 0 {
             return Ok(rows);
         }
-        // Rows that are only scanned are taken as they come, so that the scan can stop early.
         let mut ties = Vec::new();
-        if !rows.order.is_empty() || rows.rel.is_worth_sharing() {
+        if !rows.order.is_empty() {
             let can_differ = |it: &&Value| !is_unreadable(&it.typed.storage) && it.typed.value().is_none();
             for value in rows.values.iter().filter(can_differ) {
                 ties.push(self.store(&mut rows.rel, value)?.0);
             }
+        } else if !rows.rel.is_in_file_order() {
+            // Other rows are taken as they come, so that the scan can stop early.
+            ties = self.tie_columns(&limit.input, &mut rows)?;
         }
         let limit = Limit { input: rows.rel, order: rows.order.clone(), ties, limit: count, offset };
         Ok(Rows { rel: Rel::Limit(limit.into()), ..rows })
@@ -354,6 +355,20 @@ impl<'a> Translator<'a> {
             }
         }
     }
+}
+
+/// The value of a table's column, whose instants are in the session's zone.
+fn scanned_value(column: ColumnId, field: &Field) -> Result<TypedExpr> {
+    let mut typed = TypedExpr::column(column, field.data_type());
+    let mut clock = Clock::of_type(field.data_type());
+    if let Some(in_utc) = DeclaredTimestamp::instant_of(field) {
+        clock = Some(Clock::Declared);
+        typed = if time_zone::is_utc() { typed.with_nominal(in_utc) } else { typed.cast(&in_utc)? };
+    }
+    if let Some(in_session) = time_zone::in_session(&typed.storage) {
+        typed = typed.cast(&in_session)?;
+    }
+    Ok(TypedExpr { clock, ..typed })
 }
 
 fn no_columns() -> Scope {

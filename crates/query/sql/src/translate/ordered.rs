@@ -128,6 +128,7 @@ impl Translator<'_> {
             _ if call.is_distinct => AggregateFunctionRef::COLLECT_DISTINCT,
             _ => AggregateFunctionRef::COLLECT_ALL,
         };
+        let clock = value.typed.clock.filter(|_| call.name != "string_agg");
         value = value.map(|typed| match call.name {
             "string_agg" => coerce::cast(typed, &DataType::Utf8, OnFailure::Error),
             "first" | "last" => Ok(typed),
@@ -137,8 +138,9 @@ impl Translator<'_> {
         let mut typed =
             TypedExpr::null(&function.result_type(&[value.typed.storage.clone(), DataType::Binary]))?;
         if typed.storage == value.typed.storage {
-            typed = TypedExpr { clock: value.typed.clock, ..typed.with_nominal(value.typed.nominal.clone()) };
+            typed = typed.with_nominal(value.typed.nominal.clone());
         }
+        typed.clock = clock;
         let arguments = vec![value, Value { typed: key, name: format!("the order of {name}") }];
         let typed = TypedCall {
             function: Function::Plain(function),

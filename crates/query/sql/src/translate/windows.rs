@@ -25,8 +25,8 @@ const WITH_PLACES_OF_SECONDS: DataType = DataType::Decimal128(18, 6);
 
 impl Translator<'_> {
     pub(super) fn distinct_on(&mut self, distinct: &DistinctOn) -> Result<Rows> {
-        let (rows, scope) = self.input(&distinct.input)?;
-        let ties = self.tie_columns(&distinct.input, &rows);
+        let (mut rows, scope) = self.input(&distinct.input)?;
+        let ties = self.tie_columns(&distinct.input, &mut rows)?;
         let Rows { mut rel, order: mut inherited, .. } = rows;
         let partition = self.partition_keys(&mut rel, &scope, &distinct.on_expr)?;
         let order = self.sort_keys(&mut rel, &scope, distinct.sort_expr.as_deref().unwrap_or_default())?;
@@ -66,7 +66,6 @@ impl Translator<'_> {
             input => (self.rows(input)?, false),
         };
         let scope = Scope { schema: window.input.schema().clone(), values: rows.values.clone() };
-        let ties = self.tie_columns(&window.input, &rows);
         let mut windows: Vec<(WindowSpec, Vec<ColumnId>)> = Vec::new();
         for expr in &window.window_expr {
             let Expr::WindowFunction(written) = expr.clone().unalias() else {
@@ -95,7 +94,10 @@ impl Translator<'_> {
             add_call(&mut windows, partition, order, call, column);
         }
         for (spec, columns) in windows {
-            let ties = if spec.calls.iter().any(tells_peers_apart) { ties.clone() } else { Vec::new() };
+            let ties = match spec.calls.iter().any(tells_peers_apart) {
+                true => self.tie_columns(&window.input, &mut rows)?,
+                false => Vec::new(),
+            };
             rows.rel = Rel::Window(Window { input: rows.rel, spec, columns, ties }.into());
         }
         Ok((rows, has_own_order))

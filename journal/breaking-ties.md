@@ -1,0 +1,35 @@
+# Breaking ties
+
+## The problem
+
+Two statements that use one view must agree on the row that wins a tie, or archiving by one and deleting by the other loses a row (bugs 621 and 925).
+Breaking ties by every column gave that, but failed queries for columns that they never named (bug 921).
+
+## The rule
+
+The tie columns of a window or a limit are fixed when it is translated, from its input alone. They never depend on what a reader needs.
+
+| Column | Breaks ties by |
+|---|---|
+| An expression that can fail | The columns that it reads |
+| An aggregate of such a value, or a list | The keys of its group |
+| A subquery | The columns that correlate it |
+| A union of such values | Each branch's sources, and the number of the branch |
+| A column whose files disagree on its type | Nothing, since no query can read it |
+| A column of a file | Its value. If only ties read it, a value that cannot be read is NULL |
+
+The last row is safe because a statement that does read the column fails at such a value. So all statements that succeed see the same keys.
+
+A limit with an order keeps breaking ties by its selected values, as the manual has always said.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Leave out every column whose scan can fail | That is every typed column of a CSV file, so bug 621 would be back for them |
+| Break ties by file and row number | OPTIMIZE would change the winner, and no operator carries such an id |
+| Compute each failing value as NULL | `fails` halves a batch down to single rows, which is slow if most rows fail, and it cannot catch a subquery with two rows |
+| Sources, and lenient scans | Chosen |
+
+`Plan::duplicate` used to add every column to the ties of a copied relation. That is gone, since it made the winner depend on whether a relation was copied.
+Two windows are now merged only if their ties agree.
