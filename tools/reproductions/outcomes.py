@@ -502,18 +502,11 @@ def a_paused_update_restarts_beside_another(folder):
         expect(done.returncode == 0, f"expected a restart and exit 0; got {said(done)}")
 
 
-@open_bug
+@case
 def an_insert_that_was_paused_outlasts_an_update(folder):
     """An INSERT succeeds although its client was paused for 20 s while another client updated the table.
 
     Bug: 723
-    Class: MISREPORT
-    Promise: 14.3. The message says that the table was dropped or replaced, which it was not.
-    Takes: an ordinary fault: a client or gateway that is paused or cut off for over 17 s, which is less than `--leader-timeout`.
-    Cause: confirmed. An append names the version that it saw, and the catalog follows swaps from there (`Swaps::latest_of` in
-        crates/control/control/src/catalog/swaps.rs) only until that version is purged. `has_lost_race`
-        (crates/programs/client/src/statement/steps.rs) restarts every change but a plain INSERT.
-    Fix: let an append name its table's origin, which no swap changes, in place of a version.
     """
     with local_cluster(folder) as cluster, contextlib.ExitStack() as stack:
         clients = {}

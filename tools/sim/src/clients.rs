@@ -7,10 +7,10 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, ReadTarget, ReaderId,
-    UploadRequest, is_upload_given_up,
+    UploadRequest,
 };
 use tidewater_types::{
-    ByteCount, Failure, JobId, JobState, SaveMode, StoredFile, TableManifest, TableState, WorkerId,
+    ByteCount, Cause, Failure, JobId, JobState, SaveMode, StoredFile, TableManifest, TableState, WorkerId,
 };
 
 use crate::elastic;
@@ -224,7 +224,7 @@ impl Client {
     fn refused(&self, change: ChangeId, failure: &Failure, is_expected: bool) {
         let mut world = self.sim.world();
         world.recorder.count("requests refused", failure);
-        if self.deliveries == 1 || is_upload_given_up(failure) {
+        if self.deliveries == 1 || failure.cause == Cause::UploadGivenUp {
             world.checker().record_no_effect(change, "it was refused");
         }
         if !is_expected && !world.may_have_lost_majority() {
@@ -394,7 +394,7 @@ impl Client {
                 };
                 let is_expected = has_lapsed || lacked_holders(leader(&self.sim));
                 let was_cut_off = first_leader.is_some() && lacked_holders(first_leader);
-                if !is_expected && was_cut_off && may_start_again && is_upload_given_up(&failure) {
+                if !is_expected && was_cut_off && may_start_again && failure.cause == Cause::UploadGivenUp {
                     self.sim.world().recorder.count("uploads started again", id);
                     self.sim.world().checker().record_no_effect(change, "it was given up");
                     return true;

@@ -7,10 +7,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidewater_control::protocol::{
-    ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, is_lost_query,
-};
-use tidewater_types::{Failure, FailureKind, JobId, JobMetadata, JobReport, Priority, TableManifest};
+use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId};
+use tidewater_types::{Cause, Failure, FailureKind, JobId, JobMetadata, JobReport, Priority, TableManifest};
 
 use crate::Invariant;
 use crate::clients::{Client, TABLES};
@@ -94,7 +92,7 @@ impl Analyst {
     fn check_failure(&self, id: JobId, failure: &Failure) {
         let world = &mut *self.sim.world();
         let lacked_input = world.history.jobs.get(&id).is_some_and(|job| job.lacked_input);
-        let has_cause = is_lost_query(failure) || lacked_input || world.may_have_lost_majority();
+        let has_cause = failure.cause == Cause::QueryLost || lacked_input || world.may_have_lost_majority();
         if failure.kind != FailureKind::Faults || !has_cause {
             world
                 .recorder

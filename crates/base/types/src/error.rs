@@ -2,14 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ByteCount, FileId, WorkerId};
+use crate::{AttemptId, ByteCount, Cause, FileId, WorkerId};
 
 /// The reason why a job or a command failed. The message is for the user, and names the file, column or worker.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
 pub struct Failure {
     pub kind: FailureKind,
     pub message: String,
+    pub cause: Cause,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +31,16 @@ pub enum FailureKind {
 
 impl Failure {
     pub fn new(kind: FailureKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), cause: Cause::Other }
+    }
+
+    pub fn because(self, cause: Cause) -> Self {
+        Self { cause, ..self }
+    }
+
+    /// The same failure with another message, which usually quotes this one.
+    pub fn reworded(&self, message: impl Into<String>) -> Self {
+        Self { message: message.into(), ..*self }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {
@@ -111,12 +121,21 @@ impl TaskError {
         causes.iter().any(|cause| detail.contains(cause)).then_some(worker)
     }
 
+    /// The cause of a job's failure, if it ends with this error.
+    pub fn cause(&self) -> Cause {
+        match self {
+            Self::Fatal(failure) | Self::UnsuitableWorker(failure) | Self::Crashed(failure) => failure.cause,
+            Self::FileUnreadable { file, .. } => Cause::FileUnreadable(*file),
+            _ => Cause::Other,
+        }
+    }
+
     /// Converts an error in a client, which has no other worker to retry the work on.
     pub fn into_client_failure(self) -> Failure {
         match self {
             Self::Fatal(failure) | Self::UnsuitableWorker(failure) => failure,
             Self::Cancelled => Failure::new(FailureKind::Cancelled, "cancelled"),
-            fault => Failure::new(FailureKind::Faults, fault.to_string()),
+            fault => Failure::new(FailureKind::Faults, fault.to_string()).because(fault.cause()),
         }
     }
 }

@@ -7,6 +7,7 @@
 //!
 //! This crate does no I/O, reads no clock and does not depend on Arrow.
 
+mod cause;
 mod column_uses;
 mod coverage;
 mod definitions;
@@ -36,6 +37,7 @@ mod units;
 mod wave;
 pub mod zone_rules;
 
+pub use cause::Cause;
 pub use column_uses::{ColumnUse, ColumnUses};
 pub use coverage::{Coverage, CoverageOverlap};
 pub use definitions::{

@@ -11,9 +11,9 @@ pub use tidewater_consensus::{Affiliation, AffiliationState, FoundingRequest, MI
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{Build, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
-    Alert, ByteCount, Definition, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan, JobReport,
-    JobState, Member, NameChange, NameScope, QuorumRisk, SaveMode, Slowdown, Statement, TableManifest,
-    TableState, WorkerId, abbreviated,
+    Alert, ByteCount, Cause, Definition, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan,
+    JobReport, JobState, Member, NameChange, NameScope, QuorumRisk, SaveMode, Slowdown, Statement,
+    TableManifest, TableState, WorkerId, abbreviated,
 };
 
 pub use crate::fingerprint::{InputDetails, InputFingerprint, RequestFingerprint};
@@ -341,23 +341,17 @@ impl TableSummary {
     }
 }
 
-/// The refusal of a [`SaveMode::Create`]. Clients recognize its message, so that must stay the same in every release.
+/// The refusal of a [`SaveMode::Create`].
 pub fn table_exists(name: &str) -> Failure {
-    Failure::invalid(format!("the table \"{name}\" exists already"))
+    Failure::invalid(format!("the table \"{name}\" exists already")).because(Cause::Exists)
 }
-
-const CONFLICT: &str = "by another statement meanwhile, so this one changed nothing";
 
 /// The failure of a change to a table that another has overtaken. It may be run again.
 pub fn change_conflict(name: &str) -> Failure {
-    Failure::data(format!("the table \"{name}\" was changed {CONFLICT}"))
-}
-
-pub const PLANNED_TABLE_IS_GONE: &str =
-    "the table was dropped or replaced while the job was planned: run it again";
-
-pub fn is_change_conflict(failure: &Failure) -> bool {
-    failure.message.ends_with(CONFLICT)
+    let message = format!(
+        "the table \"{name}\" was changed by another statement meanwhile, so this one changed nothing"
+    );
+    Failure::data(message).because(Cause::Conflict)
 }
 
 /// Returns as much of a job's SQL or of its request id as job lists show.
@@ -366,31 +360,8 @@ pub fn listed(text: &str) -> String {
     abbreviated(text, MAX_LISTED_BYTES)
 }
 
-/// Whether a submission was refused only because the queue is full, so that its client should wait and ask again. The
-/// start of the message must stay the same in every release.
-pub fn is_queue_full(refusal: &Failure) -> bool {
-    refusal.kind == FailureKind::Refused && refusal.message.starts_with("the queue is full")
-}
-
-/// Whether a submission was refused because its `peak_disk` exceeds the free disk. The start of the message must stay the
-/// same in every release.
-pub fn is_short_of_disk(refusal: &Failure) -> bool {
-    refusal.kind == FailureKind::Refused && refusal.message.starts_with("this needs about")
-}
-
-/// Whether a [`ClientRequest::Publish`] was refused because the log has ended its upload unpublished, so that no earlier
-/// try can take effect either. The start of the message must stay the same in every release.
-pub fn is_upload_given_up(refusal: &Failure) -> bool {
-    refusal.kind == FailureKind::Faults && refusal.message.starts_with("the commit was given up")
-}
-
-const LOST_QUERY: &str = "the cluster has lost the query";
-
 /// The failure of a [`ClientRequest::SubmitQuery`] that should run again through the log.
-pub fn lost_query(cause: impl std::fmt::Display) -> Failure {
-    Failure::new(FailureKind::Faults, format!("{LOST_QUERY}: {cause}"))
-}
-
-pub fn is_lost_query(failure: &Failure) -> bool {
-    failure.kind == FailureKind::Faults && failure.message.contains(LOST_QUERY)
+pub fn lost_query(reason: impl std::fmt::Display) -> Failure {
+    Failure::new(FailureKind::Faults, format!("the cluster has lost the query: {reason}"))
+        .because(Cause::QueryLost)
 }

@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::UNIX_EPOCH;
 
-use tidewater_types::{Failure, FileStamp};
+use tidewater_types::{Cause, Failure, FileStamp};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Identifies the kernel, the mount namespace and the root folder, which together decide what a path means.
@@ -23,8 +23,6 @@ static MOUNTS: LazyLock<u32> = LazyLock::new(|| {
         ["/proc/self/ns/mnt", "/"].map(|path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino())));
     xxh3_64(format!("{boot_id:?}{inodes:?}").as_bytes()) as u32
 });
-
-const TOUCHED: &str = "if perhaps only in its owner, permissions or links";
 
 /// How a file differs from the one that was listed.
 #[derive(Debug, PartialEq)]
@@ -36,16 +34,15 @@ pub(crate) enum Change {
 
 impl Change {
     pub fn of(self, path: &str) -> Failure {
-        Failure::data(match self {
-            Self::Replaced => format!("{path} changed while the job was running"),
-            Self::Touched => format!("{path} changed while the job was running, {TOUCHED}"),
-        })
+        let changed = format!("{path} changed while the job was running");
+        match self {
+            Self::Replaced => Failure::data(changed),
+            Self::Touched => {
+                Failure::data(format!("{changed}, if perhaps only in its owner, permissions or links"))
+                    .because(Cause::FileTouched)
+            }
+        }
     }
-}
-
-/// Whether a job has failed for a file whose content may well be the same, so that it is worth planning again.
-pub fn is_touched_file(failure: &Failure) -> bool {
-    failure.message.contains(TOUCHED)
 }
 
 /// The start of a listing, which all of its files share so that a list of them packs well.

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_types::{Failure, FailureKind, JobId, TaskError, WorkerId};
+use tidewater_types::{Cause, Failure, FailureKind, JobId, TaskError, WorkerId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -73,5 +73,5 @@ pub(crate) fn no_job(id: JobId) -> Error {
 }
 
 pub(crate) fn no_table(name: &str) -> Error {
-    Failure::invalid(format!("the cluster has no table \"{name}\"")).into()
+    Failure::invalid(format!("the cluster has no table \"{name}\"")).because(Cause::Missing).into()
 }

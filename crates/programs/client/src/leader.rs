@@ -20,10 +20,10 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, MAX_OTHER_OUTCOMES,
-    REQUEST_TIMEOUT, WATCH_TIMEOUT, WorkerLiveness, is_upload_given_up,
+    REQUEST_TIMEOUT, WATCH_TIMEOUT, WorkerLiveness,
 };
 use tidewater_rpc::{Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity};
-use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind};
+use tidewater_types::{ByteCount, Cause, ClusterId, Failure, FailureKind};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -187,7 +187,7 @@ impl LeaderClient {
     pub async fn change(&self, request: &ClientRequest) -> Result<ClientReply> {
         let mut is_in_doubt = false;
         match self.call_noting_doubt(request, &mut is_in_doubt).await {
-            Err(Error::Failed(refusal)) if is_in_doubt && !is_upload_given_up(&refusal) => {
+            Err(Error::Failed(refusal)) if is_in_doubt && refusal.cause != Cause::UploadGivenUp => {
                 Err(Error::RetryRefused(refusal))
             }
             outcome => outcome,

@@ -58,7 +58,7 @@ pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     ClusterStatus, InputFingerprint, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,
-    RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, is_lost_query, listed, lost_query,
+    RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, listed, lost_query,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::{

@@ -5,10 +5,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
-    is_change_conflict, is_queue_full, is_short_of_disk,
 };
 use tidewater_planner::PlanOverrides;
-use tidewater_types::{ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, SaveMode};
+use tidewater_types::{ByteCount, Cause, Failure, FailureKind, JobId, JobMetadata, JobPlan, SaveMode};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -141,10 +140,10 @@ async fn submit_when_there_is_room(
         match client.leader.call_noting_doubt(&request, &mut is_in_doubt).await {
             Ok(ClientReply::Done) => return Ok(()),
             Ok(_) => return Err(unexpected_reply()),
-            Err(Error::Failed(refusal)) if is_queue_full(&refusal) => {}
+            Err(Error::Failed(refusal)) if refusal.cause == Cause::QueueFull => {}
             // An estimate that nearly fills the disks still keeps the job from running beside others.
             Err(Error::Failed(refusal))
-                if is_short_of_disk(&refusal) && submission.plan.peak_disk > min_disk =>
+                if refusal.cause == Cause::ShortOfDisk && submission.plan.peak_disk > min_disk =>
             {
                 submission.plan.peak_disk = ByteCount(submission.plan.peak_disk.0 / 2).max(min_disk);
                 continue;
@@ -156,7 +155,7 @@ async fn submit_when_there_is_room(
             }
             Err(Error::Failed(refusal))
                 if is_in_doubt
-                    && is_change_conflict(&refusal)
+                    && refusal.cause == Cause::Conflict
                     && let SaveMode::Swap(read) = submission.plan.destination.mode =>
             {
                 is_overtaken = client.tables().await?.iter().all(|table| table.version.0 != read.version);

@@ -12,7 +12,7 @@ use tidewater_datasource::{
 };
 use tidewater_export::DirectOutput;
 use tidewater_expr::PruningPredicate;
-use tidewater_types::{Failure, InputFormat, StoredFile, TableManifest, TableState, TaskError};
+use tidewater_types::{Cause, Failure, InputFormat, StoredFile, TableManifest, TableState, TaskError};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::lease::Lease;
@@ -20,7 +20,6 @@ use crate::output::JobOrigin;
 use crate::upload::READER_MEMORY_PER_COLUMN;
 use crate::{Client, Result, no_table, small_query, unexpected_reply};
 
-pub(crate) const RESULT_IS_GONE: &str = "has been fetched or replaced, or has expired";
 const READER_MEMORY: usize = 64 << 20;
 
 /// One version of a table, or a job's result. A lease keeps its files until the snapshot is closed or
@@ -48,7 +47,8 @@ impl TableSnapshot {
             ReadTarget::Table(name) => no_table(&name),
             ReadTarget::State(_) => Failure::data("the table has been dropped or replaced").into(),
             ReadTarget::Result(id) => {
-                Failure::data(format!("the result of job {id} {RESULT_IS_GONE}")).into()
+                let message = format!("the result of job {id} has been fetched or replaced, or has expired");
+                Failure::data(message).because(Cause::ResultGone).into()
             }
         })
     }

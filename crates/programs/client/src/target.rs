@@ -1,8 +1,8 @@
 //! The cluster table that a statement changes.
 
-use tidewater_control::protocol::{CatalogVersion, table_exists};
+use tidewater_control::protocol::CatalogVersion;
 use tidewater_sql::{IfExists, StatementKind};
-use tidewater_types::{Failure, NameScope, SaveMode};
+use tidewater_types::{Cause, Failure, NameScope, SaveMode};
 
 use crate::{Client, Error, Result, no_table};
 
@@ -22,12 +22,6 @@ impl TargetTable {
         }
     }
 
-    /// Whether a failure only means that another client has just created the table, which the statement allows.
-    pub fn was_created_meanwhile(&self, kind: &StatementKind, failure: &Failure) -> bool {
-        matches!(kind, StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. })
-            && failure.message.ends_with(&table_exists(&self.name).message)
-    }
-
     /// Carries out a statement that needs no rows, and says what happened. Returns `None` if it does need rows.
     /// The catalog checks again whether the table exists when those are published.
     pub async fn apply_without_rows(&self, kind: &StatementKind, client: &Client) -> Result<Option<String>> {
@@ -39,9 +33,7 @@ impl TargetTable {
             (StatementKind::DropTable { .. }, None) => return Err(no_table(name)),
             (StatementKind::DropTable { must_exist, .. }, _) => match client.drop_table(name).await {
                 // Another client has dropped it since it was looked up.
-                Err(Error::Failed(failure))
-                    if !must_exist && failure.message == no_table(name).to_string() =>
-                {
+                Err(Error::Failed(failure)) if !must_exist && failure.cause == Cause::Missing => {
                     format!("There is no table {name} to drop.")
                 }
                 dropped => dropped.map(|()| format!("Dropped {name}."))?,

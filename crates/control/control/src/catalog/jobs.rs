@@ -18,8 +18,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::format::{OptionalSince, Since};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport, TableState,
-    WorkerId,
+    ByteCount, Cause, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport,
+    TableState, WorkerId,
 };
 
 use super::past_writes::PastWrites;
@@ -180,13 +180,13 @@ impl Jobs {
         total <= MAX_OPEN_PLAN_BYTES && plans.all(|plan| total - plan.bytes <= plan.room_for_plans.as_usize())
     }
 
-    /// See [`crate::protocol::is_queue_full`].
     pub fn queue_full(&self, id: JobId) -> Failure {
         let count = self.open.len();
         let size = ByteCount(self.plan_bytes().0 - self.staged(id).len() as u64);
         refusal(format!(
             "the queue is full, with {count} jobs whose plans take {size}: try again when some have ended"
         ))
+        .because(Cause::QueueFull)
     }
 
     /// Returns the number of replicas that an open upload asked for.
@@ -237,10 +237,12 @@ impl Jobs {
         self.past_writes.size()
     }
 
-    /// Returns the outcome of an upload that is no longer open. See [`crate::protocol::is_upload_given_up`].
+    /// Returns the outcome of an upload that is no longer open.
     pub fn published(&self, id: JobId) -> Result<(), Failure> {
-        let given_up =
-            |_| Failure::new(FailureKind::Faults, format!("the commit was given up: {}", upload_ended(id)));
+        let given_up = |_| {
+            Failure::new(FailureKind::Faults, format!("the commit was given up: {}", upload_ended(id)))
+                .because(Cause::UploadGivenUp)
+        };
         self.outcome(id).ok_or_else(|| upload_ended(id))?.map_err(given_up)
     }
 

@@ -26,7 +26,7 @@ use tidewater_consensus::Membership;
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{FormatVersion, Since};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, FilePositions, InputFile, JobId, JobPlan,
+    ByteCount, Cause, Failure, FailureKind, FileId, FileLocation, FilePositions, InputFile, JobId, JobPlan,
     JobReport, NameScope, OutputDestination, SaveMode, StatementOutcome, WorkerId,
 };
 
@@ -360,7 +360,8 @@ impl Catalog {
         job.plan = self.jobs.complete(job.id, plan).ok_or_else(expired)?;
         if job.reads.iter().any(Option::is_some) {
             if job.reads.iter().flatten().any(|&version| self.tables.get(version).is_none()) {
-                return Err(refusal(crate::protocol::PLANNED_TABLE_IS_GONE));
+                let message = "the table was dropped or replaced while the job was planned: run it again";
+                return Err(refusal(message).because(Cause::VersionPurged));
             }
             // Splits depend on the files' holders, which change over time, so every worker must list the files at the
             // same position in the log.
@@ -423,7 +424,7 @@ impl Catalog {
                 files.as_deref().unwrap_or_default(),
             )
         {
-            ending.fail(Failure::data(conflict.message));
+            ending.fail(Failure { kind: FailureKind::Data, ..conflict });
             result = None;
         }
         let Some(job) = self.jobs.end(id, &ending, self.size_for_past_writes()) else { return };

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::format::Since;
 use tidewater_types::{
-    ByteCount, Failure, FileId, FilePositions, JobId, OutputReport, SaveMode, StoredFile, TableManifest,
-    TableState, WorkerId,
+    ByteCount, Cause, Failure, FileId, FilePositions, JobId, OutputReport, SaveMode, StoredFile,
+    TableManifest, TableState, WorkerId,
 };
 
 use super::listing::{self, MAX_REPLICAS};
@@ -305,9 +305,12 @@ impl Tables {
             (SaveMode::Append { version }, current)
                 if current != Some(self.swaps.latest_of(CatalogVersion(version))) =>
             {
+                // Once the version has been purged, swaps of it cannot be told from a replacement.
+                let is_purged = self.get(CatalogVersion(version)).is_none();
                 Err(Failure::invalid(format!(
                     "the table \"{name}\" was dropped or replaced during the insert"
-                )))
+                ))
+                .because(if is_purged { Cause::VersionPurged } else { Cause::Other }))
             }
             (SaveMode::ReplaceUnchanged(read), _) => read.check_unchanged(name, self.state_of(name)),
             _ => Ok(()),

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, MAX_MESSAGE_BYTES, ReadTarget, is_queue_full,
-    is_upload_given_up,
+    ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, MAX_MESSAGE_BYTES, ReadTarget,
 };
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::encode_oldest;
-use tidewater_types::{ByteCount, FileLocation, InputFile, JobId, JobPlan, JobReport, JobState, SaveMode};
+use tidewater_types::{
+    ByteCount, Cause, FileLocation, InputFile, JobId, JobPlan, JobReport, JobState, SaveMode,
+};
 
 use crate::client::{READER, plan};
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -153,7 +154,7 @@ fn a_job_that_waits_for_room_is_overtaken_only_by_small_plans() {
     let mut is_accepted = |submission: &JobSubmission| {
         cluster.run_for(SECOND);
         match cluster.request(ClientRequest::Submit(submission.clone())) {
-            ClientReply::Refused(refusal) if is_queue_full(&refusal) => false,
+            ClientReply::Refused(refusal) if refusal.cause == Cause::QueueFull => false,
             reply => reply == ClientReply::Done,
         }
     };
@@ -349,7 +350,7 @@ fn only_an_upload_that_is_remembered_as_unpublished_counts_as_given_up() {
     let (id, manifest) = cluster.upload(1);
     cluster.request(ClientRequest::Abandon(id));
     let is_given_up = |id| match cluster.publish(id, "scans", manifest.clone()) {
-        ClientReply::Refused(refusal) => is_upload_given_up(&refusal),
+        ClientReply::Refused(refusal) => refusal.cause == Cause::UploadGivenUp,
         reply => panic!("{reply:?}"),
     };
     assert_eq!([id, JobId(1)].map(is_given_up), [true, false]);

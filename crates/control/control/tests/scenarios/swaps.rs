@@ -1,9 +1,7 @@
 //! Tests of jobs that replace some of a table's files.
 
-use tidewater_control::protocol::{
-    ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, is_change_conflict,
-};
-use tidewater_types::{FileId, JobId, SaveMode, Statement, StatementState, TableManifest, TableState};
+use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission, LEASE_DURATION};
+use tidewater_types::{Cause, FileId, JobId, SaveMode, Statement, StatementState, TableManifest, TableState};
 
 use crate::client::{READER, plan};
 use crate::cluster::{SECOND, TestCluster};
@@ -81,7 +79,7 @@ fn a_swap_keeps_concurrent_inserts_and_refuses_another_swap() {
     let [winner, loser] = [0, 1].map(|position| swap(&mut cluster, 1000, &[position]));
     let check_conflict = |cluster: &mut TestCluster| {
         let reply = cluster.request(ClientRequest::Submit(loser.clone()));
-        assert!(matches!(&reply, ClientReply::Refused(it) if is_change_conflict(it)), "{reply:?}");
+        assert!(matches!(&reply, ClientReply::Refused(it) if it.cause == Cause::Conflict), "{reply:?}");
     };
     assert_eq!(cluster.request(ClientRequest::Submit(winner.clone())), ClientReply::Done);
     let before = insert(&mut cluster);
@@ -127,7 +125,7 @@ fn a_swap_gives_way_to_an_older_change_that_has_started_again_until_its_client_i
     run(&mut cluster, older);
     let newer = of_statement(3, swap(&mut cluster, 1, &[]));
     let reply = cluster.request(ClientRequest::Submit(newer.clone()));
-    assert!(matches!(&reply, ClientReply::Refused(it) if is_change_conflict(it)), "{reply:?}");
+    assert!(matches!(&reply, ClientReply::Refused(it) if it.cause == Cause::Conflict), "{reply:?}");
     cluster.run_for(2 * LEASE_DURATION);
     run(&mut cluster, newer);
 }

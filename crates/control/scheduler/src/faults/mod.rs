@@ -153,9 +153,9 @@ impl FaultTracker {
             TaskError::Unresponsive { peer, .. } => {
                 self.handle_link_error(execution, failed, peer, Symptom::Timeout, message, now)
             }
-            TaskError::FileUnreadable { .. } | TaskError::ObjectStoreOutage(_) => {
-                self.handle_unavailable_input(execution, failed, &message, now)
-            }
+            TaskError::FileUnreadable { .. } | TaskError::ObjectStoreOutage(_) => self
+                .handle_unavailable_input(execution, failed, &message, now)
+                .map_err(|failure| failure.because(error.cause())),
         }
     }
 
@@ -317,7 +317,7 @@ impl FaultTracker {
         let is_majority = 2 * unsuitable.len() > workers.members().count();
         if (have_all_tried && is_majority) || failures >= MAX_TASK_FAILURES {
             let ids: Vec<_> = unsuitable.keys().map(|&other| workers[other].id.to_string()).collect();
-            return Err(Failure::new(failure.kind, format!("{failure} (tried on {})", ids.join(", "))));
+            return Err(failure.reworded(format!("{failure} (tried on {})", ids.join(", "))));
         }
         hold_for_retry(execution, task, if have_all_tried { now + backoff(failures) } else { now });
         // Tasks may be long, so a worker that can run none does not wait for one of them to succeed.

@@ -8,10 +8,8 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
-use tidewater_datasource::{
-    PathOpener, build_input, is_touched_file, resolve_table, sample, scan, scan_file,
-};
-use tidewater_types::{ByteCount, InputSplits, TaskError};
+use tidewater_datasource::{PathOpener, build_input, resolve_table, sample, scan, scan_file};
+use tidewater_types::{ByteCount, Cause, InputSplits, TaskError};
 
 use crate::{MEMORY, check_refused, read};
 
@@ -91,7 +89,7 @@ fn a_file_that_keeps_its_size_and_time_is_told_apart_by_its_stamp() {
     };
     assert_eq!(failure_after(0, &|| ()), None);
     for batches in [0, 1] {
-        assert!(is_touched_file(&failure_after(batches, &|| write("t/a.csv", 2)).unwrap()));
+        assert_eq!(failure_after(batches, &|| write("t/a.csv", 2)).unwrap().cause, Cause::FileTouched);
     }
     let replace_file = || fs::rename(at("other/a.csv"), at("t/a.csv")).unwrap();
     let replace_folder = || {
@@ -100,7 +98,10 @@ fn a_file_that_keeps_its_size_and_time_is_told_apart_by_its_stamp() {
     };
     for replace in [&replace_file as &dyn Fn(), &replace_folder] {
         let failure = failure_after(0, replace).unwrap();
-        assert!(failure.message.contains("a.csv changed") && !is_touched_file(&failure), "{failure}");
+        assert!(
+            failure.message.contains("a.csv changed") && failure.cause != Cause::FileTouched,
+            "{failure}"
+        );
     }
 }
 

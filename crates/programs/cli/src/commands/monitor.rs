@@ -17,7 +17,7 @@ use tidewater_client::{
     unix_ms,
 };
 use tidewater_types::{
-    Failure, FailureKind, JobId, JobReport, JobState, Statement, StatementOutcome, StatementReport,
+    Cause, Failure, FailureKind, JobId, JobReport, JobState, Statement, StatementOutcome, StatementReport,
     TableManifest,
 };
 use tokio::time::timeout;
@@ -404,7 +404,7 @@ impl JobMonitor {
             (None, JobState::Succeeded) => Ok(()),
             (error, _) => {
                 let cause = error.clone().unwrap_or_else(|| Failure::internal("no cause was given"));
-                Err(Failure::new(cause.kind, format!("job {} failed: {cause}", self.id)).into())
+                Err(cause.reworded(format!("job {} failed: {cause}", self.id)).into())
             }
         }
     }
@@ -421,11 +421,11 @@ impl JobMonitor {
     async fn open_result(&self, client: &Client) -> tidewater_client::Result<TableSnapshot> {
         match TableSnapshot::open(client, ReadTarget::Result(self.id)).await {
             Err(tidewater_client::Error::Failed(gone))
-                if gone.kind == FailureKind::Data && !self.may_be_unlogged =>
+                if gone.cause == Cause::ResultGone && !self.may_be_unlogged =>
             {
                 let advice = "If it is still needed, run the statement again, with a new request id if it has one. That \
                               also repeats any save";
-                Err(Failure::data(format!("{gone}. {advice}")).into())
+                Err(gone.reworded(format!("{gone}. {advice}")).into())
             }
             opened => opened,
         }

@@ -11,7 +11,8 @@ use tidewater_control::protocol::{
 use tidewater_s3::without_passwords;
 use tidewater_sql::{SCHEMA, TableName};
 use tidewater_types::{
-    Definition, Failure, JobId, NameAction, NameChange, NameScope, Namespace, ObjectKind, TEMPORARY_PREFIX,
+    Cause, Definition, Failure, JobId, NameAction, NameChange, NameScope, Namespace, ObjectKind,
+    TEMPORARY_PREFIX,
 };
 
 pub(crate) use self::information_schema::information_view;
@@ -67,7 +68,9 @@ pub(crate) async fn apply(
             (format!("Renamed {name} to {to}."), format!("there is no table \"{name}\""))
         }
     };
-    let refusal = || Failure::invalid(&not_done).into();
+    let cause =
+        if matches!(change.action, NameAction::Define { .. }) { Cause::Exists } else { Cause::Missing };
+    let refusal = || Failure::invalid(&not_done).because(cause).into();
     let outcome = if (kind, &*name) == (ObjectKind::Schema, SCHEMA) {
         Err(refusal())
     } else {
@@ -90,7 +93,7 @@ pub(crate) async fn apply(
     };
     match outcome {
         Ok(()) => client.confirm_save().await.map(|_| done),
-        Err(Error::Failed(failure)) if is_optional && failure.message == not_done => {
+        Err(Error::Failed(failure)) if is_optional && failure.cause == cause => {
             Ok(format!("Nothing was changed, since {not_done}."))
         }
         Err(error) => Err(error),

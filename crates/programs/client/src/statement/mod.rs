@@ -22,8 +22,8 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use tidewater_datasource::{decode_schema, encode_schema};
-use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
-use tidewater_types::{Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
+use tidewater_sql::{ExplainMode, IfExists, StatementKind, StatementSummary};
+use tidewater_types::{Cause, Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
 
 use self::changes::LakeProgress;
 pub use self::local_result::LocalResult;
@@ -286,7 +286,8 @@ impl CheckedQuery {
     /// Whether this is a CREATE TABLE IF NOT EXISTS that has failed only because another client was faster. It has
     /// then done what it was asked to.
     pub fn was_created_meanwhile(&self, failure: &Failure) -> bool {
-        self.target.as_ref().is_some_and(|target| target.was_created_meanwhile(self.kind(), failure))
+        matches!(self.kind(), StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. })
+            && failure.cause == Cause::Exists
     }
 
     /// Counts these as its input too, since they may have reached it through a table of the cluster.

@@ -1,15 +1,14 @@
 //! Takes a bound statement from one job to the next.
 
-use tidewater_control::protocol::{PLANNED_TABLE_IS_GONE, ReadTarget, is_change_conflict, is_lost_query};
+use tidewater_control::protocol::ReadTarget;
 use tidewater_datasource::decode_schema;
 use tidewater_sql::{ExplainMode, StatementKind};
-use tidewater_types::{Failure, JobId, JobInput, OutputDestination, QuorumRisk, TableManifest, TaskError};
+use tidewater_types::{Cause, Failure, JobId, JobInput, OutputDestination, QuorumRisk, TableManifest};
 
 use super::changes::LakeProgress;
 use super::{CheckedQuery, LocalResult, PlanningTarget, QueryTable};
 use crate::planner::{Explanation, JobRequest, PlannerProgress};
 use crate::provenance::with_inputs;
-use crate::snapshot::RESULT_IS_GONE;
 use crate::upload::upload_rows;
 use crate::{Client, JobOptions, PreparedJob, Result, TableSnapshot, small_query};
 
@@ -53,7 +52,7 @@ impl CheckedQuery {
     }
 
     pub fn has_lost_job(&self, failure: &Failure) -> bool {
-        self.may_skip_log && (is_lost_query(failure) || failure.message.ends_with(RESULT_IS_GONE))
+        self.may_skip_log && matches!(failure.cause, Cause::QueryLost | Cause::ResultGone)
     }
 
     /// Starts a statement that has no jobs.
@@ -167,26 +166,21 @@ impl CheckedQuery {
         is_kept.map(drop)
     }
 
-    /// Whether [`Self::restart`] may get past the failure: its job or an intermediate result was lost, or an input file was touched,
-    /// as by `chmod`. A failure has no field for its file, but names it. It may also get past another change to the table.
+    /// Whether [`Self::restart`] may get past the failure.
     pub fn can_restart_after(&self, failure: &Failure) -> bool {
-        if self.has_lost_race(failure) {
-            return self.conflicts < MAX_CONFLICTS;
+        match failure.cause {
+            _ if self.has_lost_race(failure) => self.conflicts < MAX_CONFLICTS,
+            _ if self.restarts >= MAX_RESTARTS => false,
+            Cause::FileTouched => true,
+            Cause::FileUnreadable(file) => self.result_files.contains(&file),
+            _ => self.has_lost_job(failure),
         }
-        let unreadable = |&file| TaskError::FileUnreadable { file, detail: String::new() }.to_string();
-        self.restarts < MAX_RESTARTS
-            && (tidewater_datasource::is_touched_file(failure)
-                || self.has_lost_job(failure)
-                || self.result_files.iter().map(unreadable).any(|text| failure.message.contains(&text)))
     }
 
-    /// Across a change of leader, the version that a rival has swapped may already be purged.
+    /// After a pause or a change of leader, the version that a rival has swapped may already be purged.
     fn has_lost_race(&self, failure: &Failure) -> bool {
         let writes_rows = matches!(self.kind(), StatementKind::Change { .. } | StatementKind::Insert { .. });
-        is_change_conflict(failure)
-            || writes_rows
-                && !self.summary.lists_unread_target
-                && failure.message.ends_with(PLANNED_TABLE_IS_GONE)
+        failure.cause == Cause::Conflict || writes_rows && failure.cause == Cause::VersionPurged
     }
 
     /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed. The caller

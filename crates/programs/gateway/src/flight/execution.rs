@@ -255,7 +255,7 @@ impl JobGuard {
             self.state = Some(report.state);
             match (&report.error, report.state) {
                 (Some(cause), _) => {
-                    return Err(Failure::new(cause.kind, format!("job {id} failed: {cause}")).into());
+                    return Err(cause.reworded(format!("job {id} failed: {cause}")).into());
                 }
                 (None, JobState::Succeeded) => return Ok(report),
                 (None, _) => {}

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
-use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
+use tidewater_types::{ByteCount, Cause, Failure, FailureKind, JobId};
 
 use super::queue::Queue;
 use super::running::{RunningJob, RunningJobs};
@@ -79,7 +79,7 @@ impl Admission {
         if needed > room {
             return Err(refusal(format!(
                 "this needs about {needed} of disk, and the workers have {room} free: drop a table or add workers"
-            )));
+            )).because(Cause::ShortOfDisk));
         }
         Ok(())
     }

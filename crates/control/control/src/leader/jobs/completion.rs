@@ -65,9 +65,10 @@ pub(super) fn build(
             (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
             Ok((manifest.schema, chunked_proposal::last(cx, id, &listing::pack(&manifest.files))))
         }
-        Err(Failure { kind, mut message }) => {
-            message.truncate(message.floor_char_boundary(MAX_FAILURE_BYTES));
-            (report.state, report.error) = (JobState::Failed, Some(Failure { kind, message }));
+        Err(mut failure) => {
+            let kind = failure.kind;
+            failure.message.truncate(failure.message.floor_char_boundary(MAX_FAILURE_BYTES));
+            (report.state, report.error) = (JobState::Failed, Some(failure));
             (report.output, report.coverage) = Default::default();
             Err(kind)
         }
