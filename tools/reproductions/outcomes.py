@@ -390,17 +390,11 @@ def a_merge_can_be_retried_after_a_pruned_partition_was_added(folder):
         expect(done.returncode == 0, f"expected exit 0, as for an INSERT; got exit {done.returncode}: {' '.join(done.stderr.split())[:110]}")
 
 
-@open_bug
+@case
 def an_insert_can_be_retried_after_its_table_was_replaced(folder):
     """The retry of `INSERT … VALUES` gets its job, although the destination has been compacted since.
 
     Bug: 720
-    Class: MISREPORT
-    Promise: 9.6, 7.10, 5.3
-    Takes: plain use. Another client runs CREATE OR REPLACE TABLE or `--save` between a change and its retry.
-    Cause: confirmed. `InputDetails::change_to` (crates/control/control/src/fingerprint.rs) excuses only swaps of the destination,
-        even if the statement reads none of its rows. The retry exits with 2, which means that nothing ran.
-    Fix: leave the destination's version out of the comparison, as the manual says.
     """
     load = "INSERT INTO t VALUES (2)", "--request-id", "night"
     with database(folder) as db:
@@ -414,17 +408,11 @@ def an_insert_can_be_retried_after_its_table_was_replaced(folder):
         expect(done.returncode == 0, f"expected exit 0; got exit {done.returncode}: {' '.join(done.stderr.split())[:140]}")
 
 
-@open_bug
+@case
 def a_retry_gets_its_job_after_its_own_table_was_changed(folder):
     """The retry of a request gets the same job if only the table that it wrote has changed since.
 
     Bug: 720
-    Class: PROMISE
-    Promise: 9.6, and 7.10 and 5.3, since the retry of a request that has published exits with 2.
-    Takes: plain use. A night's steps, an INSERT and then a CREATE OR REPLACE of the same table, are run again with their ids.
-    Cause: confirmed. `InputDetails::change_to` (crates/control/control/src/fingerprint.rs) compares the destination's version, even for
-        an INSERT that reads none of its rows. `before_swaps` excuses only swaps of the very table that the first try met.
-    Fix: leave the destination's version out of the comparison, as a lake table's digest does.
     """
     with local_cluster(folder) as cluster:
         ok(run(cluster, "CREATE TABLE t AS SELECT 1 AS n"))
@@ -708,20 +696,11 @@ def a_quick_update_does_not_wait_for_a_long_insert(folder):
         expect(codes == [0] * 6, f"expected six UPDATEs of one row to exit with 0 within 30 s, and got {codes}, where None is still waiting")
 
 
-@open_bug
+@case
 def the_gateway_does_not_list_a_committed_lake_change_as_failed(folder):
     """A lake UPDATE that has committed is not listed as `failed` because it was cancelled, or its gateway stopped, during the commit.
 
     Bug: 902
-    Class: MISREPORT
-    Promise: 28.1, 5.1, 5.3 (Flight SQL has no request ids, so the list is where its user finds out whether to write again)
-    Takes: `adbc_cancel()` while the commit is on its way, or SIGTERM to a gateway whose catalog answers after its 10 s.
-        Unlike bug 713, nothing is killed: the gateway itself tells the cluster that the statement has failed
-    Cause: crates/programs/gateway/src/flight/execution.rs. After `add_result` has committed, the loop calls
-        `cancellable(abandoned, query.advance(..))`, which is biased to the cancel, so `QueryStep::Done` is never seen. queries.rs
-        then ends the tracker with `Failed`. The command consults its `PublicationRecord` here, and the gateway does not.
-    Fix: give each statement its own record, and derive its state from that. Do not cancel once the lake has the commit.
-    Seen: 3 of 3 runs
     """
     from adbc_driver_flightsql import dbapi
 

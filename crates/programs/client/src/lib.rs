@@ -54,7 +54,7 @@ pub use provenance::PathInput;
 pub use publication::{PendingPublication, PublicationRecord, PublicationState};
 pub use query::{JobIdentity, PreparedJob, unix_ms};
 pub use snapshot::TableSnapshot;
-pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryStep};
+pub use statement::{CheckedQuery, Frontend, LastStep, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     ClusterStatus, InputFingerprint, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,

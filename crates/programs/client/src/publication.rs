@@ -69,6 +69,16 @@ impl PublicationRecord {
         self.0.lock().is_published = false;
     }
 
+    /// Closes the record, and turns a failure into an unknown outcome if a change was sent before it.
+    pub fn conclude(&self, error: Error) -> Error {
+        match (error, self.close()) {
+            (Error::Failed(failure), PublicationState::Sent | PublicationState::Published) => {
+                Error::CommitUnknown(format!("{failure}, after the change was sent"))
+            }
+            (error, _) => error,
+        }
+    }
+
     /// Runs a blocking step that returns [`Error::Failed`] only if it has changed nothing.
     pub(crate) fn publish(&self, step: impl FnOnce() -> Result<()>) -> Result<()> {
         self.begin()?.end(step())

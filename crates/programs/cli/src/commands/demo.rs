@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_client::{
-    CheckedQuery, Client, JobIdentity, JobOptions, PlanOverrides, Planner, PlannerLimits, QueryEnvironment,
-    QueryStep,
+    CheckedQuery, Client, JobIdentity, JobOptions, LastStep, PlanOverrides, Planner, PlannerLimits,
+    QueryEnvironment, QueryStep,
 };
 use tidewater_datagen::{DatasetSpec, ROLLUP};
 use tidewater_types::OutputDestination;
@@ -76,7 +76,7 @@ async fn run_query(
         let mut query = CheckedQuery::check(sql, environment, Planner::new(limits)).await?;
         query.advance(client, &options).await
     };
-    let QueryStep::FinalJob(prepared) = interrupts.guard(planning).await? else {
+    let QueryStep::Last(LastStep::FinalJob(prepared)) = interrupts.guard(planning).await? else {
         unreachable!("each of the demo's queries is one job");
     };
     let name = JobIdentity::new(None);

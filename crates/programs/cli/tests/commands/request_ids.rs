@@ -119,6 +119,32 @@ fn even_a_tiny_change_is_a_job_that_a_retry_does_not_repeat() {
 }
 
 #[test]
+fn a_request_that_found_its_table_does_not_create_it_later() {
+    let cluster = Cluster::start(1);
+    let create = "CREATE TABLE IF NOT EXISTS t AS SELECT 77 AS n";
+    cluster.run(&["run", "CREATE TABLE t AS SELECT 1 AS n"]).succeeded();
+    cluster.run(&["run", create, "--request-id", "night"]).ended_with(0, "exists, so nothing ran");
+    cluster.run(&["job", "wait", "--request-id", "night"]).succeeded();
+    cluster.run(&["run", "DELETE FROM t", "--request-id", "night"]).ended_with(2, "different SQL");
+    cluster.run(&["run", "DROP TABLE t"]).succeeded();
+    cluster.run(&["run", create, "--request-id", "night"]).ended_with(0, "wrote no rows to t");
+    cluster.run(&["run", "SELECT * FROM t"]).ended_with(2, "no table");
+}
+
+#[test]
+fn a_change_is_the_same_request_whatever_has_become_of_its_table() {
+    let cluster = Cluster::start(1);
+    let fill = || cluster.run(&["run", "CREATE OR REPLACE TABLE t AS SELECT 1 AS n"]).succeeded();
+    for sql in ["UPDATE t SET n = n + 1", "INSERT INTO t SELECT * FROM t", "DELETE FROM t WHERE n = 1"] {
+        for _ in 0..2 {
+            fill();
+            cluster.run(&["run", sql, "--request-id", sql]).succeeded();
+        }
+        assert_eq!(cluster.run(&["run", "SELECT * FROM t", "--format", "csv"]).succeeded().stdout, "n\n1\n");
+    }
+}
+
+#[test]
 fn a_job_fails_at_the_time_limit_that_it_was_given() {
     let cluster = Cluster::with_memory(1, "256MiB");
     let table = endless(cluster.path(""));

@@ -140,7 +140,11 @@ impl CheckedQuery {
         {
             self.commit_to_lake(client, None).await?;
         }
-        Ok(if let LakeProgress::Done(outcome) = &self.lake { Some(outcome.clone()) } else { None })
+        Ok(self.outcome_in_lake())
+    }
+
+    pub(super) fn outcome_in_lake(&self) -> Option<String> {
+        if let LakeProgress::Done(outcome) = &self.lake { Some(outcome.clone()) } else { None }
     }
 
     pub(super) async fn commit_to_lake(

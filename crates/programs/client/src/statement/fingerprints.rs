@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use tidewater_control::protocol::{CatalogEntry, InputFingerprint, RequestFingerprint};
-use tidewater_sql::TableName;
+use tidewater_sql::{StatementKind, TableName};
 use tidewater_types::format::encode_oldest;
 use tidewater_types::{Failure, FailureKind};
 use tokio::time::{Instant, timeout_at};
@@ -21,8 +21,23 @@ use crate::{Client, JobIdentity, JobOptions, Planner, QueryEnvironment, Result, 
 const MAX_INPUT_CHECK_TIME: Duration = Duration::from_secs(30);
 
 impl CheckedQuery {
+    /// The fingerprint by which to ask whether the request is a retry.
     pub fn fingerprint(&self, options: &JobOptions) -> RequestFingerprint {
+        self.as_retry(self.fingerprint_to_record(options))
+    }
+
+    pub(super) fn fingerprint_to_record(&self, options: &JobOptions) -> RequestFingerprint {
         self.fingerprint_with(&self.found_inputs(self.bound()), options)
+    }
+
+    /// An INSERT or a change of rows is the same request whatever has become of its table.
+    fn as_retry(&self, mut fingerprint: RequestFingerprint) -> RequestFingerprint {
+        if let (StatementKind::Insert { .. } | StatementKind::Change { .. }, Some(details)) =
+            (self.kind(), &mut fingerprint.details)
+        {
+            details.destination = None;
+        }
+        fingerprint
     }
 
     /// If the statement reads `output`, returns a fingerprint that does not depend on the files there.
@@ -115,7 +130,7 @@ impl CheckedQuery {
         if let Some(first) = query.first_try.filter(|_| inputs.iter().zip(query.sources()).any(is_gone)) {
             fingerprint.options = first.options;
         }
-        Ok(fingerprint)
+        Ok(query.as_retry(fingerprint))
     }
 
     /// Finds out which tables are gone, for a statement that could not be bound.

@@ -1,7 +1,7 @@
 //! Takes a SQL statement through its steps.
 //!
 //! A [`CheckedQuery`] is parsed first, and is then *bound*: its tables are opened, and it is planned against their
-//! columns. From then on, [`CheckedQuery::advance`] returns one [`QueryStep`] after another. The caller runs each job,
+//! columns. From then on, [`CheckedQuery::run`] takes one [`QueryStep`] after another. A [`Frontend`] runs each job,
 //! because it knows how to show progress and when to cancel. Nearly every statement is one job. A tiny one has none, and the
 //! planner process computes its rows. An earlier job is needed only for a subquery whose value planning needs, as in a LIMIT,
 //! and by a change such as DELETE, which first finds the files that it affects.
@@ -9,6 +9,7 @@
 //! Its cluster tables are opened once, at one version of the catalog, and all its jobs see them as they were then.
 
 mod changes;
+mod driver;
 mod fingerprints;
 mod lake_digest;
 mod local_result;
@@ -22,13 +23,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use tidewater_datasource::{decode_schema, encode_schema};
-use tidewater_sql::{ExplainMode, IfExists, StatementKind, StatementSummary};
-use tidewater_types::{Cause, Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
+use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
+use tidewater_types::{Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
 
 use self::changes::LakeProgress;
+pub use self::driver::Frontend;
 pub use self::local_result::LocalResult;
 pub use self::planning_target::PlanningTarget;
-pub use self::steps::QueryStep;
+pub use self::steps::{LastStep, QueryStep};
 use crate::fingerprint::resolved;
 use crate::names::{NewName, Resolver};
 use crate::options::JobOptions;
@@ -281,13 +283,6 @@ impl CheckedQuery {
             destination.mode = SaveMode::ReplaceUnchanged(read);
         }
         destination
-    }
-
-    /// Whether this is a CREATE TABLE IF NOT EXISTS that has failed only because another client was faster. It has
-    /// then done what it was asked to.
-    pub fn was_created_meanwhile(&self, failure: &Failure) -> bool {
-        matches!(self.kind(), StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. })
-            && failure.cause == Cause::Exists
     }
 
     /// Counts these as its input too, since they may have reached it through a table of the cluster.

@@ -17,15 +17,20 @@ const MAX_RESTARTS: u32 = 2;
 /// How often a change starts again because another was faster. The last of a crowd loses once to each of the others.
 const MAX_CONFLICTS: u32 = 200;
 
+#[allow(clippy::large_enum_variant, reason = "nothing stores steps")]
 pub enum QueryStep {
-    /// The caller runs this job, and passes its id to [`CheckedQuery::add_result`].
+    /// The next step needs the result of this job.
     IntermediateJob(PreparedJob),
+    Last(LastStep),
+}
+
+#[allow(clippy::large_enum_variant, reason = "a statement has only one")]
+pub enum LastStep {
     /// The result of this job is the statement's.
     FinalJob(PreparedJob),
     Rows(LocalResult),
     /// The planner process computed the statement's rows, and they have been saved.
     Saved {
-        rows: u64,
         manifest: TableManifest,
         risk: Option<QuorumRisk>,
     },
@@ -39,8 +44,8 @@ impl CheckedQuery {
         self.guard(self.planner.explain(self.request(target, options)?)).await
     }
 
-    /// Lets the cluster run a small query without its log and without replicas. The caller must wait for the rows, and
-    /// [restart](Self::restart) the statement if its job [is lost](Self::has_lost_job).
+    /// Lets the cluster run a small query without its log and without replicas. The caller must wait for the rows.
+    /// The statement starts again if its job [is lost](Self::has_lost_job).
     pub fn allow_unlogged_job(&mut self) {
         self.may_skip_log =
             self.restarts == 0 && *self.kind() == StatementKind::Query && !self.bound().has_prerequisite;
@@ -70,13 +75,13 @@ impl CheckedQuery {
         if let Some(target) = &self.target
             && let Some(outcome) = target.apply_without_rows(self.kind(), client).await?
         {
-            return Ok(QueryStep::Done(outcome));
+            return Ok(QueryStep::Last(LastStep::Done(outcome)));
         }
         if let Some(outcome) = self.apply_definition(client).await? {
-            return Ok(QueryStep::Done(outcome));
+            return Ok(QueryStep::Last(LastStep::Done(outcome)));
         }
         if let Some(outcome) = self.finish_in_lake(client).await? {
-            return Ok(QueryStep::Done(outcome));
+            return Ok(QueryStep::Last(LastStep::Done(outcome)));
         }
         let target = if self.has_jobs() { PlanningTarget::of(client).await? } else { Default::default() };
         let as_of = target.as_of;
@@ -84,11 +89,11 @@ impl CheckedQuery {
         Ok(match progress {
             PlannerProgress::Rows { schema } => {
                 match (self.local_result(&schema)?, self.destination(options)) {
-                    (rows, OutputDestination { table: None, .. }) => QueryStep::Rows(rows),
+                    (rows, OutputDestination { table: None, .. }) => QueryStep::Last(LastStep::Rows(rows)),
                     (rows, destination) => {
                         let (manifest, risk) =
                             upload_rows(client, destination, rows.schema.clone(), rows.batches()).await?;
-                        QueryStep::Saved { rows: manifest.rows(), manifest, risk }
+                        QueryStep::Last(LastStep::Saved { manifest, risk })
                     }
                 }
             }
@@ -134,7 +139,7 @@ impl CheckedQuery {
                     min_disk: planned.min_disk,
                     direct_task_size: planned.direct_task_size,
                     reads,
-                    fingerprint: self.fingerprint(options),
+                    fingerprint: self.fingerprint_to_record(options),
                     as_of,
                     statement: None,
                     may_skip_log: self.may_skip_log,
@@ -143,13 +148,17 @@ impl CheckedQuery {
                 if let LakeProgress::Rewriting(target) = &mut self.lake {
                     target.stage_directly(&mut job).await?;
                 }
-                if is_final { QueryStep::FinalJob(job) } else { QueryStep::IntermediateJob(job) }
+                if is_final {
+                    QueryStep::Last(LastStep::FinalJob(job))
+                } else {
+                    QueryStep::IntermediateJob(job)
+                }
             }
         })
     }
 
     /// Gives a statement the result of its intermediate job, which has succeeded.
-    pub async fn add_result(&mut self, client: &Client, job: JobId) -> Result<()> {
+    pub(super) async fn add_result(&mut self, client: &Client, job: JobId) -> Result<()> {
         let result = TableSnapshot::open(client, ReadTarget::Result(job)).await?;
         self.result_files.extend(result.manifest().files.iter().map(|file| file.id));
         // From here on the lease keeps the files, so they go soon even if this client dies.
@@ -167,7 +176,7 @@ impl CheckedQuery {
     }
 
     /// Whether [`Self::restart`] may get past the failure.
-    pub fn can_restart_after(&self, failure: &Failure) -> bool {
+    pub(super) fn can_restart_after(&self, failure: &Failure) -> bool {
         match failure.cause {
             _ if self.has_lost_race(failure) => self.conflicts < MAX_CONFLICTS,
             _ if self.restarts >= MAX_RESTARTS => false,
@@ -183,9 +192,8 @@ impl CheckedQuery {
         failure.cause == Cause::Conflict || writes_rows && failure.cause == Cause::VersionPurged
     }
 
-    /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed. The caller
-    /// must know that the statement has published nothing, and never will.
-    pub async fn restart(&mut self, client: &Client, cause: &Failure) -> Result<()> {
+    /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed.
+    pub(super) async fn restart(&mut self, client: &Client, cause: &Failure) -> Result<()> {
         match self.has_lost_race(cause) {
             true => self.wait_for_rivals(client).await.map(|()| self.conflicts += 1)?,
             false => self.restarts += 1,

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::FutureExt;
+use futures::future::Shared;
 use tidewater_client::{
-    CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, PlanningTarget,
-    PreparedJob, QueryStep, ReadTarget, Result, StatementKind, StatementTracker, TableSnapshot,
+    CheckedQuery, Client, Error, ExplainMode, Frontend, JobIdentity, JobOptions, LastStep, LocalResult,
+    PlanningTarget, PreparedJob, PublicationRecord, PublicationState, ReadTarget, Result, StatementKind,
+    StatementTracker, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination};
 use tokio::runtime::Handle;
@@ -73,8 +75,8 @@ pub async fn describe(gateway: &Gateway, caller: &Caller, sql: String) -> Result
     schema
 }
 
-/// Returns early when `abandoned` completes, except during a submission. If that were dropped half way, the
-/// cancellation could overtake it. It sets `tracked` if the cluster should hear of the statement's outcome.
+/// Returns early when `abandoned` completes, except during a submission or a commit. If a submission were dropped half
+/// way, the cancellation could overtake it. It sets `tracked` if the cluster should hear of the statement's outcome.
 pub async fn execute(
     gateway: &Gateway,
     mut call: StatementCall,
@@ -83,116 +85,185 @@ pub async fn execute(
     tracked: &mut Option<StatementTracker>,
     abandoned: impl Future<Output = ()>,
 ) -> Result<QueryResult> {
-    let client = &gateway.client;
-    let mut abandoned = std::pin::pin!(abandoned);
-    let mut final_job = JobIdentity::new(None);
-    let mut tracker = StatementTracker::new(final_job, None, None, None)
+    let record = PublicationRecord::default();
+    let client = &gateway.client.clone().recording_to(record.clone());
+    let abandoned = abandoned.shared();
+    let final_job = JobIdentity::new(None);
+    let tracker = StatementTracker::new(final_job, None, None, None)
         .for_user(call.caller.user.name.as_deref(), call.caller.priority);
     tracker.set_sql(&call.sql);
     // A statement that is refused is listed too.
     *tracked = Some(tracker.clone());
     let mut query =
-        cancellable(&mut abandoned, check(gateway, &call.caller, std::mem::take(&mut call.sql))).await?;
+        cancellable(abandoned.clone(), check(gateway, &call.caller, std::mem::take(&mut call.sql))).await?;
     call.check(query.kind(), query.explain_mode())?;
     // Connection pools send `SELECT 1` all day, and it must not need the cluster.
     *tracked = (query.has_tables() && query.explain_mode() != ExplainMode::Plan).then(|| tracker.clone());
-    let bound = cancellable(&mut abandoned, query.bind(Some(client))).await;
+    let bound = cancellable(abandoned.clone(), query.bind(Some(client))).await;
     tracker.set_table(query.written_table());
     bound?;
-    query.allow_unlogged_job();
     let destination = OutputDestination::new(None, RESULT_REPLICAS);
-    let options = JobOptions { destination, overrides: Default::default() };
-    let explain = query.explain_mode();
-    let mut text = Vec::new();
-    if explain != ExplainMode::No {
-        let explain = async { query.explain(PlanningTarget::of(client).await?, &options).await };
-        text.push(cancellable(&mut abandoned, explain).await?.text);
-    }
-    if explain == ExplainMode::Plan {
-        query.close().await;
-        return Ok(QueryResult::Text(text.concat()));
-    }
-    let is_update = query.kind().target().is_some();
-    if query.has_jobs() {
-        *tracked = Some(tracker.clone());
-    } else if tracked.is_some() {
-        tracker.start(client);
-    }
-    let written_rows = loop {
-        let step = match cancellable(&mut abandoned, query.advance(client, &options)).await {
-            Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
-            Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
-                cancellable(&mut abandoned, query.restart(client, &failure)).await?;
-                continue;
-            }
-            step => step?,
-        };
-        let (prepared, is_final) = match step {
-            QueryStep::IntermediateJob(prepared) => (prepared, false),
-            QueryStep::FinalJob(prepared) => (prepared, true),
-            QueryStep::Saved { rows, .. } => break rows,
-            QueryStep::Done(_) => break 0,
-            QueryStep::Rows(rows) if explain == ExplainMode::No => {
-                return Ok(QueryResult::Local(rows, query.into()));
-            }
-            QueryStep::Rows(rows) => {
-                text.push(cancellable(&mut abandoned, rows.analyze()).await?);
-                break 0;
-            }
-        };
-        let changes_table = is_final && is_update;
-        if is_final {
-            job.name = final_job;
-        }
-        if is_final && only_reads(query.kind()) {
-            query.release_planner();
-        }
-        let prepared = prepared.of_statement(&tracker, !changes_table);
-        let mut outcome = job.run(client, prepared, changes_table, turn, &mut abandoned).await;
-        if outcome.is_ok() && explain == ExplainMode::No && is_final && !is_update {
-            match TableSnapshot::open(client, ReadTarget::Result(job.name.id)).await {
-                Ok(result) => return Ok(QueryResult::Stored(result.into())),
-                Err(error) => outcome = Err(error),
-            }
-        }
-        let report = match outcome {
-            Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
-            Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
-                cancellable(&mut abandoned, turn.resume().map(Ok)).await?;
-                std::mem::replace(job, JobGuard::new()).end(client).await;
-                final_job = JobIdentity::new(None);
-                tracker = tracked.insert(tracker.restarted(client, final_job.id).await).clone();
-                cancellable(&mut abandoned, query.restart(client, &failure)).await?;
-                continue;
-            }
-            report => report?,
-        };
-        if explain != ExplainMode::No {
-            text.push((gateway.describe)(&report));
-        }
-        if is_final {
-            if is_update {
-                // A saved table is not a result to release.
-                *job = JobGuard::new();
-                client.confirm_save().await?;
-            }
-            break report.output.rows;
-        }
-        match query.add_result(client, job.name.id).await {
-            Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
-                cancellable(&mut abandoned, query.restart(client, &failure)).await?
-            }
-            outcome => outcome?,
-        }
-        *job = JobGuard::new();
+    let options = &JobOptions { destination, overrides: Default::default() };
+    let mut steps = Steps {
+        gateway,
+        client,
+        options,
+        record,
+        abandoned,
+        job,
+        has_failed_job: false,
+        final_job,
+        turn,
+        tracker,
+        tracked,
+        text: Vec::new(),
     };
-    let written_rows = query.changed_rows().unwrap_or(written_rows);
+    let result = match query.run(client, options, &mut steps).await {
+        Ok(Ending::LocalRows(rows)) => return Ok(QueryResult::Local(rows, query.into())),
+        Ok(Ending::Result(result)) => Ok(result),
+        Err(error) => Err(steps.record.conclude(error)),
+    };
     query.close().await;
-    Ok(if explain == ExplainMode::No {
-        QueryResult::Updated(written_rows)
-    } else {
-        QueryResult::Text(text.join("\n"))
-    })
+    result
+}
+
+/// The gateway's part in running a statement.
+struct Steps<'a, A: Future> {
+    gateway: &'a Gateway,
+    client: &'a Client,
+    options: &'a JobOptions,
+    record: PublicationRecord,
+    abandoned: Shared<A>,
+    job: &'a mut JobGuard,
+    has_failed_job: bool,
+    final_job: JobIdentity,
+    turn: &'a mut Turn,
+    tracker: StatementTracker,
+    tracked: &'a mut Option<StatementTracker>,
+    /// The parts of the text of EXPLAIN.
+    text: Vec<String>,
+}
+
+enum Ending {
+    Result(QueryResult),
+    /// The statement must stay open until they have been read.
+    LocalRows(LocalResult),
+}
+
+impl<A: Future<Output = ()>> Steps<'_, A> {
+    async fn run_job(
+        &mut self,
+        query: &CheckedQuery,
+        job: PreparedJob,
+        changes_table: bool,
+    ) -> Result<JobReport> {
+        self.has_failed_job = true;
+        let record = changes_table.then_some(&self.record);
+        let report = self.job.run(self.client, job, record, self.turn, self.abandoned.clone()).await?;
+        if query.explain_mode() != ExplainMode::No {
+            self.text.push((self.gateway.describe)(&report));
+        }
+        Ok(report)
+    }
+}
+
+impl<A: Future<Output = ()>> Frontend for Steps<'_, A> {
+    type Outcome = Ending;
+    type Error = Error;
+
+    fn failure_in(error: &Error) -> Option<&Failure> {
+        if let Error::Failed(failure) = error { Some(failure) } else { None }
+    }
+
+    fn tracker(&self) -> &StatementTracker {
+        &self.tracker
+    }
+
+    async fn interruptible<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        tokio::select! {
+            biased;
+            () = self.abandoned.clone() => {}
+            outcome = &mut work => return outcome,
+        }
+        match self.record.close() {
+            PublicationState::NothingSent => Err(client_gone()),
+            PublicationState::Sent | PublicationState::Published => work.await,
+        }
+    }
+
+    async fn begin(&mut self, query: &mut CheckedQuery) -> Result<Option<Ending>> {
+        query.allow_unlogged_job();
+        if query.explain_mode() != ExplainMode::No {
+            let explain = async { query.explain(PlanningTarget::of(self.client).await?, self.options).await };
+            self.text = vec![self.interruptible(explain).await?.text];
+        }
+        if query.explain_mode() == ExplainMode::Plan {
+            return Ok(Some(Ending::Result(QueryResult::Text(self.text.concat()))));
+        }
+        if query.has_jobs() {
+            *self.tracked = Some(self.tracker.clone());
+        } else if self.tracked.is_some() {
+            self.tracker.start(self.client);
+        }
+        Ok(None)
+    }
+
+    async fn run_intermediate_job(&mut self, query: &CheckedQuery, job: PreparedJob) -> Result<JobId> {
+        *self.job = JobGuard::new();
+        self.run_job(query, job, false).await?;
+        self.has_failed_job = false;
+        Ok(self.job.name.id)
+    }
+
+    async fn finish(&mut self, query: &mut CheckedQuery, step: LastStep) -> Result<Ending> {
+        *self.job = JobGuard::new();
+        let is_explained = query.explain_mode() != ExplainMode::No;
+        let is_update = query.kind().target().is_some();
+        let written_rows = match step {
+            LastStep::Done(_) => 0,
+            LastStep::Saved { manifest, .. } => manifest.rows(),
+            LastStep::Rows(rows) if !is_explained => return Ok(Ending::LocalRows(rows)),
+            LastStep::Rows(rows) => {
+                let analysis = self.interruptible(rows.analyze()).await?;
+                self.text.push(analysis);
+                0
+            }
+            LastStep::FinalJob(job) => {
+                self.job.name = self.final_job;
+                if only_reads(query.kind()) {
+                    query.release_planner();
+                }
+                let report =
+                    self.run_job(query, job.of_statement(&self.tracker, !is_update), is_update).await?;
+                if is_update {
+                    // A saved table is not a result to release.
+                    *self.job = JobGuard::new();
+                    self.client.confirm_save().await?;
+                } else if !is_explained {
+                    let result =
+                        TableSnapshot::open(self.client, ReadTarget::Result(self.final_job.id)).await?;
+                    return Ok(Ending::Result(QueryResult::Stored(result.into())));
+                }
+                report.output.rows
+            }
+        };
+        Ok(Ending::Result(match is_explained {
+            true => QueryResult::Text(self.text.join("\n")),
+            false => QueryResult::Updated(query.changed_rows().unwrap_or(written_rows)),
+        }))
+    }
+
+    async fn prepare_restart(&mut self, _: &CheckedQuery, _: &Failure) -> Result<bool> {
+        if std::mem::take(&mut self.has_failed_job) {
+            cancellable(self.abandoned.clone(), self.turn.resume().map(Ok)).await?;
+            std::mem::replace(self.job, JobGuard::new()).end(self.client).await;
+            self.final_job = JobIdentity::new(None);
+            self.tracker = self.tracker.restarted(self.client, self.final_job.id).await;
+            *self.tracked = Some(self.tracker.clone());
+        }
+        Ok(true)
+    }
 }
 
 pub async fn cancellable<T>(
@@ -220,16 +291,18 @@ impl JobGuard {
         self.state.map(|_| self.name.id)
     }
 
-    /// Submits the job unless the query has been abandoned, and follows it until either of them ends.
+    /// Submits the job unless the query has been abandoned, and follows it until either of them ends. A job that changes
+    /// a table is noted in `record`.
     async fn run(
         &mut self,
         client: &Client,
         prepared: PreparedJob,
-        changes_table: bool,
+        record: Option<&PublicationRecord>,
         turn: &mut Turn,
         mut abandoned: impl Future<Output = ()> + Unpin,
     ) -> Result<JobReport> {
         cancellable(&mut abandoned, async { Ok(()) }).await?;
+        let pending = record.map(PublicationRecord::begin).transpose()?;
         self.state = Some(JobState::Queued);
         let id = self.name.id;
         let mut has_waited = false;
@@ -238,9 +311,20 @@ impl JobGuard {
                 tracing::info!(job = %id, "the queue is full, so the job waits for room");
             }
         };
-        prepared.submit(client, self.name, on_wait, &mut abandoned).await?;
-        tracing::info!(job = %self.name.id, "job submitted for a Flight SQL client");
-        cancellable(abandoned, turn.follow(self.follow(client, changes_table))).await
+        let (outcome, is_settled) = match prepared.submit(client, self.name, on_wait, &mut abandoned).await {
+            Ok(()) => {
+                tracing::info!(job = %id, "job submitted for a Flight SQL client");
+                let outcome =
+                    cancellable(abandoned, turn.follow(self.follow(client, record.is_some()))).await;
+                (outcome, self.state.is_some_and(|state| state.has_ended()))
+            }
+            Err(refusal @ Error::Failed(_)) => (Err(refusal), true),
+            Err(unknown) => (Err(unknown), false),
+        };
+        if let Some(pending) = pending.filter(|_| is_settled) {
+            pending.settle(outcome.is_ok());
+        }
+        outcome
     }
 
     /// The cluster bounds every job's time, and the client each wait for the leader.

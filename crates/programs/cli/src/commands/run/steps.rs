@@ -3,21 +3,170 @@
 use std::time::Instant;
 
 use tidewater_client::{
-    CheckedQuery, Client, ExplainMode, JobIdentity, LocalResult, OutputRequest, PlanningTarget, PreparedJob,
-    PublicationState, QueryStep,
+    CheckedQuery, Client, ExplainMode, Frontend, JobIdentity, JobOptions, LastStep, LocalResult,
+    OutputRequest, PlanningTarget, PreparedJob, StatementTracker,
 };
-use tidewater_types::{JobState, TableManifest};
+use tidewater_types::{Failure, JobId, JobState, TableManifest};
 
 use super::{PLANNING, QueryRun, run_job};
 use crate::args::DeliveryArgs;
 use crate::commands::monitor::JobMonitor;
 use crate::commands::{warn_of_quorum_risk, warn_of_single_replica};
-use crate::error::{Error, PUBLICATION, Result};
+use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
 use crate::terminal::progress::with_spinner;
 use crate::terminal::report::{describe, summary};
 use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print};
+
+/// The command's part in running a statement.
+struct Steps<'a, 'b> {
+    run: &'a mut QueryRun<'b>,
+    client: &'a Client,
+    options: &'a JobOptions,
+    interrupts: &'a Interrupts,
+}
+
+impl Frontend for Steps<'_, '_> {
+    type Outcome = ();
+    type Error = Error;
+
+    fn failure_in(error: &Error) -> Option<&Failure> {
+        if let Error::Failed(failure) = error { Some(failure) } else { None }
+    }
+
+    fn tracker(&self) -> &StatementTracker {
+        &self.run.tracker
+    }
+
+    async fn interruptible<T>(&self, work: impl Future<Output = tidewater_client::Result<T>>) -> Result<T> {
+        self.interrupts.guard(work).await
+    }
+
+    async fn planning<T>(&self, work: impl Future<Output = tidewater_client::Result<T>>) -> Result<T> {
+        self.interrupts.guard(with_spinner(PLANNING, work)).await
+    }
+
+    async fn begin(&mut self, query: &mut CheckedQuery) -> Result<Option<()>> {
+        let &mut Self { ref mut run, client, options, interrupts } = self;
+        let explain = query.explain_mode();
+        if explain != ExplainMode::No {
+            let explaining = async { query.explain(PlanningTarget::of(client).await?, options).await };
+            run.print_explanation(&interrupts.guard(with_spinner(PLANNING, explaining)).await?, explain)?;
+            if explain == ExplainMode::Plan {
+                return Ok(Some(()));
+            }
+        }
+        run.check_delivery(query)?;
+        run.path_inputs = query.path_inputs();
+        interrupts.guard(run.monitor.protect_own_input(query, options)).await?;
+        run.save = query.destination(options).table;
+        run.tracker.set_table(query.written_table().or(options.destination.table.as_deref()));
+        if run.name.repeatable {
+            if interrupts.guard(run.monitor.has_written_own_input(query, options)).await? {
+                return run.skip_published_request().map(Some);
+            }
+            let fingerprint = query.fingerprint(options);
+            run.is_retry = interrupts.guard(client.recognize(run.name.id, fingerprint)).await?;
+            if run.is_retry {
+                interrupts.guard(run.monitor.bind_to_accepted_job(client, Some(fingerprint))).await?;
+                return run
+                    .run_final_job(client, None, explain == ExplainMode::Analyze, interrupts)
+                    .await
+                    .map(Some);
+            }
+            run.monitor.bind_to_request(OutputRequest::New(fingerprint))?;
+            run.new_request = Some(fingerprint);
+        }
+        if !query.has_jobs() {
+            run.tracker.start(client);
+        }
+        if !(run.args.detach
+            || run.name.repeatable
+            || run.monitor.has_output()
+            || run.monitor.deadline().is_some())
+        {
+            query.allow_unlogged_job();
+        }
+        Ok(None)
+    }
+
+    async fn run_intermediate_job(&mut self, query: &CheckedQuery, job: PreparedJob) -> Result<JobId> {
+        let &mut Self { ref mut run, client, interrupts, .. } = self;
+        if run.name.repeatable
+            && let Some(record) = interrupts.guard(client.statement(run.name.id)).await?
+            && record.started_ms != run.tracker.started_ms()
+        {
+            run.earlier_attempt = Some(record);
+        }
+        let name = JobIdentity::new(None);
+        let delivery = DeliveryArgs { deadline: run.monitor.deadline(), ..DeliveryArgs::default() };
+        let mut monitor = JobMonitor::new(name.id, delivery).await?;
+        let outcome = run_job(client, name, Some(job), &mut monitor, interrupts).await;
+        run.monitor.record_intermediate_job(monitor.report());
+        outcome?;
+        match query.explain_mode() {
+            ExplainMode::No => note(summary(monitor.report())),
+            _ => run.print_plan(format!("\n{}", describe(monitor.report())))?,
+        }
+        Ok(name.id)
+    }
+
+    async fn finish(&mut self, query: &mut CheckedQuery, step: LastStep) -> Result<()> {
+        let &mut Self { ref mut run, client, interrupts, .. } = self;
+        let is_analyzing = query.explain_mode() == ExplainMode::Analyze;
+        match step {
+            LastStep::FinalJob(job) => {
+                run.run_final_job(client, Some(job), is_analyzing, interrupts).await?;
+                if let Some(rows) = query.changed_rows().filter(|_| !run.args.detach) {
+                    note(format!("Rows affected: {rows}."));
+                }
+            }
+            LastStep::Rows(rows) if is_analyzing && run.monitor.has_output() => {
+                let started = Instant::now();
+                interrupts.guard(run.deliver_rows(rows)).await?;
+                let analysis = LocalResult::analysis(run.monitor.report().output.rows, started);
+                run.print_plan(format!("\n{analysis}"))?;
+            }
+            LastStep::Rows(rows) if is_analyzing => {
+                run.print_plan(format!("\n{}", interrupts.guard(rows.analyze()).await?))?;
+                run.monitor.succeed_locally(None);
+            }
+            LastStep::Rows(rows) => interrupts.guard(run.deliver_rows(rows)).await?,
+            LastStep::Saved { manifest, risk } => {
+                warn_of_quorum_risk(risk);
+                run.deliver_saved(client, &manifest, interrupts).await?;
+            }
+            LastStep::Done(outcome) => {
+                note(outcome);
+                run.monitor.succeed_locally(query.changed_rows());
+            }
+        }
+        Ok(())
+    }
+
+    async fn prepare_restart(&mut self, query: &CheckedQuery, failure: &Failure) -> Result<bool> {
+        let &mut Self { ref mut run, client, options, interrupts } = self;
+        let has_failed_job = run.monitor.report().state == JobState::Failed || query.has_lost_job(failure);
+        let is_printing = run.has_begun_rows && run.monitor.format().is_some();
+        // A request id keeps the outcome of its job.
+        if is_printing || has_failed_job && run.name.repeatable {
+            return Ok(false);
+        }
+        // The cluster has no record of a lost job, so only this leads to its lines in the workers' logs.
+        let lost =
+            if query.has_lost_job(failure) { format!(" (job {})", run.name.id) } else { String::new() };
+        note(format!("Nothing was published, so the statement starts again: {failure}{lost}"));
+        if has_failed_job {
+            run.name = JobIdentity::new(None);
+            run.tracker = run.tracker.restarted(client, run.name.id).await;
+            interrupts.guard(run.monitor.restart(run.name.id, query)).await?;
+            run.tell_monitor_the_time_zone();
+        }
+        run.save.clone_from(&options.destination.table);
+        Ok(true)
+    }
+}
 
 impl QueryRun<'_> {
     pub(super) async fn run_query(
@@ -26,12 +175,9 @@ impl QueryRun<'_> {
         mut query: CheckedQuery,
         interrupts: &Interrupts,
     ) -> Result<()> {
-        let outcome = match self.run_with_restarts(client, &mut query, interrupts).await {
-            Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => {
-                note("Another client has just created the table, so nothing was saved.");
-                self.monitor.succeed_locally(None);
-                Ok(())
-            }
+        let options = &self.options();
+        let outcome = query.run(client, options, &mut Steps { run: self, client, options, interrupts }).await;
+        let outcome = match outcome {
             // Another attempt at the request may have got further.
             Err(Error::Failed(failure)) if query.changed_path().is_some() => {
                 let is_done = interrupts.until_second(self.is_lake_change_done(&mut query)).await;
@@ -41,160 +187,6 @@ impl QueryRun<'_> {
         };
         query.close().await;
         outcome
-    }
-
-    /// Runs the statement again if it loses an intermediate result before it has published or printed anything.
-    async fn run_with_restarts(
-        &mut self,
-        client: &Client,
-        query: &mut CheckedQuery,
-        interrupts: &Interrupts,
-    ) -> Result<()> {
-        let save = self.save.clone();
-        loop {
-            let failure = match self.run_steps(client, query, interrupts).await {
-                Err(Error::Failed(failure)) if query.can_restart_after(&failure) => failure,
-                outcome => return outcome,
-            };
-            let has_failed_job =
-                self.monitor.report().state == JobState::Failed || query.has_lost_job(&failure);
-            let is_printing = self.has_begun_rows && self.monitor.format().is_some();
-            // A request id keeps the outcome of its job.
-            if is_printing
-                || has_failed_job && self.name.repeatable
-                || PUBLICATION.state() != PublicationState::NothingSent
-            {
-                return Err(failure.into());
-            }
-            // The cluster has no record of a lost job, so only this leads to its lines in the workers' logs.
-            let lost =
-                if query.has_lost_job(&failure) { format!(" (job {})", self.name.id) } else { String::new() };
-            note(format!("Nothing was published, so the statement starts again: {failure}{lost}"));
-            if has_failed_job {
-                self.name = JobIdentity::new(None);
-                self.tracker = self.tracker.restarted(client, self.name.id).await;
-                interrupts.guard(self.monitor.restart(self.name.id, query)).await?;
-                self.tell_monitor_the_time_zone();
-            }
-            self.save = save.clone();
-            interrupts.guard(with_spinner(PLANNING, query.restart(client, &failure))).await?;
-        }
-    }
-
-    async fn run_steps(
-        &mut self,
-        client: &Client,
-        query: &mut CheckedQuery,
-        interrupts: &Interrupts,
-    ) -> Result<()> {
-        let options = self.options();
-        let explain = query.explain_mode();
-        if explain != ExplainMode::No {
-            let explanation = interrupts
-                .guard(with_spinner(PLANNING, async {
-                    query.explain(PlanningTarget::of(client).await?, &options).await
-                }))
-                .await?;
-            self.print_explanation(&explanation, explain)?;
-            if explain == ExplainMode::Plan {
-                return Ok(());
-            }
-        }
-        let is_analyzing = explain == ExplainMode::Analyze;
-        self.check_delivery(query)?;
-        self.path_inputs = query.path_inputs();
-        interrupts.guard(self.monitor.protect_own_input(query, &options)).await?;
-        self.save = query.destination(&options).table;
-        self.tracker.set_table(query.written_table().or(options.destination.table.as_deref()));
-        if self.name.repeatable {
-            if interrupts.guard(self.monitor.has_written_own_input(query, &options)).await? {
-                return self.skip_published_request();
-            }
-            let fingerprint = query.fingerprint(&options);
-            self.is_retry = interrupts.guard(client.recognize(self.name.id, fingerprint)).await?;
-            match self.is_retry {
-                true => {
-                    interrupts.guard(self.monitor.bind_to_accepted_job(client, Some(fingerprint))).await?
-                }
-                false => {
-                    self.monitor.bind_to_request(OutputRequest::New(fingerprint))?;
-                    self.new_request = Some(fingerprint);
-                }
-            }
-        }
-        if !query.has_jobs() {
-            self.tracker.start(client);
-        }
-        if !(self.args.detach
-            || self.name.repeatable
-            || self.monitor.has_output()
-            || self.monitor.deadline().is_some())
-        {
-            query.allow_unlogged_job();
-        }
-        while !self.is_retry {
-            match interrupts.guard(with_spinner(PLANNING, query.advance(client, &options))).await? {
-                QueryStep::IntermediateJob(job) => {
-                    if self.name.repeatable
-                        && let Some(record) = interrupts.guard(client.statement(self.name.id)).await?
-                        && record.started_ms != self.tracker.started_ms()
-                    {
-                        self.earlier_attempt = Some(record);
-                    }
-                    self.run_intermediate_job(client, query, job, interrupts).await?
-                }
-                QueryStep::FinalJob(job) => {
-                    self.run_final_job(client, Some(job), is_analyzing, interrupts).await?;
-                    if let Some(rows) = query.changed_rows().filter(|_| !self.args.detach) {
-                        note(format!("Rows affected: {rows}."));
-                    }
-                    return Ok(());
-                }
-                QueryStep::Rows(rows) if is_analyzing && self.monitor.has_output() => {
-                    let started = Instant::now();
-                    interrupts.guard(self.deliver_rows(rows)).await?;
-                    let analysis = LocalResult::analysis(self.monitor.report().output.rows, started);
-                    return self.print_plan(format!("\n{analysis}"));
-                }
-                QueryStep::Rows(rows) if is_analyzing => {
-                    self.print_plan(format!("\n{}", interrupts.guard(rows.analyze()).await?))?;
-                    self.monitor.succeed_locally(None);
-                    return Ok(());
-                }
-                QueryStep::Rows(rows) => return interrupts.guard(self.deliver_rows(rows)).await,
-                QueryStep::Saved { manifest, risk, .. } => {
-                    warn_of_quorum_risk(risk);
-                    return self.deliver_saved(client, &manifest, interrupts).await;
-                }
-                QueryStep::Done(outcome) => {
-                    note(outcome);
-                    self.monitor.succeed_locally(query.changed_rows());
-                    return Ok(());
-                }
-            }
-        }
-        self.run_final_job(client, None, is_analyzing, interrupts).await
-    }
-
-    async fn run_intermediate_job(
-        &mut self,
-        client: &Client,
-        query: &mut CheckedQuery,
-        job: PreparedJob,
-        interrupts: &Interrupts,
-    ) -> Result<()> {
-        let name = JobIdentity::new(None);
-        let delivery = DeliveryArgs { deadline: self.monitor.deadline(), ..DeliveryArgs::default() };
-        let mut monitor = JobMonitor::new(name.id, delivery).await?;
-        let job = job.of_statement(&self.tracker, true);
-        let outcome = run_job(client, name, Some(job), &mut monitor, interrupts).await;
-        self.monitor.record_intermediate_job(monitor.report());
-        outcome?;
-        match query.explain_mode() {
-            ExplainMode::No => note(summary(monitor.report())),
-            _ => self.print_plan(format!("\n{}", describe(monitor.report())))?,
-        }
-        interrupts.guard(query.add_result(client, name.id)).await
     }
 
     pub(super) async fn deliver_rows(&mut self, rows: LocalResult) -> Result<()> {
@@ -271,6 +263,9 @@ impl QueryRun<'_> {
                 let copies = self.monitor.report().output.copies;
                 let made = count(copies.into(), "replica");
                 note(match self.is_retry {
+                    true if self.monitor.report().output.rows == 0 => {
+                        format!("That job wrote no rows to {table}. This run did not save it again.")
+                    }
                     true => format!("That job saved {table}, in {made}. This run did not save it again."),
                     false if copies == 0 => format!("Saved as {table}."),
                     false => format!("Saved as {table}, in {made}."),
