@@ -573,17 +573,11 @@ def a_result_that_nobody_received_is_not_shown_as_succeeded(folder):
         expect(state("closed.json", writer) != "succeeded", "no byte was delivered, and the report's state is 'succeeded'")
 
 
-@open_bug
+@case
 def the_id_of_a_lake_change_is_refused_for_another_request(folder):
     """A request id that has changed a Delta table is refused with other SQL or another --table, and publishes nothing more.
 
     Bug: 727
-    Class: PROMISE
-    Promise: 5.1, 5.2, 9.5
-    Takes: plain use. In the other order, or between two cluster tables, the second request is refused.
-    Cause: confirmed. Only the lake table records such an id (`bind_to_lake` in crates/programs/client/src/statement/changes.rs). Its jobs
-        have random ids, so `Catalog::check_retry` (crates/control/control/src/catalog/mod.rs) has no fingerprint to compare.
-    Fix: register every request id and its fingerprint with the cluster before the statement's first job, whichever sink commits it.
     """
     with local_cluster(folder) as cluster:
         ok(run(cluster, "SELECT 0 AS n", "--output", folder / "lake", "--output-format", "delta"))

@@ -61,7 +61,31 @@ pub enum InputFingerprint {
     Unreadable,
 }
 
+/// The part of a fingerprint that depends only on what the user wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RequestText {
+    sql: u32,
+    destination: u32,
+    path: u32,
+}
+
+impl RequestText {
+    pub fn difference_to(self, retry: Self) -> Option<&'static str> {
+        if self.sql != retry.sql {
+            Some("had different SQL")
+        } else if self.destination != retry.destination {
+            Some("had a different --save or --replicas")
+        } else {
+            (self.path != retry.path).then_some("had a different --table")
+        }
+    }
+}
+
 impl RequestFingerprint {
+    pub(crate) fn text(&self) -> RequestText {
+        RequestText { sql: self.sql, destination: self.destination, path: self.path }
+    }
+
     /// Refuses `retry` unless it asks for the same as this request, which became `job`. `result` is the
     /// version of the table that the job published, if that still exists. `outcome` is `None` while the job is open,
     /// and `delivery` while its statement is.
@@ -73,14 +97,10 @@ impl RequestFingerprint {
         outcome: Option<Outcome>,
         delivery: Option<StatementOutcome>,
     ) -> Result<(), Failure> {
-        let difference = if self.sql != retry.sql {
-            "had different SQL"
-        } else if self.destination != retry.destination {
-            "had a different --save or --replicas"
+        let difference = if let Some(difference) = self.text().difference_to(retry.text()) {
+            difference
         } else if self.options != retry.options {
             "had different planner options, or used a view or a macro that has changed since"
-        } else if self.path != retry.path {
-            "had a different --table"
         } else if let Some(change) = self.input_change_to(retry, result) {
             change
         } else {

@@ -133,6 +133,28 @@ pub enum ClientRequest {
     /// Returns [`ClientReply::Resolved`] with all that these names may mean, at one version of the catalog.
     #[serde(serialize_with = "Since::<13>::variant")]
     Resolve(NameLookup),
+    /// Returns [`ClientReply::Done`], or a refusal as each [`ClaimStep`] says.
+    #[serde(serialize_with = "Since::<13>::variant")]
+    Claim(Box<ClaimRequest>),
+}
+
+/// A step of one attempt at a request that has work to do before, or in place of, the job with its id.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClaimRequest {
+    pub id: JobId,
+    /// The attempt's [`Statement::started_ms`].
+    pub attempt: u64,
+    pub step: ClaimStep,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClaimStep {
+    /// Comes before the first job. It is refused if a different request has the id.
+    Begin(RequestFingerprint),
+    /// Comes before a commit to a lake table. Like the job with the request's id, it is refused to a revoked attempt.
+    Commit,
+    /// Comes before a failure is reported, and revokes the other attempts. It is refused if one of them may have committed.
+    GiveUp,
 }
 
 /// `id` and `as_of` are as in [`ClientRequest::DropTable`].

@@ -5,7 +5,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, ClusterStatus, JobSummary, Overview, RequestFingerprint, TableSummary,
+    ClaimRequest, ClaimStep, ClientReply, ClientRequest, ClusterStatus, JobSummary, Overview,
+    RequestFingerprint, TableSummary,
 };
 use tidewater_rpc::Credentials;
 use tidewater_storage::ReplicaClient;
@@ -28,7 +29,7 @@ pub struct Client {
     pub(crate) leader: Arc<LeaderClient>,
     pub(crate) replicas: ReplicaClient,
     pub(crate) record: PublicationRecord,
-    pub(crate) has_name_rules: Arc<AtomicBool>,
+    pub(crate) has_format_13: Arc<AtomicBool>,
 }
 
 /// Whether `id` is that of an attempt at a request that ends in its client, so that no job will have it.
@@ -56,7 +57,7 @@ impl Client {
     ) -> Self {
         let leader = Arc::new(LeaderClient::new(addresses, cluster, leader_timeout, credentials));
         let replicas = ReplicaClient::new(leader.dialer.clone(), Handle::current());
-        Self { leader, replicas, record: PublicationRecord::default(), has_name_rules: Arc::default() }
+        Self { leader, replicas, record: PublicationRecord::default(), has_format_13: Arc::default() }
     }
 
     /// Records there each table that this client uploads or drops. A job's save is for whoever follows the job to record.
@@ -198,6 +199,19 @@ impl Client {
             ClientReply::NotFound => Ok(false),
             _ => Err(unexpected_reply()),
         }
+    }
+
+    /// A cluster records claims only once it has format version 13.
+    pub(crate) async fn claim(&self, request: ClaimRequest) -> Result<()> {
+        if !self.has_format_13().await? {
+            return Ok(());
+        }
+        self.leader.call(&ClientRequest::Claim(request.into())).await.map(drop)
+    }
+
+    /// Keeps the other attempts at a request that have begun from committing. It fails if that is too late.
+    pub async fn give_up_request(&self, id: JobId, attempt: u64) -> Result<()> {
+        self.claim(ClaimRequest { id, attempt, step: ClaimStep::GiveUp }).await
     }
 
     /// Returns the fingerprint of the request that became this job. It is `None` if the job is not known or has no

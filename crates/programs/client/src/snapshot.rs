@@ -115,7 +115,7 @@ impl TableSnapshot {
 
     /// Opens a table as it was when its name was resolved. Returns `None` if that state is no longer to be had.
     pub(crate) async fn open_at(client: &Client, name: &str, state: TableState) -> Result<Option<Self>> {
-        let what = match client.has_name_rules().await? {
+        let what = match client.has_format_13().await? {
             true => ReadTarget::State(state),
             false => ReadTarget::Table(name.into()),
         };

@@ -13,7 +13,7 @@ use tidewater_types::{
 
 use super::ReplicaMove;
 use crate::crash::CrashReport;
-use crate::protocol::{CatalogVersion, NameRequest, RequestFingerprint};
+use crate::protocol::{CatalogVersion, ClaimRequest, NameRequest, RequestFingerprint};
 
 /// Clients retry their requests, so every command must be idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +80,8 @@ pub(crate) enum CatalogCommand {
     DismissAlertsOf(JobId),
     #[serde(serialize_with = "Since::<12>::variant")]
     ChangeName(Box<NameRequest>),
+    #[serde(serialize_with = "Since::<13>::variant")]
+    Claim(Box<ClaimRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -154,6 +156,7 @@ impl CatalogCommand {
                 | Self::RecordStarts(_)
                 | Self::RecordStatement(_)
                 | Self::DismissAlertsOf(_)
+                | Self::Claim(_)
         )
     }
 }

@@ -29,7 +29,7 @@ use crate::protocol::{
     CatalogVersion, LEASE_DURATION, MAX_MESSAGE_BYTES, MAX_OTHER_OUTCOMES, RequestFingerprint,
 };
 
-const MAX_NAMED_OUTCOMES: usize = 8192;
+pub(super) const MAX_NAMED_OUTCOMES: usize = 8192;
 const MAX_OLDER_WRITES: usize = 1024;
 const MAX_REPORTS: usize = 256;
 const MAX_REPORT_BYTES: usize = 256 << 10;

@@ -5,6 +5,7 @@
 //! only refuse requests early, and the checks that guarantee correctness are the ones here. A short job that
 //! loses no worker costs two log entries, and its tasks cost none.
 
+mod claims;
 mod command;
 mod definitions;
 mod jobs;
@@ -30,6 +31,7 @@ use tidewater_types::{
     JobReport, NameScope, OutputDestination, SaveMode, StatementOutcome, WorkerId,
 };
 
+use self::claims::Claims;
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
 pub(crate) use self::definitions::Definitions;
 pub(crate) use self::jobs::{Jobs, OpenJob, Outcome, PlanSize};
@@ -57,6 +59,8 @@ pub(crate) struct Catalog {
     pub statements: Statements,
     #[serde(with = "Since::<12>")]
     pub definitions: Definitions,
+    #[serde(with = "Since::<13>")]
+    pub claims: Claims,
 }
 
 /// The effects of a command that the leader and worker roles react to.
@@ -142,6 +146,7 @@ impl Catalog {
             CatalogCommand::ChangeName(request) => {
                 return self.change_name(*request);
             }
+            CatalogCommand::Claim(request) => self.claim(*request),
             CatalogCommand::Release(job) => {
                 self.tables.release(job);
                 Ok(())
@@ -332,6 +337,7 @@ impl Catalog {
             _ if self.jobs.knows(id) => {
                 Err(Failure::invalid(format!("the id {id} belongs to another request")))
             }
+            (_, Some(retry)) => self.claims.check_request(id, retry).map(|()| false),
             _ => Ok(false),
         }
     }
@@ -379,7 +385,9 @@ impl Catalog {
         self.check_only_swap(&job.destination)?;
         let id = job.id;
         let statement = job.metadata.statement.take();
+        statement.iter().try_for_each(|attempt| self.claims.check_not_revoked(id, attempt.started_ms))?;
         self.jobs.accept(job, self.version)?;
+        self.claims.remove(id);
         if let Some(statement) = statement {
             self.statements.job_accepted(id, *statement, &mut self.jobs);
         }

@@ -23,7 +23,8 @@ use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, bo
 use crate::context::ControlContext;
 use crate::message::{ElasticCommand, WorkerCommand};
 use crate::protocol::{
-    CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest, listed,
+    CatalogVersion, ClaimStep, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId,
+    UploadRequest, listed,
 };
 
 const MAX_COPYSETS: u32 = 4096;
@@ -191,6 +192,13 @@ impl RequestHandler<'_> {
                     return Err(Failure::invalid("a definition may take 48 KiB: divide it into several"));
                 }
                 propose(cx, &CatalogCommand::ChangeName(request.clone()), None, None)
+            }
+            ClientRequest::Claim(request) => {
+                let is_used = cx.catalog.claims.has(request.id) || cx.catalog.jobs.knows(request.id);
+                match request.step {
+                    ClaimStep::GiveUp if !is_used => RequestAction::IfCurrent(ClientReply::Done),
+                    _ => propose(cx, &CatalogCommand::Claim(request.clone()), None, None),
+                }
             }
             ClientRequest::KeepSchema(name) => {
                 self.leases.renew_schema(cx, name);

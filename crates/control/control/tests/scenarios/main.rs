@@ -1,6 +1,7 @@
 //! Scripted scenarios on virtual time, each of which tests one rule. The simulator searches for unexpected
 //! failures, and these tests state what should happen and how soon.
 
+mod claims;
 mod client;
 mod cluster;
 mod elastic;

@@ -122,7 +122,14 @@ impl OtherAttempts<'_> {
             Some(JobState::Succeeded) => Some(format!("job {id} has the same request id and has succeeded")),
             Some(JobState::Failed) => None,
             Some(JobState::Queued | JobState::Running) => Some(is_running(id)),
-            None => open.map(is_running).or_else(|| attempts.iter().find_map(describe)),
+            None => match open.map(is_running).or_else(|| attempts.iter().find_map(describe)) {
+                // An attempt that is only paused must not commit once this one has reported a failure.
+                None => match client.give_up_request(id, self.tracker.started_ms()).await {
+                    Err(tidewater_client::Error::Failed(too_late)) => Some(too_late.message),
+                    given_up => given_up.map(|()| None)?,
+                },
+                found => found,
+            },
         })
     }
 }

@@ -76,7 +76,7 @@ pub(crate) async fn apply(
     } else {
         let scope = match kind.namespace() {
             Namespace::Relations => spell_as_stored(&mut change, is_temporary, names, environment)?,
-            Namespace::Schemas if !client.has_name_rules().await? => {
+            Namespace::Schemas if !client.has_format_13().await? => {
                 client.list_names(Some(vec![name.clone()])).await?.check_schema_name(&name)?;
                 Some(NameScope::Either)
             }

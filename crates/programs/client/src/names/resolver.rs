@@ -172,18 +172,18 @@ impl Client {
         Ok(OutputDestination { scope, ..OutputDestination::new(Some(name), replicas) })
     }
 
-    /// Whether the cluster has format version 13, in which its leader resolves names and its catalog checks them.
-    pub(crate) async fn has_name_rules(&self) -> Result<bool> {
-        if !self.has_name_rules.load(Ordering::Relaxed)
+    /// Whether the cluster has format version 13, in which its catalog resolves and checks names, and records claims.
+    pub(crate) async fn has_format_13(&self) -> Result<bool> {
+        if !self.has_format_13.load(Ordering::Relaxed)
             && self.cluster().await?.cluster_version >= FormatVersion(13)
         {
-            self.has_name_rules.store(true, Ordering::Relaxed);
+            self.has_format_13.store(true, Ordering::Relaxed);
         }
-        Ok(self.has_name_rules.load(Ordering::Relaxed))
+        Ok(self.has_format_13.load(Ordering::Relaxed))
     }
 
     pub(super) async fn resolve(&self, lookup: &NameLookup) -> Result<CatalogExcerpt> {
-        if !self.has_name_rules().await? {
+        if !self.has_format_13().await? {
             return self.list_names(Some(lookup.candidates())).await;
         }
         match self.leader.call(&ClientRequest::Resolve(lookup.clone())).await? {

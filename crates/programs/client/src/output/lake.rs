@@ -38,6 +38,13 @@ pub(crate) struct WrittenSwap {
     folder: PathBuf,
 }
 
+impl WrittenSwap {
+    pub async fn discard(&self) {
+        let folder = self.folder.clone();
+        _ = tokio::task::spawn_blocking(move || remove_folder(&folder)).await;
+    }
+}
+
 pub(crate) async fn open_lake_table(path: &str, allowed: &AllowedPaths) -> Result<Option<LakeWriter>> {
     let (path, allowed) = (path.to_owned(), allowed.clone());
     run_blocking(move || Ok(LakeWriter::open(&path, &allowed)?)).await
@@ -145,7 +152,7 @@ impl LakeTarget {
     /// Returns the digest that another attempt has recorded, if one was faster. `planner` has the statement.
     pub async fn commit(
         &self,
-        WrittenSwap { swap, read, folder, .. }: &WrittenSwap,
+        written @ WrittenSwap { swap, read, .. }: &WrittenSwap,
         planner: &Planner,
         record: &PublicationRecord,
     ) -> Result<Option<i64>> {
@@ -178,8 +185,7 @@ impl LakeTarget {
                 break rejection;
             }
         };
-        let folder = folder.clone();
-        _ = tokio::task::spawn_blocking(move || remove_folder(&folder)).await;
+        written.discard().await;
         match rejection {
             Rejection::Recorded(digest) => Ok(Some(digest)),
             Rejection::Overtaken | Rejection::Redefined => Err(change_conflict(&self.name).into()),

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use arrow::datatypes::{Field, FieldRef, Schema};
+use tidewater_control::protocol::{ClaimRequest, ClaimStep};
 use tidewater_lake::{ChangeIntent, LakeWriter};
 use tidewater_s3::without_passwords;
 use tidewater_sql::{DeclaredTimestamp, IfExists, StatementKind};
@@ -158,6 +159,12 @@ impl CheckedQuery {
         };
         let written = target.write(rows, self.effect.clone(), self.identity.id, digest).await?;
         target.discard_staging().await;
+        if let Some(claim) = self.claim
+            && let Err(error) = client.claim(ClaimRequest { step: ClaimStep::Commit, ..claim }).await
+        {
+            written.discard().await;
+            return Err(error);
+        }
         let [removed, added] = [written.swap.removed.len(), written.swap.added.len()];
         let rows = self.effect.rows.unwrap_or(written.swap.added.iter().map(|file| file.rows).sum());
         self.lake =

@@ -4,6 +4,7 @@
 //! [`PublicationRecord`](crate::PublicationRecord) has no change that was sent. The failure's cause then says whether
 //! another try can help.
 
+use tidewater_control::protocol::{ClaimRequest, ClaimStep};
 use tidewater_sql::{IfExists, StatementKind};
 use tidewater_types::{Cause, Failure, JobId, OutputDestination};
 
@@ -88,11 +89,15 @@ impl CheckedQuery {
         if let Some(outcome) = frontend.begin(self).await? {
             return Ok(outcome);
         }
+        if self.lake_path.is_some() {
+            self.claim_request_id(client, options, frontend).await?;
+        }
         let last = loop {
             let job = match frontend.planning(self.advance(client, options)).await? {
                 QueryStep::IntermediateJob(job) => job.of_statement(frontend.tracker(), true),
                 QueryStep::Last(last) => break last,
             };
+            self.claim_request_id(client, options, frontend).await?;
             let id = frontend.run_intermediate_job(self, job).await?;
             frontend.interruptible(self.add_result(client, id)).await?;
             // A cancellation must not come between a commit and its report.
@@ -117,6 +122,22 @@ impl CheckedQuery {
             frontend.interruptible(self.submit_empty_job(client, options, frontend.tracker())).await?;
         }
         frontend.finish(self, last).await
+    }
+
+    /// A statement that is one job needs no claim, since the cluster records the id with that job.
+    async fn claim_request_id<F: Frontend>(
+        &mut self,
+        client: &Client,
+        options: &JobOptions,
+        frontend: &F,
+    ) -> Result<(), F::Error> {
+        if self.identity.repeatable && self.claim.is_none() {
+            let step = ClaimStep::Begin(self.fingerprint(options));
+            let claim = ClaimRequest { id: self.identity.id, attempt: frontend.tracker().started_ms(), step };
+            frontend.interruptible(client.claim(claim)).await?;
+            self.claim = Some(claim);
+        }
+        Ok(())
     }
 
     fn accepts_existing_table(&self) -> bool {

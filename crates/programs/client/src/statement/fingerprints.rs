@@ -72,7 +72,8 @@ impl CheckedQuery {
     }
 
     fn fingerprint_with(&self, inputs: &[FoundInput], options: &JobOptions) -> RequestFingerprint {
-        let paths = Vec::from_iter(self.sources().filter_map(|(_, path)| path));
+        let mut paths = Vec::from_iter(self.sources().filter_map(|(_, path)| path));
+        paths.extend(self.changed_path().filter(|path| !paths.contains(path)));
         let destination = self.destination(options).table;
         let text = self.environment.request_text(&self.sql);
         let fingerprint = fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options);

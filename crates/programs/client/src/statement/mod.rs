@@ -22,6 +22,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use tidewater_control::protocol::ClaimRequest;
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
@@ -63,6 +64,8 @@ pub struct CheckedQuery {
     identity: JobIdentity,
     /// The request that the cluster knows under its id. It is fetched only if views or macros may matter.
     first_try: Option<crate::RequestFingerprint>,
+    /// Its claim on that id, once the cluster has it.
+    claim: Option<ClaimRequest>,
     effect: ChangeEffect,
     /// How often it has started again because another statement changed its table.
     conflicts: u32,
@@ -109,6 +112,7 @@ impl CheckedQuery {
             lake_path: None,
             saved_as: None,
             first_try: None,
+            claim: None,
             tables: Vec::new(),
             bound: None,
             target: None,

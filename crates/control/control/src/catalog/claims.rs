@@ -1,0 +1,137 @@
+//! The request ids of statements that have begun, and that no job has yet.
+//!
+//! A change runs several jobs, of which only the last has the request's id. A change to a lake table has no such job at
+//! all. So each attempt claims the id first, and no different request can use it from then on.
+//!
+//! An attempt that is about to report a failure gives the claim up. That revokes the other attempts, which may only be
+//! paused, since its caller is then free to run the request again under a new id.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::{Failure, FailureKind, JobId};
+
+use super::Catalog;
+use super::jobs::MAX_NAMED_OUTCOMES;
+use crate::fingerprint::RequestText;
+use crate::protocol::{ClaimRequest, ClaimStep, RequestFingerprint};
+
+const MAX_ATTEMPTS: usize = 16;
+
+/// Oldest first.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Claims(VecDeque<Claim>);
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Claim {
+    id: JobId,
+    /// The input is left out, since a retry may read newer rows as long as nothing has been committed.
+    text: RequestText,
+    attempts: Vec<(u64, AttemptState)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum AttemptState {
+    Running,
+    Revoked,
+    /// It may have sent a commit to a lake table, and so can no longer be stopped.
+    Committing,
+}
+
+impl Claims {
+    fn find(&self, id: JobId) -> Option<&Claim> {
+        self.0.iter().rfind(|claim| claim.id == id)
+    }
+
+    fn find_mut(&mut self, id: JobId) -> Option<&mut Claim> {
+        self.0.iter_mut().rfind(|claim| claim.id == id)
+    }
+
+    pub fn has(&self, id: JobId) -> bool {
+        self.find(id).is_some()
+    }
+
+    /// Fails if a different request has claimed the id.
+    pub(super) fn check_request(&self, id: JobId, request: &RequestFingerprint) -> Result<(), Failure> {
+        match self.find(id).and_then(|claim| claim.text.difference_to(request.text())) {
+            Some(difference) => Err(Failure::invalid(format!(
+                "the request id already belongs to a statement that {difference}. That statement may have changed its \
+                 table, or may yet. Use a new request id only if this request should run in addition to it"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn check_not_revoked(&self, id: JobId, attempt: u64) -> Result<(), Failure> {
+        if self.find(id).is_some_and(|claim| claim.attempts.contains(&(attempt, AttemptState::Revoked))) {
+            let message = "another attempt with this request id has reported a failure meanwhile, so this one changed nothing";
+            return Err(Failure::new(FailureKind::Cancelled, message));
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove(&mut self, id: JobId) {
+        self.0.retain(|claim| claim.id != id);
+    }
+
+    fn begin(&mut self, id: JobId, attempt: u64, text: RequestText) {
+        if !self.has(id) {
+            if self.0.len() == MAX_NAMED_OUTCOMES {
+                self.0.pop_front();
+            }
+            self.0.push_back(Claim { id, text, attempts: Vec::new() });
+        }
+        self.advance(id, attempt, AttemptState::Running);
+    }
+
+    /// No attempt goes back to running, since a request may arrive late.
+    fn advance(&mut self, id: JobId, attempt: u64, state: AttemptState) {
+        let Some(Claim { attempts, .. }) = self.find_mut(id) else { return };
+        match attempts.iter_mut().find(|(known, _)| *known == attempt) {
+            Some((_, known @ AttemptState::Running)) => *known = state,
+            Some(_) => {}
+            None => attempts.push((attempt, state)),
+        }
+        if attempts.len() > MAX_ATTEMPTS {
+            let oldest = attempts.iter().position(|&(_, state)| state != AttemptState::Committing);
+            attempts.remove(oldest.unwrap_or(0));
+        }
+    }
+
+    /// The id is free again if no other attempt is left.
+    fn give_up(&mut self, id: JobId, attempt: u64) -> Result<(), Failure> {
+        let Some(Claim { attempts, .. }) = self.find_mut(id) else { return Ok(()) };
+        attempts.retain(|&(known, _)| known != attempt);
+        if attempts.iter().any(|&(_, state)| state == AttemptState::Committing) {
+            return Err(Failure::data("another attempt with the same request id has begun to commit"));
+        }
+        attempts.iter_mut().for_each(|(_, state)| *state = AttemptState::Revoked);
+        if attempts.is_empty() {
+            self.remove(id);
+        }
+        Ok(())
+    }
+}
+
+impl Catalog {
+    pub(super) fn claim(&mut self, ClaimRequest { id, attempt, step }: ClaimRequest) -> Result<(), Failure> {
+        match step {
+            ClaimStep::Begin(request) => {
+                if !self.check_retry(id, Some(&request))? {
+                    self.claims.check_not_revoked(id, attempt)?;
+                    self.claims.begin(id, attempt, request.text());
+                }
+                Ok(())
+            }
+            ClaimStep::Commit => {
+                self.claims.check_not_revoked(id, attempt)?;
+                self.claims.advance(id, attempt, AttemptState::Committing);
+                Ok(())
+            }
+            ClaimStep::GiveUp if self.jobs.is_open(id) || self.jobs.outcome(id) == Some(Ok(())) => {
+                Err(Failure::data(format!("job {id} has the same request id")))
+            }
+            ClaimStep::GiveUp => self.claims.give_up(id, attempt),
+        }
+    }
+}

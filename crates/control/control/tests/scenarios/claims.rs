@@ -1,0 +1,65 @@
+//! Tests of request ids that are claimed before their jobs.
+
+use tidewater_control::protocol::{ClaimRequest, ClaimStep, ClientReply, ClientRequest, RequestFingerprint};
+use tidewater_types::{JobId, Statement, StatementState};
+
+use crate::client::plan;
+use crate::cluster::TestCluster;
+
+const ID: JobId = JobId(7);
+
+fn request(sql: u32) -> RequestFingerprint {
+    RequestFingerprint { sql, ..Default::default() }
+}
+
+fn is_done(cluster: &mut TestCluster, request: ClientRequest) -> bool {
+    match cluster.request(request) {
+        ClientReply::Done => true,
+        ClientReply::Refused(_) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn claim(cluster: &mut TestCluster, attempt: u64, step: ClaimStep) -> bool {
+    is_done(cluster, ClientRequest::Claim(ClaimRequest { id: ID, attempt, step }.into()))
+}
+
+fn submit(cluster: &mut TestCluster, attempt: u64, sql: u32) -> bool {
+    let mut job = cluster.submission(plan(1, 10, Some("t")));
+    (job.id, job.fingerprint) = (ID, Some(request(sql).into()));
+    job.metadata.statement =
+        Some(Statement { started_ms: attempt, ..Statement::new(ID, StatementState::InJob) }.into());
+    is_done(cluster, ClientRequest::Submit(job))
+}
+
+#[test]
+fn a_claimed_id_is_refused_to_another_request_until_it_is_given_up() {
+    let cluster = &mut TestCluster::new(3);
+    assert!(claim(cluster, 1, ClaimStep::Begin(request(1))));
+    cluster.restart(cluster.leader().unwrap());
+    assert!(!claim(cluster, 2, ClaimStep::Begin(request(2))) && !submit(cluster, 2, 2));
+    assert!(claim(cluster, 1, ClaimStep::GiveUp) && submit(cluster, 2, 2));
+}
+
+#[test]
+fn an_attempt_cannot_commit_once_another_has_given_up() {
+    let cluster = &mut TestCluster::new(3);
+    assert!(claim(cluster, 1, ClaimStep::Begin(request(1))) && claim(cluster, 2, ClaimStep::GiveUp));
+    assert!(!claim(cluster, 1, ClaimStep::Begin(request(1))));
+    assert!(!claim(cluster, 1, ClaimStep::Commit) && !submit(cluster, 1, 1));
+    assert!(claim(cluster, 3, ClaimStep::Begin(request(1))) && submit(cluster, 3, 1));
+    assert!(!claim(cluster, 4, ClaimStep::GiveUp));
+}
+
+#[test]
+fn no_attempt_can_give_up_once_another_has_begun_to_commit() {
+    let cluster = &mut TestCluster::new(3);
+    for step in [ClaimStep::Begin(request(1)), ClaimStep::Commit, ClaimStep::Begin(request(1))] {
+        assert!(claim(cluster, 1, step));
+    }
+    for killed in 2..40 {
+        assert!(claim(cluster, killed, ClaimStep::Begin(request(1))));
+    }
+    assert!(!claim(cluster, 39, ClaimStep::GiveUp));
+    assert!(claim(cluster, 1, ClaimStep::GiveUp));
+}
