@@ -661,17 +661,11 @@ def a_change_with_a_request_id_restarts_beside_a_save(folder):
         expect(code == 0, f"expected a restart and exit 0, and got {code}: {said}")
 
 
-@open_bug
+@case
 def a_quick_update_does_not_wait_for_a_long_insert(folder):
     """Quick UPDATEs of high priority that meet each other do not then wait for a long INSERT of low priority, which they cannot conflict with.
 
     Bug: 730
-    Class: PROMISE
-    Promise: 4.24, 7.7
-    Takes: plain use. They wait for as long as the INSERT runs, which may be hours, and `--time-limit` does not end the wait.
-    Cause: confirmed. After a conflict, `wait_for_rivals` (crates/programs/client/src/statement/changes.rs) waits for every open job that
-        names the table, appends too.
-    Fix: let the refusal name the swap that is in the way, and wait only for that.
     """
     with local_cluster(folder) as cluster:
         ok(run(cluster, "CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE other AS SELECT 0 AS n"))

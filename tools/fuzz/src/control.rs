@@ -177,6 +177,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
             replicas: 3,
             mode: tidewater_types::SaveMode::Replace,
             removed_files: Default::default(),
+            expected_rows: None,
         },
         work_factor: 1,
         time_limit_s: None,

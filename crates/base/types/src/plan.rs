@@ -73,6 +73,9 @@ pub struct OutputDestination {
     pub removed_files: FilePositions,
     #[serde(with = "crate::format::OptionalSince::<13>")]
     pub scope: crate::NameScope,
+    /// The fewest and the most rows that a change may write, by the counts of its earlier jobs. The leader commits no other result.
+    #[serde(with = "crate::format::OptionalSince::<13>")]
+    pub expected_rows: Option<(u64, u64)>,
 }
 
 impl OutputDestination {
@@ -84,6 +87,7 @@ impl OutputDestination {
             mode: SaveMode::Replace,
             removed_files: FilePositions::default(),
             scope: Default::default(),
+            expected_rows: None,
         }
     }
 }

@@ -334,6 +334,9 @@ pub struct JobSummary {
     /// The table that the job saves.
     pub table: Option<String>,
     pub metadata: JobMetadata,
+    /// Whether it is open and only adds files to that table, which conflicts with no change.
+    #[serde(with = "OptionalSince::<13>")]
+    pub is_append: bool,
 }
 
 impl JobSummary {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::{
-    Failure, JobId, JobReport, JobState, Member, Statement, StatementReport, StatementState,
+    Failure, JobId, JobReport, JobState, Member, SaveMode, Statement, StatementReport, StatementState,
 };
 
 use super::jobs::JobManager;
@@ -81,6 +81,7 @@ fn summaries(
         sql: ended.sql.clone(),
         table: ended.table.clone(),
         metadata: ended.metadata.clone(),
+        is_append: false,
     });
     let mut open: Vec<_> = jobs.all_open().collect();
     open.sort_by_key(|open| open.accepted);
@@ -90,7 +91,8 @@ fn summaries(
         let (state, progress) = manager.progress(cx, id);
         let table = open.job.destination.table.clone();
         let metadata = open.job.metadata.clone();
-        JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql, table, metadata }
+        let is_append = matches!(open.job.destination.mode, SaveMode::Append { .. });
+        JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql, table, metadata, is_append }
     });
     let statements = statements.iter().flat_map(|it| it.jobs.iter().map(move |&job| (job, it)));
     let statements = BTreeMap::from_iter(statements);
@@ -129,6 +131,7 @@ pub(super) fn overview(cx: &ControlContext, manager: &JobManager) -> Overview {
             sql,
             table: None,
             metadata,
+            is_append: false,
         }
     }));
     Overview { jobs, alerts: cx.catalog.statements.alerts().cloned().collect() }

@@ -93,6 +93,24 @@ fn a_swap_keeps_concurrent_inserts_and_refuses_another_swap() {
 }
 
 #[test]
+fn a_swap_whose_rows_do_not_add_up_changes_nothing() {
+    let mut cluster = TestCluster::new(3);
+    cluster.put("t", 2);
+    let first = swap(&mut cluster, 10, &[]);
+    run(&mut cluster, first);
+    let before = cluster.open("t").unwrap().1;
+    let rows = before.files[2].rows;
+    for (expected, adds_up) in [((rows + 1, rows + 2), false), ((0, rows - 1), false), ((rows, rows), true)] {
+        let mut job = swap(&mut cluster, 10, &[0]);
+        job.plan.destination.expected_rows = Some(expected);
+        assert_eq!(cluster.request(ClientRequest::Submit(job.clone())), ClientReply::Done);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.report(ClientRequest::Job(job.id)).error.is_none(), adds_up);
+        assert_eq!(ids(&cluster.open("t").unwrap().1) != ids(&before), adds_up);
+    }
+}
+
+#[test]
 fn files_are_repaired_while_swaps_move_them() {
     let mut cluster = TestCluster::new(5);
     let first = cluster.put("t", 200);

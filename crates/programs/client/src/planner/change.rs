@@ -39,7 +39,7 @@ pub struct ChangeEffect {
     pub rows: Option<u64>,
     /// The version of a lake table on whose rows that depends.
     pub read: Option<LakeVersion>,
-    /// What the rows that it writes to a lake table must add up to, if that is known.
+    /// What the rows that it writes must add up to, if that is known.
     pub balance: Option<RowBalance>,
 }
 
@@ -347,7 +347,7 @@ impl PendingChange {
                 _ => Some(changed.iter().sum()),
             },
             read: if reads_lake_table { tables[self.target].table.lake.clone() } else { None },
-            balance: self.lake.as_ref().and_then(|_| self.balance(&tables[self.target].table.files)),
+            balance: self.balance(&tables[self.target].table.files),
         }
     }
 

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use arrow::datatypes::{Field, FieldRef, Schema};
 use tidewater_control::protocol::{ClaimRequest, ClaimStep};
-use tidewater_lake::{ChangeIntent, LakeWriter};
+use tidewater_lake::{ChangeIntent, LakeWriter, RowBalance};
 use tidewater_s3::without_passwords;
 use tidewater_sql::{DeclaredTimestamp, IfExists, StatementKind};
-use tidewater_types::{Failure, FailureKind, TableOperation};
+use tidewater_types::{Failure, FailureKind, FilePositions, TableOperation};
 
 use super::CheckedQuery;
 use crate::output::{LakeTarget, commit_id, open_lake_table};
@@ -45,6 +45,16 @@ impl CheckedQuery {
     /// How many rows it has inserted, updated or deleted, unless those are the rows of its last job.
     pub fn changed_rows(&self) -> Option<u64> {
         self.effect.rows
+    }
+
+    /// The fewest and the most rows that may take the place of these files of a cluster table.
+    pub(super) fn expected_rows(&self, removed: &FilePositions) -> Option<(u64, u64)> {
+        let RowBalance { deleted, inserted, .. } = self.effect.balance.as_ref()?;
+        let files = (0..).zip(&self.swapped_snapshot()?.manifest().files);
+        let before: u64 =
+            files.filter(|&(position, _)| removed.contains(position)).map(|(_, file)| file.rows).sum();
+        let without = |deleted: &u64| (before + inserted).saturating_sub(*deleted);
+        Some((without(deleted.end()), without(deleted.start())))
     }
 
     /// Returns whether a lake table has recorded this request, which need not be possible to plan any more. It fails if a
@@ -193,7 +203,7 @@ impl CheckedQuery {
         if let Some(target) = &self.target {
             let rivals = client.jobs().await?.into_iter().filter(|job| {
                 let table = job.table.as_ref().or_else(|| job.metadata.statement.as_ref()?.table.as_ref());
-                !job.state.has_ended() && table == Some(&target.name)
+                !job.state.has_ended() && !job.is_append && table == Some(&target.name)
             });
             for job in rivals {
                 while client.watch(job.id).await?.is_some_and(|report| !report.state.has_ended()) {}

@@ -110,6 +110,7 @@ impl CheckedQuery {
                 let (mut plan, tables) = (planned.plan, planned.tables);
                 if is_final {
                     plan.result_schema = with_inputs(plan.result_schema, &self.path_inputs());
+                    plan.destination.expected_rows = self.expected_rows(&plan.destination.removed_files);
                 }
                 // The leader takes a version without files as a request to list them, so an empty input names none.
                 let read = |(input, &table): (&JobInput, &usize)| {

@@ -188,8 +188,16 @@ mod tests {
             let table = table.map(String::from);
             let metadata = Default::default();
             let state = JobState::Succeeded;
-            let summary =
-                JobSummary { id: JobId(id), state, progress: 1.0, seconds: 1.0, sql, table, metadata };
+            let summary = JobSummary {
+                id: JobId(id),
+                state,
+                progress: 1.0,
+                seconds: 1.0,
+                sql,
+                table,
+                metadata,
+                is_append: false,
+            };
             Arc::new(JobView::new(summary, None))
         };
         let mut view = ClusterView {

@@ -90,7 +90,17 @@ pub(super) fn check_save(
     finished: CompletedJob,
 ) -> Result<CompletedJob, Failure> {
     let destination = cx.catalog.jobs.open(id).map(|open| &open.job.destination);
-    let Some(OutputDestination { table: Some(name), mode, .. }) = destination else { return Ok(finished) };
+    let Some(OutputDestination { table: Some(name), mode, expected_rows, .. }) = destination else {
+        return Ok(finished);
+    };
+    let written = finished.manifest.rows();
+    if let Some((fewest, most)) = expected_rows.filter(|&(fewest, most)| !(fewest..=most).contains(&written))
+    {
+        return Err(Failure::internal(format!(
+            "the row counts of the change do not add up, so nothing was changed: it has written {written} rows, but its \
+             earlier jobs counted from {fewest} to {most}"
+        )));
+    }
     let TableManifest { schema, files } = &finished.manifest;
     let as_failure = |refusal: Failure| Failure::data(refusal.message);
     cx.catalog.check_room_for_save(name, *mode, schema, files.len()).map_err(as_failure)?;
