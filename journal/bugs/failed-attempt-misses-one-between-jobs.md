@@ -13,4 +13,5 @@ Bug 712, found by an independent model tester of changes to tables.
 **Cost.** One round trip before each intermediate job of a request with an id.
 
 **What did not work.** An attempt that has been silent for over 15 s is not counted if the failure lies in the data, or every retry would exit with 4.
-Only a cluster that lets a failure spend the id can close that gap.
+So the failing attempt now [gives up the request's claim](../commit-driver.md), which revokes the silent one. That needs format 13, and
+`a_paused_attempt_does_not_commit_after_its_retry_has_failed` shows it.

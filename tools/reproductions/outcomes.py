@@ -14,7 +14,7 @@ from fixtures.changing import SLOW, Catalog, beside, database, parquet, said
 from fixtures.racing import SLOWER, message, rows, run, running_jobs, started
 from fixtures.retrying import kill_while_it_runs, last_line
 from fixtures.services import TOTALS, answer, days, s3
-from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
 from steps import eventually, machines, slow_log, start
 
 
@@ -362,17 +362,11 @@ def the_cluster_knows_the_request_id_of_a_tiny_export(folder):
         expect(found == (0, 0), f"expected exit 0 from the retry and from `job wait`, and got {found}")
 
 
-@open_bug
+@case
 def a_merge_can_be_retried_after_a_pruned_partition_was_added(folder):
     """The retry of a MERGE succeeds if its source has only gained a partition that the statement does not read.
 
     Bug: 719
-    Class: MISREPORT
-    Promise: 9.6, 7.10, 5.3
-    Takes: plain use. The next day's files arrive before the retry. It exits with 2, "nothing ran", though the table has changed.
-    Cause: confirmed. `fingerprint` (crates/programs/client/src/planner/session.rs) prunes only a table that is read once, and
-        the rewrite of a MERGE with two kinds of clause reads its source twice.
-    Fix: digest the union of the files that the reads leave.
     """
     source = "(SELECT id FROM scans WHERE day = 1)"
     with database(folder) as db:
@@ -708,6 +702,95 @@ def the_gateway_does_not_list_a_committed_lake_change_as_failed(folder):
             found = {"cancel": update(2, lambda cursor: (cursor.adbc_cancel(), time.sleep(1))),
                      "SIGTERM": update(3, lambda _: (query.server.terminate(), time.sleep(11)))}
         expect(not any(is_applied and "failed" in states for is_applied, states in found.values()), f"(applied, listed as): {found}")
+
+
+@case
+def a_full_disk_is_not_a_bad_argument(folder):
+    """An UPDATE of a Delta table, or an export, whose disk has no room for a folder does not exit with 2, as bad SQL does.
+
+    Bug: 915
+    """
+    (disk := folder / "disk").mkdir()
+    sh(f"mount -t tmpfs -o size=20m,nr_inodes=1000 tmpfs {disk}")
+    try:
+        with local_cluster(folder) as cluster:
+            table = "--table", f"t={disk}/t#format=delta"
+            ok(run(cluster, "CREATE TABLE t AS SELECT 1 AS n", *table))
+            ok(run(cluster, "UPDATE t SET n = n + 1", *table))
+            state = os.statvfs(disk)
+            used = state.f_files - state.f_ffree
+            export = "SELECT 1 AS n, 2 AS day", "--output", disk / "out", "--partition-by", "day"
+            for spare, words in (0, ("UPDATE t SET n = n + 1", *table)), (0, export), (1, (*export, "--replace-partitions")):
+                sh(f"mount -o remount,nr_inodes={used + spare} {disk}")
+                done = run(cluster, *words)
+                expect(done.returncode in (1, 3), f"exit {done.returncode}: {last_line(done)}")
+    finally:
+        sh(f"umount -l {disk}")
+
+
+@case
+def job_wait_does_not_append_copies_of_rows_that_were_deleted(folder):
+    """`job wait --output` does not append to a Delta table rows that its job computed from it before a DELETE.
+
+    Bug: 704
+    """
+    with local_cluster(folder) as cluster:
+        table, output = ("--table", f"t={folder / 't'}"), ("--output", folder / "t", "--output-format", "delta")
+        ok(run(cluster, "SELECT 1 AS n", *output))
+
+        def append_after(sql):
+            job = ok(run(cluster, "SELECT * FROM t", *table, "--detach")).stdout.strip()
+            ok(tidewater("job", "wait", job, *cluster))
+            ok(run(cluster, sql, *table))
+            done = tidewater("job", "wait", job, *output, *cluster)
+            return done.returncode, ok(run(cluster, "SELECT n FROM t", *table, "--format", "csv")).stdout.split()[1:]
+
+        assert append_after("SELECT 1") == (0, ["1", "1"])
+        found = append_after("DELETE FROM t WHERE n = 1")
+        expect(found == (1, []), f"expected exit 1 and no rows, and got {found}")
+
+
+@case
+def job_wait_does_not_advise_removing_the_folder_that_it_delivered(folder):
+    """A second `job wait --output` says that the folder has the job's result.
+
+    Bug: 714
+    """
+    with local_cluster(folder) as cluster:
+        job = ok(run(cluster, "SELECT 1 AS n", "--detach")).stdout.strip()
+        words = "job", "wait", job, "--output", folder / "out", *cluster
+        ok(tidewater(*words))
+        again = tidewater(*words)
+        expect("remove it" not in again.stderr and "delivered there already" in again.stderr, last_line(again))
+
+
+@case
+def a_paused_attempt_does_not_commit_after_its_retry_has_failed(folder):
+    """An attempt that was paused for longer than its lease changes nothing once a retry has exited with 1.
+
+    Bug: 712
+    """
+    with local_cluster(folder) as cluster:
+        table = "--table", f"lake={folder / 'lake'}#format=delta"
+        ok(run(cluster, "CREATE TABLE own AS SELECT 0 AS n; CREATE TABLE lake AS SELECT 0 AS n; CREATE TABLE source AS SELECT '0' AS s", *table))
+        slow = "(SELECT count(*) FROM range(3000000) AS r(i) WHERE md5(CAST(i AS STRING)) = '')"
+        requests = {name: (f"UPDATE {name} SET n = n + 1 WHERE n = (SELECT max(CAST(s AS INT)) FROM source) + {slow}", *table, "--request-id", name)
+                    for name in ("own", "lake")}
+        with contextlib.ExitStack() as stack:
+            paused = []
+            for name, words in requests.items():
+                paused.append(stack.enter_context(started(cluster, *words)))
+                wait(lambda name=name: f"UPDATE {name}" in tidewater("job", "list", "--all", "--json", *cluster).stdout, "its first job")
+                os.killpg(paused[-1].pid, signal.SIGSTOP)
+            ok(run(cluster, "INSERT INTO source VALUES ('no number')"))
+            time.sleep(20)
+            retries = [run(cluster, *words).returncode for words in requests.values()]
+            for client in paused:
+                os.killpg(client.pid, signal.SIGCONT)
+            said = [client.communicate()[1] for client in paused]
+        values = [ok(run(cluster, f"SELECT n FROM {name}", *table, "--format", "csv")).stdout.split()[1] for name in requests]
+        assert 0 not in retries
+        expect((1, "1") not in zip(retries, values), f"the retries exited with {retries}, and the tables have {values}: {said}")
 
 
 if __name__ == "__main__":

@@ -159,8 +159,8 @@ pub(crate) fn check_unchanged(output: &str, inputs: &[PathInput]) -> Result<(), 
         return Ok(());
     }
     Err(Failure::invalid(format!(
-        "the job read from {output}, which does not hold exactly the files that the job found. Replacing its \
-         partitions could erase what another writer has added, so nothing was written. Run the statement again with \
+        "the job read from {output}, which does not hold exactly the files that the job found. Its result \
+         could undo what another writer has done since, so nothing was written. Run the statement again with \
          `run --output`, and with a new request id if it has one"
     )))
 }

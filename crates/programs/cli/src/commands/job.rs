@@ -2,7 +2,9 @@
 
 use serde_json::json;
 use tidewater_client::{Client, JobIdentity, JobSummary, StatementTracker, time_zone_of};
-use tidewater_types::{DisplayedState, Failure, JobId, JobState, Priority, StatementReport};
+use tidewater_types::{
+    Cause, DisplayedState, Failure, JobId, JobState, Priority, StatementOutcome, StatementReport,
+};
 
 use super::monitor::JobMonitor;
 use super::other_attempts::OtherAttempts;
@@ -90,10 +92,21 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
             );
             return Err(Failure::invalid(message).into());
         }
+        let to_same_output = statement.filter(|it| tracker.has_output_of(it));
         match prepare_output(&mut monitor, &client).await {
             // The statement's own options for its output are known only once the job has a result.
-            Err(Error::Failed(_))
-                if !job_state.has_ended() && statement.is_some_and(|it| tracker.has_output_of(&it)) => {}
+            Err(Error::Failed(_)) if !job_state.has_ended() && to_same_output.is_some() => {}
+            // A plain export leaves no receipt, and the folder may have the only copy of its rows.
+            Err(Error::Failed(in_use))
+                if in_use.cause == Cause::Exists
+                    && to_same_output.is_some_and(|it| it.outcome() == Some(StatementOutcome::Applied)) =>
+            {
+                let message = format!(
+                    "the output folder is not empty, because job {id} has been delivered there already. Keep it, since \
+                     the cluster may have no other copy"
+                );
+                return Err(in_use.reworded(message).into());
+            }
             prepared => prepared?,
         }
         match client.cached_jobs().await?.into_iter().find(|job| job.id == id) {

@@ -512,15 +512,20 @@ impl JobMonitor {
     }
 
     async fn export_checked(&self, result: &TableSnapshot, mut output: OutputLocation) -> Result<()> {
-        if let Some(given) = self.delivery.output_options()
-            && given.replace_partitions
-            && !self.has_listed_input
-        {
-            output.protect_input_of(result, &given.path).await?;
-        }
-        match export(result, &output).await {
+        let unlisted =
+            |given: &OutputOptions| (given.replace_partitions || output.is_delta()) && !self.has_listed_input;
+        let protected = match self.delivery.output_options().filter(unlisted) {
+            Some(given) => output.protect_input_of(result, &given).await,
+            None => Ok(()),
+        };
+        // A rival that publishes this very result changes the input, or removes the rows.
+        let (outcome, may_have_rival) = match protected {
+            Ok(()) => (export(result, &output).await, result.is_exported_once()),
+            Err(error) => (Err(error.into()), true),
+        };
+        match outcome {
             Err(Error::Failed(_))
-                if result.is_exported_once() && matches!(self.is_written_now(result).await, Ok(true)) =>
+                if may_have_rival && matches!(self.is_written_now(result).await, Ok(true)) =>
             {
                 PUBLICATION.record_published();
                 Ok(())

@@ -13,7 +13,7 @@ use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::INTENT_RECORD;
 use tidewater_export::StagedFile;
 use tidewater_sys::sync_folder;
-use tidewater_types::Failure;
+use tidewater_types::{Cause, Failure, FailureKind};
 
 use super::owner::{OutputRequest, Owner};
 use super::partitions::{self, Partitions};
@@ -39,7 +39,12 @@ impl LocalFolder {
     /// This also finishes a replacement that was interrupted there.
     pub fn check(given: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
         let refuse = |why: &str| Failure::invalid(format!("the output folder {} {why}", given.display()));
-        let unusable = |error: io::Error| refuse(&format!("cannot be used: {error}"));
+        let is_full =
+            |error: &io::Error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        let unusable = |error: io::Error| {
+            let kind = if is_full(&error) { FailureKind::Refused } else { FailureKind::Invalid };
+            Failure { kind, ..refuse(&format!("cannot be used: {error}")) }
+        };
         // A rename would replace a symbolic link instead of the folder that it points to.
         let path = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
         if path.components().as_path().ancestors().any(|it| it.is_symlink() && !it.exists()) {
@@ -56,7 +61,7 @@ impl LocalFolder {
         }
         let receipts = Receipts::list(&path).map_err(unusable)?;
         if receipts.has_contents && !replaces_partitions && !receipts.is_complete(&owner) {
-            return Err(refuse("is not empty: remove it, or choose another"));
+            return Err(refuse("is not empty: remove it, or choose another").because(Cause::Exists));
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
         tempfile::tempfile_in(parent).map_err(unusable)?;
@@ -66,6 +71,9 @@ impl LocalFolder {
             return Err(refuse("is a mount point, which cannot be replaced at once: name a folder in it"));
         }
         if replaces_partitions && let Err(error) = partitions::probe_exchange(parent) {
+            if is_full(&error) {
+                return Err(unusable(error));
+            }
             let why = format!("its file system cannot exchange two folders ({error})");
             return Err(partitions::not_atomic(&given.display(), &why));
         }

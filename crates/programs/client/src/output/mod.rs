@@ -193,15 +193,19 @@ impl OutputLocation {
         Ok(())
     }
 
-    /// Like [`Self::expect_unchanged_partitions`], for the result of a job that was planned before this output, at `path`,
-    /// was checked. If the job has read the output, this fails unless that still has the same files.
-    pub async fn protect_input_of(&mut self, result: &TableSnapshot, path: &Path) -> Result<()> {
-        let (path, schema) = (path.to_string_lossy().into_owned(), result.manifest().schema.clone());
+    /// Like [`Self::expect_unchanged_partitions`] or [`Self::expect_only_appends`], for the result of a job that was planned
+    /// before this output was checked. If the job has read the output, this fails unless that still has the same files.
+    pub async fn protect_input_of(&mut self, result: &TableSnapshot, given: &OutputOptions) -> Result<()> {
+        let (path, schema) = (given.path.to_string_lossy().into_owned(), result.manifest().schema.clone());
+        let replaces_partitions = given.replace_partitions;
         let mut output = self.clone();
         let protecting = run_blocking(move || {
             let inputs = provenance::inputs_in(&path, &schema);
             if !inputs.is_empty() {
-                output.expect_unchanged_partitions()?;
+                match replaces_partitions {
+                    true => output.expect_unchanged_partitions()?,
+                    false => output.expect_only_appends(),
+                }
                 provenance::check_unchanged(&path, &inputs)?;
             }
             Ok(output)

@@ -200,19 +200,23 @@ impl PlannerSession {
         })
     }
 
-    /// If a table is read only once, the files that the filter rules out do not count as read.
+    /// The files that the filters of all of a table's scans rule out do not count as read.
     fn fingerprint(&self, position: usize, reads: &[TableRead]) -> InputFingerprint {
-        let mut table = self.tables[position].table.clone();
+        let table = &self.tables[position].table;
         if table.files.is_empty() {
             return InputFingerprint::Absent;
         }
         let listed = digest_files(&table.files);
-        if let [read] = Vec::from_iter(reads.iter().filter(|read| read.table == position))[..]
-            && self.plan.prerequisite().is_none()
-        {
-            prune(&mut table, read);
+        let scans = reads.iter().filter(|read| read.table == position && self.plan.prerequisite().is_none());
+        let digests = std::collections::BTreeSet::from_iter(scans.map(|read| {
+            let mut pruned = table.clone();
+            prune(&mut pruned, read);
+            digest_files(&pruned.files)
+        }));
+        InputFingerprint::Files {
+            listed,
+            read: digests.into_iter().reduce(u64::wrapping_add).unwrap_or(listed),
         }
-        InputFingerprint::Files { listed, read: digest_files(&table.files) }
     }
 
     pub fn fingerprint_outside(&self, table: usize, path: &str, output: &str) -> Option<InputFingerprint> {

@@ -69,7 +69,7 @@ impl CheckedQuery {
             else {
                 return Err(error);
             };
-            if failure.cause == Cause::Exists && self.accepts_existing_table() {
+            if failure.cause == Cause::Exists && self.target.is_some() && self.accepts_existing_table() {
                 let text = "Another client has just created the table, so nothing was saved.";
                 return self.finish(LastStep::Done(text.into()), client, options, frontend).await;
             }
