@@ -11,7 +11,7 @@ from fixtures.computing import SMALL, table
 from fixtures.networking import SEMI_JOIN, Store, ask, forgotten_connections, gateway, scans_with_a_hub
 from fixtures.racing import run
 from fixtures.services import SLOW, random_keys, s3, said, slow_input, small_disks
-from harness import expect, local_cluster, main, ok, open_bug, racy_bug, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, racy_bug, sh, tidewater, wait
 from steps import background, eventually, holders, last_line, machines, numbers, replicas, rollup, rows, scans, small_table, start
 
 
@@ -47,18 +47,11 @@ def a_hot_key_of_a_join_keeps_every_worker_within_its_cap(folder):
             expect(peak <= 64, f"expected a peak of at most 64 MiB, as without the hub ({usual:.0f} MiB), but a worker took {peak:.0f} MiB")
 
 
-@open_bug
+@case
 def an_insert_does_not_wait_minutes_on_a_dead_connection(folder):
     """A pooled connection that has died without a reset delays a statement by seconds, if its worker answers new ones.
 
     Bug: 831
-    Class: HANG
-    Promise: B14 (nothing hangs on a dead peer), 4.11 (a tiny statement has a time limit too)
-    Takes: an ordinary fault: a firewall forgets a gateway's idle connections to one worker. A join of 4 s likewise took 305 s when
-        those between five workers were forgotten, and a gateway's query of 0.3 s took 316 s.
-    Cause: confirmed. `Watchdog::guard` (crates/base/rpc/src/watchdog.rs) takes a ping on a new connection for progress of the dead one,
-        for `MAX_QUEUE_TIME` (300 s). `Transport::configure` (socket.rs) gives only control connections a TCP timeout, and none keepalives.
-    Fix: let the connection prove itself: TCP keepalives and a limit on unacknowledged bytes for every service, or pings on the same one.
     """
     with gateway(folder) as (cluster, pid):
         ok(cluster.call("run", "CREATE TABLE t AS SELECT 0 AS k"))
@@ -354,17 +347,11 @@ def a_hot_key_of_a_join_is_spread_although_its_range_starts_late(folder):
             expect(share < 0.2, f"expected no worker to get 20% of the rows, as without the hub ({even:.0%}), but one got {share:.0%}")
 
 
-@open_bug
+@case
 def a_gateway_finds_the_leader_after_its_idle_connections_have_died(folder):
     """A Flight SQL query is only delayed if the gateway's idle connections have died, while every worker is up and reachable.
 
     Bug: 840
-    Class: PROMISE
-    Promise: 1.8 ("Faults only delay it while there is a majority, the gateway is up, ..."), 4.5 (no majority is reported only without one)
-    Takes: an ordinary fault: after a busy moment, a firewall forgets the gateway's connections to the leader.
-    Cause: confirmed by reading. `LeaderClient::send` (crates/programs/client/src/leader.rs) prefers any of its up to 48 idle connections to a
-        new one, also for the probes of `find_leader`. Each dead one takes 15 s to fail, so two use up the leader timeout.
-    Fix: after a timeout, discard all idle connections to that address, and always probe on a new connection.
     """
     with gateway(folder) as (cluster, pid):
         ok(cluster.call("table", "put", "t", numbers(folder / "t.csv", 1_000_000)))
@@ -377,17 +364,11 @@ def a_gateway_finds_the_leader_after_its_idle_connections_have_died(folder):
         expect(answer == [(1,)], f"expected [(1,)] from a cluster whose three workers are up, but got: {answer}")
 
 
-@open_bug
+@case
 def a_write_to_s3_is_repeated_if_its_connection_falls_silent(folder):
     """One request to S3 that gets no answer does not fail a statement, if the store answers all others.
 
     Bug: 841
-    Class: PROMISE
-    Promise: 12.19 ("S3 errors, throttling and broken connections are retried")
-    Takes: an ordinary fault: one connection of the client to the store dies without a reset. Each of an export's ten writes shows it.
-    Cause: confirmed. A write gets one attempt with 60 s of silence (`read_timeouts`, crates/data/s3/src/bucket.rs), which is longer than
-        `RETRY_WINDOW` (45 s, retry.rs). So neither `object_store` nor `retry_while` ever repeats it. The same fault in a read costs 5 s.
-    Fix: count the window from the first failure, not the first attempt, and always allow a retry on a new connection.
     """
     table = scans(folder, 200_000)
     with Store(folder) as store, local_cluster(folder, env=store.env) as cluster:
@@ -401,17 +382,11 @@ def a_write_to_s3_is_repeated_if_its_connection_falls_silent(folder):
         expect(done.returncode == 0, f"expected exit code 0 after one lost request, but got {done.returncode}: {last_line(done)}")
 
 
-@open_bug
+@case
 def an_answer_from_s3_that_is_cut_short_is_retried(folder):
     """An UPDATE of a Delta table succeeds although the connection breaks in the middle of one answer from S3.
 
     Bug: 842
-    Class: PROMISE
-    Promise: 12.19
-    Takes: an ordinary fault: one broken connection.
-    Cause: confirmed. `complete_upload` (crates/data/s3/src/write.rs) is not retried after a broken answer, and nor is a GET whose 404 is
-        cut. known-issues.md blames the read of `_SUCCESS`, which is not the cause.
-    Fix: put `retry_unavailable` around every idempotent call in one place. After a broken completion, ask whether the object exists.
     """
     with s3(folder) as store, local_cluster(folder, workers=1) as cluster:
         flags = ("--table", "t=s3://lake/t#format=delta", *cluster)

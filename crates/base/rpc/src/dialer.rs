@@ -1,6 +1,7 @@
 //! Opens outbound connections, and pools them for later calls.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -352,13 +353,9 @@ impl Dialer {
         });
         let pinger =
             (service.is_data() && peer != NO_WORKER).then(|| Arc::downgrade(&self.0) as Weak<dyn Ping>);
-        Connection::new(
-            transport,
-            version,
-            Watchdog::new(peer, service, self.watch_for(service), pinger),
-            meters,
-            permit,
-        )
+        let watchdog =
+            Watchdog::new(peer, service, transport.tcp().as_raw_fd(), self.watch_for(service), pinger);
+        Connection::new(transport, version, watchdog, meters, permit)
     }
 
     /// Completes when the peer has answered the hello on a new data connection. The caller must apply a timeout.

@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -25,6 +25,13 @@ const UNSENT_OTHER_BYTES: u32 = 16 << 10;
 /// After a network partition, TCP's exponential backoff would keep a connection silent for about as long as the
 /// partition lasted. So control connections time out instead, and are opened again.
 const CONTROL_USER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A data connection that waits for an answer sends nothing else, and so would not notice that it has died. It cannot have a
+/// user timeout, which also ends a connection whose reader is only slow.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(3))
+    .with_retries(10);
 
 pub(crate) enum Transport {
     Plain(TcpStream),
@@ -69,6 +76,8 @@ impl Transport {
         let socket = SockRef::from(self.tcp());
         if service == Service::Control {
             socket.set_tcp_user_timeout(Some(CONTROL_USER_TIMEOUT))?;
+        } else if service.is_data() {
+            socket.set_tcp_keepalive(&KEEPALIVE)?;
         }
         socket.set_tcp_notsent_lowat(if service.is_data() {
             UNSENT_DATA_BYTES

@@ -1,10 +1,12 @@
 //! The deadline of a connection's current call, which moves as long as the peer makes progress.
 
 use std::io;
+use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use tidewater_sys::unanswered_for;
 use tidewater_types::WorkerId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -21,7 +23,7 @@ pub const IO_TIMEOUT: Duration = Duration::from_secs(15);
 /// A data connection may be silent only because its peer has a long queue. So the peer is pinged this long before
 /// the deadline, and a response counts as progress.
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
-/// Pings do not prove that the connection itself works, so they extend a wait only up to this long.
+/// Pings do not prove that the peer will ever serve the call, so they extend a wait only up to this long.
 pub(crate) const MAX_QUEUE_TIME: Duration = Duration::from_secs(300);
 
 /// Fewer bytes do not count as progress. Otherwise a peer could hold a connection forever by sending single bytes.
@@ -42,6 +44,8 @@ pub(crate) struct Watchdog {
     pub peer: WorkerId,
     pub service: Service,
     pub timeout: Duration,
+    /// It belongs to the connection that has this watchdog.
+    socket: RawFd,
     directory: Option<watch::Receiver<Directory>>,
     /// Only data connections are pinged. The reference is weak because the dialer's pool owns connections.
     pinger: Option<Weak<dyn Ping>>,
@@ -55,6 +59,7 @@ impl Watchdog {
     pub fn new(
         peer: WorkerId,
         service: Service,
+        socket: RawFd,
         directory: Option<watch::Receiver<Directory>>,
         pinger: Option<Weak<dyn Ping>>,
     ) -> Self {
@@ -63,6 +68,7 @@ impl Watchdog {
             peer,
             service,
             timeout: IO_TIMEOUT,
+            socket,
             directory,
             pinger,
             deadline: now,
@@ -101,16 +107,21 @@ impl Watchdog {
                 if timeout_at(self.deadline, pinger.ping(self.peer, self.service)).await.is_err() {
                     break;
                 }
+                // The peer is there, so a firewall may have forgotten just this connection.
+                if unanswered_for(self.socket).is_some_and(|time| time >= IO_TIMEOUT) {
+                    return NetErrorKind::Io(io::ErrorKind::TimedOut.into());
+                }
                 self.deadline = Instant::now() + self.timeout;
             }
             sleep_until(self.deadline).await;
+            NetErrorKind::TimedOut(self.timeout)
         };
         let outcome = tokio::select! {
             biased;
             outcome = io => outcome.map_err(NetErrorKind::from),
             () = wait_until_dead(&mut self.directory, self.peer) => Err(NetErrorKind::PeerDead),
             () = elastic_death => Err(NetErrorKind::PeerDead),
-            () = silence => Err(NetErrorKind::TimedOut(self.timeout)),
+            kind = silence => Err(kind),
         };
         outcome.map_err(|kind| kind.with(self.peer))
     }

@@ -23,6 +23,7 @@ mod program_text;
 mod scratch;
 mod shared;
 mod simd;
+mod tcp;
 mod uring;
 
 pub use cancel::CancellationToken;
@@ -44,4 +45,5 @@ pub use private::{make_private_folder, set_private_umask};
 pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
 pub use simd::{force_portable_loops, run_vectorized};
+pub use tcp::unanswered_for;
 pub use uring::{DirectRead, check_io_uring, read_batch};

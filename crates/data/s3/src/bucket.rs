@@ -26,7 +26,7 @@ const MAX_CREDENTIAL_RETRIES: usize = 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Uploads and downloads have different timeouts.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TransferDirection {
     Download,
     Upload,
@@ -35,12 +35,12 @@ pub(crate) enum TransferDirection {
 impl TransferDirection {
     /// How long the store may send nothing before the request is retried. The first timeout gets past a dead connection
     /// soon, and the later ones wait for a store that is slow. A store sends nothing during an upload.
-    fn read_timeouts(self) -> &'static [Duration] {
+    pub fn read_timeouts(self) -> &'static [Duration] {
         match self {
             Self::Download => {
                 &const { [Duration::from_secs(5), Duration::from_secs(10), Duration::from_secs(30)] }
             }
-            Self::Upload => &const { [Duration::from_secs(60)] },
+            Self::Upload => &const { [Duration::from_secs(60); 2] },
         }
     }
 
@@ -147,7 +147,7 @@ fn connect(
     });
     let mut builder = timed
         .with_allow_http(endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")))
-        .with_http_connector(Connector { runtime, timeouts: direction.read_timeouts() });
+        .with_http_connector(Connector { runtime, direction });
     if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
         let retries = RetryConfig { max_retries: MAX_CREDENTIAL_RETRIES, ..REQUEST_RETRIES };
         let credentials = builder.clone().with_retry(retries).build()?.credentials().clone();

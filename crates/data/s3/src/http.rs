@@ -17,14 +17,14 @@ use object_store::client::{
 use tokio::runtime::Handle;
 use tokio::time::{Sleep, sleep, timeout};
 
+use crate::bucket::TransferDirection;
 use crate::listing_page;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Connector {
     /// The runtime that runs each request, if the caller's own does not.
     pub runtime: Option<Handle>,
-    /// How long the store may be silent in each attempt of a read. A write gets one attempt, with the last of these.
-    pub timeouts: &'static [Duration],
+    pub direction: TransferDirection,
 }
 
 impl HttpConnector for Connector {
@@ -33,14 +33,14 @@ impl HttpConnector for Connector {
             Some(runtime) => SpawnedReqwestConnector::new(runtime.clone()).connect(options)?,
             None => ReqwestConnector::default().connect(options)?,
         };
-        Ok(HttpClient::new(Client { inner, timeouts: self.timeouts }))
+        Ok(HttpClient::new(Client { inner, direction: self.direction }))
     }
 }
 
 #[derive(Debug)]
 struct Client {
     inner: HttpClient,
-    timeouts: &'static [Duration],
+    direction: TransferDirection,
 }
 
 #[async_trait]
@@ -53,8 +53,9 @@ impl HttpService for Client {
         {
             request.headers_mut().insert(http::header::IF_NONE_MATCH, http::HeaderValue::from_static("*"));
         }
-        let (&longest, shorter) = self.timeouts.split_last().expect("there is a timeout");
-        if request.method().is_safe() {
+        let (&longest, shorter) = self.direction.read_timeouts().split_last().expect("there is a timeout");
+        // Each of our own writes allows for a repetition. Another, such as a commit of Delta's kernel, gets one attempt.
+        if request.method().is_safe() || self.direction == TransferDirection::Upload {
             for &max_silence in shorter {
                 match self.attempt(request.clone(), max_silence).await {
                     Err(error) if error.kind() == HttpErrorKind::Timeout => {}
@@ -85,14 +86,16 @@ impl Client {
             HttpErrorKind::Timeout => error,
             _ => HttpError::new(HttpErrorKind::Interrupted, error),
         };
-        if head.status == StatusCode::BAD_REQUEST {
-            // S3 reports a stalled request with a status that the library does not retry.
+        if !head.status.is_success() {
             let text = body.bytes().await.map_err(interrupted)?;
-            if String::from_utf8_lossy(&text).contains("<Code>RequestTimeout</Code>") {
+            // S3 reports a stalled request with a status that the library does not retry.
+            if head.status == StatusCode::BAD_REQUEST
+                && String::from_utf8_lossy(&text).contains("<Code>RequestTimeout</Code>")
+            {
                 head.status = StatusCode::REQUEST_TIMEOUT;
             }
             body = text.into();
-        } else if is_listing && head.status.is_success() {
+        } else if is_listing {
             let page = body.bytes().await.map_err(interrupted)?;
             body = listing_page::check(&String::from_utf8_lossy(&page), notes)?.into();
         }

@@ -100,10 +100,11 @@ impl S3Url {
 
     /// Makes an upload's object appear, unless it exists. The arguments come from [`MultipartWriter::finish`].
     pub fn complete_upload(&self, id: &String, parts: &[String]) -> Result<()> {
-        let parts = parts.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
-        match self.call(TransferDirection::Upload, async |store| {
+        let complete = async |store: AmazonS3| {
+            let parts = parts.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
             store.complete_multipart(&self.key, id, parts).await
-        }) {
+        };
+        match retry_unavailable(|| self.call(TransferDirection::Upload, complete)) {
             // If a response was lost, the repeated request finds that the upload no longer exists.
             Err(error) if error.kind == S3ErrorKind::Unavailable || self.head().is_err() => Err(error),
             _ => Ok(()),

@@ -386,9 +386,14 @@ impl LeaderClient {
             None => self.connect(address).await?,
         };
         *was_sent = true;
-        connection.send_message(request).await?;
-        let reply = connection.receive_message(MAX_MESSAGE_BYTES).await?;
+        let reply = async {
+            connection.send_message(request).await?;
+            connection.receive_message(MAX_MESSAGE_BYTES).await
+        };
+        let reply = reply.await;
         let idle = &mut self.state.lock().idle;
+        // Whatever has broken this connection has probably broken the others too, and each would take as long to show it.
+        let reply = reply.inspect_err(|_| idle.retain(|(to, _)| to != address))?;
         if idle.len() == MAX_IDLE_CONNECTIONS {
             idle.remove(0);
         }

@@ -1,0 +1,27 @@
+//! What the kernel knows about the health of a TCP connection.
+
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+/// One probe or retransmission may simply be on its way.
+const MIN_UNANSWERED: u8 = 2;
+
+/// How long ago the peer's kernel last acknowledged anything, if it is leaving packets unanswered. A peer that only reads
+/// slowly answers them.
+pub fn unanswered_for(socket: RawFd) -> Option<Duration> {
+    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: an all-zero `tcp_info` is valid, and the kernel writes at most `size` bytes to it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let status = libc::getsockopt(
+            socket,
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut size,
+        );
+        (status == 0).then_some(info)
+    }?;
+    (info.tcpi_retransmits.max(info.tcpi_probes) >= MIN_UNANSWERED)
+        .then(|| Duration::from_millis(info.tcpi_last_ack_recv.into()))
+}
