@@ -1,22 +1,24 @@
 //! The shell's input: a line editor on a terminal, and otherwise the unchanged lines of standard input.
 
-use std::io::{self, IsTerminal, Write};
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rustix::termios::{LocalModes, OptionalActions, Termios, tcgetattr, tcsetattr};
+use rustix::termios::{OptionalActions, tcgetattr, tcsetattr};
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config, Editor};
 
 use super::Session;
+use super::keyboard::{MAX_LINE_BYTES, Segment};
 use crate::interrupt::Interrupts;
+use crate::terminal::note;
 
 const HISTORY_FILE: &str = ".tidewater_history";
 /// How long a pipe has to show, after Ctrl-C, that its last statement has run and so nothing was cancelled.
 const END_OF_INPUT_TIMEOUT: Duration = Duration::from_secs(1);
-const BRACKETED_PASTE_ON: &str = "\x1b[?2004h";
-const BRACKETED_PASTE_OFF: &str = "\x1b[?2004l";
 
 pub enum Line {
     /// A line without its line feed.
@@ -28,16 +30,18 @@ pub enum Line {
 pub struct Input {
     editor: Editor<Session, FileHistory>,
     history: Option<PathBuf>,
-    is_interactive: bool,
+    /// The lines of a dumb terminal.
+    lines: Option<Segment>,
     interrupts: Interrupts,
 }
 
 impl Input {
-    pub fn new(session: Session, is_interactive: bool, interrupts: Interrupts) -> io::Result<Self> {
-        let history = std::env::home_dir().filter(|_| is_interactive).map(|home| home.join(HISTORY_FILE));
+    pub fn new(session: Session, interrupts: Interrupts) -> io::Result<Self> {
+        let history =
+            std::env::home_dir().filter(|_| session.keyboard.is_some()).map(|home| home.join(HISTORY_FILE));
         let mut editor = new_editor(session, FileHistory::new())?;
         history.iter().for_each(|path| _ = editor.load_history(path));
-        Ok(Self { editor, history, is_interactive, interrupts })
+        Ok(Self { editor, history, lines: None, interrupts })
     }
 
     pub fn session(&mut self) -> &mut Session {
@@ -45,12 +49,29 @@ impl Input {
     }
 
     pub fn read(&mut self, prompt: &str) -> io::Result<Line> {
-        if !self.is_interactive {
+        let Some(keyboard) = self.session().keyboard.clone() else {
             return tokio::runtime::Handle::current().block_on(read_unedited(&self.interrupts));
+        };
+        if self.session().is_signalled.swap(false, Ordering::SeqCst) {
+            keyboard.interrupt();
         }
-        match self.editor.readline(prompt) {
+        match keyboard.take_segment() {
+            Some(segment) if keyboard.is_dumb => self.lines = Some(segment),
+            Some(segment) => self.edit(segment)?,
+            None => {}
+        }
+        let line = match &self.lines {
+            Some(lines) => read_from_dumb_terminal(prompt, lines),
+            None => self.editor.readline(prompt),
+        };
+        keyboard.mark_pastes();
+        match line {
+            _ if keyboard.is_interrupted() => Ok(Line::Interrupted),
             Ok(line) => Ok(Line::Text(line)),
-            Err(ReadlineError::Interrupted) => Ok(Line::Interrupted),
+            Err(ReadlineError::Interrupted) => {
+                keyboard.interrupt();
+                Ok(Line::Interrupted)
+            }
             Err(ReadlineError::Eof) => Ok(Line::End),
             Err(error) => Err(io::Error::other(error)),
         }
@@ -61,8 +82,17 @@ impl Input {
         self.history.iter().for_each(|path| _ = self.editor.append_history(path));
     }
 
-    /// Drops the input that the editor has read ahead. At Ctrl-C the terminal drops only what it still holds.
-    pub fn discard_pending(&mut self) -> io::Result<()> {
+    /// The editor reads only a terminal on standard input, so each segment gets a pseudoterminal, which closes at its
+    /// end. It gets a new editor too, since the old one has read ahead.
+    fn edit(&mut self, segment: Segment) -> io::Result<()> {
+        let terminal = nix::pty::openpty(None, None)?;
+        let mut mode = tcgetattr(&terminal.slave)?;
+        mode.make_raw();
+        tcsetattr(&terminal.slave, OptionalActions::Now, &mode)?;
+        nix::unistd::dup2_stdin(&terminal.slave)?;
+        // Unlike the original, a clone is not inherited by the statements' processes.
+        let mut keys = File::from(terminal.master.try_clone()?);
+        std::thread::spawn(move || segment.iter().try_for_each(|bytes| keys.write_all(&bytes)));
         self.editor = new_editor(self.session().clone(), std::mem::take(self.editor.history_mut()))?;
         Ok(())
     }
@@ -93,31 +123,35 @@ async fn read_unedited(interrupts: &Interrupts) -> io::Result<Line> {
     }
 }
 
-/// While this exists, the terminal keeps what is typed or pasted for the editor. Otherwise it would cut each line at
-/// 4,095 bytes, and a pasted tab would ask for a completion.
-pub struct TypeAheadMode(Termios);
-
-impl TypeAheadMode {
-    pub fn enter() -> io::Result<Self> {
-        let original = tcgetattr(io::stdin())?;
-        let mut mode = original.clone();
-        mode.local_modes.remove(LocalModes::ICANON | LocalModes::ECHO);
-        tcsetattr(io::stdin(), OptionalActions::Now, &mode)?;
-        send_to_terminal(BRACKETED_PASTE_ON);
-        Ok(Self(original))
+fn read_from_dumb_terminal(prompt: &str, lines: &Segment) -> rustyline::Result<String> {
+    io::stdout().write_all(prompt.as_bytes())?;
+    io::stdout().flush()?;
+    let mut line = Vec::new();
+    for part in lines {
+        if part.len() == MAX_LINE_BYTES {
+            note(
+                "This terminal has cut a line at 4 KiB, so input is ignored until Ctrl-C. Use shorter lines, or `run -f`.",
+            );
+            lines.iter().for_each(drop);
+            break;
+        }
+        line.extend(part);
+        if line.pop_if(|byte| *byte == b'\n').is_some() {
+            return Ok(apply_backspaces(str::from_utf8(&line).map_err(io::Error::other)?));
+        }
     }
+    writeln!(io::stdout())?;
+    Err(ReadlineError::Eof)
 }
 
-impl Drop for TypeAheadMode {
-    fn drop(&mut self) {
-        send_to_terminal(BRACKETED_PASTE_OFF);
-        _ = tcsetattr(io::stdin(), OptionalActions::Now, &self.0);
+/// The kernel applies only its own erase key, which is usually DEL.
+fn apply_backspaces(typed: &str) -> String {
+    let mut line = String::new();
+    for key in typed.chars() {
+        match key {
+            '\x08' => _ = line.pop(),
+            _ => line.push(key),
+        }
     }
-}
-
-fn send_to_terminal(sequence: &str) {
-    let mut output = io::stdout();
-    if output.is_terminal() && std::env::var_os("TERM").is_none_or(|name| name != "dumb") {
-        _ = output.write_all(sequence.as_bytes()).and_then(|()| output.flush());
-    }
+    line
 }

@@ -4,13 +4,14 @@
 //! command does, and an interrupted one leaves nothing running in the shell.
 
 mod input;
+mod keyboard;
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::{self, IsTerminal, Write};
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -22,7 +23,8 @@ use tidewater_client::{
 };
 use tidewater_types::{Failure, FailureKind};
 
-use self::input::{Input, Line, TypeAheadMode};
+use self::input::{Input, Line};
+use self::keyboard::Keyboard;
 use super::ClusterLocation;
 use crate::args::{ShellArgs, settings};
 use crate::error::{Error, Result};
@@ -36,10 +38,11 @@ const NAMES_QUERY: &str = "SELECT table_schema, table_name, column_name FROM inf
 
 pub async fn shell(args: ShellArgs) -> Result<()> {
     let interrupts = Interrupts::listen()?;
-    let is_interrupted = Arc::new(AtomicBool::new(false));
-    signal_hook::flag::register(SIGINT, is_interrupted.clone())?;
+    let is_signalled = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(SIGINT, is_signalled.clone())?;
     let mut flags = settings::words()?.split_off(1);
     flags.remove(flags.iter().position(|word| word == "shell").expect("it is the command"));
+    let keyboard = io::stdin().is_terminal().then(Keyboard::open).transpose()?.map(Arc::new);
     let (cluster, _workers) = match args.cluster {
         Some(cluster) => (cluster, None),
         None => {
@@ -50,7 +53,7 @@ pub async fn shell(args: ShellArgs) -> Result<()> {
     };
     let client = ClusterLocation::of(&cluster)?.connect(args.pin, &args.keys, args.leader_timeout)?;
     let temporary = TemporarySchema::new(None);
-    let session = Session { flags, is_interrupted, words: OnceCell::new() };
+    let session = Session { flags, keyboard, is_signalled, words: OnceCell::new() };
     let outcome = tokio::task::block_in_place(|| read_statements(interrupts, session, &temporary, &client));
     temporary.close().await;
     outcome
@@ -62,8 +65,8 @@ fn read_statements(
     temporary: &TemporarySchema,
     client: &Client,
 ) -> Result<()> {
-    let is_interactive = io::stdin().is_terminal();
-    let mut input = Input::new(session, is_interactive, interrupts)?;
+    let is_interactive = session.keyboard.is_some();
+    let mut input = Input::new(session, interrupts)?;
     let (mut script, mut setting) = (String::new(), String::new());
     loop {
         match input.read(if script.is_empty() { "tidewater> " } else { "        -> " })? {
@@ -80,7 +83,6 @@ fn read_statements(
         }
         let script = std::mem::take(&mut script);
         input.remember(&script);
-        let _type_ahead = is_interactive.then(TypeAheadMode::enter).transpose()?;
         let session = input.session();
         session.words.take();
         for statement in statements_of(&script)? {
@@ -98,9 +100,6 @@ fn read_statements(
                 setting = format!("{statement}\n;");
             }
         }
-        if is_interactive && session.is_interrupted.swap(false, Ordering::SeqCst) {
-            input.discard_pending()?;
-        }
     }
     Ok(())
 }
@@ -116,8 +115,9 @@ fn cancelled() -> Error {
 #[derive(Clone, Helper, Highlighter, Hinter, Validator)]
 struct Session {
     flags: Vec<OsString>,
+    keyboard: Option<Arc<Keyboard>>,
     /// No statement starts while this is set. The signal handler sets it, whereas [`Interrupts`] counts a moment later.
-    is_interrupted: Arc<AtomicBool>,
+    is_signalled: Arc<AtomicBool>,
     /// The words to complete, once they have been needed since the last statement.
     words: OnceCell<BTreeSet<String>>,
 }
@@ -157,9 +157,18 @@ impl Session {
         if let Some(format) = format {
             command.args(["--format", format]).stdout(Stdio::piped()).stderr(Stdio::null());
         }
-        let mut child = command.spawn()?;
+        let child = command.spawn()?;
+        self.keyboard.iter().for_each(|keyboard| keyboard.set_statement(Some(&child)));
+        let output = self.send_statement(sql, child);
+        self.keyboard.iter().for_each(|keyboard| keyboard.set_statement(None));
+        output
+    }
+
+    fn send_statement(&self, sql: &str, mut child: Child) -> Result<Output> {
         // Any later Ctrl-C reaches the child too.
-        if self.is_interrupted.load(Ordering::SeqCst) {
+        if self.is_signalled.load(Ordering::SeqCst)
+            || self.keyboard.as_deref().is_some_and(Keyboard::is_interrupted)
+        {
             child.kill()?;
             child.wait()?;
             return Err(cancelled());

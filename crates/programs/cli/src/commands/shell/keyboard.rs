@@ -1,0 +1,146 @@
+//! Reads the terminal for as long as the shell runs, and cuts its input into segments at each Ctrl-C.
+//!
+//! The kernel holds only 4 KiB of unread input, and does not see a Ctrl-C that waits behind more. So a thread takes
+//! every byte as it arrives. It gets Ctrl-C as a byte too, since a signal would not say which input came before it.
+
+use std::io::{self, IsTerminal, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::process::Child;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use parking_lot::Mutex;
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, kill_process};
+use rustix::termios::{
+    InputModes, LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcsetattr,
+};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinHandle;
+
+/// The kernel cuts a line that it edits itself to this length, which includes the line feed.
+pub const MAX_LINE_BYTES: usize = 4096;
+/// The terminals on which the line editor does not work.
+const DUMB_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
+const DISABLED_KEY: u8 = 0;
+const BRACKETED_PASTE_ON: &str = "\x1b[?2004h";
+const BRACKETED_PASTE_OFF: &str = "\x1b[?2004l";
+
+/// The input up to the next Ctrl-C, or to its end.
+pub type Segment = Receiver<Vec<u8>>;
+
+pub struct Keyboard {
+    /// Whether the kernel echoes and edits the lines.
+    pub is_dumb: bool,
+    /// The original standard input, which the editor replaces.
+    terminal: Arc<OwnedFd>,
+    original_mode: Termios,
+    state: Arc<Mutex<State>>,
+    resuming: JoinHandle<()>,
+}
+
+struct State {
+    sender: Option<Sender<Vec<u8>>>,
+    /// The segment after the latest Ctrl-C, until the shell takes it.
+    next: Option<Segment>,
+    statement: Option<Pid>,
+}
+
+impl State {
+    fn interrupt(&mut self) {
+        let (sender, segment) = channel();
+        self.next = Some(segment);
+        self.sender = self.sender.take().and(Some(sender));
+        self.statement.iter().for_each(|&process| _ = kill_process(process, Signal::INT));
+    }
+}
+
+impl Keyboard {
+    pub fn open() -> io::Result<Self> {
+        let name = std::env::var("TERM").unwrap_or_default().to_lowercase();
+        let is_dumb = DUMB_TERMINALS.contains(&name.as_str());
+        let terminal = Arc::new(io::stdin().as_fd().try_clone_to_owned()?);
+        let original_mode = tcgetattr(&terminal)?;
+        let mut mode = original_mode.clone();
+        let ctrl_c = std::mem::replace(&mut mode.special_codes[SpecialCodeIndex::VINTR], DISABLED_KEY);
+        if is_dumb {
+            mode.local_modes.insert(LocalModes::ICANON);
+            mode.special_codes[SpecialCodeIndex::VEOL] = ctrl_c;
+        } else {
+            mode.local_modes.remove(LocalModes::ICANON | LocalModes::ECHO | LocalModes::IEXTEN);
+            mode.input_modes.remove(InputModes::ICRNL | InputModes::IXON);
+            mode.special_codes[SpecialCodeIndex::VMIN] = 1;
+        }
+        let mut resumed = signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
+        tcsetattr(&terminal, OptionalActions::Now, &mode)?;
+        let device = terminal.clone();
+        // After Ctrl-Z, the user's own shell leaves the terminal in its usual mode.
+        let resuming = tokio::spawn(async move {
+            while resumed.recv().await.is_some() {
+                _ = tcsetattr(&device, OptionalActions::Now, &mode);
+                send_to_terminal(is_dumb, BRACKETED_PASTE_ON);
+            }
+        });
+        let (sender, segment) = channel();
+        let state =
+            Arc::new(Mutex::new(State { sender: Some(sender), next: Some(segment), statement: None }));
+        let shared = state.clone();
+        let device = terminal.clone();
+        std::thread::spawn(move || read_terminal(&device, &shared, ctrl_c));
+        Ok(Self { is_dumb, terminal, original_mode, state, resuming })
+    }
+
+    /// Has the effect of Ctrl-C.
+    pub fn interrupt(&self) {
+        self.state.lock().interrupt();
+    }
+
+    /// Whether Ctrl-C has ended the segment that was taken last. Nothing more of that segment may run.
+    pub fn is_interrupted(&self) -> bool {
+        self.state.lock().next.is_some()
+    }
+
+    /// Returns the first segment, and then a new one after each interruption.
+    pub fn take_segment(&self) -> Option<Segment> {
+        self.state.lock().next.take()
+    }
+
+    /// Chooses the process that gets a signal at each Ctrl-C.
+    pub fn set_statement(&self, child: Option<&Child>) {
+        self.state.lock().statement = child.map(Pid::from_child);
+    }
+
+    /// The editor turns this off after each line. A tab that is pasted ahead would then ask for a completion.
+    pub fn mark_pastes(&self) {
+        send_to_terminal(self.is_dumb, BRACKETED_PASTE_ON);
+    }
+}
+
+impl Drop for Keyboard {
+    fn drop(&mut self) {
+        self.resuming.abort();
+        send_to_terminal(self.is_dumb, BRACKETED_PASTE_OFF);
+        _ = tcsetattr(&self.terminal, OptionalActions::Now, &self.original_mode);
+    }
+}
+
+fn read_terminal(terminal: &OwnedFd, state: &Mutex<State>, ctrl_c: u8) {
+    let mut buffer = [0; MAX_LINE_BYTES];
+    while let Ok(length @ 1..) = retry_on_intr(|| rustix::io::read(terminal, &mut buffer)) {
+        let mut state = state.lock();
+        for (position, bytes) in buffer[..length].split(|&byte| byte == ctrl_c).enumerate() {
+            if position > 0 {
+                state.interrupt();
+            }
+            state.sender.iter().for_each(|sender| _ = sender.send(bytes.to_vec()));
+        }
+    }
+    state.lock().sender = None;
+}
+
+fn send_to_terminal(is_dumb: bool, sequence: &str) {
+    let mut output = io::stdout();
+    if output.is_terminal() && !is_dumb {
+        _ = output.write_all(sequence.as_bytes()).and_then(|()| output.flush());
+    }
+}
