@@ -32,6 +32,8 @@ class Result:
 
     def to_pandas(self, **options: Any) -> pandas.DataFrame:
         """The options go to `pyarrow.Table.to_pandas`. An integer column that has a NULL gets a nullable integer type."""
+        # With this option pyarrow would free the table, which the result still needs.
+        options.pop("self_destruct", None)
         exact = {
             position: _to_nullable_integers(column)
             for position, column in enumerate(self._table.columns)

@@ -530,5 +530,109 @@ def a_dbt_seed_is_stored_exactly_or_not_at_all(folder):
             expect(found == (["1200"], ["empty", "s"]), f"expected the first seed's rows and no other table, and found {found}")
 
 
+@case
+def ctrl_c_drops_a_paste_of_any_size(folder):
+    """Ctrl-C behind a long paste cancels the statement and drops the paste. What is typed right after it runs whole.
+
+    Bug: 985
+    """
+    paste = "DROP TABLE t;\r" + "-- a line of a long script\r" * 300 + "DROP TABLE t;\r"
+    with local_cluster(folder, memory="256MiB") as cluster:
+        rows(cluster, SLOW_TABLES.replace("30000", "100000"))
+        for kind, text in [("xterm", f"\x1b[200~{paste}\x1b[201~\r"), ("xterm", paste), ("xterm", f"\x1b[200~{paste}"), ("dumb", paste)]:
+            with terminal(folder, *cluster, kind=kind) as shell:
+                shell.send(f"INSERT INTO t {SLOW_COUNT};\r")
+                wait(lambda: any(job["state"] == "running" for job in jobs(cluster)), "the job")
+                shell.send(text + "\x03INSERT INTO t\rVALUES (1);\rexit\r")
+                shell.read()
+            done = tidewater("run", *cluster, "--format", "csv", "SELECT * FROM t; DELETE FROM t")
+            expect(done.stdout.split() == ["pairs", "1"], f"on {kind}, expected only the last INSERT's row, and got {done.stdout + done.stderr!r}")
+
+
+@case
+def the_shell_applies_corrections_that_are_typed_ahead(folder):
+    """Backspace, Ctrl-U and Ctrl-C work on every kind of terminal, and a line that the terminal has cut does not run.
+
+    Bug: 986, 1020
+    """
+    with local_cluster(folder, memory="256MiB") as cluster:
+        rows(cluster, SLOW_TABLES)
+        for kind in ("dumb", "emacs", "xterm"):
+            rows(cluster, "CREATE OR REPLACE TABLE scans AS SELECT x FROM generate_series(1, 5) g(x)")
+            with terminal(folder, *cluster, kind=kind) as shell:
+                shell.send("DELETE FROM scans\r")
+                shell.expect("-> ")
+                shell.send("\x03;\r" + SLOW_COUNT + ";\r")
+                wait(lambda: any(job["state"] == "running" for job in jobs(cluster)), "the job")
+                shell.send("DELETE FROM scans --\x7f\x7fWHERE x = 1\r;\rDELETE FROM scans --\b\bWHERE x = 2\r;\r")
+                shell.send("DELETE FROM scans;\x15SELECT 'the' || 'end';\r")
+                shell.expect("(?s)theend.*tidewater> ")
+                shell.send("DELETE FROM scans" + " " * 5000 + "WHERE x = 9\r;\rSELECT 'the' || 'end';\r")
+                shell.expect(["theend", "has cut a line"])
+                shell.send("\x03exit\r")
+                shell.read()
+            left = rows(cluster, "SELECT x FROM scans ORDER BY x")
+            expect(left == ["3", "4", "5"], f"on {kind}, expected the rows 3 to 5, and found {left}")
+
+
+@case
+def to_pandas_leaves_the_result_usable_with_any_option(folder):
+    """`to_pandas(self_destruct=True)` returns the rows, and does not end the program.
+
+    Bug: 987
+    """
+    script = """if True:
+        import tidewater_engine as tw
+        result = tw.sql("SELECT id, [id] AS a FROM (VALUES (9007199254740993), (NULL)) v(id) ORDER BY id NULLS LAST", progress=False)
+        for options in ({"self_destruct": True}, {"self_destruct": True, "split_blocks": True}, {}):
+            frame = result.to_pandas(**options)
+            print(frame.id[0], frame.a[0][0], len(result))"""
+    done = subprocess.run([sys.executable, "-B", "-c", script], env=package_variables(folder), capture_output=True, text=True, timeout=120)
+    expect(done.stdout == "9007199254740993 9007199254740993 2\n" * 3, f"Python exited with {done.returncode}: {done.stdout + done.stderr}")
+
+
+@case
+def dbts_datediff_counts_weeks_under_any_spelling(folder):
+    """From a Sunday to the next day, `dbt.datediff` counts one week, however the unit is spelled.
+
+    Bug: 988
+    """
+    calls = (f"""{{{{ dbt.datediff("date '2027-01-03'", "date '2027-01-04'", "{unit}") }}}} as c{n}"""
+             for n, unit in enumerate(["week", "weeks", "WEEKS", "'weeks'"]))
+    with local_cluster(folder) as cluster:
+        ok(dbt(folder, cluster, {"models/m.sql": "select " + ", ".join(calls)}, "run"))
+        expect((found := rows(cluster, "SELECT * FROM m")) == ["1,1,1,1"], f"expected one week each time, and got {found}")
+
+
+@case
+def a_dbt_seed_replaces_the_rows_of_a_remembered_delta_table(folder):
+    """A seed is written to the Delta table that has its name, unless that table's types would round it.
+
+    Bug: 989
+    """
+    with local_cluster(folder) as cluster:
+        ok(run(folder, "CREATE TABLE t (rate DECIMAL(5, 1), id INT)", "--table", "t=lake#format=delta", *cluster))
+        rows(cluster, f"CREATE TABLE rates LOCATION '{folder}/lake'")
+        for row, code, left in [("1,0.5", 0, "1,0.5"), ("2,1.5", 0, "2,1.5"), ("3,1.25", 1, "2,1.5"), ("x,1", 1, "2,1.5")]:
+            done = dbt(folder, cluster, {"seeds/rates.csv": f"id,rate\n{row}\n"}, "seed")
+            found = done.returncode, rows(cluster, f"SELECT id, rate FROM '{folder}/lake'")
+            expect(found == (code, [left]), f"the seed {row} gave {found}: {done.stdout}")
+
+
+@case
+def a_dbt_seed_may_have_long_rows_and_a_dot_in_its_alias(folder):
+    """A seed loads although 500 of its rows are longer than a statement may be, or its alias has a dot.
+
+    Bug: 989, 990
+    """
+    files = {"seeds/notes.csv": "note\n" + ("é" * 1000 + "\n") * 600 + "é" * 100_000, "seeds/s.csv": "a\n1\n",
+             "seeds/s.yml": "seeds:\n- name: s\n  config: {alias: rates.v2}\n"}
+    with local_cluster(folder, memory="256MiB") as cluster:
+        done = dbt(folder, cluster, files, "seed")
+        expect(done.returncode == 0, f"dbt failed: {done.stdout[-600:]}")
+        found = rows(cluster, 'SELECT count(*), sum(length(note)), (SELECT a FROM "rates.v2") FROM notes')
+        expect(found == ["601,700000,1"], f"the seeds were stored as {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -44,13 +44,21 @@ class TidewaterAdapter(SQLAdapter):
 
     @available
     def publish_seed(self, target: BaseRelation, table: agate.Table, config: Mapping[str, Any]) -> None:
-        types, quotes = config.get("column_types", {}), config.get("quote_columns")
+        types = config.get("column_types", {})
+        names = [self.quote_seed_column(name, config.get("quote_columns")) for name in table.column_names]
+        publication = f"CREATE OR REPLACE TABLE {target} AS"
+        if self.execute_macro("tidewater_is_remembered", kwargs={"relation": target}):
+            # A lake table cannot be replaced, so it keeps its types.
+            stored = {column.name.lower(): column.dtype for column in self.get_columns_in_relation(target)}
+            types = {name: stored.get(name.lower(), "STRING") for name in table.column_names}
+            for name, data_type in types.items():
+                seeds.check_fit(name, data_type, table.columns[name].values())
+            publication = f"INSERT OVERWRITE {target} ({', '.join(names)})"
         columns = [
-            f"{self.quote_seed_column(name, quotes)} {types.get(name) or self.convert_type(table, position)}"
+            f"{names[position]} {types.get(name) or self.convert_type(table, position)}"
             for position, name in enumerate(table.column_names)
         ]
-        script = seeds.load_script(str(target), self.quote(f"{target.identifier}__dbt_tmp"), columns, table.rows)
-        self.add_query(script, abridge_sql_log=True)
+        self.add_query(seeds.load_script(columns, table.rows, publication), abridge_sql_log=True)
 
     @available
     def swap_relation(self, old: BaseRelation, new: BaseRelation, backup: BaseRelation) -> None:

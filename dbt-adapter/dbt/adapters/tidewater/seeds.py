@@ -1,13 +1,19 @@
 """Turns a seed into a script that loads a temporary table, and then publishes it with one statement."""
 
-from collections.abc import Sequence
+import re
+from collections.abc import Iterator, Sequence
+from datetime import datetime, time
 from decimal import Decimal
 
 from dbt_common.exceptions import DbtRuntimeError
 
 MAX_DECIMAL_DIGITS = 38
 BIGINT_BOUND = 2**63
-ROWS_PER_INSERT = 500
+MAX_ROWS_PER_INSERT = 500
+# Half of the longest statement. A longer row gets a statement of its own.
+MAX_BYTES_PER_INSERT = 128 << 10
+FLOAT_DIGITS = 6
+STAGING_TABLE = "__dbt_seed"
 
 
 def number_type(name: str, numbers: Sequence[Decimal]) -> str:
@@ -24,12 +30,44 @@ def number_type(name: str, numbers: Sequence[Decimal]) -> str:
     raise DbtRuntimeError(f"Neither DECIMAL nor DOUBLE holds every number of the column {name}. Set its column_types.")
 
 
-def load_script(target: str, staging: str, columns: Sequence[str], rows: Sequence[Sequence[object]]) -> str:
-    statements = [f"CREATE TEMPORARY TABLE {staging} ({', '.join(columns)})"]
-    for start in range(0, len(rows), ROWS_PER_INSERT):
-        values = (f"({', '.join(map(_literal, row))})" for row in rows[start : start + ROWS_PER_INSERT])
-        statements.append(f"INSERT INTO {staging} VALUES {', '.join(values)}")
-    return ";\n".join([*statements, f"CREATE OR REPLACE TABLE {target} AS SELECT * FROM {staging}"])
+def check_fit(name: str, data_type: str, values: Sequence[object]) -> None:
+    """Refuses the values that a cast to a lake table's column would round without an error."""
+    for value in values:
+        if _is_rounded(value, data_type):
+            raise DbtRuntimeError(f"The column {name} has the type {data_type}, which does not hold {value}.")
+
+
+def _is_rounded(value: object, data_type: str) -> bool:
+    if isinstance(value, datetime):
+        return data_type == "DATE" and value.time() != time() or data_type == "TIMESTAMP_NTZ" and bool(value.tzinfo)
+    if not isinstance(value, Decimal) or not value.is_finite():
+        return False
+    if data_type in ("DOUBLE", "FLOAT"):
+        return Decimal(repr(float(value)) if data_type == "DOUBLE" else f"{value:.{FLOAT_DIGITS}g}") != value
+    exact = re.fullmatch(r"\w*INT|DECIMAL\(\d+, (\d+)\)", data_type)
+    return exact is not None and len(_number_text(value).partition(".")[2]) > int(exact[1] or 0)
+
+
+def load_script(columns: Sequence[str], rows: Sequence[Sequence[object]], publication: str) -> str:
+    """`publication` is the last statement, up to its query."""
+    creation = f"CREATE TEMPORARY TABLE {STAGING_TABLE} ({', '.join(columns)})"
+    inserts = (f"INSERT INTO {STAGING_TABLE} VALUES {', '.join(batch)}" for batch in _batches(rows))
+    return ";\n".join([creation, *inserts, f"{publication} SELECT * FROM {STAGING_TABLE}"])
+
+
+def _batches(rows: Sequence[Sequence[object]]) -> Iterator[list[str]]:
+    batch: list[str] = []
+    batch_bytes = 0
+    for row in rows:
+        text = f"({', '.join(map(_literal, row))})"
+        row_bytes = len(text.encode())
+        if batch and (len(batch) == MAX_ROWS_PER_INSERT or batch_bytes + row_bytes > MAX_BYTES_PER_INSERT):
+            yield batch
+            batch, batch_bytes = [], 0
+        batch.append(text)
+        batch_bytes += row_bytes
+    if batch:
+        yield batch
 
 
 def _literal(value: object) -> str:

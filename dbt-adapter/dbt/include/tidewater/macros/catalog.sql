@@ -11,6 +11,15 @@
   {{ return(run_query(sql)) }}
 {% endmacro %}
 
+{% macro tidewater_is_remembered(relation) %}
+  {% set sql %}
+    SELECT 1 FROM information_schema.tables WHERE location IS NOT NULL
+    AND lower(table_schema) = lower('{{ escape_single_quotes(relation.schema) }}')
+    AND lower(table_name) = lower('{{ escape_single_quotes(relation.identifier) }}')
+  {% endset %}
+  {{ return(run_query(sql) | length > 0) }}
+{% endmacro %}
+
 {% macro tidewater__get_columns_in_relation(relation) %}
   {{ return(sql_convert_columns_in_relation(run_query("DESCRIBE " ~ relation))) }}
 {% endmacro %}
@@ -37,7 +46,7 @@
 {# dbt counts the boundaries that are crossed. So does the SQL function if its unit is quoted, except for weeks. #}
 {% macro tidewater__datediff(first_date, second_date, datepart) %}
   {% set unit = datepart | trim(" '") | lower %}
-  {% if unit == 'week' %}
+  {% if unit.rstrip('s') == 'week' %}
     date_diff('week', date_trunc('week', {{ first_date }}), date_trunc('week', {{ second_date }}))
   {% else %}
     date_diff('{{ unit }}', {{ first_date }}, {{ second_date }})
