@@ -11,7 +11,7 @@ from fixtures import computing, filling, retrying
 from fixtures.retrying import last_line
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, said, spark
 from fixtures.sharing import file_of_ids, is_refused, rest_catalog, rows, run, spark_session
-from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 
 @case
@@ -621,6 +621,29 @@ def a_column_of_local_times_can_be_added_to_a_delta_table(folder):
     ok(add("control", "2027-03-01 10:00:00Z"))
     done = add("scans", "2027-03-01 10:00:00")
     expect(done.returncode == 0 or "cast" in done.stderr.lower(), f"expected exit 0 or a remedy, and got exit {done.returncode}: {last_line(done)}")
+
+
+@case
+def a_query_that_writes_to_its_own_input_keeps_times_without_an_offset(folder):
+    """INSERT, INSERT OVERWRITE and `--replace-partitions` do not move the timestamps of the rows that they copy within a table.
+
+    Bug: 939
+    """
+    table = folder / "t"
+    with spark_session(folder, **{"spark.sql.session.timeZone": "America/Chicago"}) as spark:
+        spark("SET spark.databricks.delta.write.utcTimestampPartitionValues = false")
+        spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT 1 AS id, TIMESTAMP '2027-01-01 03:00:00' AS at")
+        for sql, *flags in [
+            ["INSERT INTO t SELECT * FROM t"],
+            ["INSERT OVERWRITE t SELECT * FROM t"],
+            ["SELECT * FROM t", "--output", table, "--replace-partitions"],
+            ["SELECT * FROM t", "--output", table],
+        ]:
+            ok(tidewater("run", sql, "--table", f"t={table}", *flags))
+            found = spark(f"SELECT DISTINCT string(at) FROM delta.`{table}`")
+            expect(found == [["2027-01-01 03:00:00"]], f"after {sql} {flags}, Spark reads {found}")
+        ok(tidewater("run", "INSERT OVERWRITE t SELECT 1, TIMESTAMPTZ '2027-01-01 03:00:00Z'", "--table", f"t={table}"))
+        assert spark(f"SELECT string(at) FROM delta.`{table}`") == [["2026-12-31 21:00:00"]]
 
 
 if __name__ == "__main__":

@@ -790,7 +790,7 @@ def a_paused_attempt_does_not_commit_after_its_retry_has_failed(folder):
             said = [client.communicate()[1] for client in paused]
         values = [ok(run(cluster, f"SELECT n FROM {name}", *table, "--format", "csv")).stdout.split()[1] for name in requests]
         assert 0 not in retries
-        expect((1, "1") not in zip(retries, values), f"the retries exited with {retries}, and the tables have {values}: {said}")
+        expect((1, "1") not in zip(retries, values, strict=True), f"the retries exited with {retries}, and the tables have {values}: {said}")
 
 
 if __name__ == "__main__":

@@ -127,8 +127,12 @@ pub(crate) fn record_after<T: DeserializeOwned>(schema: &[u8], mark: &[u8]) -> O
     postcard::from_bytes(split_record(schema, mark)?.1).ok()
 }
 
+pub(crate) fn without_record<'a>(schema: &'a [u8], mark: &[u8]) -> &'a [u8] {
+    split_record(schema, mark).map_or(schema, |(rest, _)| rest)
+}
+
 pub(crate) fn without_inputs(schema: &[u8]) -> &[u8] {
-    split_record(schema, MARK).map_or(schema, |(rest, _)| rest)
+    without_record(schema, MARK)
 }
 
 /// Gives an encoded schema the record that `other` has.

@@ -12,7 +12,7 @@ use tidewater_datasource::{
 };
 use tidewater_export::DirectOutput;
 use tidewater_expr::PruningPredicate;
-use tidewater_types::{Cause, Failure, InputFormat, StoredFile, TableManifest, TableState, TaskError};
+use tidewater_types::{Cause, Failure, InputFormat, JobId, StoredFile, TableManifest, TableState, TaskError};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::lease::Lease;
@@ -33,6 +33,7 @@ pub struct TableSnapshot {
     pub(crate) is_from_a_query: bool,
     /// If this is present, some files may list staged files in place of rows.
     pub(crate) direct: Option<DirectOutput>,
+    pub(crate) logged_job: Option<JobId>,
     pub(crate) origin: Option<JobOrigin>,
     manifest: TableManifest,
     schema: SchemaRef,
@@ -72,7 +73,7 @@ impl TableSnapshot {
         what: ReadTarget,
         name: Option<String>,
     ) -> Result<Option<Self>> {
-        let job = if let ReadTarget::Result(job) = what { Some(job) } else { None };
+        let mut logged_job = if let ReadTarget::Result(job) = what { Some(job) } else { None };
         let reader = ReaderId(rand::random());
         let request = ClientRequest::Open { what: what.clone(), reader };
         let (version, manifest, lease, opener) = match (client.leader.call(&request).await?, what) {
@@ -87,6 +88,7 @@ impl TableSnapshot {
                 (version, manifest, lease, client.file_opener() as _)
             }
             (ClientReply::UnloggedResult(manifest), ReadTarget::Result(job)) => {
+                logged_job = None;
                 let lease = Lease::start(client, request, ClientRequest::Release(job));
                 let opener = small_query::download(client, &manifest).await?;
                 (CatalogVersion::default(), manifest, lease, opener)
@@ -105,7 +107,8 @@ impl TableSnapshot {
             name,
             is_from_a_query,
             direct,
-            origin: job.and_then(|job| JobOrigin::of_result(job, &manifest.schema)),
+            logged_job,
+            origin: logged_job.and_then(|job| JobOrigin::of_result(job, &manifest.schema)),
             manifest,
             schema,
             lease,

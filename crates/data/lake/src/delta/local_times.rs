@@ -11,17 +11,17 @@ use delta_kernel::expressions::Scalar;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::schema::PrimitiveType;
 use delta_kernel::snapshot::SnapshotRef;
-use tidewater_types::{Failure, TableOperation};
+use tidewater_types::Failure;
 
+use super::add_actions::NewFiles;
 use super::layout::find_column;
 use super::read::{is_from_delta_rs, is_in_unknown_zone};
 use super::{DeltaCommit, DeltaWriter};
-use crate::FileSwap;
 
 /// No time zone is further from UTC.
 const MAX_OFFSET_US: i64 = 18 * 3600 * 1_000_000;
 
-/// The local times of the files that a swap removes, by their column and by what they were read as.
+/// The local times of the files from which rows may have been copied, by their column and by what they were read as.
 #[derive(Default)]
 pub(super) struct LocalTimes(BTreeMap<(String, i64), String>);
 
@@ -32,24 +32,29 @@ impl LocalTimes {
 }
 
 impl DeltaWriter {
-    /// Refuses a swap that would put rows of a local time and rows of an instant into one file.
+    /// The new rows come from the files `read`, or else from any of the table's. This refuses to put rows of a local time
+    /// and rows of an instant into one file.
     pub(super) fn local_times_to_keep(
         &self,
         snapshot: &SnapshotRef,
-        swap: &FileSwap,
-        removed: &[ScanFile],
+        added: &NewFiles,
+        read: Option<&[ScanFile]>,
     ) -> Result<LocalTimes, Failure> {
         let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
         let mut kept = LocalTimes::default();
-        for (position, name) in swap.layout.partition_by.iter().enumerate() {
-            let data_type = find_column(&swap.layout.schema, name).map(|column| column.data_type());
-            if swap.intent.operation == TableOperation::Overwrite
-                || !matches!(data_type, Some(DataType::Timestamp(_, Some(_))))
-            {
+        for (position, name) in added.layout.partition_by.iter().enumerate() {
+            let data_type = find_column(&added.layout.schema, name).map(|column| column.data_type());
+            if !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
                 continue;
             }
+            let values = match read {
+                Some(files) => {
+                    files.iter().filter_map(|file| file.partition_values.get(name).cloned()).collect()
+                }
+                None => self.partition_values(snapshot, name).map_err(|error| self.table.failure(error))?,
+            };
             let mut instants = BTreeSet::new();
-            for value in removed.iter().filter_map(|file| file.partition_values.get(name)) {
+            for value in &values {
                 match microseconds(value) {
                     Some(time) if is_in_unknown_zone(value, || *is_from_delta_rs) => {
                         kept.0.insert((name.clone(), time), value.clone());
@@ -62,7 +67,7 @@ impl DeltaWriter {
                     && microseconds(value).is_some_and(|time| instants.contains(&time))
             };
             if let Some(time) =
-                swap.added.iter().filter_map(|file| file.partition[position].as_deref()).find(is_mixed)
+                added.files.iter().filter_map(|file| file.partition[position].as_deref()).find(is_mixed)
             {
                 return Err(self.refuse(&format!(
                     "has the partition {name}={time} both in UTC and in a time zone that the log does not name, so their \
@@ -87,27 +92,27 @@ impl DeltaWriter {
             let replaced = commit.files.iter().filter_map(|file| file.partition[position].as_deref());
             let replaced = BTreeSet::from_iter(replaced.filter_map(microseconds));
             let is_near = |time| replaced.range(time - MAX_OFFSET_US..=time + MAX_OFFSET_US).next().is_some();
-            let local_times = self.local_times(snapshot, name).map_err(|error| self.table.failure(error))?;
-            if let Some(time) = local_times.iter().find(|time| microseconds(time).is_some_and(is_near)) {
+            let values = self.partition_values(snapshot, name).map_err(|error| self.table.failure(error))?;
+            let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
+            let mut local_times =
+                values.iter().filter(|value| is_in_unknown_zone(value, || *is_from_delta_rs));
+            if let Some(time) = local_times.find(|time| microseconds(time).is_some_and(is_near)) {
                 return Err(self.refuse(&format!(
                     "has the partition {name}={time}, and the log does not say in which time zone that was written, \
                      so it may or may not be one to replace. Run the statement in UTC, where partitions keep the date \
-                     and the hour that their writer saw, or rewrite the table with offsets"
+                     and the hour that their writer saw, or copy the rows to a new table"
                 )));
             }
         }
         Ok(())
     }
 
-    /// Returns the values of a partition column of instants whose zone is not known.
-    fn local_times(&self, snapshot: &SnapshotRef, column: &str) -> KernelResult<BTreeSet<String>> {
-        let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
+    fn partition_values(&self, snapshot: &SnapshotRef, column: &str) -> KernelResult<BTreeSet<String>> {
         let mut times = BTreeSet::new();
         for metadata in snapshot.clone().scan_builder().build()?.scan_metadata(&*self.table.engine)? {
             let files =
                 metadata?.visit_scan_files(Vec::new(), |files: &mut Vec<ScanFile>, file| files.push(file))?;
-            let values = files.into_iter().filter_map(|mut file| file.partition_values.remove(column));
-            times.extend(values.filter(|value| is_in_unknown_zone(value, || *is_from_delta_rs)));
+            times.extend(files.into_iter().filter_map(|mut file| file.partition_values.remove(column)));
         }
         Ok(times)
     }

@@ -4,12 +4,10 @@ use arrow::datatypes::Schema;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::transaction::UpdateTableOperation;
-use serde_json::Value;
 use tidewater_types::{Failure, TableOperation};
 
 use super::add_actions::NewFiles;
 use super::committer::CountingCommitter;
-use super::read::actions_of;
 use super::write::{DeltaWriter, UpdateKind};
 use crate::change::SwapTarget;
 use crate::commit::Reply;
@@ -50,19 +48,7 @@ impl SwapTarget for DeltaWriter {
     fn has_only_appends_since(&self, read: Option<i64>, _: TableOperation) -> bool {
         let Some((latest, read)) = self.snapshot.as_ref().zip(read) else { return false };
         let read = read as u64;
-        let level = latest.metadata_configuration().get("delta.isolationLevel");
-        let is_serializable = level.is_some_and(|level| level.eq_ignore_ascii_case("Serializable"));
-        let is_append = |version| {
-            let mut is_blind = false;
-            for action in actions_of(&self.table, version) {
-                if ["remove", "metaData", "protocol"].iter().any(|kind| action.get(kind).is_some()) {
-                    return false;
-                }
-                is_blind |= is_blind_append(&action["commitInfo"]);
-            }
-            is_blind && !is_serializable
-        };
-        read <= latest.version() && (read + 1..=latest.version()).all(is_append)
+        read <= latest.version() && (read + 1..=latest.version()).all(|it| self.is_passable_append(it))
     }
 
     fn send_swap(&self, swap: &FileSwap, _: &Self) -> Result<Reply, Failure> {
@@ -78,7 +64,13 @@ impl SwapTarget for DeltaWriter {
         let mut update =
             self.begin_update(snapshot, kind, &committer).map_err(|error| self.table.failure(error))?;
         let removed = self.remove_files(snapshot, swap, &mut update)?;
-        added.local_times = self.local_times_to_keep(snapshot, swap, &removed)?;
+        added.local_times = match swap.intent.operation {
+            TableOperation::Insert | TableOperation::Overwrite if !swap.scans_table => Default::default(),
+            TableOperation::Insert | TableOperation::Overwrite => {
+                self.local_times_to_keep(snapshot, &added, None)?
+            }
+            _ => self.local_times_to_keep(snapshot, &added, Some(&removed))?,
+        };
         self.send(update, &committer, swap.record(), &added)
     }
 }
@@ -124,9 +116,4 @@ fn update_kind<'a>(swap: &FileSwap, columns: &'a Schema) -> UpdateKind<'a> {
         is_blind_append: !swap.reads_table && !swap.added.is_empty(),
         columns: Some(columns),
     }
-}
-
-/// delta-rs does not say whether an append is blind. Its appends take their rows from outside the table.
-fn is_blind_append(commit_info: &Value) -> bool {
-    commit_info["isBlindAppend"].as_bool().unwrap_or(commit_info["operationParameters"]["mode"] == "Append")
 }

@@ -4,22 +4,20 @@
 //! built again on the new snapshot. That is serializable if what it writes does not depend on the table's rows.
 //! Otherwise it fails if the partitions that it replaces have changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
+use delta_kernel::KernelResult;
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
-use delta_kernel::schema::StructField;
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::transaction::create_table::{CreateTableTransaction, create_table};
 use delta_kernel::transaction::data_layout::DataLayout;
 use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation};
-use delta_kernel::{KernelError, KernelResult};
 use tidewater_datasource::AllowedPaths;
-use tidewater_datasource::{DECLARED_TYPE, StringLength};
 use tidewater_types::{Failure, TableOperation};
 
 use super::add_actions::{NewFiles, is_lost_by_vacuum};
@@ -27,6 +25,7 @@ use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
 use super::features::unsupported_feature;
 use super::layout::kernel_schema;
+use super::partition_set::PartitionSet;
 use crate::change::SwapTarget;
 use crate::commit::{self, CommitOutcome, CommitRecord, Rejection, Reply, SentCommit, TableHistory};
 use crate::{LakeLayout, WrittenStatistics};
@@ -69,6 +68,8 @@ pub struct DeltaCommit<'a> {
     pub is_in_utc: bool,
     /// Is called with the path and the modification time, in milliseconds, of each file that the commit would remove.
     pub check_replaced: &'a dyn Fn(&str, i64) -> Result<(), Failure>,
+    /// If the rows are delivered late, the commit fails for a partition that has had rows deleted since this time.
+    pub submitted_ms: Option<u64>,
     /// If the commit may only create the table, this is how it fails once another writer has done so.
     pub if_table_exists: Option<Failure>,
     /// If the commit may only fill partitions that have no files, this is how it fails if one has.
@@ -225,7 +226,7 @@ impl DeltaWriter {
         if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));
         }
-        let added = NewFiles {
+        let mut added = NewFiles {
             layout: commit.layout,
             files: commit.files,
             statistics: commit.statistics,
@@ -250,6 +251,7 @@ impl DeltaWriter {
             for (path, (_, modified_ms)) in &removed {
                 (commit.check_replaced)(path, *modified_ms)?;
             }
+            self.check_no_deletion_since(snapshot, commit)?;
             if let Some(changed) = &commit.if_partition_changed
                 && (self.is_replaced_by(latest)
                     || removed != self.files_when_opened(commit).map_err(failure)?)
@@ -258,6 +260,9 @@ impl DeltaWriter {
             }
         }
         self.check_kept_paths(snapshot, &removed)?;
+        if commit.is_in_utc && (commit.appends_to_input || commit.if_partition_changed.is_some()) {
+            added.local_times = self.local_times_to_keep(snapshot, &added, None)?;
+        }
         latest.send(update, committer, record, &added)
     }
 
@@ -362,7 +367,7 @@ impl DeltaWriter {
 
     /// Whether another table has taken the place of the one that was opened. A snapshot reads its log only when it is
     /// scanned, so the old one would then list the new table's files.
-    fn is_replaced_by(&self, latest: &Self) -> bool {
+    pub(super) fn is_replaced_by(&self, latest: &Self) -> bool {
         self.exists() && self.uuid() != latest.uuid()
     }
 
@@ -378,19 +383,8 @@ impl DeltaWriter {
         commit: &DeltaCommit,
         visit: impl FnMut(FilteredEngineData),
     ) -> KernelResult<LiveFiles> {
-        let schema = snapshot.schema();
-        let columns: Vec<_> =
-            commit.layout.partition_by.iter().filter_map(|name| schema.field(name)).collect();
-        let replaced = commit
-            .files
-            .iter()
-            .map(|file| partition_key(&columns, file.partition.iter().map(Option::as_ref)));
-        let replaced = replaced.collect::<KernelResult<BTreeSet<_>>>()?;
-        let is_replaced = |file: &ScanFile| {
-            let values = columns.iter().map(|column| file.partition_values.get(column.name()));
-            Ok(replaced.contains(&partition_key(&columns, values)?))
-        };
-        self.select_files(snapshot, is_replaced, visit)
+        let replaced = PartitionSet::of_commit(snapshot, commit)?;
+        self.select_files(snapshot, |file| replaced.contains(&file.partition_values), visit)
     }
 
     /// Leaves out the new files of each partition in which the table now has a file that is `wanted`, by its path and its
@@ -402,22 +396,16 @@ impl DeltaWriter {
         files: Vec<DataFile>,
     ) -> Result<Vec<DataFile>, Failure> {
         let Some(snapshot) = self.reopened()?.snapshot else { return Ok(files) };
-        let schema = snapshot.schema();
-        let columns = Vec::from_iter(layout.partition_by.iter().filter_map(|name| schema.field(name)));
         let select = || {
-            let mut partitions = BTreeSet::new();
-            for metadata in snapshot.scan_builder().build()?.scan_metadata(&*self.table.engine)? {
-                let live =
-                    metadata?.visit_scan_files(Vec::new(), |all: &mut Vec<ScanFile>, it| all.push(it))?;
-                for file in live.iter().filter(|file| wanted(&file.path, file.modification_time)) {
-                    let values = columns.iter().map(|column| file.partition_values.get(column.name()));
-                    partitions.insert(partition_key(&columns, values)?);
-                }
-            }
+            let mut partitions = PartitionSet::new(&snapshot, layout);
+            let collect = |file: &ScanFile| match wanted(&file.path, file.modification_time) {
+                true => partitions.insert(&file.partition_values).map(|()| false),
+                false => Ok(false),
+            };
+            self.select_files(&snapshot, collect, drop)?;
             let mut kept = Vec::new();
             for file in files {
-                if !partitions.contains(&partition_key(&columns, file.partition.iter().map(Option::as_ref))?)
-                {
+                if !partitions.has_file(&file)? {
                     kept.push(file);
                 }
             }
@@ -460,26 +448,4 @@ impl DeltaWriter {
     pub(super) fn refuse(&self, why: &str) -> Failure {
         Failure::invalid(format!("the Delta table {} {why}", self.table.name))
     }
-}
-
-/// Returns a form of a partition's values that does not depend on how their writer spelled them.
-fn partition_key<'a>(
-    columns: &[&StructField],
-    values: impl Iterator<Item = Option<&'a String>>,
-) -> KernelResult<String> {
-    let parse = |(column, value): (&&StructField, Option<&String>)| {
-        let primitive = column.data_type().as_primitive_opt();
-        let primitive =
-            primitive.ok_or_else(|| KernelError::generic("a partition column has a nested type"))?;
-        let text = value.map_or("", String::as_str);
-        // Not every writer pads the values of a `CHAR`.
-        match column.metadata().get(DECLARED_TYPE).and_then(|it| StringLength::parse(&it.to_string())) {
-            Some(StringLength { characters, is_padded: true }) if !text.is_empty() => {
-                let padding = characters.saturating_sub(text.chars().count());
-                primitive.parse_scalar(&(text.to_owned() + &" ".repeat(padding)))
-            }
-            _ => primitive.parse_scalar(text),
-        }
-    };
-    Ok(format!("{:?}", columns.iter().zip(values).map(parse).collect::<KernelResult<Vec<_>>>()?))
 }

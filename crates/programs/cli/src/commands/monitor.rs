@@ -118,6 +118,12 @@ impl JobMonitor {
         Ok(())
     }
 
+    /// See [`OutputLocation::accept_commit_of`].
+    pub async fn accept_commit_of(&mut self, earlier: JobId) -> Result<()> {
+        let Some(output) = &mut self.output else { return Ok(()) };
+        Ok(output.accept_commit_of(earlier).await?)
+    }
+
     pub fn report(&self) -> &JobReport {
         &self.report
     }

@@ -36,7 +36,8 @@ const DIGEST_MASK: u64 = (1 << DIGEST_BITS) - 1;
 /// Every method blocks.
 #[derive(Clone)]
 pub(super) struct DeltaTable {
-    path: PathBuf,
+    /// Its links are resolved, so that the files go to the table that gets the commit.
+    pub path: PathBuf,
     pub writer: DeltaWriter,
     transaction_id: String,
     replaces_partitions: bool,
@@ -123,6 +124,7 @@ impl DeltaTable {
     ) -> Result<Self, Failure> {
         let mut writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
         writer.adds_columns = adds_columns;
+        let path = &PathBuf::from(writer.folder()?);
         if !writer.exists() {
             check_free_for_table(path)?;
         }
@@ -188,7 +190,8 @@ impl DeltaTable {
     /// Chooses a folder in the table for the files of one export. The name of a replacement's folder ends in its label.
     pub fn new_data_folder(&self) -> PathBuf {
         let mut folder = new_data_folder(&self.path).into_os_string();
-        if let Some(order) = self.owner.order.filter(|_| self.replaces_partitions) {
+        if let Some(order) = self.owner.order.filter(|_| self.replaces_partitions && !self.replaces_own_input)
+        {
             folder.push(format!("-{order}"));
         }
         folder.into()
@@ -239,6 +242,12 @@ impl DeltaTable {
             statistics: &statistics,
             is_in_utc,
             check_replaced: &check_replaced,
+            submitted_ms: self
+                .owner
+                .late
+                .as_ref()
+                .filter(|_| !receipts.has_any(&self.owner))
+                .map(LateDelivery::submitted_ms),
             if_table_exists: late_retry_failure(&self.path, &self.owner),
             if_partition_exists: rerun_failure(&self.path, &self.owner, &receipts),
             older_versions: older_versions(&self.path, &self.owner, &receipts),
@@ -345,7 +354,7 @@ fn read_text(path: &Path) -> Option<String> {
     }
 }
 
-fn list_receipts(path: &Path) -> Result<Receipts> {
+pub(super) fn list_receipts(path: &Path) -> Result<Receipts> {
     match S3Url::parse(&path.to_string_lossy())? {
         Some(url) => Ok(Receipts::list_in_s3(&url)?),
         None => Ok(Receipts::list(path).unwrap_or_default()),

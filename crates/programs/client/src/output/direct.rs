@@ -17,6 +17,7 @@ use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{Failure, InputFile, TaskError};
 
 use super::files::FileOutput;
+use super::origin::with_records_of;
 use super::s3::for_each_concurrently;
 use super::staging::{self, StagingFolder};
 use super::tasks::OutputLayout;
@@ -100,7 +101,7 @@ impl JobStaging {
         // The storage may work again by the time of the export, which reports it otherwise.
         let Ok(staging) = creating.await else { return Ok(None) };
         staging.output.add_to(&mut schema);
-        job.plan.result_schema = crate::provenance::with_inputs_of(encode_schema(&schema), encoded);
+        job.plan.result_schema = with_records_of(&encode_schema(&schema), encoded);
         Ok(Some(staging))
     }
 

@@ -35,7 +35,7 @@ use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{PathOpener, is_utc};
 use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
 use tidewater_s3::S3Url;
-use tidewater_types::{ByteCount, Failure, FailureKind};
+use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
 
 use self::delta::DeltaTable;
 pub use self::direct::JobStaging;
@@ -130,6 +130,16 @@ impl OutputLocation {
         }
     }
 
+    /// Whether the owner has written here before, even if its rows have been deleted since.
+    async fn has_own_receipt(&self) -> Result<bool> {
+        let (path, owner) = match &self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => (folder.path().to_owned(), folder.owner.clone()),
+            Storage::Files(FileOutput::S3(_)) => return Ok(false),
+            Storage::Delta(table) => (table.path.clone(), table.owner.clone()),
+        };
+        run_blocking(move || Ok(delta::list_receipts(&path)?.has_any(&owner))).await
+    }
+
     /// Sets the zone in which the result was computed, or that it is not known. The default is UTC.
     pub fn set_time_zone(&mut self, zone: Option<&str>) {
         self.time_zone = zone.map(String::from);
@@ -182,6 +192,16 @@ impl OutputLocation {
         if let Storage::Delta(table) = &mut self.storage {
             table.appends_to_input = true;
         }
+    }
+
+    /// Takes what the script's own statement `id` has committed here as if it had come before the check.
+    pub async fn accept_commit_of(&mut self, id: JobId) -> Result<()> {
+        if let Storage::Delta(table) = &mut self.storage {
+            let writer = table.writer.clone();
+            table.writer =
+                run_blocking(move || writer.after_own_commit(&commit_id(id)).map_err(Error::from)).await?;
+        }
+        Ok(())
     }
 
     /// Counts changes from the moment of an earlier check of the same place, `path`.
@@ -362,9 +382,9 @@ impl TableSnapshot {
         progress: impl Fn(ByteCount) + Sync,
     ) -> Result<ExportSummary> {
         let mut output = output.clone();
-        let order = self.origin.as_ref().map(|origin| origin.order);
+        let order = self.request_order().await?;
         let owner = output.owner_mut();
-        let late = (owner.order.is_none() || owner.order != order).then(|| LateDelivery::new(order));
+        let late = order.filter(|_| owner.order != order).map(LateDelivery::new);
         (owner.order, owner.late) = (order, late.clone());
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
         output.write(ExportSources::of_snapshot(self).await?, &dispatcher, &progress).await?;

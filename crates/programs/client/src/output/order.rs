@@ -10,6 +10,8 @@
 //! | From a later replacement | Their label | Keeps them, as if the two requests had run in their order |
 //! | Possibly newer | Their files' times | Fails, and writes nothing |
 //!
+//! A job that has read its output leaves no label, since its rows would have been others after an earlier request's.
+//!
 //! The client that has submitted the job compares nothing. Whatever was written since then overlaps its own run.
 
 use std::fmt;
@@ -29,6 +31,7 @@ use crate::unix_ms;
 /// The extended attribute that labels the folder of a partition.
 const LABEL_ATTRIBUTE: &str = "user.tidewater.order";
 const MAX_LABEL_BYTES: usize = 64;
+const NO_CLUSTER: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RequestOrder {
@@ -53,12 +56,20 @@ pub(super) enum PartitionAge {
 /// The delivery of a job that another client has submitted. Clones share what it has found.
 #[derive(Clone, Debug)]
 pub(super) struct LateDelivery {
-    /// A job from a client of release 0.3.0 has none, and is taken to follow every writer that has left no label.
-    order: Option<RequestOrder>,
+    order: RequestOrder,
     was_superseded: Arc<AtomicBool>,
 }
 
 impl RequestOrder {
+    /// For a request whose place in the log is not known, and which was made at this time or later.
+    pub fn unranked(time_ms: u64) -> Self {
+        Self { cluster: NO_CLUSTER, position: 0, time_ms }
+    }
+
+    pub fn is_ranked(&self) -> bool {
+        self.cluster != NO_CLUSTER
+    }
+
     pub fn parse(label: &str) -> Option<Self> {
         let numbers = label.split('-').map(|it| u64::from_str_radix(it, 16).ok());
         let [cluster, position, time_ms] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
@@ -84,8 +95,12 @@ impl fmt::Display for RequestOrder {
 }
 
 impl LateDelivery {
-    pub fn new(order: Option<RequestOrder>) -> Self {
+    pub fn new(order: RequestOrder) -> Self {
         Self { order, was_superseded: Arc::default() }
+    }
+
+    pub fn submitted_ms(&self) -> u64 {
+        self.order.time_ms
     }
 
     /// Whether it has found a partition that a later job has replaced.
@@ -94,8 +109,9 @@ impl LateDelivery {
     }
 
     pub fn age_of_file(&self, label: Option<RequestOrder>, modified_ms: u64) -> PartitionAge {
-        match (self.order, label) {
-            (Some(own), Some(other)) if own.cluster == other.cluster => {
+        let own = self.order;
+        match label {
+            Some(other) if own.is_ranked() && own.cluster == other.cluster => {
                 // A cluster that was restored from a backup has a shorter log, so the clocks must agree with the log.
                 match (other.position > own.position, other.time_ms > own.time_ms) {
                     (false, false) => PartitionAge::NotNewer,
@@ -106,8 +122,7 @@ impl LateDelivery {
                     _ => PartitionAge::Unknown,
                 }
             }
-            (Some(own), _) if modified_ms <= own.time_ms => PartitionAge::NotNewer,
-            (None, None) => PartitionAge::NotNewer,
+            _ if modified_ms <= own.time_ms => PartitionAge::NotNewer,
             _ => PartitionAge::Unknown,
         }
     }
@@ -139,6 +154,7 @@ fn rows_are_replaced_only_if_they_are_known_to_be_older() {
     use PartitionAge::{NotNewer, Superseded, Unknown};
 
     let order = |cluster, position, time_ms| Some(RequestOrder { cluster, position, time_ms });
+    let unranked = |time_ms| Some(RequestOrder::unranked(time_ms));
     let own = order(1, 50, 500);
     assert_eq!(RequestOrder::parse(&own.unwrap().to_string()), own);
     for (own, label, modified_ms, age) in [
@@ -153,9 +169,15 @@ fn rows_are_replaced_only_if_they_are_known_to_be_older() {
         (own, order(2, 40, 600), 900, Unknown),
         (own, None, 450, NotNewer),
         (own, None, 900, Unknown),
-        (None, None, 900, NotNewer),
-        (None, own, 900, Unknown),
+        (unranked(500), None, 450, NotNewer),
+        (unranked(500), None, 900, Unknown),
+        (unranked(500), own, 900, Unknown),
+        (unranked(500), unranked(600), 900, Unknown),
     ] {
-        assert_eq!(LateDelivery::new(own).age_of_file(label, modified_ms), age, "{own:?} meets {label:?}");
+        assert_eq!(
+            LateDelivery::new(own.unwrap()).age_of_file(label, modified_ms),
+            age,
+            "{own:?} meets {label:?}"
+        );
     }
 }

@@ -10,6 +10,7 @@
 use std::path::Path;
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_control::protocol::ReadTarget;
 use tidewater_types::JobId;
@@ -18,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::order::RequestOrder;
 use super::{OutputLocation, OutputOptions};
 use crate::fingerprint::resolved;
-use crate::provenance::{record_after, with_inputs_of, with_record, without_inputs};
+use crate::provenance::{record_after, with_inputs_of, with_record, without_inputs, without_record};
 use crate::{Client, PreparedJob, Result, TableSnapshot, run_blocking, unix_ms};
 
 const MARK: &[u8] = b"\0tidewater origin 1";
@@ -47,6 +48,26 @@ impl JobOrigin {
     }
 }
 
+/// Gives an encoded schema the records that follow `other`.
+pub(super) fn with_records_of(schema: &[u8], other: &[u8]) -> Bytes {
+    [schema, &other[without_record(without_inputs(other), MARK).len()..]].concat().into()
+}
+
+impl TableSnapshot {
+    /// Only the result of a logged job has an order, since no other rows can be delivered late.
+    pub(super) async fn request_order(&self) -> Result<Option<RequestOrder>> {
+        match (&self.origin, self.logged_job) {
+            (Some(origin), _) => Ok(Some(origin.order)),
+            (None, None) => Ok(None),
+            // A client of release 0.3.0 records no origin.
+            (None, Some(id)) => {
+                let job = self.client.jobs().await?.into_iter().find(|job| job.id == id);
+                Ok(Some(RequestOrder::unranked(job.map_or(0, |job| job.metadata.submitted_ms))))
+            }
+        }
+    }
+}
+
 impl PreparedJob {
     /// Gives a statement's last job, which is to have this id, its place in the order of requests. `output` is where this
     /// client will export it to.
@@ -66,7 +87,10 @@ impl PreparedJob {
         };
         let mut origin = JobOrigin { job: id.0, order, output: None };
         if let Some((location, options)) = output {
-            location.owner_mut().order = Some(order);
+            if location.has_own_receipt().await? {
+                origin.order = RequestOrder::unranked(0);
+            }
+            location.owner_mut().order = Some(origin.order);
             let OutputOptions { path, is_delta, partition_by, replace_partitions, add_columns } = options;
             let path = digest(&path).await?;
             origin.output =

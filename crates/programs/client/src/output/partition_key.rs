@@ -37,6 +37,12 @@ impl PartitionKey {
             _ => Some(Self::Text(text.into())),
         }
     }
+
+    /// The value for which a reader that infers the column's type may take this one.
+    pub fn inferred(&self) -> Self {
+        let Self::Text(text) = self else { return self.clone() };
+        parse_number(text).or_else(|| parse_time(text, true).map(Self::Time)).unwrap_or_else(|| self.clone())
+    }
 }
 
 fn parse_number(text: &str) -> Option<PartitionKey> {

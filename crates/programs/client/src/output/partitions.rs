@@ -43,11 +43,15 @@ pub(super) struct Partitions<'a> {
     table: &'a Path,
     columns: Vec<Field>,
     folders: Folders,
+    /// The same folders, by [`PartitionKey::inferred`].
+    inferred: Folders,
 }
 
 impl<'a> Partitions<'a> {
     pub fn list(table: &'a Path, columns: Vec<Field>) -> Result<Self, Failure> {
-        Ok(Self { table, folders: list_folders(table, &columns)?, columns })
+        let folders = list_folders(table, &columns)?;
+        let inferred = folders.iter().map(|(keys, folder)| (inferred(keys), folder.clone())).collect();
+        Ok(Self { table, columns, folders, inferred })
     }
 
     /// See [`columns::conform`].
@@ -68,6 +72,13 @@ impl<'a> Partitions<'a> {
         }
         if keys.len() != self.columns.len() || keys.len() != partition.iter().count() {
             return Err(Failure::data(format!("{} names no partition", partition.display())));
+        } else if let (None, Some(other)) = (self.folders.get(&keys), self.inferred.get(&inferred(&keys))) {
+            return Err(Failure::invalid(format!(
+                "the result has the partition {} as text, which may or may not be meant to replace {}. If it is, cast the \
+                 column to a number, a date or a timestamp. Otherwise create the new partition's folder first",
+                partition.display(),
+                other.display()
+            )));
         }
         Ok(place)
     }
@@ -126,6 +137,10 @@ impl<'a> Partitions<'a> {
                 || !self.has_time(level, !has_offset)
         })
     }
+}
+
+fn inferred(keys: &[PartitionKey]) -> Vec<PartitionKey> {
+    keys.iter().map(PartitionKey::inferred).collect()
 }
 
 /// Lists the folders of a table's partitions. It fails if the table has anything else that a reader would read,

@@ -42,7 +42,7 @@ const RERUN_PREFIX: &str = ".tidewater-rerun-";
 /// In a pending receipt of release 0.2.1, this folder names a file of each new partition.
 const INTENDED: &str = "intended";
 const FIRST_NUMBER: u64 = 1;
-/// The number of a Delta commit whose receipt was added later, when other jobs may have followed it.
+/// The number of a job whose receipt was added when other jobs may have followed it.
 const UNKNOWN_NUMBER: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -250,7 +250,10 @@ impl Receipts {
 
     /// The owner's number, which is the next one if it has not written here.
     fn number(&self, owner: &Owner) -> u64 {
-        let next = || self.all().map(|it| it.number + 1).max().unwrap_or(FIRST_NUMBER);
+        let next = || match &owner.late {
+            Some(late) if late.was_superseded() => UNKNOWN_NUMBER,
+            _ => self.all().map(|it| it.number + 1).max().unwrap_or(FIRST_NUMBER),
+        };
         self.of(owner).next().map_or_else(next, |receipt| receipt.number)
     }
 

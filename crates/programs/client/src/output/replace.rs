@@ -140,8 +140,11 @@ impl Replacement<'_> {
             Some(late) => late.age_of_folder(old, |name| files.contains_key(name)).map_err(failed)?,
             None => PartitionAge::NotNewer,
         };
-        if let Some(rerun) = receipts.rerun(self.owner).filter(|_| age != PartitionAge::Superseded) {
-            age = rerun.age_of(old).map_err(failed)?;
+        if let Some(rerun) = receipts.rerun(self.owner) {
+            match rerun.age_of(old).map_err(failed)? {
+                PartitionAge::Unknown if self.owner.late.is_some() => {}
+                by_receipts => age = by_receipts,
+            }
             rerun.label(new).map_err(failed)?;
         }
         match age {

@@ -93,6 +93,10 @@ impl LakeReads {
         self.reads.is_empty()
     }
 
+    pub fn has_scan(&self) -> bool {
+        self.reads.iter().any(|(_, files)| matches!(files, FilesRead::Scan(_)))
+    }
+
     /// Returns the target's latest version, if the change would have read there what it has read in `tables`.
     pub fn revalidate(
         &self,

@@ -192,11 +192,13 @@ impl QueryRun<'_> {
             self.time_zone = run.time_zone.take();
             self.path_inputs = std::mem::take(&mut run.path_inputs);
             self.plan = run.plan.take();
+            let id = run.name.id;
             run.finish(outcome, interrupts).await?;
             if self.args.events && PUBLICATION.state() == PublicationState::Published {
                 events::Event::Changed.emit();
             }
             PUBLICATION.start_statement();
+            interrupts.guard(self.monitor.accept_commit_of(id)).await?;
         }
         self.run(last.to_string(), interrupts).await
     }

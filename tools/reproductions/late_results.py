@@ -1,0 +1,197 @@
+"""Results that reach their output after other writers have been there."""
+
+import json
+import shutil
+import subprocess
+
+from fixtures.retrying import BY_DAY, last_line, rows, run
+from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
+
+FORMATS = "parquet", "delta"
+DELTA = "--output-format", "delta"
+# The tasks of a job write so many rows straight to its output.
+LARGE = "SELECT 1 AS day, '{}' AS v, pad FROM 'many'"
+
+
+def day_one(value):
+    return f"SELECT 1 AS day, '{value}' AS v"
+
+
+def values(folder, output):
+    return rows(folder, f"SELECT DISTINCT v FROM '{output}'")
+
+
+def undelivered(folder, cluster, sql, *flags):
+    """Runs a job to its end, and returns its id."""
+    job = ok(run(folder, sql, "--detach", *flags, *cluster)).stdout.strip()
+    wait(lambda: state_of(job, cluster) == "succeeded", "the job to end", 120)
+    return job
+
+
+def state_of(job, cluster):
+    return json.loads(ok(tidewater("job", "show", job, "--json", *cluster)).stdout)["job_state"]
+
+
+def deliver(folder, cluster, job, *flags):
+    return tidewater("job", "wait", job, *flags, *cluster, cwd=folder)
+
+
+@case
+def a_large_replacement_follows_a_small_one(folder):
+    """A job whose tasks write its output replaces the partition of an earlier request.
+
+    Bug: 930
+    """
+    ok(run(folder, "SELECT md5(CAST(i AS VARCHAR)) AS pad FROM generate_series(1, 2000000) AS g(i)", "--output", "many"))
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in FORMATS:
+            flags = "--output", kind, "--output-format", kind, *BY_DAY, *cluster
+            ok(run(folder, f"{LARGE.format('small')} LIMIT 1", *flags, "--request-id", kind))
+            done = run(folder, LARGE.format("large"), *flags)
+            expect((done.returncode, values(folder, kind)) == (0, ["large"]), f"{kind}: {last_line(done)}")
+
+
+@case
+def a_tiny_save_replaces_its_partition(folder):
+    """A statement that runs in the client, and that both saves and exports, is not taken for a late one.
+
+    Bug: 931
+    """
+    with local_cluster(folder) as cluster:
+        flags = "--output", "out", *BY_DAY, *cluster
+        ok(run(folder, day_one("old"), *flags, "--request-id", "old"))
+        done = run(folder, day_one("new"), *flags, "--save", "t")
+        expect((done.returncode, values(folder, "out")) == (0, ["new"]), last_line(done))
+
+
+@case
+def a_late_result_is_not_dropped_for_a_rewrite_of_older_rows(folder):
+    """A delivery does not exit with 0 and leave out its rows, if the later replacement was computed from the table.
+
+    Bug: 932
+    """
+    with local_cluster(folder) as cluster:
+        flags = "--output", "out", *DELTA, *BY_DAY
+        ok(run(folder, day_one("old"), *flags))
+        job = undelivered(folder, cluster, day_one("new"))
+        ok(run(folder, "SELECT day, upper(v) AS v FROM 'out'", *flags, *cluster, "--request-id", "upper"))
+        found = deliver(folder, cluster, job, *flags).returncode, values(folder, "out")
+        expect(found == (1, ["OLD"]), f"expected a refusal, and got {found}")
+
+
+@case
+def a_late_result_does_not_undo_a_later_delete(folder):
+    """A partition that was deleted after a job began is not filled by that job. One that was deleted before it is.
+
+    Bug: 933
+    """
+    with local_cluster(folder) as cluster:
+        def after(name, before, later):
+            flags = "--output", name, *DELTA, *BY_DAY
+            ok(run(folder, "SELECT * FROM (VALUES (1, 'a'), (2, 'b'), (3, 'c')) AS t(day, v)", *flags))
+            ok(run(folder, f"DELETE FROM t WHERE day = {before}", "--table", f"t={name}"))
+            job = undelivered(folder, cluster, day_one("late"))
+            ok(run(folder, f"DELETE FROM t WHERE day = {later}", "--table", f"t={name}"))
+            return deliver(folder, cluster, job, *flags).returncode, values(folder, name)
+
+        assert after("control", 1, 2) == (0, ["c", "late"])
+        found = after("out", 2, 1)
+        expect(found == (1, ["c"]), f"expected a refusal, and got {found}")
+
+
+@case
+def a_late_job_of_the_last_release_spares_newer_rows(folder):
+    """A job that a client of 0.3.0 submitted replaces only rows that are older than itself.
+
+    Bug: 934
+    """
+    with local_cluster(folder) as cluster:
+        def after(name, is_corrected):
+            flags = "--output", name, *BY_DAY
+            ok(run(folder, day_one("old"), *flags))
+            job = subprocess.check_output([released("0.3.0"), "run", day_one("late"), "--detach", *cluster], text=True).strip()
+            if is_corrected:
+                ok(run(folder, day_one("corrected"), *flags))
+            return deliver(folder, cluster, job, *flags).returncode, values(folder, name)
+
+        assert after("control", False) == (0, ["late"])
+        found = after("out", True)
+        expect(found == (1, ["corrected"]), f"expected a refusal, and got {found}")
+
+
+@case
+def a_refill_keeps_the_order_of_a_request_that_was_delivered_late(folder):
+    """After an output is emptied and its requests are repeated in their order, it has the rows that it had before.
+
+    Bug: 935
+    """
+    with local_cluster(folder) as cluster:
+        def request(name):
+            return run(folder, day_one(name), "--output", "out", *BY_DAY, *cluster, "--request-id", name)
+
+        undelivered(folder, cluster, day_one("night"), "--request-id", "night")
+        ok(request("correction"))
+        ok(request("night"))
+        assert values(folder, "out") == ["correction"]
+        shutil.rmtree(folder / "out/day=1")
+        found = request("night").returncode, request("correction").returncode, values(folder, "out")
+        expect(found == (0, 0, ["correction"]), f"expected the correction, and got {found}")
+
+
+@case
+def a_refill_on_a_cluster_that_has_forgotten_a_request_keeps_its_order(folder):
+    """A request that has to run again does not thereby become the later one.
+
+    Bug: 935
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in FORMATS:
+            def request(name, *place, kind=kind):
+                flags = "--output", kind, "--output-format", kind, *BY_DAY, "--request-id", f"{kind}-{name}"
+                return run(folder, day_one(name), *flags, *place)
+
+            ok(request("night"))
+            ok(request("correction", *cluster))
+            for child in (folder / kind).glob("[!.]*"):
+                shutil.rmtree(child)
+            found = request("night", *cluster).returncode, request("correction", *cluster).returncode, values(folder, kind)
+            expect(found == (0, 0, ["correction"]), f"{kind}: expected the correction, and got {found}")
+
+
+@case
+def an_export_through_a_link_that_moves_stays_in_one_table(folder):
+    """The files of a Delta export are in the table that lists them, although the link in its path was changed meanwhile.
+
+    Bug: 936
+    """
+    for name in "blue", "green":
+        ok(run(folder, day_one(name), "--output", name, *DELTA))
+    (folder / "current").symlink_to("blue")
+    script = f"SELECT i FROM generate_series(1, 100000) AS g(i); {day_one('new')}"
+    with subprocess.Popen([options.binary, "run", script, "--output", "current", "--events"], cwd=folder, stdout=subprocess.PIPE) as client:
+        # The first statement's rows fill the pipe, so the second waits.
+        assert client.stdout.read(1)
+        (folder / "current").unlink()
+        (folder / "current").symlink_to("green")
+        client.stdout.read()
+    assert client.returncode == 0
+    done = run(folder, "SELECT string_agg(v, ' ' ORDER BY v) FROM 'blue'")
+    expect("blue new" in done.stdout and values(folder, "green") == ["green"], last_line(done))
+
+
+@case
+def a_script_exports_to_a_table_that_it_has_changed(folder):
+    """A script's own DELETE is no conflict for its last statement, which appends or replaces what the script has read.
+
+    Bug: 938
+    """
+    for name, mode in ("append", ()), ("replace", ("--replace-partitions",)):
+        ok(run(folder, day_one("old"), "--output", name, *DELTA, "--partition-by", "day"))
+        script = "CREATE TEMPORARY TABLE kept AS SELECT * FROM t; DELETE FROM t WHERE day = 1; SELECT day, upper(v) AS v FROM kept"
+        with local_cluster(folder / name.upper(), workers=1) as cluster:
+            done = run(folder, script, "--table", f"t={name}", "--output", name, *mode, *cluster)
+        expect((done.returncode, values(folder, name)) == (0, ["OLD"]), f"{name}: {last_line(done)}")
+
+
+if __name__ == "__main__":
+    main()
