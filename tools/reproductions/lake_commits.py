@@ -355,17 +355,11 @@ def a_lake_change_is_not_starved_by_quicker_ones(folder):
         expect(code == 0, f"a cluster table is updated in {usual:.0f} s, and the Delta table was not after {seconds:.0f} s")
 
 
-@open_bug
+@case
 def two_clients_can_create_one_iceberg_table_if_it_does_not_exist(folder):
     """`CREATE TABLE IF NOT EXISTS` succeeds in Iceberg, whenever another client creates the table.
 
     Bug: 732
-    Class: REFUSAL
-    Promise: 7.13, 2.11
-    Takes: plain use, by two clients at once.
-    Cause: confirmed. `stage` (crates/data/lake/src/iceberg/rest.rs) makes a fault of the catalog's 409. Only the commit's 409 counts
-        as a lost race.
-    Fix: open the table again after that answer.
     """
     create = "CREATE TABLE IF NOT EXISTS t (id BIGINT)"
     with database(folder) as db, Catalog(folder) as catalog:

@@ -164,7 +164,7 @@ pub(crate) fn check_unchanged(output: &str, inputs: &[PathInput]) -> Result<(), 
     }
     Err(Failure::invalid(format!(
         "the job read from {output}, which does not hold exactly the files that the job found. Its result \
-         could undo what another writer has done since, so nothing was written. Run the statement again with \
+         could erase what another writer has done since, so nothing was written. Run the statement again with \
          `run --output`, and with a new request id if it has one"
     )))
 }

@@ -15,7 +15,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use tidewater_datasource::AllowedPaths;
 use tidewater_s3::{retry_while, without_secrets};
-use tidewater_types::{Failure, FailureKind};
+use tidewater_types::{Cause, Failure, FailureKind};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const TOKEN_VARIABLE: &str = "TIDEWATER_ICEBERG_TOKEN";
@@ -83,10 +83,12 @@ impl RestTable {
     pub fn stage(&self, mut request: Value) -> Result<TableMetadataRef, Failure> {
         request["name"] = self.name.rsplit('.').next().into();
         request["stage-create"] = true.into();
-        let reply = self.call("create", async |session: &Session| {
-            session.post(self.tables_url(session), &request).await
-        })?;
-        self.metadata_in(&reply, None)
+        let create = async |session: &Session| match session.post(self.tables_url(session), &request).await {
+            Err(CallError::Status(StatusCode::CONFLICT, _)) => Ok(None),
+            reply => reply.map(Some),
+        };
+        let exists = || Failure::invalid(self.message("create", "the name is taken")).because(Cause::Exists);
+        self.metadata_in(&self.call("create", create)?.ok_or_else(exists)?, None)
     }
 
     fn metadata_in(&self, reply: &[u8], reference: Option<&str>) -> Result<TableMetadataRef, Failure> {

@@ -11,7 +11,7 @@ use tidewater_control::protocol::{ClaimRequest, ClaimStep};
 use tidewater_lake::{ChangeIntent, LakeWriter, RowBalance};
 use tidewater_s3::without_passwords;
 use tidewater_sql::{DeclaredTimestamp, IfExists, StatementKind};
-use tidewater_types::{Failure, FailureKind, FilePositions, TableOperation};
+use tidewater_types::{Cause, Failure, FailureKind, FilePositions, TableOperation};
 
 use super::CheckedQuery;
 use crate::output::{LakeTarget, commit_id, open_lake_table};
@@ -78,6 +78,16 @@ impl CheckedQuery {
 
     /// Binds a statement that changes the lake table at this path.
     pub(super) async fn bind_to_lake(&mut self, path: &str, client: Option<&Client>) -> Result<()> {
+        match self.try_bind_to_lake(path, client).await {
+            // Another client has created the table since it was opened.
+            Err(Error::Failed(failure)) if failure.cause == Cause::Exists => {
+                self.try_bind_to_lake(path, client).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn try_bind_to_lake(&mut self, path: &str, client: Option<&Client>) -> Result<()> {
         let name = self.kind().target().expect("it changes a table").to_owned();
         let refusal = |why: &str| {
             Failure::invalid(format!("\"{name}\" is the files at {}, {why}", without_passwords(path)))
