@@ -27,10 +27,13 @@ CHANGES = {
     "delete": "DELETE FROM {table} WHERE k = {key}",
     "merge": f"MERGE INTO {{table}} a USING (SELECT i AS k, i + {{tag}} AS v FROM range({{key}}, {KEYS}) AS numbers(i)) b ON a.k = b.k "
     "WHEN MATCHED AND a.v % 4 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET v = a.v + b.v WHEN NOT MATCHED THEN INSERT *",
-    # A change may overlook the rows of a concurrent insert, so none matches these.
     "insert": "INSERT INTO {table} VALUES (-{tag}, {tag})",
+    "revise": f"UPDATE {{table}} SET v = (v * 31 + {{tag}}) % {MODULUS} WHERE k = {{key}}",
+    "retract": "DELETE FROM {table} WHERE k = {key} AND v % 2 = {tag} % 2",
     "optimize": "OPTIMIZE {table}",
 }
+# A change may overlook the row of a concurrent insert, so these get the key of one that was confirmed.
+OF_INSERTS = ["revise", "retract"]
 
 
 def apply(state: State, change: Call) -> State:
@@ -49,6 +52,10 @@ def apply(state: State, change: Call) -> State:
                     rows[k] = (v or 0) + k + tag
         case "insert":
             rows[-tag] = tag
+        case "revise" if key in rows:
+            rows[key] = (rows[key] * 31 + tag) % MODULUS
+        case "retract" if key in rows and rows[key] % 2 == tag % 2:
+            del rows[key]
     return frozenset(rows.items())
 
 
@@ -63,9 +70,7 @@ def operations(calls: list[Call]) -> list[Call]:
         change = {**tries[0], "start": min(call["start"] for call in tries)}
         last = max(tries, key=lambda call: call["start"])
         if confirmed := [call["end"] for call in tries if call["outcome"] == "ok"]:
-            # A try that matches no row commits nothing, so a concurrent one may still change the table after it.
-            may_match_nothing = change["change"] in ("delete", "total")
-            found.append({**change, "end": max(call["end"] for call in tries) if may_match_nothing else min(confirmed)})
+            found.append({**change, "end": min(confirmed)})
         elif any(call["outcome"] == "unknown" for call in tries):
             is_settled = last["outcome"] == "nothing" and "disturbed" not in last
             found.append({**change, "optional": True, "end": max(call["end"] for call in tries) if is_settled else math.inf})

@@ -1,7 +1,6 @@
 """Checks a history against the promises, by their numbers in docs/reference/promises.md. It sees nothing but the history.
 
-A check is *timed* if a slow or busy machine could fail it: a time bound, a call that had to succeed, or a sample of a process.
-Any other check compares only what clients were told, and the order in which their calls began and ended.
+A check is *timed* if it has a bound of a few seconds, which a busy machine could miss.
 """
 
 import collections
@@ -19,10 +18,23 @@ from workload import COMPOUND, REPLACED_UNDER_INSERTS, TABLES
 
 # This allows for three queries, and only one runs while it is measured.
 GATEWAY_MIB = 150
+# A history with fewer of these proves nothing. The short run has about four times as many.
+MIN_CALLS = {"answers": 40, "writes": 40, "changes": 6, "reads of accounts": 6}
 
 
 def load(path):
     return [json.loads(line) for line in Path(path).read_text().splitlines(keepends=True) if line.endswith("\n")]
+
+
+def shortfalls(history):
+    """Names the kinds of call of which too few have succeeded since the set-up."""
+    since = itertools.dropwhile(lambda event: event["type"] != "begun", history)
+    calls = [event for event in since if event["type"] == "call" and event["outcome"] == "ok"]
+    fields = {"answers": "seen", "writes": "effect"}
+    if history[0].get("has_accounts"):
+        fields |= {"changes": "change", "reads of accounts": "rows"}
+    counts = {kind: sum(field in call for call in calls) for kind, field in fields.items()}
+    return [f"only {count} {kind}, of {MIN_CALLS[kind]}" for kind, count in counts.items() if count < MIN_CALLS[kind]]
 
 
 def brief(call):
@@ -50,7 +62,11 @@ class Checker:
         for event in history:
             self.events[event["type"]].append(event)
         self.size, self.digests = self.events["setup"][0]["workers"], self.events["setup"][0]["digests"]
-        self.calls, self.faults = self.events["call"], self.events["fault"]
+        ended = {call.get("serial") for call in self.events["call"]}
+        # A call that never ended may have taken effect.
+        unknown = {"end": history[-1]["at"], "exit": None, "outcome": "unknown", "disturbed": "unfinished"}
+        unfinished = [{**sent, "start": sent["at"], **unknown} for sent in self.events["sent"] if sent["serial"] not in ended]
+        self.calls, self.faults = self.events["call"] + unfinished, self.events["fault"]
         self.minority, self.cap = (self.size - 1) // 2, self.events["setup"][0].get("cap", 64)
         self.checks, self.violations, self.excused = collections.Counter(), collections.defaultdict(list), collections.Counter()
         self.writes = self.gather_writes()
@@ -193,7 +209,7 @@ class Checker:
                 call := min(write["calls"], key=lambda call: (call["outcome"] != "ok", call["end"]))
             ):
                 holds = call["disks"] >= 2 or self.during(call["start"], call["at"], "damaged")
-                self.judge_timed("2 2.1", holds, lambda: f"{brief(call)}: its files are on {call['disks']} machines")
+                self.judge("2 2.1", holds, lambda: f"{brief(call)}: its files are on {call['disks']} machines")
         for table, its_reads in reads.items():
             name, _, day = table.partition("/day=")
             writes = []
@@ -303,7 +319,7 @@ class Checker:
             if call.get("reuses") or 0 not in call.get("exits", [0]):
                 self.judge(call.get("promises", "5.2"), call["exit"] != 0, lambda: f"{brief(call)}: it should have been refused")
             if call.get("reuses") and "disturbed" not in call and call["exit"] != 4:
-                self.judge_timed(
+                self.judge(
                     "5.2",
                     call["exit"] == 2 or call["exit"] == 1 and self.is_excused(call),
                     lambda: f"{brief(call)}: the request id was another request's",
@@ -352,17 +368,17 @@ class Checker:
         for call in self.calls:
             if "words" not in call:
                 continue
-            self.judge_timed("4.3", "disturbed" in call or call["exit"] in range(5), lambda: f"{brief(call)}: the client crashed")
-            self.judge_timed("4 4.3", call["end"] - call["start"] < 15 * 60, lambda: f"{brief(call)}: it took over 15 minutes")
+            self.judge("4.3", "disturbed" in call or call["exit"] in range(5), lambda: f"{brief(call)}: the client crashed")
+            self.judge("4 4.3", call["end"] - call["start"] < 15 * 60, lambda: f"{brief(call)}: it took over 15 minutes")
             if call.get("accepted") and call["exit"] == 2:
-                self.judge_timed("5.1", False, lambda: f"{brief(call)}: the job had been accepted")
+                self.judge("5.1", False, lambda: f"{brief(call)}: the job had been accepted")
             if "within" in call:
                 is_on_time = call["end"] - call["start"] < call["within"] + self.stalled(call["start"], call["end"])
                 self.judge_timed(call["promises"], is_on_time, lambda: f"{brief(call)}: it was not over in {call['within']} s")
             if "exits" in call:
                 # The script gave this call a reason to fail, and says how it may.
                 holds = call["exit"] in call["exits"] or "disturbed" in call
-                self.judge_timed(call["promises"], holds, lambda: f"{brief(call)}: the exit code must be one of {call['exits']}")
+                self.judge(call["promises"], holds, lambda: f"{brief(call)}: the exit code must be one of {call['exits']}")
                 continue
             for outage in self.during(call["start"], call["start"], "outage"):
                 if call.get("impatient") and "disturbed" not in call and outage["silent"] < call["start"] < outage["healed"] - 9:
@@ -399,7 +415,7 @@ class Checker:
                 + " 1.10" * bool(kinds & {"upgrade", "rollback", "rolling"})
                 + " 4.21" * ("drain" in kinds)
             )
-            self.judge_timed(promises, call["exit"] == 0, lambda: f"{brief(call)} [{', '.join(sorted(kinds))}]")
+            self.judge(promises, call["exit"] == 0, lambda: f"{brief(call)} [{', '.join(sorted(kinds))}]")
         for fault in self.faults:
             # One worker's lasting fault must not stop the others. It gets 30 s to be found out.
             if fault["kind"] in LASTING and fault["healed"] - fault["start"] > 50:
@@ -420,9 +436,9 @@ class Checker:
                     ),
                 )
         for event in self.events["bare"]:
-            self.judge_timed("4 4.2", event["exit"] == 0, lambda: f"{event['kind']}: {brief(event)}")
+            self.judge("4 4.2", event["exit"] == 0, lambda: f"{event['kind']}: {brief(event)}")
         for event in self.events["hang"]:
-            self.judge_timed("4 4.3", False, lambda: f"{brief(event)}: it had not ended {CALM_LIMIT_S} s after the last fault")
+            self.judge("4 4.3", False, lambda: f"{brief(event)}: it had not ended {CALM_LIMIT_S} s after the last fault")
         for event in self.events["calm"]:
             for what, seconds in event["took"].items():
                 promises = {
@@ -430,17 +446,17 @@ class Checker:
                     "calls": "",
                     "replicas": "2.9",
                 }[what]
-                self.judge_timed(
+                self.judge(
                     promises,
                     seconds is not None,
                     f"{event['start']:.1f} s: the {what} were not all back {CALM_LIMIT_S} s after {event['episode']}",
                 )
         for event in self.events["drain"]:
-            self.judge_timed(
+            self.judge(
                 "4.21", event["done"], f"{event['start']:.1f} s: worker {event['worker']} was not drained in {CALM_LIMIT_S} s"
             )
         for event in self.events["finalize"]:
-            self.judge_timed(
+            self.judge(
                 "1.10", not event["early"] or event["exit"] != 0, lambda: f"{brief(event)}: a member still ran the old release"
             )
 
@@ -478,8 +494,8 @@ class Checker:
         """`recover` must export every save that was confirmed before the cut. It may lack one that was only seen."""
         for event in self.events["recover"]:
             where = f"{event['cut']:.1f} s: recover without machine {event['without']}"
-            self.judge_timed("2.2", not event["changed_folders"], f"{where} changed a data folder")
-            self.judge_timed(
+            self.judge("2.2", not event["changed_folders"], f"{where} changed a data folder")
+            self.judge(
                 "2.2",
                 event["exit"] == 0,
                 lambda: f"{where}, with {event['quarantines']} old quarantines, exits with {event['exit']}: {complaint(event)}",
@@ -498,25 +514,22 @@ class Checker:
                         write["tag"] for write in confirmed if len(tags) != 1 or write["start"] > self.writes[min(tags)]["end"]
                     ]
                     wrong = newer and f"it has the tags {sorted(tags)}, although {newer[-1]} was confirmed later"
-                (self.judge if event["tables"] else self.judge_timed)("2 2.1 2.2", not wrong, f"{where}: {table}: {wrong}")
+                self.judge("2 2.1 2.2", not wrong, f"{where}: {table}: {wrong}")
 
     def check_processes(self):
         for event in self.events["memory"]:
-            self.judge_timed(
+            self.judge(
                 "3 3.1",
                 event["mib"] <= event.get("cap", self.cap),
                 f"{event['at']:.1f} s: worker {event['worker']} holds {event['mib']} MiB",
             )
         for event in self.events["sigterm"]:
             took = event["end"] - event["start"]
-            holds = event["exit"] == 0 and took < GRACE_S + 1 + 1 + self.stalled(event["start"], event["end"])
-            self.judge_timed(
-                "4.20",
-                holds,
-                f"{event['start']:.1f} s: worker {event['worker']} exits with {event['exit']}, {took:.1f} s after SIGTERM",
-            )
+            detail = f"{event['start']:.1f} s: worker {event['worker']} exits with {event['exit']}, {took:.1f} s after SIGTERM"
+            self.judge("4.20", event["exit"] == 0, detail)
+            self.judge_timed("4.20", took < GRACE_S + 1 + 1 + self.stalled(event["start"], event["end"]), detail)
         for event in self.events["drained"]:
-            self.judge_timed(
+            self.judge(
                 "4.7",
                 event["exit"] in (0, -signal.SIGKILL),
                 f"{event['at']:.1f} s: worker {event['worker']} ended with {event['exit']} while it was drained",
@@ -526,18 +539,17 @@ class Checker:
         for event in self.events["died"]:
             log = event["log"].rpartition("starting address=")[2].rpartition("this worker is a member ")[2]
             left = re.fullmatch(r"worker=(w\d+) .*has been drained, and has left the cluster\n", log, re.S)
-            self.judge_timed(
+            self.judge(
                 "4.7",
                 event["exit"] == 0 and left and killed_at.pop(left[1], math.inf) < event["at"],
                 f"{event['at']:.1f} s: worker {event['worker']} ended by itself with {event['exit']}: {event['log'][-300:]}",
             )
         for event in self.events["log"]:
-            self.judge_timed("4.7", not event["crashes"], f"{event['name']}.log: {event['crashes'][:1]}")
+            self.judge("4.7", not event["crashes"], f"{event['name']}.log: {event['crashes'][:1]}")
         for event in self.events["leftovers"]:
             promises = {"open jobs": "4 4.3", "runs": "4.22", "staging folders": "2.7", "missing files": "2.4"}.get(event["what"])
             promises = promises or event["promises"]
-            judge = self.judge if event["what"] == "missing files" else self.judge_timed
-            judge(promises, not event["names"], f"at the end there are {event['what']}: {event['names'][:3]}")
+            self.judge(promises, not event["names"], f"at the end there are {event['what']}: {event['names'][:3]}")
 
     def check_scenarios(self):
         for event in self.events["observation"]:
@@ -562,9 +574,9 @@ class Checker:
                 not others,
                 f"{event['at']:.1f} s: replaced founders made the cluster {sorted(others)} beside {event['cluster']}",
             )
-            self.judge_timed("4.21 2.8", None not in event["clusters"], f"{event['at']:.1f} s: a replaced founder did not rejoin")
+            self.judge("4.21 2.8", None not in event["clusters"], f"{event['at']:.1f} s: a replaced founder did not rejoin")
         for event in self.events["moved-domain"]:
-            self.judge_timed(
+            self.judge(
                 "2 2.1",
                 event["domains"] >= 2,
                 f"{event['at']:.1f} s: after a worker moved, a file's replicas stayed in one failure domain",
@@ -580,21 +592,21 @@ class Checker:
                 )
         for event in self.events["moved-cluster"]:
             holds = event["exit"] == 0 or all(code in (1, 2) for code in event["workers"])
-            self.judge_timed("2.5 4.1", holds, lambda: f"after every worker had moved: {brief(event)}")
+            self.judge("2.5 4.1", holds, lambda: f"after every worker had moved: {brief(event)}")
         for event in self.events["full-catalog"]:
-            self.judge_timed(
+            self.judge(
                 "5.3 2.11",
                 event["listed"] == event["confirmed"],
                 f"{event['at']:.1f} s: a full catalog lists {event['listed'][-3:]}, and not {event['confirmed'][-3:]}",
             )
         for event in self.events["count"]:
-            self.judge_timed(
+            self.judge(
                 event["promises"],
                 event["rows"] == event["expected"],
                 lambda: f"{brief(event)}: it gave {event['rows']} rows, and not {event['expected']}",
             )
         for event in self.events["start"]:
-            self.judge_timed(
+            self.judge(
                 "2.5 4.2",
                 event["is_ready"],
                 f"{event['at']:.1f} s: worker {event['worker']} did not start while an allowed mount hung",
@@ -627,8 +639,8 @@ class Checker:
             )
         for event in self.events["hostile"]:
             where = f"{event['at']:.1f} s: after {event['request']}, the gateway"
-            self.judge_timed("4.10 6.3", event["exit"] is None, f"{where} ended with {event['exit']}")
-            self.judge_timed("4.11", event["mib"] < GATEWAY_MIB, f"{where} had held {event['mib']} MiB")
+            self.judge("4.10 6.3", event["exit"] is None, f"{where} ended with {event['exit']}")
+            self.judge("4.11", event["mib"] < GATEWAY_MIB, f"{where} had held {event['mib']} MiB")
 
     def report(self):
         outcomes = collections.Counter(call["outcome"] for call in self.calls)
@@ -654,7 +666,7 @@ class Checker:
         peaks = [event["mib"] for event in self.events["memory"] if event.get("cap", self.cap) == self.cap]
         print(
             f"Peak memory: {max(peaks, default=0)} of {self.cap} MiB. "
-            f"Longest call: {max(call['end'] - call['start'] for call in self.calls):.0f} s. This machine stalled for {self.stalled(0, math.inf):.0f} s, "
+            f"Longest call: {max((call['end'] - call['start'] for call in self.calls), default=0):.0f} s. This machine stalled for {self.stalled(0, math.inf):.0f} s, "
             f"and its load was up to {max((event['load'] for event in self.events['calm']), default=0):.0f}. Excused failures: {dict(self.excused)}.\n"
         )
         shown = set()

@@ -49,6 +49,7 @@ class Client:
                 listings.append(names)
 
         output = lab.scratch() if printed else None
+        fields = self.announce(fields, words)
         result, out = lab.call(
             *words,
             *(["--format", "arrow"] if printed else []),
@@ -77,6 +78,12 @@ class Client:
             )
         lab.record("call", client=self.name, **fields, **result)
         return result
+
+    def announce(self, fields, words):
+        """Records that a call begins, so that the checker knows of one that never ends."""
+        fields = {**fields, "serial": next(self.lab.serials)}
+        self.lab.record("sent", **fields, words=list(map(str, words)))
+        return fields
 
     def digest_stream(self, path):
         import pyarrow
@@ -270,10 +277,14 @@ class Client:
 
     def change(self):
         """Sends an UPDATE, a DELETE, a MERGE or the like, and repeats it until a try that was left alone gives its outcome."""
-        table, change = self.random.choice(accounts.TABLES), self.random.choice([*accounts.CHANGES, "update", "merge"])
+        table, change = self.random.choice(accounts.TABLES), self.random.choice([*accounts.CHANGES, "update", "merge", "insert"])
         fields = {"accounts": table, "change": change, "tag": next(self.lab.tags), "key": self.random.randrange(1, accounts.KEYS)}
+        if change in accounts.OF_INSERTS and (inserted := self.lab.inserted[table][-3:]):
+            fields["key"] = self.random.choice(inserted)
         fields, words = self.unsettled_change or (fields, self.on_accounts(accounts.CHANGES[change], table, **fields))
         result = self.request(fields, words)
+        if result["outcome"] == "ok" and fields["change"] == "insert":
+            self.lab.inserted[fields["accounts"]].append(-fields["tag"])
         self.unsettled_change = (fields, words) if result["outcome"] == "unknown" or "disturbed" in result else None
 
     def read_accounts(self, table=None):
@@ -312,6 +323,12 @@ class Client:
             ("a-token-that-nobody-was-given", "normal", "SELECT * FROM ledger"),
         ])
         self.send({"exits": [1, 2, 3, 4], "promises": "6.5"}, sql, token=token, priority=priority)
+
+    def batch_insert(self, exits=(1, 2, 3, 4)):
+        """The gateway must refuse a prepared INSERT without parameters as an update, since it may stand for a batch."""
+        fields = {"table": "ledger", "effect": "insert", "tag": next(self.lab.tags), "query": "entry-values"}
+        insert = f"INSERT INTO ledger {sql_of(QUERIES['entry-values'], fields['tag'])}"
+        self.send({**fields, "exits": exits, "promises": "5.3"}, insert, token=None, priority="normal", as_batch=True)
 
     def churn(self):
         if (effect := self.random.choice(["drop", "create", "create", "replace", "insert", "insert"])) != "drop":
@@ -393,7 +410,7 @@ class Client:
         priority = self.random.choice(["low", "normal", "normal" if is_reader else "high"])
         self.send(fields, sql, token=READ_ONLY_TOKEN if is_reader else None, priority=priority)
 
-    def send(self, fields, sql, token, priority):
+    def send(self, fields, sql, token, priority, as_batch=False):
         """Sends a statement through the gateway, with a user's token or else the shared one."""
         import adbc_driver_flightsql
         import adbc_driver_manager as adbc
@@ -403,6 +420,7 @@ class Client:
         settings["adbc.flight.sql.rpc.call_header.tidewater-priority"] = priority
         if token:
             settings["adbc.flight.sql.authorization_header"] = f"Bearer {token}"
+        fields = self.announce(fields, [sql])
         result, rows = {"words": [sql], "flight": True, "start": self.lab.now()}, None
         self.lab.running[self] = result
         handles = []
@@ -411,10 +429,9 @@ class Client:
             handles.append(connection := adbc.AdbcConnection(database))
             handles.append(statement := adbc.AdbcStatement(connection))
             statement.set_sql_query(sql)
-            if is_prepared := self.random.random() < 0.5:
+            if is_prepared := as_batch or self.random.random() < 0.5:
                 statement.prepare()
-            # The gateway refuses a prepared INSERT without parameters as an update.
-            if is_prepared and fields.get("effect") == "insert":
+            if is_prepared and fields.get("effect") == "insert" and not as_batch:
                 pyarrow.RecordBatchReader.from_stream(statement.execute_query()[0]).read_all()
             elif "effect" in fields:
                 statement.execute_update()

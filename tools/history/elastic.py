@@ -12,7 +12,7 @@ import subprocess
 import time
 from typing import Any
 
-from lab import GRACE_S, GUESTS_HOST, listing, memory_mib, until
+from lab import CALM_LIMIT_S, GRACE_S, GUESTS_HOST, listing, memory_mib, until
 
 FIRST_PORT = 10_000
 WORKERS_PER_MEMBER = 2
@@ -36,6 +36,7 @@ class Fleet:
     def __exit__(self, *_: object) -> None:
         self.check_all_up()
         self.sample_memory()
+        self.check_drafts()
         for port, process in self.started.items():
             with contextlib.suppress(ProcessLookupError):
                 if process.poll() is None:
@@ -43,9 +44,16 @@ class Fleet:
             process.wait()
             log = (self.lab.folder / f"e{port}.log").read_text(errors="replace")
             self.lab.record("log", name=f"e{port}", crashes=re.findall(r".*(?:panicked|\bcrashed\b).*", log)[:5])
-            # A task writes its result as a draft before it sends it to the members, and may have been killed meanwhile.
+            # Every worker has been stopped by now, perhaps while a task had a draft.
             files = [name for name in listing(self.lab.folder / f"e{port}/files") if not name.endswith(".draft")]
             self.lab.record("leftovers", what="files on elastic workers", promises="4.23", names=files)
+
+    def check_drafts(self) -> None:
+        """A task writes its result as a draft before it sends it to the members. A worker that runs on must delete it."""
+        drafts = [path for port in self.live for path in (self.lab.folder / f"e{port}/files").rglob("*.draft")]
+        until(lambda: not any(path.exists() for path in drafts), CALM_LIMIT_S)
+        names = [path.name for path in drafts if path.exists()]
+        self.lab.record("leftovers", what="drafts on elastic workers", promises="4.22", names=names)
 
     def fill(self) -> None:
         lab = self.lab

@@ -30,7 +30,7 @@ import races
 import removal
 import scenarios
 import services
-from checker import Checker, load
+from checker import Checker, load, shortfalls
 from client import Client
 from lab import CALM_LIMIT_S, CLIENTS_HOST, GRACE_S, S3_KEY, S3_PORT, Lab, Machines, listing, until
 from nemesis import LASTING, Nemesis
@@ -54,7 +54,7 @@ SCRIPTS = scenarios.EPISODES | limits.EPISODES | mounts.EPISODES | hostile.EPISO
 SCRIPTS |= removal.EPISODES | aimed.EPISODES | damage.EPISODES | durability.EPISODES | services.EPISODES
 EPISODES += SCRIPTS
 SHORT = {"rows": 100_000, "episodes": ["short-night"], "once": True}
-SHORT_LIMIT_S = 400
+SHORT_LIMIT_S = 900
 # These episodes were made for a cluster of this size, which they get if they run alone.
 OWN_WORKERS = {"splits": 6, "evictions": 3, "crowding": 3, "outliers": 4, "overload": 40, "unsuitable": 7, "rebalancing": 7}
 
@@ -81,6 +81,7 @@ def record(args):
         cap=args.memory_mib,
         epoch=time.time() - lab.now(),
         digests=reference.digests,
+        has_accounts=not args.old,
     )
     for n in range(args.workers):
         lab.start(n)
@@ -89,16 +90,14 @@ def record(args):
         first.call({"exits": [3, 4], "promises": "2.3"}, "table", "list", "--leader-timeout", "2s")
     cluster.found(*range(args.workers))
     if not until(lambda: [worker["state"] for worker in lab.status()] == ["up"] * args.workers, 60):
-        give_up(lab, "the workers did not start")
+        raise RuntimeError("the workers did not start")
     results = [lab.call("table", "put", "scans", args.keep / "scans")[0]]
     results += [first.write(table, "replace") for table in TABLES]
     results += [first.export("delta-ledger"), first.export("delta-days", ["days-all"]), first.export("days", ["days-all"])]
     changed_tables = [] if args.old else accounts.TABLES
     results += [first.call({}, "run", *first.on_accounts(accounts.CREATE, table)) for table in changed_tables]
-    if invalid := [result for result in results if result["exit"] == 2]:
-        raise RuntimeError(f"a request is invalid: {invalid[0]}")
     if failed := [result for result in results if result["exit"] != 0]:
-        give_up(lab, f"a write failed before any fault: {failed[0]}")
+        raise RuntimeError(f"a write failed before any fault: {failed[0]}")
     bystanders = [args.keep / "out" / name for name in ("notes.txt", ".hidden", "days/_notes.txt", "delta-days/_notes.txt")]
     for path in bystanders:
         path.write_text("This file is not Tidewater's.")
@@ -122,7 +121,7 @@ def record(args):
 
         lab.start_gateway()
         time.sleep(2)
-        roles += [["flight"], ["flight"] if args.old else ["flight", "overstep"]]
+        roles += [["flight"], ["flight"] if args.old else ["flight", "flight", "overstep", "batch_insert"]]
     may_run, must_end = threading.Event(), threading.Event()
     may_run.set()
     lab.record("begun")
@@ -143,12 +142,12 @@ def record(args):
         name = episodes.pop()
         is_usable = scenarios.run(nemesis, name, SCRIPTS[name]) if name in SCRIPTS else nemesis.episode(name)
         episodes_run += 1
+    if is_usable:
+        until(lambda: not shortfalls(load(args.keep / "history.jsonl")), CALM_LIMIT_S, 1)
     must_end.set()
     if not until(lambda: not any(client.is_alive() for client in clients), CALM_LIMIT_S):
         for call in lab.running.copy().values():
             lab.record("hang", **call)
-        if args.short:
-            give_up(lab, "some calls have not ended, so the history lacks their effects")
     elif is_usable:
         finish(lab, nemesis, first, bystanders)
         for table in changed_tables:
@@ -161,12 +160,6 @@ def record(args):
         lab.record("log", name=name, crashes=[line[:500] for line in lines if re.search(r"panicked|\bcrashed\b", line)][:5])
     lab.record("end")
     os._exit(0)  # The other processes end with this one's namespace.
-
-
-def give_up(lab, reason):
-    """Ends a run that a slow machine may have spoilt."""
-    lab.record("gave-up", trace=reason)
-    os._exit(0)
 
 
 def finish(lab, nemesis, client, bystanders):
@@ -189,6 +182,8 @@ def finish(lab, nemesis, client, bystanders):
     abandoned = [path for path in (lab.folder / "out").glob(".tidewater-*") if time.time() - path.stat().st_mtime > 65]
     client.export("delta-ledger")
     client.compact_with_mark(alone=True)
+    if lab.gateway and not lab.args.old:
+        client.batch_insert(exits=[2])
     client.call({"reads": "totals"}, "table", "get", "totals", folder := lab.folder / "out" / "last", folder=folder)
     for table in ["delta-ledger", "delta-days", *(f"days/day={day}" for day in range(4))]:
         client.read_export(table)
@@ -250,7 +245,7 @@ def main():
     parser.add_argument("--keep-data", action="store_true", help="also keep the workers' data folders and the outputs")
     parser.add_argument("--check", type=Path, metavar="HISTORY", help="only check a history")
     parser.add_argument("--plant", action="store_true", help="test the checker on the history")
-    parser.add_argument("--short", action="store_true", help="CI's run of about a minute, which no slow machine can fail")
+    parser.add_argument("--short", action="store_true", help="CI's run of about a minute, which only prints a missed bound of a few seconds")
     if parser.parse_args().short:
         parser.set_defaults(**SHORT)
     if workers := OWN_WORKERS.get(",".join(parser.parse_args().episodes)):
@@ -265,7 +260,7 @@ def main():
         parser.error("there is no such episode or fault")
     if not 3 <= args.machines <= args.workers or math.ceil(args.workers / args.machines) > (args.workers - 1) // 2:
         parser.error("there must be at least three machines, each with fewer than half of the workers")
-    is_kept, is_late = bool(args.keep), False
+    is_kept = bool(args.keep)
     if "HISTORY_OWN_NETWORK" in os.environ:
         args.episodes = [name for name in args.episodes if name != "upgrade" or args.next.exists() and not args.old] or ["storm"]
         record(args)
@@ -305,21 +300,22 @@ def main():
         try:
             limit = SHORT_LIMIT_S if args.short else args.seconds + 2400 + 3600 * args.once
             subprocess.run(words, env={**os.environ, "HISTORY_OWN_NETWORK": "1"}, timeout=limit)
-        except (KeyboardInterrupt, subprocess.TimeoutExpired) as cause:
-            is_late = isinstance(cause, subprocess.TimeoutExpired)
+        except (KeyboardInterrupt, subprocess.TimeoutExpired):
             time.sleep(1)
         for path in folder.iterdir():
             if path.is_dir() and not args.keep_data:
                 shutil.rmtree(path, ignore_errors=True)
     history = load(args.check) if args.check.exists() else []
-    errors = [event["trace"] for event in history if event["type"] in ("error", "gave-up")]
-    if not any(event["type"] == "end" for event in history) or errors:
-        print(f"The recorder failed, so this run proves nothing. See {args.check.parent}.", *errors[:3], sep="\n")
-        # A short run is excused only for lack of time, and not for a crash of the recorder or of one of its threads.
-        kinds = {event["type"] for event in history}
-        sys.exit(0 if args.short and "error" not in kinds and (is_late or "gave-up" in kinds) else 2)
+    if not history:
+        parser.exit(2, f"Nothing was recorded in {args.check.parent}.\n")
     checker = Checker(history, is_timed=not args.short)
     checker.report()
+    gaps = [event["trace"] for event in history if event["type"] == "error"][:3] + shortfalls(history)
+    if not checker.events["end"]:
+        gaps.append("the recorder did not reach its end")
+    if gaps:
+        print(f"The history is incomplete. See {args.check.parent}.", *gaps, sep="\n")
+        sys.exit(1 if checker.violations else 2)
     if args.plant:
         sys.exit(0 if plant(history, checker.is_timed) else 1)
     if is_kept or checker.violations or "--check" in sys.argv:

@@ -1,5 +1,6 @@
 """The recorder, which runs the workers and the commands, and writes the history."""
 
+import collections
 import contextlib
 import itertools
 import json
@@ -47,6 +48,8 @@ class Lab:
         # The members that have been drained, by worker, until their processes are stopped.
         self.drained = {}
         self.spare_folders = []
+        # The keys of the confirmed inserts into each table of accounts.
+        self.inserted = collections.defaultdict(list)
         self.leader, self.gateway, self.is_over = 0, None, threading.Event()
         for name in ("out", "scratch", "tmp", "markers"):
             (self.folder / name).mkdir()

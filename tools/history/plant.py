@@ -32,7 +32,7 @@ def plant(history, is_timed):
         lost_insert(events, "delta-ledger")
 
     def stale_read(events, table="totals"):
-        write = next(call for call in events if call.get("table") == table)
+        write = next(call for call in events if call["type"] == "call" and call.get("table") == table)
         read_of(events, table)["seen"] = [
             [part, digest, [write["tag"]]] for part, digest in before.digests[write["query"]].items()
         ]
@@ -151,6 +151,37 @@ def plant(history, is_timed):
     def changes_are_rolled_back(events):
         last_accounts(events)["rows"] = sorted(accounts.FIRST)
 
+    def delete_after_its_confirmation(events):
+        read = last_accounts(events)
+        late_change(events, "accounts", "delete", 0)
+        events.append({**events[-2], "end": read["end"] + 9})
+        events.append({**read, "start": read["end"] + 10, "end": read["end"] + 11, "rows": sorted(accounts.apply(map_of(read), events[-1]))})
+
+    def map_of(read):
+        return frozenset(map(tuple, read["rows"]))
+
+    def batch_is_accepted(events):
+        last(events, lambda call: call.get("flight") and call.get("exits") == [2]).update(exit=0, outcome="ok")
+
+    def worker_panics(events):
+        events.append({"type": "log", "at": 1, "name": "n0", "crashes": ["thread 'main' panicked"]})
+
+    def client_crashes(events):
+        last(events, lambda call: "words" in call and "disturbed" not in call)["exit"] = -6
+
+    def save_is_on_one_disk(events):
+        first = next(call for call in events if "disks" in call)
+        for call in events:
+            if call.get("tag") == first["tag"] and "disks" in call:
+                call["disks"] = 1
+
+    def runs_are_left(events):
+        events.append({"type": "leftovers", "at": 1, "what": "runs", "names": ["n0/runs/1"]})
+
+    def wrong_answer_beside_a_hang(events):
+        wrong_answer(events)
+        events.remove(last(events, lambda call: call.get("table") == "ledger" and call["outcome"] == "ok"))
+
     def read_only_token_writes(events):
         last(events, lambda call: call.get("promises") == "6.5").update(exit=0, outcome="ok")
 
@@ -217,15 +248,18 @@ def plant(history, is_timed):
         (changes_are_rolled_back, "2.6"),
         (read_only_token_writes, "6.5"),
         (init_founds_a_second_cluster, "2.3"),
-    ]
-    timed_errors = [
+        (delete_after_its_confirmation, "5.1"),
+        (batch_is_accepted, "5.3"),
+        (worker_panics, "4.7"),
+        (client_crashes, "4.3"),
+        (save_is_on_one_disk, "2.1"),
+        (runs_are_left, "4.22"),
+        (wrong_answer_beside_a_hang, "1"),
         (failure_without_a_fault, "4.1"),
         (memory_over_the_cap, "3"),
         (call_that_hangs, "4"),
-        (crash_loop_stalls_a_job, "4.14"),
         (replicas_share_a_domain, "2.1"),
         (refused_table_is_listed, "2.11"),
-        (hung_mount_holds_up_a_call, "4.19"),
         (gateway_ends, "4.10"),
         (worker_leaves_unasked, "4.7"),
         (draining_worker_aborts, "4.7"),
@@ -235,6 +269,7 @@ def plant(history, is_timed):
         (killed_drain_ends_with_an_error, "4.7"),
         (killed_drain_ends_for_another_reason, "4.7"),
     ]
+    timed_errors = [(crash_loop_stalls_a_job, "4.14"), (hung_mount_holds_up_a_call, "4.19")]
     is_every_error_found = True
     for error, promise in errors + timed_errors * is_timed:
         error(events := copy.deepcopy(history))
