@@ -81,6 +81,17 @@ fn unnested_and_optimized_statements_agree_with_duckdb_or_sqlite() {
 }
 
 #[test]
+fn optimized_statements_on_floats_and_strings_agree_with_duckdb_or_sqlite() {
+    check_chosen_seeds("plans.py", "300", &["floats"]);
+    check_chosen_seeds("plans.py", "300", &["strings"]);
+}
+
+#[test]
+fn the_rewrites_for_large_tables_agree_with_duckdb_or_sqlite() {
+    check_chosen_seeds("plans.py", "300", &["large"]);
+}
+
+#[test]
 fn large_skewed_joins_windows_and_sorts_agree_with_duckdb_while_workers_die() {
     check_chosen_seeds("operators.py", "30", &[]);
 }

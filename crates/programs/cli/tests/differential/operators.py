@@ -5,6 +5,7 @@ Some cases kill a worker while their job runs. Arguments: the binary, a scratch 
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -23,6 +24,9 @@ SEEDS_PER_TABLE = 15
 WORKERS = 5
 MEMORY_MIB = 64
 TIMEOUT_S = 300
+# A run of this many cases proves little unless each of these has happened.
+FULL_RUN = 30
+EVENTS = ["lost a worker", "redid a task", "spilled", "split a task"]
 
 
 def write_tables(database: duckdb.DuckDBPyConnection, folder: Path, random: Random) -> None:
@@ -90,6 +94,11 @@ def random_query(random: Random) -> str:
     ])
 
 
+def reference_sql(sql: str) -> str:
+    """DuckDB rounds an average twice. These sums and counts are exact as doubles, so their quotient is rounded once."""
+    return re.sub(r"avg\(v\)(.*? OVER \(.*?\))", r"sum(v)\1 / count(v)\1", sql)
+
+
 class Fixture(LocalCluster):
     def __init__(self, binary: str, folder: Path, seed: int) -> None:
         super().__init__(binary, folder / "cluster", "--workers", WORKERS, "--memory", f"{MEMORY_MIB}MiB", timeout_s=TIMEOUT_S)
@@ -98,6 +107,12 @@ class Fixture(LocalCluster):
         self.database.execute("SET enable_progress_bar = false")
         self.tally: Counter[str] = Counter()
         write_tables(self.database, folder, Random(f"tables {seed}"))
+
+    def await_progress(self, client: subprocess.Popen[str], share: float) -> None:
+        while client.poll() is None:
+            if any(job["state"] == "running" and job["progress"] > share for job in self.ask("job", "list")):
+                return
+            time.sleep(0.01)
 
     def mismatch(self, sql: str, flags: list[str], random: Random) -> str | None:
         output, report = self.folder / "output", self.folder / "report.json"
@@ -108,8 +123,7 @@ class Fixture(LocalCluster):
         command = self.command("run", sql, *tables, "--output", output, "--report", report, *flags)
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as job:
             if random.random() < 0.25:
-                time.sleep(random.uniform(0.1, 1))
-                self.tally["lost a worker"] += job.poll() is None
+                self.await_progress(job, random.uniform(0, 0.5))
                 os.kill(victim["pid"], signal.SIGKILL)
             try:
                 errors = job.communicate(timeout=TIMEOUT_S)[1]
@@ -118,14 +132,14 @@ class Fixture(LocalCluster):
         if job.returncode != 0:
             return f"exit code {job.returncode}: {errors[-600:]}"
         measured = json.loads(report.read_text())
+        self.tally["lost a worker"] += bool(measured["redone"]["lost_workers"] or measured["taken_over_at_s"])
+        self.tally["redid a task"] += any(stage["redone"] for stage in measured["stages"])
         self.tally["spilled"] += any(worker["spilled_bytes"] for worker in measured["workers"])
         self.tally["split a task"] += any(stage.get("split") for stage in measured["stages"])
         if (peak := max(worker["peak_rss_bytes"] for worker in measured["workers"])) > MEMORY_MIB << 20:
             return f"a worker held {peak} bytes"
-        self.database.execute(f"CREATE OR REPLACE TABLE expected AS {sql}")
-        # DuckDB rounds an average twice, so its last bit can be wrong.
-        described = self.database.execute("DESCRIBE expected").fetchall()
-        columns = ", ".join(name + "::FLOAT" * (kind == "DOUBLE") for name, kind, *_ in described)
+        self.database.execute(f"CREATE OR REPLACE TABLE expected AS {reference_sql(sql)}")
+        columns = ", ".join(name for name, *_ in self.database.execute("DESCRIBE expected").fetchall())
         sides = [f"SELECT {columns} FROM expected", f"SELECT {columns} FROM '{output}/*.parquet'"]
         missing, extra = (self.database.execute(f"{x} EXCEPT ALL {y} LIMIT 3").fetchall() for x, y in [sides, sides[::-1]])
         return f"missing {missing}, extra {extra}" if missing or extra else None
@@ -161,7 +175,9 @@ def main(binary: str, scratch: str, first: str, count: str) -> bool:
     with ThreadPoolExecutor(2) as pool:
         tally = sum(pool.map(lambda seeds: run_cases(binary, scratch, seeds), batches.values()), Counter[str]())
     print(", ".join(f"{number} {what}" for what, number in tally.items()))
-    return tally["passed"] != int(count)
+    if missing := [event for event in EVENTS if not tally[event] and int(count) >= FULL_RUN]:
+        print(f"No case {' or '.join(missing)}.")
+    return tally["passed"] != int(count) or bool(missing)
 
 
 if __name__ == "__main__":

@@ -1,8 +1,10 @@
 """Tests unnesting and the optimizer on random statements: plans.py BINARY SCRATCH FIRST_SEED COUNT.
 
 A statement has joins of every kind, correlated subqueries in any clause, set operations, windows, limits and CTEs, over
-tiny tables of integers with many NULLs and ties. Its divisions fail unless they stay behind their guards. DuckDB unnests
+tiny tables with many NULLs and ties. Its divisions fail unless they stay behind their guards. DuckDB unnests
 subqueries too, and is not always right. So where it differs, the answer of SQLite, which runs them row by row, decides.
+
+The fifth argument names one of the `VARIANTS`.
 """
 
 import os
@@ -21,10 +23,25 @@ TABLE_ROWS = {"t0": 0, "t1": 1, "t2": 5, "t3": 7, "t4": 12}
 COLUMNS = "abc"
 COMPARISONS = ["=", "=", "=", "<>", "<", "<=", ">", ">="]
 TIMEOUT_SECONDS = 180
+# The optimizer takes these tables for large ones if they have this many more rows, which a filter drops.
+PADDED_TABLES, PADDING_ROWS = ["t3", "t4"], 2_000_000
+# A statement for each rewrite that only large tables get, and what its plan then has.
+REWRITES = {
+    "SELECT a NOT IN (SELECT b FROM t4 AS r1) FROM t2": "the subquery has a NULL",
+    "SELECT (SELECT count(*) FROM t4 AS r1 WHERE r1.a = t2.a) FROM t2 WHERE b = 1": "Semi join",
+}
+MIN_COMPARED_SHARE = 0.95
 
 
 class Generator:
     """`own` lists the columns of the current FROM, and `outer` those of the enclosing queries."""
+
+    TYPES = ["INTEGER", "INTEGER", "BIGINT"]
+    VALUES = ["NULL", *"011223"]
+    PLUS, MINUS, SUM = "+", "-", "sum"
+    # The forms of a constant and of a count, in the columns' type.
+    CONSTANT, COUNT = "{}", "{}"
+    IS_PADDED = False
 
     def __init__(self, seed):
         self.random = Random(f"plan {seed}")
@@ -56,25 +73,33 @@ class Generator:
     def column(self, own, outer):
         return self.random.choice(outer if outer and (not own or self.chance(0.2)) else own)
 
+    def constant(self, number=None):
+        return self.CONSTANT.format(self.random.randint(0, 3) if number is None else number)
+
+    def guarded_remainder(self, column):
+        return f"{column} <> 0 AND 7 % [{column}]"
+
     def value(self, own, outer):
         if self.grows(0.06):
             return self.scalar_subquery(own + outer)
-        one, other, number = self.column(own, outer), self.column(own, outer), self.random.randint(0, 3)
+        one, other, number = self.column(own, outer), self.column(own, outer), self.constant()
         if self.chance(0.07):
             return f"CASE WHEN {self.condition(own, outer)} THEN {self.value(own, outer)} ELSE {number} END"
-        return self.pick(*[one] * 7, f"{one} + {number}", f"{one} - {other}", f"coalesce({one}, {number})", f"({number} + 0)")
+        sums = f"{one} {self.PLUS} {number}", f"{one} {self.MINUS} {other}"
+        return self.pick(*[one] * 7, *sums, f"coalesce({one}, {number})", f"({number} {self.PLUS} {self.constant(0)})")
 
     def scalar_subquery(self, outer):
         source, own = self.filtered_source(outer)
         if self.chance(0.6):
             having = f" HAVING count(*) {self.pick(*COMPARISONS)} 1" if self.chance(0.2) else ""
-            return f"(SELECT {self.aggregate(own, outer)}{self.pick('', '', f' + {self.pick(*outer)}')} FROM {source}{having})"
+            return f"(SELECT {self.aggregate(own, outer)}{self.pick('', '', f' {self.PLUS} {self.pick(*outer)}')} FROM {source}{having})"
         return f"(SELECT {self.value(own, outer)} FROM {source} ORDER BY 1{self.direction()} LIMIT 1{self.pick('', ' OFFSET 1')})"
 
     def aggregate(self, own, outer):
-        argument = self.pick(*own) + self.pick("", "", "", f" + {self.column(own, outer)}")
-        call = self.pick("count(*)", "count({})", "count(DISTINCT {})", "sum({})", "min({})", "max({})").format(argument)
-        return call + (f" FILTER (WHERE {self.pick(*own)} > 1)" if self.chance(0.1) else "")
+        argument = self.pick(*own) + self.pick("", "", "", f" {self.PLUS} {self.column(own, outer)}")
+        call = self.pick("count(*)", "count({})", "count(DISTINCT {})", self.SUM + "({})", "min({})", "max({})").format(argument)
+        call += f" FILTER (WHERE {self.pick(*own)} > {self.constant(1)})" if self.chance(0.1) else ""
+        return self.COUNT.format(call)
 
     def direction(self):
         return self.pick("", " DESC") + self.pick(" NULLS FIRST", " NULLS LAST")
@@ -82,8 +107,8 @@ class Generator:
     def link(self, one, other):
         """A condition on a column of each list."""
         left, right = self.random.sample([self.pick(*one), self.pick(*other)], 2)
-        forms = [f"{left} = {right}"] * 6 + [f"{left} {self.pick(*COMPARISONS)} {right}", f"{left} + 1 = {right}"]
-        return self.pick(*forms, f"({left} IS NOT DISTINCT FROM {right})", f"({left} <> 0 AND 7 % [{left}] = {right})")
+        forms = [f"{left} = {right}"] * 6 + [f"{left} {self.pick(*COMPARISONS)} {right}", f"{left} {self.PLUS} {self.constant(1)} = {right}"]
+        return self.pick(*forms, f"({left} IS NOT DISTINCT FROM {right})", f"({self.guarded_remainder(left)} = {right})")
 
     def condition(self, own, outer):
         if self.grows(0.3):
@@ -91,14 +116,15 @@ class Generator:
             if self.chance(0.4):
                 return f"{negation}EXISTS ({self.query(own + outer, 1)})"
             test = self.pick(*[f"{negation}IN"] * 2, f"{self.pick(*COMPARISONS)} {self.pick('ANY', 'ALL')}")
-            operand = f"{column} <> 0 AND 7 % [{column}]" if self.chance(0.15) else self.value(own, outer)
+            operand = self.guarded_remainder(column) if self.chance(0.15) else self.value(own, outer)
             return f"({operand} {test} ({self.query(own + outer, 1)}))"
         if self.chance(0.25):
             one, other, common = self.condition(own, outer), self.condition(own, outer), self.link(own, own + outer)
             shared = f"({common} AND {one} OR {other} AND {common})"
             return self.pick(f"{one} AND {other}", f"({one} OR {other})", f"NOT ({one} AND {other})", shared)
         value = self.value(own, outer)
-        tests = ["IS NULL", "IS NOT NULL", "IN (0, 1, 3)", f"{self.pick(*COMPARISONS[2:])} {self.random.randint(0, 3)}"]
+        listed = ", ".join(map(self.constant, [0, 1, 3]))
+        tests = ["IS NULL", "IS NOT NULL", f"IN ({listed})", f"{self.pick(*COMPARISONS[2:])} {self.constant()}"]
         return f"({value} {self.pick(*tests, tests[-1], f'{self.pick(*COMPARISONS[2:])} {self.column(own, outer)}')})"
 
     def relation(self, outer):
@@ -147,55 +173,113 @@ class Generator:
         return f"SELECT {'DISTINCT ' if self.chance(0.1) else ''}{named} FROM {source}"
 
     def window(self, own):
-        call = self.pick("rank()", "dense_rank()", "count(*)", f"sum({self.pick(*own)})")
-        return f"{call} OVER ({self.pick('', f'PARTITION BY {self.pick(*own)} ')}ORDER BY {self.pick(*own)}{self.direction()})"
+        call = self.pick("rank()", "dense_rank()", "count(*)", f"{self.SUM}({self.pick(*own)})")
+        partition = self.pick("", f"PARTITION BY {self.pick(*own)} ")
+        return self.COUNT.format(f"{call} OVER ({partition}ORDER BY {self.pick(*own)}{self.direction()})")
+
+    @staticmethod
+    def parse(text):
+        return float(text)
 
 
-def definitions():
+class Floats(Generator):
+    """The two zeros are equal, although their bits differ."""
+
+    TYPES = ["DOUBLE", "FLOAT", "BIGINT"]
+    VALUES = ["NULL", "0", "-1e0 * 0", *"11223"]
+
+
+class Strings(Generator):
+    TYPES = ["VARCHAR"] * 3
+    VALUES = ["NULL", "'0'", "'1'", "'1'", "'2'", "'10'", "'11'"]
+    PLUS, MINUS, SUM = "||", "||", "max"
+    CONSTANT, COUNT = "'{}'", "CAST({} AS VARCHAR)"
+
+    def guarded_remainder(self, column):
+        return f"length({column}) <> 1 AND CAST(7 % [length({column}) - 1] AS VARCHAR)"
+
+    @staticmethod
+    def parse(text):
+        return text
+
+
+class Large(Generator):
+    """Some rewrites are only for large tables. These statements often begin with a shape that invites one."""
+
+    IS_PADDED = True
+
+    def statement(self):
+        if self.chance(0.4):
+            return super().statement()
+        outer = [f"r0.{column}" for column in COLUMNS]
+        self.tables = PADDED_TABLES
+        if self.chance(0.5):
+            test = f"{self.value(outer, [])} {self.pick('IN', 'NOT IN', '<> ALL', '= ANY')} ({self.query([], 1)})"
+            return f"SELECT *, CASE WHEN {test} THEN 1 WHEN NOT ({test}) THEN 0 END FROM t4 AS r0"
+        few = f"{self.pick(*outer)} = {self.constant()}"
+        return f"SELECT *, {self.scalar_subquery(outer)} FROM t2 AS r0 WHERE {few}"
+
+
+VARIANTS = {"integers": Generator, "floats": Floats, "strings": Strings, "large": Large}
+
+
+def definitions(variant):
     """The SQL that makes the tables."""
     random = Random("tables")
     for table, rows in TABLE_ROWS.items():
-        yield f"CREATE TABLE {table} (a INTEGER, b INTEGER, c BIGINT)"
+        yield f"CREATE TABLE {table} ({', '.join(map(' '.join, zip(COLUMNS, variant.TYPES, strict=True)))})"
         for _ in range(rows):
-            yield f"INSERT INTO {table} VALUES ({', '.join(random.choices(['NULL', *'011223'], k=3))})"
+            yield f"INSERT INTO {table} VALUES ({', '.join(random.choices(variant.VALUES, k=3))})"
 
 
-def reference(engine, sql):
-    """Returns the rows as text, or `None` if the engine refuses the statement. A divisor is in brackets."""
+def reference(engine, variant, sql):
+    """Returns the rows, or `None` if the engine refuses the statement. A divisor is in brackets."""
     database = engine.connect(":memory:")
     try:
-        for statement in [*definitions(), *["SET threads = 1", "PRAGMA disable_optimizer"] * (engine is duckdb)]:
+        for statement in [*definitions(variant), *["SET threads = 1", "PRAGMA disable_optimizer"] * (engine is duckdb)]:
             database.execute(statement)
         rows = database.execute(re.sub(r"\[(.*?)]", r"nullif(\1, 0)", sql)).fetchall()
-        return Counter(",".join("" if value is None else str(value) for value in row) for row in rows)
+        return Counter(tuple(None if value is None else variant.parse(str(value)) for value in row) for row in rows)
     except engine.Error:
         return None
     finally:
         database.close()
 
 
-def check(tidewater, folder, seed):
-    sql = Generator(seed).statement()
-    expected = [rows for engine in (duckdb, sqlite3) if (rows := reference(engine, sql)) is not None]
+def run(tidewater, folder, variant, sql):
     plain = re.sub(r"[][]", "", sql)
-    done = tidewater("run", plain, "--format", "csv", *(f"--table={name}={folder / name}.parquet" for name in TABLE_ROWS))
-    found = Counter(line.replace('""', "") for line in done.stdout.splitlines()[1:])
-    if done.returncode == 0 and (not expected or found in expected):
+    if variant.IS_PADDED:
+        plain = re.sub(rf"\b({'|'.join(PADDED_TABLES)}) AS", r"(SELECT a, b, c FROM \1 WHERE padding <> 1) AS", plain)
+    return tidewater("run", plain, "--format", "csv", *(f"--table={name}={folder / name}.parquet" for name in TABLE_ROWS))
+
+
+def check(tidewater, folder, variant, seed):
+    sql = variant(seed).statement()
+    expected = [rows for engine in (sqlite3, duckdb) if (rows := reference(engine, variant, sql)) is not None]
+    done = run(tidewater, folder, variant, sql)
+    lines = done.stdout.splitlines()[1:]
+    found = Counter(tuple(variant.parse(cell) if cell else None for cell in line.replace('""', "").split(",")) for line in lines)
+    if done.returncode == 0 and (not expected or found == expected[0]):
         return "passed" if expected else "ran without a reference"
-    print(f"\nTIDEWATER_SEED={seed}: {plain}\n  {done.stderr[-400:] if done.returncode else found}\n  {expected}", flush=True)
+    print(f"\nTIDEWATER_SEED={seed}: {done.args[2]}\n  {done.stderr[-400:] if done.returncode else found}\n  {expected}", flush=True)
     return "failed"
 
 
-def main(binary, scratch, first, count):
-    folder = Path(scratch)
+def main(binary, scratch, first, count, name="integers"):
+    folder, variant, seeds = Path(scratch), VARIANTS[name], range(int(first), int(first) + int(count))
     database = duckdb.connect()
-    for statement in [*definitions(), *(f"COPY {name} TO '{folder / name}.parquet'" for name in TABLE_ROWS)]:
+    for statement in definitions(variant):
         database.execute(statement)
+    for table in TABLE_ROWS:
+        padded = f"(SELECT *, 0 AS padding FROM {table} UNION ALL SELECT 1, 1, 1, 1 FROM range({PADDING_ROWS}))"
+        database.execute(f"COPY {padded if variant.IS_PADDED and table in PADDED_TABLES else table} TO '{folder / table}.parquet'")
     with LocalCluster(binary, folder / "cluster", "--workers=2", "--memory=256MiB", timeout_s=TIMEOUT_SECONDS) as cluster:
+        for sql, sign in REWRITES.items() if variant.IS_PADDED else ():
+            assert sign in run(cluster.attempt, folder, variant, f"EXPLAIN {sql}").stdout, f"the padding does not lead to a rewrite of {sql}"
         with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), 6)) as pool:
-            tally = Counter(pool.map(lambda seed: check(cluster.attempt, folder, seed), range(int(first), int(first) + int(count))))
+            tally = Counter(pool.map(lambda seed: check(cluster.attempt, folder, variant, seed), seeds))
     print(", ".join(f"{number} {what}" for what, number in tally.items()))
-    return tally["failed"] > 0 or tally["passed"] == 0
+    return tally["failed"] > 0 or tally["passed"] < MIN_COMPARED_SHARE * len(seeds)
 
 
 if __name__ == "__main__":

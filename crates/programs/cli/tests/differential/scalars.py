@@ -16,6 +16,7 @@ import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+import nested_cases
 import scalar_cases as cases
 
 os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
@@ -87,8 +88,10 @@ def run(expression, *flags):
 def untested_functions(expressions):
     declared = re.findall(r"(?:spark|duckdb)\(&\[(.*?)\]\)", FUNCTIONS_SOURCE.read_text(), re.DOTALL)
     assert len(declared) > 100
-    words = set(re.findall(r"\w+", " ".join(expressions) + Path(__file__).with_name("nested_cases.py").read_text()))
-    return [names for names in declared if words.isdisjoint(re.findall(r"\w+", names))]
+    nested = [nested_cases.SPARK_EXPRESSIONS, nested_cases.SPARK_STATEMENTS, nested_cases.DUCKDB_EXPRESSIONS, nested_cases.DUCKDB_STATEMENTS]
+    compared = " ".join([*expressions, *nested, *(ours for ours, _ in nested_cases.EQUIVALENTS)])
+    called = set(re.findall(r"(\w+)\(", re.sub(r"'[^']*'", "", compared).lower()))
+    return [names for names in declared if called.isdisjoint(re.findall(r"\w+", names))]
 
 
 def main():
@@ -107,7 +110,7 @@ def main():
     with ThreadPoolExecutor(2) as pool:
         outcomes = dict(zip(expressions, pool.map(run, expressions)))
 
-    mismatches = [f"{name} has no case" for name in untested_functions(expressions)]
+    mismatches = [f"{name} has no case" for name in untested_functions(case for case, _, _ in comparisons)]
     for case, engine, equivalent in comparisons:
         ours = outcomes[case]
         try:
