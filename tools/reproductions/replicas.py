@@ -337,6 +337,7 @@ def a_read_tries_a_living_holder_that_is_shown_as_down(folder):
         cluster.kill(lost)
         done = cluster.call("run", f"SELECT * FROM {table}", "--format", "csv")
         expect(done.returncode == 0, f"the client can reach two holders, and exited with {done.returncode}: {done.stderr.strip()}")
+        expect(sorted(done.stdout.split()[1:]) == ["1,10", "2,20"], f"the query returned {done.stdout!r}")
 
 
 @case
@@ -351,11 +352,16 @@ def a_job_reads_from_holders_that_only_the_leader_cannot_reach(folder):
         cluster.ready()
         leader = cluster.leader()
         table, holders = put_beside(cluster, leader, folder / "rows.csv")
-        cluster.block([link for n in holders for link in ((n, leader), (leader, n))])
-        wait(lambda: cluster.leader() != leader or all(cluster.status().get(n, {}).get("state") == "down" for n in holders), "three deaths")
-        done = cluster.call("run", f"SELECT k, sum(n) FROM {table} GROUP BY k", "--format", "csv")
-        expect(done.returncode == 0, f"only the leader's links are broken, and the query exited with {done.returncode}: {done.stderr.strip()[-250:]}")
-        expect(sorted(done.stdout.split()[1:]) == ["1,10", "2,20"], f"the query returned {done.stdout!r}")
+        # Repair would copy the file while its holders are only suspected.
+        isolate(cluster, holders)
+        for n in set(range(7)) - {leader}:
+            rule = f"ip saddr {cluster.host(leader)} drop" if n in holders else "accept"
+            cluster.inside(n, f'nft "flush chain t in; add rule t in {rule}"')
+        for route in (), ("--deadline", "1h"):
+            done = cluster.call("run", f"SELECT k, sum(n) FROM {table} GROUP BY k", "--format", "csv", *route)
+            expect(done.returncode == 0 and "starts again" not in done.stderr,
+                   f"only the leader's links are broken, and the query exited with {done.returncode}: {done.stderr.strip()[-250:]}")
+            expect(sorted(done.stdout.split()[1:]) == ["1,10", "2,20"], f"the query returned {done.stdout!r}")
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ use tidewater_client::Client;
 use tidewater_rpc::Credentials;
 
 use crate::common::{
-    BINARY, Cluster, Running, Signal, Worker, eventually, own_network, scratch, signal, tidewater,
+    BINARY, Cluster, ROUTES, Running, Signal, Worker, eventually, own_network, scratch, signal, tidewater,
 };
 use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
@@ -76,8 +76,10 @@ fn a_task_that_crashes_two_workers_fails_its_job_across_restarts_and_leaders() {
     let outcome = outcome.ended_with(1, &format!("{} panicked or aborted", first.id));
     outcome.ended_with(1, &format!("{} got fatal signal 11", second.id));
     eventually("five workers", || cluster.workers().iter().all(|worker| worker.state == "up").then_some(()));
-    let totals = cluster.run(&["run", TOTALS, "--table", &trips(cluster.path("")), "--format", "csv"]);
-    assert_eq!(totals.succeeded().stdout, TOTALS_CSV);
+    let totals = ["run", TOTALS, "--table", &trips(cluster.path("")), "--format", "csv"];
+    for route in ROUTES {
+        assert_eq!(cluster.run(&[&totals, route].concat()).succeeded().ran_once().stdout, TOTALS_CSV);
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::common::{Cluster, SetOnDrop, Signal, Worker, eventually};
+use crate::common::{Cluster, ROUTES, SetOnDrop, Signal, Worker, eventually};
 use crate::{TOTALS, TOTALS_CSV, trips};
 
 fn while_mostly_paused(worker: &Worker, test: impl FnOnce()) {
@@ -44,11 +44,13 @@ fn a_slow_leader_is_named_and_replaced_and_is_taken_back_when_it_recovers() {
 
         let table = trips(cluster.path(""));
         let path = cluster.path("report.json");
-        let outcome = cluster.run(&["run", TOTALS, "--table", &table, "--format", "csv", "--report", &path]);
-        assert_eq!(outcome.succeeded().stdout, TOTALS_CSV);
-        let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
-        assert_eq!(report["slow_workers"][0]["id"], victim.id);
-        assert_eq!(report["slow_workers"][0]["resource"], "processor");
+        for route in ROUTES {
+            let run = ["run", TOTALS, "--table", &table, "--format", "csv", "--report", &path];
+            assert_eq!(cluster.run(&[&run, route].concat()).succeeded().ran_once().stdout, TOTALS_CSV);
+            let report: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+            assert_eq!(report["slow_workers"][0]["id"], victim.id);
+            assert_eq!(report["slow_workers"][0]["resource"], "processor");
+        }
     });
     eventually("the worker to be taken back", || {
         status_of(&cluster, &victim)["slow"].is_null().then_some(())

@@ -31,6 +31,8 @@ pub use tidewater_audit::process_tree::{descendants, is_alive};
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 /// This is far longer than anything takes, even on a loaded machine, so exceeding it means a hang.
 pub const HANG_TIMEOUT: Duration = Duration::from_secs(180);
+/// The flags of a small query's two routes. With a deadline its job is in the log, and its result has replicas.
+pub const ROUTES: [&[&str]; 2] = [&[], &["--deadline", "1h"]];
 
 /// Creates a folder on the same disk as the build, because /tmp may be in memory.
 pub fn scratch() -> TempDir {
@@ -189,6 +191,13 @@ impl Outcome {
     #[track_caller]
     pub fn succeeded(self) -> Self {
         self.ended_with(0, "")
+    }
+
+    /// Checks that the statement ran once. A small query whose job is lost runs again, and may then succeed.
+    #[track_caller]
+    pub fn ran_once(self) -> Self {
+        assert!(!self.stderr.contains("starts again"), "{}\n{}", self.line, self.stderr);
+        self
     }
 
     /// Checks the exit code, and that standard error contains `words`.

@@ -8,7 +8,9 @@ mod common;
 use std::collections::BTreeSet;
 use std::fs;
 
-use common::{Cluster, Running, Signal, check_workers, descendants, duckdb, eventually, is_alive, signal};
+use common::{
+    Cluster, ROUTES, Running, Signal, check_workers, descendants, duckdb, eventually, is_alive, signal,
+};
 use tidewater_sys::process::cpu_time;
 
 /// Writes a table of many splits, of which only one has the bad row.
@@ -21,24 +23,19 @@ fn table_with_one_bad_row(cluster: &Cluster, how: &str) -> String {
 }
 
 /// The planner evaluates a sample of the input in the client, so the function is called after the aggregation.
-fn start_bad_query(cluster: &Cluster, how: &str) -> Running {
+fn start_bad_query(cluster: &Cluster, how: &str, route: &[&str]) -> Running {
     let sql = "SELECT k, misbehave(max(CASE WHEN how <> 'behave' THEN how END)) FROM t GROUP BY k";
-    cluster.spawn(&["run", sql, "--table", &table_with_one_bad_row(cluster, how)])
+    cluster.spawn(&[&["run", sql, "--table", &table_with_one_bad_row(cluster, how)], route].concat())
 }
 
 #[track_caller]
 fn check_good_query(cluster: &Cluster) {
     let path = cluster.path("good.csv");
     fs::write(&path, "a\n1\n2\n3\n").unwrap();
-    let answer = cluster.run(&[
-        "run",
-        "SELECT sum(a) AS s FROM t",
-        "--table",
-        &format!("t={path}"),
-        "--format",
-        "csv",
-    ]);
-    assert_eq!(answer.succeeded().stdout, "s\n6\n");
+    let run = ["run", "SELECT sum(a) AS s FROM t", "--table", &format!("t={path}"), "--format", "csv"];
+    for route in ROUTES {
+        assert_eq!(cluster.run(&[&run, route].concat()).succeeded().ran_once().stdout, "s\n6\n");
+    }
 }
 
 fn worker_pids(cluster: &Cluster) -> BTreeSet<u32> {
@@ -71,12 +68,12 @@ fn a_task_that_crashes_fails_its_job_and_no_other() {
         ("allocate then touch", "of memory that a task may use"),
     ];
     let healthy = table_with_one_bad_row(&cluster, "nothing");
-    for (how, cause) in causes {
+    for (route, (how, cause)) in ROUTES.into_iter().flat_map(|route| causes.map(|it| (route, it))) {
         let sql = "SELECT count(DISTINCT k) AS n, count(*) AS rows FROM t";
-        let bad = start_bad_query(&cluster, how);
-        let good = cluster.spawn(&["run", sql, "--table", &healthy, "--format", "csv"]);
-        bad.wait().ended_with(1, cause);
-        assert_eq!(good.wait().succeeded().stdout, "n,rows\n10,2000000\n");
+        let bad = start_bad_query(&cluster, how, route);
+        let good = cluster.spawn(&[&["run", sql, "--table", &healthy, "--format", "csv"], route].concat());
+        bad.wait().ended_with(1, cause).ran_once();
+        assert_eq!(good.wait().succeeded().ran_once().stdout, "n,rows\n10,2000000\n");
         assert_eq!(worker_pids(&cluster), pids, "after {how}");
         check_workers(&cluster);
     }
@@ -90,11 +87,13 @@ fn a_task_that_needs_more_than_its_share_gets_the_whole_workers_memory() {
             Cluster::with_options(&["--workers", "1", "--cores", cores, "--memory", "256MiB"], Vec::new());
         let healthy = table_with_one_bad_row(&cluster, "nothing");
         let sql = "SELECT count(DISTINCT k) AS n, count(*) AS rows FROM t";
-        for (how, exit_code) in [("allocate 150 MiB", 0), ("allocate gradually", 1)] {
-            let greedy = start_bad_query(&cluster, how);
-            let good = cluster.spawn(&["run", sql, "--table", &healthy, "--format", "csv"]);
-            greedy.wait().ended_with(exit_code, "");
-            assert_eq!(good.wait().succeeded().stdout, "n,rows\n10,2000000\n");
+        let cases = [("allocate 150 MiB", 0), ("allocate gradually", 1)];
+        for (route, (how, exit_code)) in ROUTES.into_iter().flat_map(|route| cases.map(|it| (route, it))) {
+            let greedy = start_bad_query(&cluster, how, route);
+            let good =
+                cluster.spawn(&[&["run", sql, "--table", &healthy, "--format", "csv"], route].concat());
+            greedy.wait().ended_with(exit_code, "").ran_once();
+            assert_eq!(good.wait().succeeded().ran_once().stdout, "n,rows\n10,2000000\n");
         }
         let peak = cluster.leader().peak_rss_bytes.unwrap();
         assert!((150 << 20..=256 << 20).contains(&peak), "{peak} bytes with {cores} cores");
@@ -154,16 +153,26 @@ fn without_userfaultfd_a_small_worker_and_its_executor_map_their_code_in_pieces_
 #[test]
 fn a_task_that_crashes_on_the_only_worker_fails_its_job() {
     let cluster = Cluster::start(1);
-    start_bad_query(&cluster, "panic").wait().ended_with(1, "misbehave() was asked to panic");
-    check_good_query(&cluster);
+    for route in ROUTES {
+        start_bad_query(&cluster, "panic", route)
+            .wait()
+            .ended_with(1, "misbehave() was asked to panic")
+            .ran_once();
+        check_good_query(&cluster);
+    }
 }
 
 #[test]
 fn a_task_that_loops_for_ever_fails_its_job() {
     let cluster = Cluster::start(1);
     let pids = worker_pids(&cluster);
-    start_bad_query(&cluster, "loop").wait().ended_with(1, "without finishing one batch");
-    check_good_query(&cluster);
+    for route in ROUTES {
+        start_bad_query(&cluster, "loop", route)
+            .wait()
+            .ended_with(1, "without finishing one batch")
+            .ran_once();
+        check_good_query(&cluster);
+    }
     assert_eq!(worker_pids(&cluster), pids);
 }
 
@@ -171,11 +180,11 @@ fn a_task_that_loops_for_ever_fails_its_job() {
 #[test]
 fn cancelling_a_task_that_never_returns_frees_its_slot() {
     let cluster = Cluster::start(1);
-    for how in ["loop", "sleep"] {
-        let bad = start_bad_query(&cluster, how);
+    for (route, how) in ROUTES.into_iter().flat_map(|route| [(route, "loop"), (route, "sleep")]) {
+        let bad = start_bad_query(&cluster, how, route);
         let (executor, job) = await_last_stage(&cluster);
         cluster.run(&["job", "cancel", &job]).succeeded();
-        bad.wait().ended_with(1, "cancelled");
+        bad.wait().ended_with(1, "cancelled").ran_once();
         eventually("the executor to end", || (!is_alive(executor)).then_some(()));
         check_good_query(&cluster);
     }
@@ -184,7 +193,7 @@ fn cancelling_a_task_that_never_returns_frees_its_slot() {
 #[test]
 fn an_executor_ends_with_its_worker() {
     let cluster = Cluster::start(1);
-    let _bad = start_bad_query(&cluster, "sleep");
+    let _bad = start_bad_query(&cluster, "sleep", &[]);
     let (executor, _) = await_last_stage(&cluster);
     cluster.leader().kill();
     eventually("the executor to end", || (!is_alive(executor)).then_some(()));
@@ -192,9 +201,7 @@ fn an_executor_ends_with_its_worker() {
 
 #[test]
 fn executors_that_are_killed_from_outside_cost_only_a_retry() {
-    kill_executors(&[]);
-    // A query with a deadline is in the log, and its result has replicas.
-    kill_executors(&["--deadline", "1h"]);
+    ROUTES.into_iter().for_each(kill_executors);
 }
 
 fn kill_executors(flags: &[&str]) {
@@ -208,7 +215,7 @@ fn kill_executors(flags: &[&str]) {
     for &worker in &pids {
         signal(eventually("an executor", || descendants(worker).pop()), Signal::KILL);
     }
-    assert_eq!(job.wait().succeeded().stdout, "n,s\n10000000,59999997\n");
+    assert_eq!(job.wait().succeeded().ran_once().stdout, "n,s\n10000000,59999997\n");
     assert_eq!(worker_pids(&cluster), pids);
 }
 

@@ -2,11 +2,12 @@
 //!
 //! `CREATE FILE name AS query` has DuckDB write the query's rows as Parquet.
 //! Any other statement goes to `tidewater run`. An error starts with its exit code.
+//! A query that was tiny, and so ran in the client, must give the same rows as a job.
 
 #[path = "../common/mod.rs"]
 mod common;
 
-use common::Cluster;
+use common::{Cluster, Outcome};
 use sqllogictest::{DB, DBOutput, DefaultColumnType, Runner};
 
 struct Tidewater {
@@ -22,6 +23,30 @@ struct Exit {
     message: String,
 }
 
+impl Tidewater {
+    fn command(&self, sql: &str, flags: &[&str]) -> Outcome {
+        let tables = Vec::from_iter(self.tables.iter().map(String::as_str));
+        self.cluster.run(&[&["run", sql], flags, &tables].concat())
+    }
+
+    #[track_caller]
+    fn check_as_job(&self, sql: &str, expected: &str) {
+        let job = self.command(sql, &["--detach"]).succeeded().stdout;
+        let found = self.cluster.run(&["job", "wait", job.trim(), "--format", "csv"]).succeeded().stdout;
+        let [mut found, mut expected] = [&found, expected].map(|rows| Vec::from_iter(rows.lines()));
+        if !sql.rsplit(')').next().unwrap().contains("ORDER BY") {
+            found.sort_unstable();
+            expected.sort_unstable();
+        }
+        assert_eq!(found, expected, "a job gives other rows for {sql}");
+    }
+}
+
+/// Only a single statement can be detached.
+fn is_one_query(sql: &str) -> bool {
+    !sql.contains(';') && ["SELECT", "WITH", "FROM", "VALUES", "("].iter().any(|start| sql.starts_with(start))
+}
+
 impl DB for Tidewater {
     type Error = Exit;
     type ColumnType = DefaultColumnType;
@@ -33,9 +58,7 @@ impl DB for Tidewater {
             self.tables.push(format!("--table={name}={path}"));
             return Ok(DBOutput::StatementComplete(0));
         }
-        let tables = self.tables.iter().map(String::as_str);
-        let arguments: Vec<_> = ["run", sql, "--format", "csv"].into_iter().chain(tables).collect();
-        let outcome = self.cluster.run(&arguments);
+        let outcome = self.command(sql, &["--format", "csv"]);
         if outcome.code != Some(0) {
             return Err(Exit {
                 code: outcome.code.unwrap_or(-1),
@@ -44,6 +67,9 @@ impl DB for Tidewater {
         }
         if outcome.stdout.is_empty() {
             return Ok(DBOutput::StatementComplete(0));
+        }
+        if is_one_query(sql) && !outcome.stderr.contains("Job ") {
+            self.check_as_job(sql, &outcome.stdout);
         }
         // No value in these files has a comma or a line break.
         let cell = |text: &str| if text.is_empty() { "NULL".into() } else { text.to_owned() };
