@@ -89,6 +89,7 @@ fn constant_regular_expressions_fit_their_estimate() {
     for pattern in patterns {
         check(8, 20_000, &format!("s ~* {pattern}"));
         check(8, 1000, &format!("regexp_replace(s, {pattern}, '\\0', '')"));
+        check(8, 1000, &format!("regexp_replace(s, '(' || {pattern} || ')', '\\1', '')"));
         check(8, 20_000, &format!("regexp_count(s, {pattern})"));
     }
 }

@@ -32,7 +32,7 @@ FORMS = {
         lower({S}); upper({S}); initcap({S}); repeat({S}, {N}); replace({S}, 'a', {S}); split_part({S}, 'a', {N});
         to_hex({I}); left({S}, {N}); right({S}, {N}); lpad({S}, {N}, {S}); rpad({S}, {N}); reverse({S});
         substr({S}, {N}); substr({S}, {N}, {N}); substr_index({S}, 'b', {N}); translate({S}, {S}, 'äb');
-        overlay({S} PLACING {S} FROM {N} FOR {N}); regexp_replace({S}, {R}, 'x', ''); regexp_replace({S}, {R}, '\\0', 'g');
+        overlay({S} PLACING {S} FROM {N} FOR {N}); regexp_replace({S}, {R}, 'x', ''); regexp_replace({S}, '(' || {R} || ')', '\\1', 'g');
         encode({S}, 'hex'); encode(decode(encode({S}, 'base64'), 'base64'), 'hex'); to_char({T}, '%Y-%j');
         ({S} || {S}); CAST({I} AS VARCHAR); CAST({F} AS VARCHAR); CAST({T} AS VARCHAR); coalesce({S}, {S});
         greatest({S}, {S}); CAST(make_time({N}, {N}, {N}) AS VARCHAR); CAST(to_time('01:02:03') AS VARCHAR);
@@ -252,7 +252,7 @@ def large_patterns(rng):
     else:
         count = rng.choice([count, log_uniform(rng, 1, 300), f"{log_uniform(rng, 1, 300)} + i % 3"])
         pattern = f"repeat('{rng.choice(REGEXES + ['a', '(a?)', '[^a]'])}', {count})"
-        forms = ["s0 ~ #", "s0 ~* #", "regexp_count(s0, #)", "regexp_replace(s0, #, '\\0', '')", "regexp_like(s0, #, 'i')"]
+        forms = ["s0 ~ #", "s0 ~* #", "regexp_count(s0, #)", "regexp_replace(s0, '(' || # || ')', '\\1', '')", "regexp_like(s0, #, 'i')"]
         value = rng.choice(forms).replace("#", pattern)
     return made, made.query(made.plain_keys(), [f"max({value})"])
 
