@@ -1,6 +1,7 @@
 """Tests queries that hang, crash or exhaust memory. With one permit, each step shows that the last released it."""
 
 import contextlib
+import mmap
 import subprocess
 import sys
 from pathlib import Path
@@ -12,25 +13,32 @@ from fixture import GATEWAY_PID, connect, raises, rows, assert_equal, waiting_qu
 CONSTANT = "SELECT count(*) FROM outside WHERE n < misbehave('loop')"
 SAMPLED = "SELECT sum(misbehave(how)) FROM outside"
 SELECTED = "SELECT misbehave(how) FROM outside"
+MAX_IDLE_PLANNER_MIB = 48
 
 
 def planners():
-    """Returns the processor time of each of the gateway's children, in clock ticks."""
-    ticks = []
+    """Returns the processor time of each of the gateway's children, in clock ticks, and its private memory in MiB."""
+    found = []
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             fields = (process / "stat").read_text().rpartition(")")[2].split()
             if int(fields[1]) == GATEWAY_PID:
-                ticks.append(int(fields[11]) + int(fields[12]))
-    return ticks
+                _, resident, shared, *_ = map(int, (process / "statm").read_text().split())
+                found.append((int(fields[11]) + int(fields[12]), (resident - shared) * mmap.PAGESIZE / 2**20))
+    return found
+
+
+def has_only_an_idle_planner():
+    """One may be kept for the next query."""
+    found = planners()
+    return len(found) <= 1 and all(ticks <= 50 and mib <= MAX_IDLE_PLANNER_MIB for ticks, mib in found)
 
 
 def check_recovery(connection):
-    # An idle planner may be kept for the next query.
-    eventually("the planner to end", lambda: len(ticks := planners()) <= 1 and sum(ticks) <= 50)
+    eventually("the planner to end", has_only_an_idle_planner)
     # It must be the one that serves that query, and not one that is stuck.
     assert_equal(rows(connection, "SELECT count(*) FROM outside"), [(1,)])
-    eventually("one idle planner", lambda: len(ticks := planners()) <= 1 and sum(ticks) <= 50)
+    eventually("one idle planner", has_only_an_idle_planner)
 
 
 def cancelling():
@@ -43,7 +51,7 @@ def cancelling():
             script = f"import fixture; connection = fixture.connect(); {call}"
             with subprocess.Popen([sys.executable, "-B", "-c", script]) as client:
                 try:
-                    eventually("a planner to spin", lambda: any(ticks > 50 for ticks in planners()))
+                    eventually("a planner to spin", lambda: any(ticks > 50 for ticks, _ in planners()))
                     is_answered = waiting_query()
                 finally:
                     client.kill()
@@ -92,5 +100,5 @@ def crowding():
     with contextlib.ExitStack() as stack, connect() as connection:
         for _ in range(3):
             stack.callback(stack.enter_context(subprocess.Popen([sys.executable, "-B", "-c", script])).kill)
-        eventually("three planners to spin", lambda: sum(ticks > 50 for ticks in planners()) == 3)
+        eventually("three planners to spin", lambda: sum(ticks > 50 for ticks, _ in planners()) == 3)
         assert_equal(rows(connection, "SELECT count(*) FROM outside"), [(1,)])

@@ -6,6 +6,8 @@ import shutil
 import time
 
 from selenium import webdriver
+from selenium.common import exceptions
+from selenium.webdriver.support.wait import WebDriverWait
 
 from harness import HANG_TIMEOUT_S
 
@@ -56,13 +58,24 @@ class Browser(webdriver.Chrome):
             assert time.monotonic() < deadline, f"no {selector} with {words!r} in:\n{self.texts('body')[0]}\n{self.console_messages()}"
             time.sleep(0.05)
 
-    def click(self, selector):
+    def act_on(self, selector, action):
+        """The page polls, so it may replace, move or remove an element between the search and the action."""
+        def attempt(_):
+            action(self.find_element("css selector", selector))
+            return True
+
         self.wait_for(selector)
-        self.find_element("css selector", selector).click()
+        changes = exceptions.StaleElementReferenceException, exceptions.ElementClickInterceptedException
+        WebDriverWait(self, HANG_TIMEOUT_S, 0.05, changes).until(attempt, f"{selector} kept changing")
+
+    def click(self, selector):
+        self.act_on(selector, lambda element: element.click())
+
+    def type(self, selector, keys):
+        self.act_on(selector, lambda element: element.send_keys(keys))
 
     def sign_in(self, token):
-        self.wait_for("input[type=password]")
-        self.find_element("css selector", "input[type=password]").send_keys(token + "\n")
+        self.type("input[type=password]", token + "\n")
 
     def console_messages(self):
         """Returns the console's lines since the last call."""

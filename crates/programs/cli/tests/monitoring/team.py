@@ -32,9 +32,11 @@ def a_job_is_found_and_its_graph_is_drawn(page):
     tidewater("run", "SELECT sum(fare) FROM trips", TRIPS)
     tidewater("run", JOINED, TRIPS, "--priority=low")
     page.wait_for(".jobs .row", "low priority")
-    page.find_element("css selector", ".search").send_keys("LOW total")
-    assert len(page.texts(".jobs .row")) == 1
+    page.type(".search", "LOW total")
+    eventually("the search to leave one job", lambda: len(page.texts(".jobs .row")) == 1)
+    page.wait_for(".jobs .row", "low priority")
     page.click(".jobs .row")
+    page.wait_for(".headline .badge", "succeeded")
     page.wait_for(".node", "40 rows in")
     stages = ask("job", "show", ask("job", "list")[-1]["id"])["stages"]
     assert page.texts(".node b") == [stage["name"] for stage in stages]
@@ -42,7 +44,7 @@ def a_job_is_found_and_its_graph_is_drawn(page):
     assert len(page.texts(".canvas path")) == sum(
         len(stage["inputs"]) for stage in stages
     )
-    boxes = [node.rect for node in page.find_elements("css selector", ".node")]
+    boxes = page.execute_script("return [...document.querySelectorAll('.node')].map(it => it.getBoundingClientRect().toJSON())")
     assert len({(box["x"], box["y"]) for box in boxes}) == len(stages)
     assert all(
         boxes[source]["y"] < boxes[at]["y"]
@@ -56,6 +58,7 @@ def a_job_is_found_and_its_graph_is_drawn(page):
 
 
 def cancel(page, job):
+    eventually("the job to start", lambda: ask("job", "show", job)["state"] == "running")
     page.get(f"{URL}/#job/{job}")
     page.click(f'.cancel button[value="{job}"]')
     assert ask("job", "show", job)["state"] == "running"
@@ -88,7 +91,7 @@ def a_reader_cancels_only_her_own_jobs(page):
     page.wait_for(".banner")
     cancel(page, others)
     page.wait_for(".headline .badge", "cancelled")
-    assert not page.texts(".cancel")
+    eventually("the button to go", lambda: not page.texts(".cancel"))
 
 
 TRIPS = trips()
