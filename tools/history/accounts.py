@@ -4,21 +4,21 @@ Each table has a few *accounts*, which are rows of a key `k` and a value `v`. Th
 values if it runs twice. So a read shows whether the changes took effect once each, one after another, in an order that respects real time.
 """
 
-import collections
-import math
-from collections.abc import Iterator
-from typing import Any
+from linearizable import Call
 
-Call = dict[str, Any]
 State = frozenset[tuple[int, int]]
 
-TABLES = ["accounts", "delta_accounts"]
+# The start of a table's name says what kind it is.
+TABLES = ["accounts", "delta_accounts", "iceberg_accounts"]
 KEYS = 12
 MODULUS = 1_000_003
 # No change matches the rows after the accounts, but every change must copy those that share its files. They are read as one sum.
 ROWS = 20_000
 CREATE = f"CREATE TABLE {{table}} AS SELECT i AS k, i AS v FROM range({ROWS}) AS numbers(i)"
 READ = f"SELECT least(k, {KEYS}), sum(v) FROM {{table}} GROUP BY 1"
+VIEW = "CREATE VIEW {table}_view AS SELECT k, v FROM {table}"
+# These read the same through a view, and through a temporary copy.
+INDIRECT_READS = [READ.format(table="{table}_view"), "CREATE TEMPORARY TABLE copy AS SELECT * FROM {table}; " + READ.format(table="copy")]
 FIRST: State = frozenset([*((k, k) for k in range(KEYS)), (KEYS, sum(range(KEYS, ROWS)))])
 IS_ACCOUNT = f"k >= 0 AND k < {KEYS}"
 CHANGES = {
@@ -30,7 +30,13 @@ CHANGES = {
     "insert": "INSERT INTO {table} VALUES (-{tag}, {tag})",
     "revise": f"UPDATE {{table}} SET v = (v * 31 + {{tag}}) % {MODULUS} WHERE k = {{key}}",
     "retract": "DELETE FROM {table} WHERE k = {key} AND v % 2 = {tag} % 2",
+    "overwrite": f"INSERT OVERWRITE {{table}} SELECT k, CASE WHEN {IS_ACCOUNT} THEN (v * 37 + {{tag}}) % {MODULUS} ELSE v END FROM {{table}}",
     "optimize": "OPTIMIZE {table}",
+}
+# "reset" may or may not erase a concurrent insert, and a script takes no request id. So these need a table to themselves.
+ALONE = {
+    "reset": f"INSERT OVERWRITE {{table}} SELECT i, i + {{tag}} FROM range({KEYS}) AS numbers(i)",
+    "staged": "CREATE TEMPORARY TABLE staged AS SELECT -{tag} AS k, {tag} AS v; INSERT INTO {table} SELECT * FROM staged",
 }
 # A change may overlook the row of a concurrent insert, so these get the key of one that was confirmed.
 OF_INSERTS = ["revise", "retract"]
@@ -50,7 +56,11 @@ def apply(state: State, change: Call) -> State:
             for k in range(key, KEYS):
                 if (v := rows.pop(k, None)) is None or v % 4:
                     rows[k] = (v or 0) + k + tag
-        case "insert":
+        case "overwrite":
+            rows |= {k: (v * 37 + tag) % MODULUS for k, v in accounts.items()}
+        case "reset":
+            rows = {k: k + tag for k in range(KEYS)}
+        case "insert" | "staged":
             rows[-tag] = tag
         case "revise" if key in rows:
             rows[key] = (rows[key] * 31 + tag) % MODULUS
@@ -59,48 +69,5 @@ def apply(state: State, change: Call) -> State:
     return frozenset(rows.items())
 
 
-def operations(calls: list[Call]) -> list[Call]:
-    """Returns the reads that succeeded, and one operation for all the tries of each change that may have taken effect."""
-    found = [{**call, "state": frozenset(map(tuple, call["rows"]))} for call in calls if "rows" in call]
-    requests = collections.defaultdict(list)
-    for call in calls:
-        if "change" in call:
-            requests[call["tag"]].append(call)
-    for tries in requests.values():
-        change = {**tries[0], "start": min(call["start"] for call in tries)}
-        last = max(tries, key=lambda call: call["start"])
-        if confirmed := [call["end"] for call in tries if call["outcome"] == "ok"]:
-            found.append({**change, "end": min(confirmed)})
-        elif any(call["outcome"] == "unknown" for call in tries):
-            is_settled = last["outcome"] == "nothing" and "disturbed" not in last
-            found.append({**change, "optional": True, "end": max(call["end"] for call in tries) if is_settled else math.inf})
-    return found
-
-
-def check(calls: list[Call]) -> Iterator[tuple[Call, bool]]:
-    """Takes the calls to one table, and yields each read with whether some order explains it. It stops at the first that none does.
-
-    A configuration is a state, and the running operations that have taken effect.
-    """
-    found = operations(calls)
-    edges = sorted((it[edge], edge == "end", index) for index, it in enumerate(found) for edge in ("start", "end"))
-    running: set[int] = set()
-    configurations: set[tuple[State, frozenset[int]]] = {(FIRST, frozenset())}
-    for _, is_end, index in edges:
-        if not is_end:
-            running.add(index)
-            continue
-        reached, stack = set(), list(configurations)
-        while stack:
-            state, done = stack.pop()
-            done |= {other for other in running if found[other].get("state") == state}
-            if (state, done) not in reached:
-                reached.add((state, done))
-                changes = [other for other in running - done if "change" in found[other] and index not in done]
-                stack += [(apply(state, found[other]), done | {other}) for other in changes]
-        running.remove(index)
-        configurations = {(state, done - {index}) for state, done in reached if index in done or "optional" in found[index]}
-        if "state" in found[index]:
-            yield found[index], bool(configurations)
-        if not configurations:
-            return
+def shows(state: State, read: Call) -> bool:
+    return state == frozenset(map(tuple, read["rows"]))

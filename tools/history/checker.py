@@ -12,6 +12,8 @@ import signal
 from pathlib import Path
 
 import accounts
+import linearizable
+import names
 from lab import CALM_LIMIT_S, GRACE_S
 from nemesis import LASTING
 from workload import COMPOUND, REPLACED_UNDER_INSERTS, TABLES
@@ -19,7 +21,7 @@ from workload import COMPOUND, REPLACED_UNDER_INSERTS, TABLES
 # This allows for three queries, and only one runs while it is measured.
 GATEWAY_MIB = 150
 # A history with fewer of these proves nothing. The short run has about four times as many.
-MIN_CALLS = {"answers": 40, "writes": 40, "changes": 6, "reads of accounts": 6}
+MIN_CALLS = {"answers": 40, "writes": 40, "changes": 6, "reads of changes": 6}
 
 
 def load(path):
@@ -32,7 +34,7 @@ def shortfalls(history):
     calls = [event for event in since if event["type"] == "call" and event["outcome"] == "ok"]
     fields = {"answers": "seen", "writes": "effect"}
     if history[0].get("has_accounts"):
-        fields |= {"changes": "change", "reads of accounts": "rows"}
+        fields |= {"changes": "change", "reads of changes": "rows"}
     counts = {kind: sum(field in call for call in calls) for kind, field in fields.items()}
     return [f"only {count} {kind}, of {MIN_CALLS[kind]}" for kind, count in counts.items() if count < MIN_CALLS[kind]]
 
@@ -310,9 +312,12 @@ class Checker:
             }
 
     def check_accounts(self):
-        for table in accounts.TABLES:
-            for read, is_explained in accounts.check([call for call in self.calls if call.get("accounts") == table]):
-                self.judge("2.6 2.11 5.1 5.3", is_explained, lambda: f"no order of the changes explains {brief(read)}: {read['rows']}")
+        for field, model in [("accounts", accounts), ("names", names)]:
+            for group in {call[field] for call in self.calls if field in call}:
+                calls = [call for call in self.calls if call.get(field) == group]
+                for call, is_explained in linearizable.check(calls, model.FIRST, model.apply, model.shows):
+                    detail = lambda: f"no order of the changes to {group} explains {brief(call)}: {call.get('rows', '')}"
+                    self.judge("2.6 2.11 5.1 5.3", is_explained, detail)
 
     def check_requests(self):
         for call in self.calls:
@@ -368,7 +373,8 @@ class Checker:
         for call in self.calls:
             if "words" not in call:
                 continue
-            self.judge("4.3", "disturbed" in call or call["exit"] in range(5), lambda: f"{brief(call)}: the client crashed")
+            was_ended = "disturbed" in call and call["exit"] in (None, -signal.SIGKILL, -signal.SIGINT, -signal.SIGPIPE)
+            self.judge("4.3", was_ended or call["exit"] in range(5), lambda: f"{brief(call)}: the client crashed")
             self.judge("4 4.3", call["end"] - call["start"] < 15 * 60, lambda: f"{brief(call)}: it took over 15 minutes")
             if call.get("accepted") and call["exit"] == 2:
                 self.judge("5.1", False, lambda: f"{brief(call)}: the job had been accepted")
@@ -403,7 +409,7 @@ class Checker:
                 call.get("table") in REPLACED_UNDER_INSERTS and call.get("effect") != "replace" and not call.get("alone")
             )
             is_conflict = may_conflict and re.search("replace|exist|no table|insert|change", call.get("message", ""))
-            if is_conflict or call.get("reads") == "churn" and call["exit"] == 2:
+            if is_conflict or (call.get("reads") == "churn" or "names" in call) and call["exit"] == 2:
                 continue
             if excuse := call["exit"] not in (0, 2) and self.is_excused(call):
                 self.excused[excuse] += 1

@@ -7,7 +7,8 @@ import signal
 import time
 
 import accounts
-from lab import READ_ONLY_TOKEN, listing
+import names
+from lab import READ_ONLY_TOKEN, STEP_FAULTS, listing
 from workload import COMPOUND, DAILY, PLANS, PRIORITIES, QUERIES, REPLACED_UNDER_INSERTS, ROLLUP_FILE, TABLES, VIEWS, sql_of
 
 
@@ -41,12 +42,14 @@ class Client:
         if not gentle and self.chance(0.14):
             how = self.random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGINT, signal.SIGSTOP])
             disturb = how, self.random.expovariate(1 / self.random.choice([0.15, 1, 3])), self.random.choice([0.5, 4, 4, 18])
+        elif not gentle and not lab.args.old and self.chance(0.1):
+            options["fault"] = self.random.choice(STEP_FAULTS), self.random.randint(1, 40)
         if not gentle and self.chance(0.12):
             words, fields = (*words, "--leader-timeout", "2s"), {**fields, "impatient": True}
 
         def watch():
-            if not listings and (names := listing(folder)):
-                listings.append(names)
+            if not listings and (found := listing(folder)):
+                listings.append(found)
 
         output = lab.scratch() if printed else None
         fields = self.announce(fields, words)
@@ -64,8 +67,10 @@ class Client:
             if result["exit"] == 0:
                 result["seen"] = self.digest_stream(output)
             output.unlink()
-        if "accounts" in fields and "change" not in fields and result["exit"] == 0:
+        if fields.keys() & {"accounts", "names", "script"} and "change" not in fields and result["exit"] == 0:
             result["rows"] = [list(map(int, line.split(b","))) for line in out.splitlines()[1:]]
+        if "names" in fields and "change" not in fields and result["exit"] == 2:
+            result["rows"] = []
         if folder and (result["exit"] == 0 or listing(folder)):
             result["seen"] = self.reference.digest_folder(folder)
             result["grew"] = bool(listings) and listings[0] != listing(folder)
@@ -272,24 +277,58 @@ class Client:
             disturb = signal.SIGKILL, seconds * self.random.uniform(0.5, 1), 0
 
     def on_accounts(self, text, table, **values):
-        place = [f"--table={table}={self.lab.folder}/out/{table}#format=delta"] * table.startswith("delta")
-        return [text.format(table=table, **values), *place]
+        places = {"delta": f"{self.lab.folder}/out/{table}#format=delta", "iceberg": f"db.{table}#catalog={self.lab.catalog_url}"}
+        return [text.format(table=table, **values), *(f"--table={table}={place}" for kind, place in places.items() if table.startswith(kind))]
+
+    def new_change(self, table, change):
+        fields = {"accounts": table, "change": change, "tag": next(self.lab.tags), "key": self.random.randrange(1, accounts.KEYS)}
+        if change in accounts.OF_INSERTS and (inserted := self.lab.inserted[table][-3:]):
+            fields["key"] = self.random.choice(inserted)
+        return fields, self.on_accounts((accounts.CHANGES | accounts.ALONE)[change], table, **fields)
 
     def change(self):
         """Sends an UPDATE, a DELETE, a MERGE or the like, and repeats it until a try that was left alone gives its outcome."""
         table, change = self.random.choice(accounts.TABLES), self.random.choice([*accounts.CHANGES, "update", "merge", "insert"])
-        fields = {"accounts": table, "change": change, "tag": next(self.lab.tags), "key": self.random.randrange(1, accounts.KEYS)}
-        if change in accounts.OF_INSERTS and (inserted := self.lab.inserted[table][-3:]):
-            fields["key"] = self.random.choice(inserted)
-        fields, words = self.unsettled_change or (fields, self.on_accounts(accounts.CHANGES[change], table, **fields))
+        fields, words = self.unsettled_change or self.new_change(table, change)
         result = self.request(fields, words)
         if result["outcome"] == "ok" and fields["change"] == "insert":
             self.lab.inserted[fields["accounts"]].append(-fields["tag"])
         self.unsettled_change = (fields, words) if result["outcome"] == "unknown" or "disturbed" in result else None
 
     def read_accounts(self, table=None):
+        text = accounts.READ if table else self.random.choice([accounts.READ, *accounts.INDIRECT_READS])
         table = table or self.random.choice(accounts.TABLES)
-        self.call({"accounts": table}, "run", *self.on_accounts(accounts.READ, table), "--format", "csv")
+        self.call({"accounts": table}, "run", *self.on_accounts(text, table), "--format", "csv")
+
+    def change_name(self):
+        """Creates, renames, drops or writes to a name that other clients use too, and reads both names of its kind."""
+        group = f"shared{next(self.lab.name_calls) // names.CALLS_PER_GROUP}"
+        kind = self.random.choice(["TABLE", "TABLE", "VIEW"])
+        change = self.random.choice([*(names.CHANGES if kind == "TABLE" else names.OF_VIEWS), "replace", "rename"])
+        letters = self.random.sample(names.NAMES[kind], 2)
+        self.send_name_change(group, kind, change, *letters)
+        for letter in letters:
+            self.read_name(group, letter)
+        if self.chance(0.3):
+            self.use_temporary_names(group, *letters)
+
+    def send_name_change(self, group, kind, change, name, other, **options):
+        fields = {"names": group, "change": change, "tag": next(self.lab.tags), "name": f"{group}_{name}", "other": f"{group}_{other}"}
+        # Another client may have taken or removed a name.
+        races = {"exits": [0, 1, 2, 4], "promises": "5.3"} if self.is_rough else {}
+        return self.call(fields | races, "run", names.CHANGES[change].format(kind=kind, **fields), **options)
+
+    def read_name(self, group, letter):
+        fields = {"names": group, "name": f"{group}_{letter}"}
+        self.call(fields, "run", self.random.choice(names.READS).format(**fields), "--format", "csv")
+
+    def use_temporary_names(self, group, name, other):
+        """A temporary name is refused if a lasting table has it."""
+        tag = next(self.lab.tags)
+        script = names.TEMPORARY.format(tag=tag, name=f"{group}_{name}", other=f"{group}_{other}")
+        result = self.call({"script": tag, "exits": [0, 1, 2, 4], "promises": "5.3"}, "run", script, "--format", "csv")
+        if result["exit"] == 0:
+            self.lab.observe("1 1.1", f"the sum of `{script}`", result["rows"], [[-2 * tag - 1]])
 
     def make_a_mistake(self):
         """An operator's mistake must be refused with one of these codes, or find no leader. Other checks would show its effects."""

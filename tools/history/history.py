@@ -20,6 +20,7 @@ from pathlib import Path
 
 import accounts
 import aimed
+import commits
 import damage
 import durability
 import elastic
@@ -51,7 +52,7 @@ EPISODES = [
     "bare-reboot",
 ]
 SCRIPTS = scenarios.EPISODES | limits.EPISODES | mounts.EPISODES | hostile.EPISODES | races.EPISODES | elastic.EPISODES
-SCRIPTS |= removal.EPISODES | aimed.EPISODES | damage.EPISODES | durability.EPISODES | services.EPISODES
+SCRIPTS |= removal.EPISODES | aimed.EPISODES | damage.EPISODES | durability.EPISODES | services.EPISODES | commits.EPISODES
 EPISODES += SCRIPTS
 SHORT = {"rows": 100_000, "episodes": ["short-night"], "once": True}
 SHORT_LIMIT_S = 900
@@ -95,7 +96,8 @@ def record(args):
     results += [first.write(table, "replace") for table in TABLES]
     results += [first.export("delta-ledger"), first.export("delta-days", ["days-all"]), first.export("days", ["days-all"])]
     changed_tables = [] if args.old else accounts.TABLES
-    results += [first.call({}, "run", *first.on_accounts(accounts.CREATE, table)) for table in changed_tables]
+    lab.start_catalog()
+    results += [first.call({}, "run", *first.on_accounts(text, table)) for table in changed_tables for text in (accounts.CREATE, accounts.VIEW)]
     if failed := [result for result in results if result["exit"] != 0]:
         raise RuntimeError(f"a write failed before any fault: {failed[0]}")
     bystanders = [args.keep / "out" / name for name in ("notes.txt", ".hidden", "days/_notes.txt", "delta-days/_notes.txt")]
@@ -116,6 +118,7 @@ def record(args):
     roles += [["roll_up", "revisit", "compact_with_mark"], ["interrupt", "break_output", "reuse_in_delta", "replace_partitions"]]
     roles += [["abandon_export", "abandon_export", "rewrite_plain_folder"]]
     roles += [["change"], ["change", "change", "read_accounts"], ["change", "read_accounts"], ["read_accounts", "make_a_mistake"]] * (not args.old)
+    roles += [["change", "read_accounts"], ["change_name"], ["change_name"], ["change_name"]] * (not args.old)
     with contextlib.suppress(ImportError):
         import adbc_driver_flightsql  # noqa: F401
 

@@ -15,6 +15,7 @@ import tempfile
 import threading
 import time
 import traceback
+import urllib.request
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "launcher"))
@@ -29,6 +30,7 @@ S3_KEY = "history"
 # Every token, key and password contains this, and nothing that Tidewater prints or logs may.
 SECRET = "must-stay-secret"
 READ_ONLY_TOKEN = f"reader-{SECRET}"
+STEP_FAULTS = ["kill", "lost reply"]
 
 
 class Lab:
@@ -49,11 +51,12 @@ class Lab:
         self.drained = {}
         self.spare_folders = []
         # The keys of the confirmed inserts into each table of accounts.
-        self.inserted = collections.defaultdict(list)
+        self.inserted, self.name_calls = collections.defaultdict(list), itertools.count()
         self.leader, self.gateway, self.is_over = 0, None, threading.Event()
         for name in ("out", "scratch", "tmp", "markers"):
             (self.folder / name).mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", self.folder / "markers"], check=True)
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", self.folder / "step_fault.so", Path(__file__).with_name("step_fault.c")], check=True)
         (self.folder / "token").write_text(f"history-{args.seed}-{SECRET}")
         (self.folder / "token").chmod(0o600)
         (self.folder / "users").write_text(f'[reader]\ntoken = "{READ_ONLY_TOKEN}"\n')
@@ -143,10 +146,24 @@ class Lab:
         with open(self.folder / "gateway.log", "a") as log:
             self.gateway = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
 
-    def call(self, *words, binary=None, disturb=None, watch=None, output=None, offline=False, broken_output=None, variables=None):
+    def start_catalog(self):
+        """Starts Iceberg's own REST catalog, with the namespace `db`."""
+        project, folder = self.args.project.resolve(), self.folder / "catalog"
+        folder.mkdir()
+        words = ["java", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", f"-Djava.io.tmpdir={folder}"]
+        words += ["-cp", f"{project}/target/tools/rest-catalog/*", project / "crates/programs/cli/tests/storage/CatalogServer.java"]
+        words += ["type=jdbc", "uri=jdbc:sqlite:served.db", "clients=1", "io-impl=org.apache.iceberg.hadoop.HadoopFileIO"]
+        with open(self.folder / "catalog.log", "w") as log:
+            self.catalog = subprocess.Popen([*words, f"warehouse={folder}"], stdin=-1, stdout=-1, stderr=log, cwd=folder)
+        self.catalog_url = f"http://127.0.0.1:{int(self.catalog.stdout.readline())}"
+        request = urllib.request.Request(f"{self.catalog_url}/v1/namespaces", b'{"namespace": ["db"]}', {"Content-Type": "application/json"})
+        urllib.request.urlopen(request).close()
+
+    def call(self, *words, binary=None, disturb=None, watch=None, output=None, offline=False, broken_output=None, variables=None, fault=None):
         """Runs a command to its end. `disturb` is a signal, its delay, and for SIGSTOP the length of the pause.
 
         `broken_output` is "closed pipe" or "full disk", which the command then meets on its standard output.
+        `fault` is one of `STEP_FAULTS`, and the step after which it comes.
         """
         words = [*map(str, words), *([] if offline else ["--cluster", ",".join(self.cluster.addresses)])]
         result = {"words": words, "start": self.now()}
@@ -154,6 +171,8 @@ class Lab:
             stdout = open_broken_output(broken_output) if broken_output else out
             binary = binary or self.client_binaries[0]
             environment = variables and {**os.environ, **variables}
+            if fault:
+                environment = {**os.environ, "LD_PRELOAD": str(self.folder / "step_fault.so"), "FAULT": fault[0], "FAULT_STEP": str(fault[1])}
             child = subprocess.Popen(
                 [binary, *words], stdin=subprocess.DEVNULL, stdout=stdout, stderr=errors, process_group=0, env=environment
             )
@@ -179,6 +198,8 @@ class Lab:
             del self.running[child]
             errors.seek(0)
             message = errors.read().decode(errors="replace")
+            if "the fault was injected" in message:
+                result.setdefault("disturbed", f"{fault[0]} at step {fault[1]}")
             if job := re.findall(r"[Jj]ob ([0-9a-f]{16})", message):
                 result["job"] = job[-1]
             if result["exit"] != 0:

@@ -182,6 +182,28 @@ def plant(history, is_timed):
         wrong_answer(events)
         events.remove(last(events, lambda call: call.get("table") == "ledger" and call["outcome"] == "ok"))
 
+    def iceberg_overwrite_runs_twice(events):
+        late_change(events, "iceberg_accounts", "overwrite", 2)
+
+    def rename(events, exit, outcome, old_rows, new_rows):
+        start = {"type": "call", "at": 1, "names": "planted", "exit": 0, "outcome": "ok"}
+        calls = [
+            {"change": "create", "tag": 10**6, "name": "a"},
+            {"change": "rename", "tag": 10**6 + 1, "name": "a", "other": "b", "exit": exit, "outcome": outcome},
+            {"name": "b", "rows": new_rows},
+            {"name": "a", "rows": old_rows},
+        ]
+        events += [{**start, "start": 2 * at, "end": 2 * at + 1, **call} for at, call in enumerate(calls)]
+
+    def rename_keeps_the_old_name(events):
+        rename(events, -9, "unknown", [[10**6]], [[10**6]])
+
+    def rename_loses_the_table(events):
+        rename(events, 0, "ok", [], [])
+
+    def refused_rename_takes_effect(events):
+        rename(events, 2, "nothing", [], [[10**6]])
+
     def read_only_token_writes(events):
         last(events, lambda call: call.get("promises") == "6.5").update(exit=0, outcome="ok")
 
@@ -249,6 +271,10 @@ def plant(history, is_timed):
         (read_only_token_writes, "6.5"),
         (init_founds_a_second_cluster, "2.3"),
         (delete_after_its_confirmation, "5.1"),
+        (iceberg_overwrite_runs_twice, "5.1"),
+        (rename_keeps_the_old_name, "2.6"),
+        (rename_loses_the_table, "2.6"),
+        (refused_rename_takes_effect, "5.3"),
         (batch_is_accepted, "5.3"),
         (worker_panics, "4.7"),
         (client_crashes, "4.3"),
