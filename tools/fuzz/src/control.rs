@@ -1,11 +1,12 @@
 //! Fuzz targets for control messages, and for a cluster's handling of arbitrary client requests.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_consensus::ConsensusConfig;
 use tidewater_control::protocol::{
-    CatalogVersion, ClientReply, ClientRequest, FoundingRequest, JobSubmission, ReadTarget, ReaderId,
-    UploadRequest,
+    CatalogVersion, ClientReply, ClientRequest, FoundingRequest, JobSubmission, NameLookup, NameRequest,
+    ReadTarget, ReaderId, UploadRequest,
 };
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
 use tidewater_types::format::{self, FormatVersion, decode_untrusted};
@@ -19,6 +20,8 @@ const TICK: Duration = Duration::from_millis(100);
 /// This limit leaves a job with very many tasks unfinished, so that each input ends quickly.
 const MAX_ACTIONS_PER_TICK: usize = 500;
 const MAX_REQUESTS: usize = 32;
+/// The table that a conversation publishes first has one of these versions.
+const TABLE_VERSIONS: Range<u64> = 4..12;
 
 /// Three workers on virtual time, whose tasks all succeed at once.
 struct Cluster {
@@ -26,6 +29,7 @@ struct Cluster {
     now: Duration,
     /// Every message and reply so far.
     frames: Vec<Vec<u8>>,
+    replies: Vec<ClientReply>,
 }
 
 impl Cluster {
@@ -42,8 +46,12 @@ impl Cluster {
             control.handle(Duration::ZERO, ControlEvent::Resources(vitals));
             control
         };
-        let mut cluster =
-            Self { workers: (0..3).map(worker).collect(), now: Duration::ZERO, frames: Vec::new() };
+        let mut cluster = Self {
+            workers: (0..3).map(worker).collect(),
+            now: Duration::ZERO,
+            frames: Vec::new(),
+            replies: Vec::new(),
+        };
         let founders = (0..3).map(|at| at.to_string()).collect();
         let request = ClientRequest::Found(FoundingRequest { founders, is_temporary: false });
         cluster.workers[0].handle(cluster.now, ControlEvent::Request { call_id: CallId(0), request });
@@ -71,6 +79,7 @@ impl Cluster {
             }
             ControlAction::Reply { reply, .. } => {
                 self.frames.push(encode(&reply));
+                self.replies.push(reply);
                 None
             }
             ControlAction::WriteLog(_) => Some((at, ControlEvent::LogWritten)),
@@ -123,7 +132,8 @@ pub fn conversations() -> Vec<Vec<u8>> {
         },
     ];
     let open = ClientRequest::Open { what: ReadTarget::Table("t".into()), reader };
-    let read = (4..12).map(|version| submit(version, Some(CatalogVersion(version)), Vec::new()));
+    let read = TABLE_VERSIONS
+        .map(|version| ClientRequest::Submit(submission(version, Some(CatalogVersion(version)), Vec::new())));
     let file =
         |location| InputFile { split_offsets: vec![1000], ..InputFile::new(location, ByteCount(3000)) };
     let path = file(FileLocation::Path { path: "/t".into(), modified_ns: 1 });
@@ -142,9 +152,21 @@ pub fn conversations() -> Vec<Vec<u8>> {
     ];
     let dropped = [ClientRequest::DropTable { id: JobId(3), name: "t".into(), as_of }, ClientRequest::Tables];
     let leaving = [ClientRequest::Drain(WorkerId(1)), ClientRequest::Remove(WorkerId(2))];
-    let conversations: [Vec<ClientRequest>; 3] = [
-        put.iter().cloned().chain([open]).chain(read).chain(dropped).collect(),
-        [submit(2, None, vec![path, stored])].into_iter().chain(asked).chain(ended).collect(),
+    let conversations: [Vec<ClientRequest>; 6] = [
+        put.iter().cloned().chain([open.clone()]).chain(read).chain(dropped).collect(),
+        [ClientRequest::Submit(submission(2, None, vec![path.clone(), stored]))]
+            .into_iter()
+            .chain(asked.clone())
+            .chain(ended.clone())
+            .collect(),
+        [small_query(path)].into_iter().chain(asked).chain(ended).collect(),
+        put.iter()
+            .cloned()
+            .chain([open.clone()])
+            .chain(TABLE_VERSIONS.map(swap))
+            .chain([open.clone()])
+            .collect(),
+        put.iter().cloned().chain([open]).chain(name_changes()).collect(),
         put.into_iter().chain(leaving).collect(),
     ];
     let encoded: Vec<_> = conversations.iter().map(encode).collect();
@@ -152,7 +174,48 @@ pub fn conversations() -> Vec<Vec<u8>> {
     encoded
 }
 
-fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> ClientRequest {
+fn small_query(file: InputFile) -> ClientRequest {
+    let mut query = JobSubmission { fingerprint: None, ..submission(2, None, vec![file]) };
+    query.plan.destination.table = None;
+    ClientRequest::SubmitQuery(query)
+}
+
+/// Removes the first of the table's two files.
+fn swap(version: u64) -> ClientRequest {
+    let mut change = submission(version, Some(CatalogVersion(version)), Vec::new());
+    change.plan.destination = OutputDestination {
+        mode: SaveMode::Swap(TableState { version, files: 2 }),
+        removed_files: [0].into_iter().collect(),
+        ..OutputDestination::new(Some("t".into()), 3)
+    };
+    ClientRequest::Submit(change)
+}
+
+fn name_changes() -> impl Iterator<Item = ClientRequest> {
+    let define = |definition| NameAction::Define { definition, replaces: false };
+    let changes = [
+        ("s", define(Definition::Schema)),
+        ("s.v", define(Definition::View("FROM t".into()))),
+        ("t", NameAction::Rename { to: "s.t".into() }),
+        ("s.v", NameAction::Rename { to: "t".into() }),
+        ("s", NameAction::Drop { kind: ObjectKind::Schema, cascades: true }),
+    ];
+    let request = |(id, (name, action)): (u64, (&str, NameAction))| {
+        let change = NameChange { name: name.into(), action };
+        let request =
+            NameRequest { id: JobId(id), as_of: CatalogVersion(0), change, scope: Default::default() };
+        ClientRequest::ChangeName(request.into())
+    };
+    let lookup = NameLookup { session: None, names: vec!["t".into(), "s.t".into()] };
+    let reads = [
+        ClientRequest::KeepSchema("s".into()),
+        ClientRequest::Resolve(lookup),
+        ClientRequest::Definitions(None),
+    ];
+    (10..).zip(changes).map(request).chain(reads)
+}
+
+fn submission(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> JobSubmission {
     let grid = vec![MergeLevel { parts: 2, fan_in: 2, batch_pieces: 3 }];
     let exchange = |ranges, merges| Exchange {
         name: "group".into(),
@@ -185,14 +248,14 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
         peak_disk: ByteCount(100),
         estimates: Default::default(),
     };
-    ClientRequest::Submit(JobSubmission {
+    JobSubmission {
         id: JobId(id),
         fingerprint: Some(Default::default()),
         as_of: CatalogVersion(0),
         reads: vec![reads],
         plan,
         metadata: Default::default(),
-    })
+    }
 }
 
 fn frame_of(message: &ControlMessage) -> Vec<u8> {
@@ -215,4 +278,17 @@ pub fn messages() -> Vec<Vec<u8>> {
     cluster.frames.sort_by_key(Vec::len);
     cluster.frames.dedup_by_key(|frame| frame.len());
     cluster.frames
+}
+
+#[test]
+fn the_seeds_reach_a_swap_a_rename_and_an_unlogged_result() {
+    let replies = Vec::from_iter(conversations().iter().flat_map(|conversation| {
+        let mut cluster = Cluster::start();
+        cluster.handle_requests(conversation);
+        cluster.replies
+    }));
+    let has = |is_wanted: fn(&ClientReply) -> bool| replies.iter().any(is_wanted);
+    assert!(has(|it| matches!(it, ClientReply::Opened { manifest, .. } if manifest.files.len() == 1)));
+    assert!(has(|it| matches!(it, ClientReply::Definitions(all) if all.iter().map(|it| &it.0).eq(["t"]))));
+    assert!(has(|it| matches!(it, ClientReply::UnloggedResult(_))));
 }

@@ -29,7 +29,7 @@ macro_rules! targets {
 targets! {
     port: 2_000,
     messages: 200_000,
-    requests: 2_000,
+    requests: 4_000,
     blocks: 340_000,
     index: 2_000,
     manifest: 200_000,
