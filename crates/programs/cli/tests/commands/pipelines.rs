@@ -181,14 +181,12 @@ fn a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs() {
     // These keep the join queued until the crowd has arrived.
     let running = submit(sql).map(|client| client.wait().succeeded().stdout);
     let join = join_customers_with(&cluster, 210_000, &["--detach"]).succeeded().stdout;
-    let crowd = submit(&format!("{sql} -- {}", "x".repeat(120_000)));
-    // The crowd has arrived once the queue stops growing. The rest of it waits for room.
-    let mut listed = 0;
-    eventually("the crowd to fill the queue", || {
-        std::thread::sleep(std::time::Duration::from_secs(2));
-        let count = cluster.run_json(&["job", "list"]).as_array().unwrap().len();
-        (std::mem::replace(&mut listed, count) == count).then_some(())
-    });
+    let mut crowd = submit(&format!("{sql} -- {}", "x".repeat(120_000)));
+    for client in &mut crowd {
+        eventually("a client to be accepted, or to wait for room", || {
+            (client.has_ended() || client.has_said("The queue is full")).then_some(())
+        });
+    }
     for job in running {
         cluster.run(&["job", "cancel", job.trim()]);
     }

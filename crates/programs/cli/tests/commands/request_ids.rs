@@ -216,6 +216,20 @@ fn a_bad_argument_stays_refused_if_the_output_was_written_before() {
 }
 
 #[test]
+fn a_retry_on_a_cluster_prints_the_rows_that_were_written_before() {
+    let cluster = Cluster::start(1);
+    let table = trips(cluster.path(""));
+    let output = cluster.path("out");
+    let query = ["run", "SELECT * FROM t", "--table", &table];
+    let request = [&query[..], &["--request-id", "night", "--output", &output]].concat();
+    cluster.run(&request).succeeded();
+    let written = crate::common::names_in(&output);
+    let print = |words: &[&str]| cluster.run(&[words, &["--format", "csv"]].concat()).succeeded().stdout;
+    assert_eq!(print(&request), print(&query));
+    assert_eq!(crate::common::names_in(&output), written);
+}
+
+#[test]
 fn a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_output() {
     let [first, second] = [0, 0].map(|_| Cluster::start(1));
     let input = first.path("t.csv");

@@ -12,6 +12,7 @@ use std::ffi::OsStr;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -54,13 +55,18 @@ pub fn read_json(path: &str) -> Value {
 
 /// Waits until `found` returns a value.
 #[track_caller]
-pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+pub fn eventually<T>(what: &str, found: impl FnMut() -> Option<T>) -> T {
+    within(HANG_TIMEOUT, what, found)
+}
+
+#[track_caller]
+fn within<T>(limit: Duration, what: &str, mut found: impl FnMut() -> Option<T>) -> T {
     let started = Instant::now();
     loop {
         if let Some(value) = found() {
             return value;
         }
-        assert!(started.elapsed() < HANG_TIMEOUT, "gave up waiting for {what}");
+        assert!(started.elapsed() < limit, "gave up waiting for {what}");
         thread::sleep(Duration::from_millis(5));
     }
 }
@@ -137,22 +143,34 @@ pub fn peak_mib(pid: u32) -> f64 {
 pub struct Running {
     child: Child,
     line: String,
-    outputs: Vec<JoinHandle<String>>,
+    /// The standard output and the standard error so far, and the threads that read them.
+    outputs: [Arc<Mutex<Vec<u8>>>; 2],
+    readers: Vec<JoinHandle<()>>,
 }
 
 impl Running {
     pub fn start(command: &mut Command) -> Self {
-        fn collect(mut pipe: impl Read + Send + 'static) -> JoinHandle<String> {
+        fn collect(mut pipe: impl Read + Send + 'static, bytes: Arc<Mutex<Vec<u8>>>) -> JoinHandle<()> {
             thread::spawn(move || {
-                let mut bytes = Vec::new();
-                pipe.read_to_end(&mut bytes).unwrap();
-                String::from_utf8_lossy(&bytes).into_owned()
+                let mut buffer = vec![0; 1 << 16];
+                while let count @ 1.. = pipe.read(&mut buffer).unwrap() {
+                    bytes.lock().extend(&buffer[..count]);
+                }
             })
         }
         let mut child =
             command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        let outputs = vec![collect(child.stdout.take().unwrap()), collect(child.stderr.take().unwrap())];
-        Self { child, line: format!("{command:?}"), outputs }
+        let outputs: [Arc<Mutex<_>>; 2] = Default::default();
+        let readers = vec![
+            collect(child.stdout.take().unwrap(), outputs[0].clone()),
+            collect(child.stderr.take().unwrap(), outputs[1].clone()),
+        ];
+        Self { child, line: format!("{command:?}"), outputs, readers }
+    }
+
+    /// Whether its standard error has these words so far.
+    pub fn has_said(&self, words: &str) -> bool {
+        String::from_utf8_lossy(&self.outputs[1].lock()).contains(words)
     }
 
     pub fn pid(&self) -> u32 {
@@ -164,10 +182,23 @@ impl Running {
     }
 
     #[track_caller]
-    pub fn wait(mut self) -> Outcome {
-        let status = eventually(&self.line, || self.child.try_wait().unwrap());
-        let mut next = || self.outputs.remove(0).join().unwrap();
-        Outcome { code: status.code(), stdout: next(), stderr: next(), line: self.line.clone() }
+    pub fn wait(self) -> Outcome {
+        self.wait_within(HANG_TIMEOUT)
+    }
+
+    /// Waits for a script that compares hundreds of commands with another engine, and limits each to [`HANG_TIMEOUT`].
+    #[track_caller]
+    pub fn wait_for_comparisons(self) -> Outcome {
+        self.wait_within(5 * HANG_TIMEOUT)
+    }
+
+    #[track_caller]
+    fn wait_within(mut self, limit: Duration) -> Outcome {
+        let status = within(limit, &self.line, || self.child.try_wait().unwrap());
+        self.readers.drain(..).for_each(|reader| reader.join().unwrap());
+        let [stdout, stderr] =
+            self.outputs.each_ref().map(|it| String::from_utf8_lossy(&it.lock()).into_owned());
+        Outcome { code: status.code(), stdout, stderr, line: self.line.clone() }
     }
 }
 

@@ -23,7 +23,9 @@ fn pruning_never_loses_a_row() {
 #[test]
 fn every_scalar_function_agrees_with_spark_or_duckdb_or_is_refused() {
     let cluster = common::Cluster::start(1);
-    common::Running::start(&mut cluster.python("differential", "import scalars")).wait().succeeded();
+    common::Running::start(&mut cluster.python("differential", "import scalars"))
+        .wait_for_comparisons()
+        .succeeded();
 }
 
 #[test]
@@ -35,7 +37,9 @@ fn windows_joins_unions_and_subqueries_agree_with_duckdb() {
 #[test]
 fn every_aggregate_and_window_function_is_right_over_windows() {
     let cluster = common::Cluster::start(1);
-    common::Running::start(&mut cluster.python("differential", "import functions")).wait().succeeded();
+    common::Running::start(&mut cluster.python("differential", "import functions"))
+        .wait_for_comparisons()
+        .succeeded();
 }
 
 #[test]

@@ -90,7 +90,7 @@ def untested_functions(expressions):
     assert len(declared) > 100
     nested = [nested_cases.SPARK_EXPRESSIONS, nested_cases.SPARK_STATEMENTS, nested_cases.DUCKDB_EXPRESSIONS, nested_cases.DUCKDB_STATEMENTS]
     compared = " ".join([*expressions, *nested, *(ours for ours, _ in nested_cases.EQUIVALENTS)])
-    called = set(re.findall(r"(\w+)\(", re.sub(r"'[^']*'", "", compared).lower()))
+    called = set(re.findall(r"\w+(?=\()|current_\w+", re.sub(r"'[^']*'", "", compared).lower()))
     return [names for names in declared if called.isdisjoint(re.findall(r"\w+", names))]
 
 
@@ -110,7 +110,7 @@ def main():
     with ThreadPoolExecutor(2) as pool:
         outcomes = dict(zip(expressions, pool.map(run, expressions)))
 
-    mismatches = [f"{name} has no case" for name in untested_functions(case for case, _, _ in comparisons)]
+    mismatches = [f"{name} has no case" for name in untested_functions(expressions)]
     for case, engine, equivalent in comparisons:
         ours = outcomes[case]
         try:

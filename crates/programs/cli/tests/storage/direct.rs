@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
-use crate::common::{Cluster, Signal, check_workers, descendants, duckdb, names_in, read_json, signal};
+use crate::common::{
+    Cluster, Outcome, Signal, check_workers, descendants, duckdb, names_in, read_json, signal,
+};
 use crate::delta_output::compare;
 use crate::export::{await_staged_file, check_rows, write_input};
 use crate::proxy::Fault;
@@ -109,6 +111,23 @@ fn a_job_that_fails_after_staging_files_leaves_nothing() {
 
 #[test]
 fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost() {
+    // This option leaves a receipt, by which the slower clients recognize the output as their job's.
+    for retry in race_retries(&["--replace-partitions"]) {
+        retry.succeeded();
+    }
+}
+
+#[test]
+fn retries_race_to_publish_what_a_job_staged_in_a_new_folder() {
+    let retries = race_retries(&[]);
+    assert!(retries.iter().any(|retry| retry.code == Some(0)), "{retries:?}");
+    // Without a receipt, a client that comes too late cannot know whose files it has found.
+    for late in retries.into_iter().filter(|retry| retry.code != Some(0)) {
+        assert!(matches!(late.code, Some(1 | 2)) && late.stderr.contains("is not empty"), "{late:?}");
+    }
+}
+
+fn race_retries(flags: &[&str]) -> [Outcome; 3] {
     let cluster = Cluster::start(5);
     let input = cluster.path("in.parquet");
     let table = write_input(&input, 4_000_000);
@@ -130,14 +149,13 @@ fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost(
         cluster.run(&[&["job", "wait", &job], other_use].concat()).ended_with(1, "the cluster has no copy");
     }
     assert!(!names_in(cluster.path("out")).contains(&"rows".into()));
-    // This option leaves a receipt, by which the slower clients recognize the output as their job's.
-    let wait = ["job", "wait", &job, "--output", &output, "--partition-by=day", "--replace-partitions"];
-    for retry in [(); 3].map(|()| cluster.spawn(&wait)) {
-        retry.wait().succeeded();
-    }
+    let wait = [&["job", "wait", &job, "--output", &output, "--partition-by=day"], flags].concat();
+    let retries = [(); 3].map(|()| cluster.spawn(&wait)).map(|retry| retry.wait());
     check_rows(&output, &format!("FROM '{input}'"));
     assert_eq!(names_in(cluster.path("out")), ["rows"]);
     assert_eq!(cluster.run_json(&["job", "list"]).as_array().unwrap().len(), 1);
+    assert_eq!(cluster.run_json(&["job", "show", &job])["state"], "succeeded", "{retries:?}");
+    retries
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub fn run_with_spark(cluster: &Cluster, code: &str) {
     let mut python = Command::new(in_repository("target/spark-4.1-venv/bin/python"));
     python.args(usual.get_args()).current_dir(cluster.path("")).env("LAKE_JARS", jars);
     python.envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    Running::start(&mut python).wait().succeeded();
+    Running::start(&mut python).wait_for_comparisons().succeeded();
     check_workers(cluster);
 }
 

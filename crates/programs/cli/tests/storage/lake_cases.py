@@ -828,7 +828,7 @@ def a_delta_table_is_refused_before_the_job_and_only_for_features_that_it_uses()
         actions = [{"protocol": {"minReaderVersion": 1, **protocol}}] + [{"domainMetadata": domain}] * bool(domain)
         log.write_text("\n".join([*map(json.dumps, actions), *log.read_text().splitlines()[1:]]))
         words = ["run", "SELECT max(n) AS n, p FROM s GROUP BY p", "--table", "s=in.parquet", "--output", "t", *flags]
-        done = subprocess.run([harness.BINARY, *words], capture_output=True, text=True)
+        done = subprocess.run([harness.BINARY, *words], capture_output=True, text=True, timeout=harness.HANG_TIMEOUT_S)
         if done.returncode == 0:
             assert "protocol" not in log.with_name(f"{1:020}.json").read_text()
             check(COUNT, "t", [(1 if flags else 2,)])

@@ -18,6 +18,6 @@ def run(sql, table):
 
 
 def refused(sql, table, words, code=2, **options):
-    done = subprocess.run([harness.BINARY, "run", sql, "--table", f"t={table}"], capture_output=True, text=True, **options)
+    done = subprocess.run([harness.BINARY, "run", sql, "--table", f"t={table}"], capture_output=True, text=True, timeout=harness.HANG_TIMEOUT_S, **options)
     assert done.returncode == code and words in done.stderr, done
     return done.stderr
