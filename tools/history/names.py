@@ -10,7 +10,7 @@ from linearizable import Call
 State = frozenset[tuple[str, tuple[int, ...]]]
 
 FIRST: State = frozenset()
-NAMES = {"TABLE": "ab", "VIEW": "vw"}
+NAMES = {"TABLE": ["a", "b"], "VIEW": ["v", "w"]}
 CALLS_PER_GROUP = 12
 ROW = "SELECT CAST({tag} AS BIGINT) AS n"
 CHANGES = {
