@@ -151,18 +151,11 @@ def try_cast_of_a_doubtful_column_keeps_the_stated_notation(folder):
     expect(found in (["4450.5,3"], None), f"expected the sum 4450.5 and 3 dates, or a refusal, and got {found}")
 
 
-@open_bug
+@case
 def a_json_field_has_one_type_however_it_is_reached(folder):
     """`max(parcel.grams)` of BigQuery's quoted integers is the same from the file, a subquery and a stored copy.
 
     Bug: 769
-    Class: WRONG
-    Promise: 1.1, 12.16, and csv-and-json.md: "Quoted whole numbers, as BigQuery writes them, are numbers"
-    Takes: plain use
-    Cause: confirmed. A field is inferred twice. The column `parcel.grams` gets `Conventions::infer`, but the struct and every
-        array get `NestedEvidence::data_type` (datasource/src/text/json/nested.rs), which knows no quoted numbers, NaN,
-        notations, NULL markers, options or doubts, and falls back to text in silence.
-    Fix: one kind of evidence for every leaf, from which the struct's type is built.
     """
     def maxima(spell, cluster):
         t = lines(folder / f"{spell.__name__}.json", [{"parcel": {"grams": spell(grams)}} for grams in (9, 100)])
@@ -176,17 +169,11 @@ def a_json_field_has_one_type_however_it_is_reached(folder):
     expect(all(it in (100, REFUSED) for it in got), f"expected 100 from the file, a subquery and `table put`, got {got}")
 
 
-@open_bug
+@case
 def late_numbers_in_a_json_array_are_not_text(folder):
     """Numbers in an array that is empty throughout the sample are numbers, or fail the job, as those of a column do.
 
     Bug: 770
-    Class: WRONG
-    Promise: 1.1, 12.13
-    Takes: plain use, with a file of over 8 MiB
-    Cause: confirmed. `NestedEvidence::data_type` (datasource/src/text/json/nested.rs) gives text to a leaf without values,
-        and `check_untyped` (text/infer.rs) looks only at whole columns. A field that is null in the sample is alike.
-    Fix: give such a leaf the null type, so that the scan refuses its first value, or search for its values.
     """
     plain, charged = [{"note": "x" * 200, "fees": []}] * 50_000, [{"note": "", "fees": [9, 100]}]
     sql = "SELECT max(fee) FROM t, UNNEST(fees) AS u(fee)"
@@ -195,18 +182,11 @@ def late_numbers_in_a_json_array_are_not_text(folder):
     expect(got in (100, REFUSED), f"expected a maximum of 100, got {got!r}")
 
 
-@open_bug
+@case
 def a_doubt_after_the_sample_is_not_ignored(folder):
     """The word NULL is not a NULL in one column and a depot in the next, although it first comes after the sample.
 
     Bug: 771
-    Class: WRONG
-    Promise: 12.15, 12.12, 1.1
-    Takes: plain use, with more than 40,960 rows, or 256 in each of many files
-    Cause: confirmed. Doubts come only from the sample (`Conventions::infer`), and `ColumnParser::parse`
-        (datasource/src/text/column.rs) accepts any marker later. `ColumnEvidence::observe` skips late rows of text and
-        doubles even in a small table that is read to its end.
-    Fix: put what the verdict relied on into the plan (the markers seen, and "this column has no numbers"), and check it.
     """
     known, unknown = "Oslo,1.5\nBergen,2.25\n" * 25_000, "NULL,NULL\n" * 5
     sql = "SELECT count(DISTINCT depot), count(kg) FROM t"
@@ -215,17 +195,11 @@ def a_doubt_after_the_sample_is_not_ignored(folder):
     expect(got in (2, REFUSED), f"expected 2 depots, or the refusal that the same rows get at the top, got {got}")
 
 
-@open_bug
+@case
 def a_field_of_a_late_array_is_not_null(folder):
     """`sum(parcel.kg)` does not leave out a late row in which `parcel` is an array of objects, as XML converters write it.
 
     Bug: 772
-    Class: WRONG
-    Promise: 12.13, 1.1. Parquet files that differ so are refused, and so is `SELECT parcel` here.
-    Takes: plain use. It happens inside the sample too, although `parcel` is then a doubtful column.
-    Cause: confirmed. `visit_map` (datasource/src/text/json/keys.rs) descends only into objects, and `JsonRows::read_values`
-        takes any other value around a wanted field, such as an array or JSON in a string, for a missing key.
-    Fix: fail if a key that `has_wanted_fields` is neither an object nor null.
     """
     usual = [{"note": "x" * 200, "parcel": {"kg": 1}}] * 45_000
     t = lines(folder / "objects.json", [*usual, {"parcel": {"kg": 200}}, {"parcel": {"kg": 300}}])
@@ -235,17 +209,11 @@ def a_field_of_a_late_array_is_not_null(folder):
     expect(got in (45_500, REFUSED), f"expected 45500 or a failure, got {got}")
 
 
-@open_bug
+@case
 def a_star_of_a_struct_omits_no_late_field(folder):
     """`SELECT event.*` fails, as `SELECT *` does, if a field first appears after the sample.
 
     Bug: 773
-    Class: WRONG
-    Promise: 12.18, and 12.8 for Parquet files that are not sampled
-    Takes: plain use, with a file of over 8 MiB
-    Cause: confirmed. `tables_read_whole` (sql/src/wildcards.rs) probes only with an extra top-level column, and only if the
-        syntax has a star or a natural join. So it misses `s.*`, and the implied groups of PIVOT.
-    Fix: have the binder record every table and struct whose list of columns it expands.
     """
     usual = [{"event": {"id": 1, "note": "x" * 200}}] * 45_000
     t = lines(folder / "t.json", [*usual, {"event": {"id": 2, "damage": "crushed"}}])
@@ -277,17 +245,11 @@ def pivot_does_not_ignore_a_key_after_the_sample(folder):
     expect(got in right, f"expected {right[0]} or a failure, got {got}")
 
 
-@open_bug
+@case
 def a_late_key_with_a_dot_is_not_dropped(folder):
     """`SELECT *` keeps or refuses a key `"log.level"` that comes after a sample in which `log` is an object.
 
     Bug: 774
-    Class: WRONG
-    Promise: 12.18 (a key first seen after the sample fails `SELECT *`). `table put` drops the value too.
-    Takes: plain use, with a file of over 8 MiB
-    Cause: confirmed. `refuse_other_columns` (datasource/src/table.rs) also allows the hidden columns for fields, so
-        `JsonRows::check_keys` (text/json/mod.rs) takes the key for a known column, which the result does not have.
-    Fix: allow only top-level columns as keys of a row.
     """
     usual = [{"id": 1, "note": "x" * 200, "log": {"level": "info"}}] * 45_000
     def read(key):
@@ -298,17 +260,11 @@ def a_late_key_with_a_dot_is_not_dropped(folder):
     expect(got == REFUSED or "fatal" in str(got), f"expected the value 'fatal' or a refusal, got {got}")
 
 
-@open_bug
+@case
 def a_star_omits_no_json_key_that_is_spelled_like_a_field(folder):
     """`SELECT *` keeps or refuses the key `"log.Level"` beside an object `log` with the field `level`.
 
     Bug: 775
-    Class: WRONG
-    Promise: 1.1, 12.18. `table put` drops the key too.
-    Takes: plain use
-    Cause: suspected. The two are merged into one column without regard to case, which is hidden as a field. `infer`
-        (crates/data/datasource/src/text/infer.rs) records the conflict under one spelling, and the check of `*` looks for the other.
-    Fix: name fields by their paths, and not by names with dots. Until then, compare conflicts without case, as for Parquet.
     """
     def star(name, key):
         return filling.answer("SELECT * FROM t", filling.text(folder / name, json.dumps({"log": {"level": "inner"}, key: "outer"}) + "\n"))
@@ -319,16 +275,11 @@ def a_star_omits_no_json_key_that_is_spelled_like_a_field(folder):
     expect(is_right(found), f"expected both values or a refusal, and got {found}")
 
 
-@open_bug
+@case
 def a_repeated_key_of_a_json_map_has_its_last_value(folder):
     """A key that a JSON object has twice has its last value, also if the object is read as a map.
 
     Bug: 776
-    Class: WRONG
-    Promise: 12.18 (a repeated key has its last value), 13.19 (a map with a repeated key fails)
-    Takes: plain use, with `types=m:MAP<STRING,STRING>`. The map has both entries, and a lookup gives the first.
-    Cause: confirmed. `lists` (crates/data/nested/src/json/read.rs) copies all the members of an object.
-    Fix: keep only the last member of each name there.
     """
     path = filling.text(folder / "t.json", '{"m": {"k": "first", "k": "last"}}\n')
     assert filling.answer("SELECT m.k FROM t", path) == ["last"]
@@ -336,17 +287,11 @@ def a_repeated_key_of_a_json_map_has_its_last_value(folder):
     expect(found in (["last,1"], None), f"expected 'last' in a map of one entry, or a refusal, and got {found}")
 
 
-@open_bug
+@case
 def the_stated_null_is_null_in_an_aligned_column(folder):
     """With `null=-999`, a field ` -999` is NULL whatever else its batch holds.
 
     Bug: 777
-    Class: WRONG
-    Promise: 1.1, 13.4
-    Takes: plain use
-    Cause: confirmed. `CsvRows::field` compares the untrimmed field, and `ColumnParser::parse` (datasource/src/text/column.rs)
-        compares the trimmed one only if some other value of the batch fails the fast parser. Inference always trims.
-    Fix: apply one rule for NULL before either parser.
     """
     rows = "depot,celsius\nOslo,   10\nAlta, -999\nBergen,   20\n"
     def coldest(name, content):
@@ -356,17 +301,11 @@ def the_stated_null_is_null_in_an_aligned_column(folder):
     expect(got in (10, REFUSED), f"expected a minimum of 10, as with one more blank row, got {got}")
 
 
-@open_bug
+@case
 def delivery_slots_are_not_times_with_offsets(folder):
     """The slots `2027-01-31 16:00-20:00` and `2027-01-31 17:00-19:00` stay two groups.
 
     Bug: 778
-    Class: WRONG
-    Promise: 12.16, 12.6, 1.1. DuckDB keeps them as text.
-    Takes: plain use, in CSV, in JSON, and in the folders that `--partition-by` writes
-    Cause: confirmed. `timestamp` (datasource/src/text/values.rs) takes a slot's end for an offset, even of -20:00, which no
-        zone has. Both slots become noon UTC of the next day.
-    Fix: infer an instant only from offsets that exist, and doubt a column of `hh:mm-hh:mm` without seconds.
     """
     def slots(name, to):
         t = text(folder / name, f"id,slot\n1,2027-01-31 16:00{to}20:00\n2,2027-01-31 17:00{to}19:00\n")
@@ -377,18 +316,11 @@ def delivery_slots_are_not_times_with_offsets(folder):
     expect(got in (2, REFUSED), f"expected 2 slots, got {got}")
 
 
-@open_bug
+@case
 def a_repeated_local_time_is_the_same_instant_in_a_file_and_in_sql(folder):
     """On the night when the clocks go back, a CSV file's `2027-10-31 02:30:00` equals the same text in a query.
 
     Bug: 779
-    Class: WRONG
-    Promise: 13.1, 13.12, 12.16
-    Takes: plain use outside UTC: a time without an offset in a TIMESTAMPTZ column of CSV or JSON. A filter misses the row, and a scan
-        that was also loaded from a file without any offset is not recognized as a duplicate.
-    Cause: confirmed. `timestamp` (crates/data/datasource/src/text/values.rs) leaves the choice to Arrow's `string_to_datetime`, which gives
-        the later instant. Casts, inserts, exports and Spark give the earlier. The refusal in text/column.rs:107 is not reached.
-    Fix: parse the local time, and convert it with the function that casts use.
     """
     def matches(time):
         (folder / "scans.csv").write_text(f"id,at\n1,{time}\n2,2027-10-31T12:00:00Z\n")
@@ -400,17 +332,11 @@ def a_repeated_local_time_is_the_same_instant_in_a_file_and_in_sql(folder):
     expect(code in (1, 2) or found == ["1"], f"expected the row 1 or a refusal, and got exit {code} and {found}")
 
 
-@open_bug
+@case
 def a_decimal_comma_is_not_taken_for_the_delimiter(folder):
     """Rows such as `1,5;2,5` without a header are not split at their commas, least of all with `decimal=,`.
 
     Bug: 780
-    Class: WRONG
-    Promise: 12.12
-    Takes: plain use
-    Cause: confirmed. `is_delimited_by` (datasource/src/text/csv/delimiter.rs) takes the more frequent of two characters that
-        both explain every line, and raises no doubt. So `10,OSL|BGO` is split at its bar.
-    Fix: refuse if two delimiters fit, unless only one gives typed columns or agrees with the options.
     """
     t = f"{text(folder / 't.csv', '1,5;2,5' + chr(10) + '10,25;3,75' + chr(10))}#header=false&decimal=,"
     assert value("SELECT sum(column0) FROM t", t=f"{t}&delimiter=;") == 11.75
@@ -418,17 +344,11 @@ def a_decimal_comma_is_not_taken_for_the_delimiter(folder):
     expect(got in (11.75, REFUSED), f"expected 11.75 or a refusal, got {got}")
 
 
-@open_bug
+@case
 def one_very_long_row_does_not_make_numbers_text(folder):
     """Numbers stay numbers, or the statement fails, if the first row is too long for the client but not for a worker.
 
     Bug: 781
-    Class: WRONG
-    Promise: 1.1, 12.16
-    Takes: a row of about 16 MiB before a column's first value, and workers of 1 GiB
-    Cause: confirmed. `unless_too_large` (datasource/src/text/rows.rs) ends the sample at such a row, and also ends the search
-        of `check_untyped` (text/infer.rs), which takes that for the end of the file.
-    Fix: fail if the search could not reach the end, or have the workers check columns that had no values.
     """
     def heaviest(mib):
         t = text(folder / f"{mib}.csv", f"photo,kg\n{'x' * (mib << 20)},9\ny,100\n")
@@ -439,16 +359,11 @@ def one_very_long_row_does_not_make_numbers_text(folder):
     expect(got in (100, REFUSED), f"expected a maximum of 100, got {got!r}")
 
 
-@open_bug
+@case
 def a_total_in_the_first_row_is_not_data(folder):
     """A row `Total` directly below the header, where many dashboards export it, needs `totals` as it does at the end.
 
     Bug: 782
-    Class: WRONG
-    Promise: 12.14.
-    Takes: plain use
-    Cause: confirmed. `CsvRows::is_row` (datasource/src/text/csv/mod.rs) refuses `Label::Total` only `if self.has_rows`.
-    Fix: refuse it wherever it is, unless it is the file's only row.
     """
     def total(name, rows):
         return value("SELECT sum(n) FROM t", t=text(folder / name, "depot,n\n" + rows))
@@ -458,16 +373,11 @@ def a_total_in_the_first_row_is_not_data(folder):
     expect(got in (30, REFUSED), f"expected 30 or a refusal, got {got}")
 
 
-@open_bug
+@case
 def a_subtotal_in_the_middle_of_a_file_is_not_data(folder):
     """A row labelled `total`, which holds the sum of the rows above it, needs the option `totals` also if rows follow it.
 
     Bug: 782
-    Class: WRONG
-    Promise: 12.14
-    Takes: plain use. `Total` is noticed there, and `total` at the end.
-    Cause: suspected. In crates/data/datasource/src/text/csv/, weaker labels count only in the last row.
-    Fix: for every label, compare the row's numbers with the sums since the start or the last such row, within the sample.
     """
     text = "city,n\nOslo,10\nOslo,25\nBergen,7\n{},42\nBergen,4\n"
     (path := folder / "t.csv").write_text(text.format("Total"))
@@ -477,16 +387,11 @@ def a_subtotal_in_the_middle_of_a_file_is_not_data(folder):
     expect(found in (["46"], REFUSED), f"expected the sum 46 or a refusal, got {found}")
 
 
-@open_bug
+@case
 def a_total_that_is_labelled_in_the_second_column_is_not_data(folder):
     """A last row that is labelled `Total` after pandas' index is skipped by `totals=skip`, and is not silently added without it.
 
     Bug: 782
-    Class: WRONG
-    Promise: 12.14, and csv-and-json.md: `totals` skips or keeps "rows labelled Total, Subtotal, Sum or similar"
-    Takes: plain use: `df.to_csv(path)` of a frame with a row of totals. Subtotals such as `North,Total,3` count twice too.
-    Cause: confirmed. `Label::of` (crates/data/datasource/src/text/csv/totals.rs) is given only a row's first field that is not empty.
-    Fix: look for the label in every text column, at least in the last row and whenever `totals` is given.
     """
     def total(name, content, more):
         return filling.answer("SELECT sum(n) FROM t", f"{filling.text(folder / name, content)}{more}")
@@ -496,16 +401,11 @@ def a_total_that_is_labelled_in_the_second_column_is_not_data(folder):
     expect(all(it in (["3"], None) for it in found), f"expected 3 or a refusal, and got {found[0]}, and {found[1]} with totals=skip")
 
 
-@open_bug
+@case
 def a_first_row_with_a_word_for_a_number_is_not_dropped_as_a_header(folder):
     """A file without a header keeps its first row, or is refused, if that row's other fields occur again as values.
 
     Bug: 783
-    Class: WRONG
-    Promise: 1.1, 12.12
-    Takes: plain use: a file without a header whose first row has `unknown` where the others have numbers.
-    Cause: confirmed. crates/data/datasource/src/text/csv/header.rs takes any word above numbers for a name.
-    Fix: ask for `header` if a field of the first line is also a value of its own column in the sample.
     """
     (path := folder / "t.csv").write_text("Oslo,4\nBergen,5\nOslo,6\nBergen,7\n")
     assert answer("SELECT count(*) FROM t", path) in (["4"], REFUSED)
@@ -514,17 +414,11 @@ def a_first_row_with_a_word_for_a_number_is_not_dropped_as_a_header(folder):
     expect(found in (["4"], REFUSED), f"expected 4 rows or a refusal, got {found}")
 
 
-@open_bug
+@case
 def two_version_numbers_are_not_one_number(folder):
     """A CSV column that has both 1.1 and 1.10 keeps them apart, or is refused.
 
     Bug: 784
-    Class: WRONG
-    Promise: 12.16 ("An inferred type preserves all sampled values"), 12.12. The manual admits it, and DuckDB guesses the same.
-    Takes: plain use
-    Cause: confirmed. crates/data/datasource/src/text/verdict.rs infers DOUBLE. Partition folders already have the right rule:
-        `1.1` beside `1.10` can only be labels.
-    Fix: call a column doubtful if its sample spells one number in two ways.
     """
     (path := folder / "t.csv").write_text("version,n\n1.1,1\n1.9,1\n1.11,1\n")
     assert answer("SELECT count(DISTINCT version) FROM t", path) == ["3"]
@@ -533,17 +427,11 @@ def two_version_numbers_are_not_one_number(folder):
     expect(found in (["3"], REFUSED), f"expected 3 versions or a refusal, got {found}")
 
 
-@open_bug
+@case
 def nested_durations_of_two_units_are_comparable(folder):
     """Ninety seconds in an array are the same in a file of milliseconds and in one of microseconds.
 
     Bug: 785
-    Class: WRONG
-    Promise: 12.7, 1.1, and input.md: "As a duration if ... the files' units differ"
-    Takes: plain use
-    Cause: confirmed. `add_durations` (parquet/src/reader/annotations.rs) does not enter lists or maps, and
-        `set_duration_units` (datasource/src/resolve.rs) retypes `s.d`, but not the struct `s`. The integers are mixed.
-    Fix: keep annotations for every leaf by its path, and build nested types from their leaves.
     """
     wait = datetime.timedelta(seconds=90)
     for unit in ("ms", "us"):
@@ -554,17 +442,11 @@ def nested_durations_of_two_units_are_comparable(folder):
     expect(got in (1, REFUSED), f"expected 1 distinct duration, got {got}")
 
 
-@open_bug
+@case
 def a_collation_inside_an_array_is_not_ignored(folder):
     """Strings that Spark compares without case are refused, or compared so, inside an array or a map too.
 
     Bug: 786
-    Class: WRONG
-    Promise: 12.10. Spark 4.1 counts 2.
-    Takes: plain use
-    Cause: confirmed. `add_collations` (datasource/src/spark_schema.rs) follows only `fields`, and skips the `__COLLATIONS` of
-        a field whose type is an array or a map. Delta's schemas go through the same function.
-    Fix: walk `elementType`, `keyType` and `valueType`, and read every entry of `__COLLATIONS`.
     """
     def field(name, kind, key):
         return {"name": name, "type": kind, "nullable": True, "metadata": {"__COLLATIONS": {key: "spark.UTF8_LCASE"}}}
@@ -581,16 +463,11 @@ def a_collation_inside_an_array_is_not_ignored(folder):
     expect(got in (2, REFUSED), f"expected 2 cities or a refusal, got {got}")
 
 
-@open_bug
+@case
 def a_collation_in_a_file_outside_the_sample_is_not_ignored(folder):
     """Strings that Spark compares without case are refused, or compared so, although their file is not sampled.
 
     Bug: 787
-    Class: WRONG
-    Promise: 12.10
-    Takes: more files than `schema_files`, which is 512 in S3, of which few have the collation.
-    Cause: confirmed. Only `merge_footers` (crates/data/datasource/src/resolve.rs) looks for collations.
-    Fix: let each task check its file's Spark schema for the string columns that it reads, as it does for durations.
     """
     def write(n, city, **metadata):
         services.parquet(folder / f"t/{n:02}.parquet", [{"name": "city", "type": "string", "nullable": True, "metadata": metadata}], city=city)
@@ -603,18 +480,11 @@ def a_collation_in_a_file_outside_the_sample_is_not_ignored(folder):
     expect(found in (["2"], REFUSED), f"expected 2 cities or a refusal, got {found}")
 
 
-@open_bug
+@case
 def lists_in_sparks_legacy_format_are_read_as_written(folder):
     """`collect_list` of arrays or of maps, which Spark wrote with `writeLegacyFormat`, is read as Spark and DuckDB read it.
 
     Bug: 788
-    Class: WRONG
-    Promise: 1.1, 13.18
-    Takes: plain use, of files written for Hive or Impala
-    Cause: suspected. `decode_schema` (parquet/src/reader/schema.rs) leaves lists to `parquet_to_arrow_schema`. That gives each
-        inner element of a two-level list of three-level lists a struct of its own, so a NULL counts as a value. For a list
-        of maps it fails, and the whole file is called "corrupt or truncated", even for `count(*)`.
-    Fix: apply the format's rules for old lists before the library sees the schema, and fail only a column that is read.
     """
     from pyspark.sql import SparkSession
 
@@ -663,16 +533,11 @@ def a_job_does_not_mix_two_versions_of_a_file_that_cp_p_overwrites(folder):
         expect(found in wanted, f"expected one of {wanted}, got {found} with exit 0")
 
 
-@open_bug
+@case
 def a_file_that_databricks_has_removed_is_not_read(folder):
     """A file that a `_committed_` marker lists as removed is skipped, although its folder has no file from Databricks.
 
     Bug: 790
-    Class: WRONG
-    Promise: 12.1, 1.1
-    Takes: plain use: Databricks overwrites a partition of another writer with no rows. The markers here are made by hand.
-    Cause: confirmed. `retain_committed` (crates/data/datasource/src/listing/databricks.rs) reads markers only beside a file named `-tid-`.
-    Fix: note `_committed_` names during the listing, which sees them anyway, and read the markers of those folders.
     """
     def total(name, added):
         services.parquet(folder / name / "day=1/part-0.parquet", n=[1])
@@ -804,18 +669,11 @@ def a_table_that_was_put_with_only_empty_lists_can_be_changed(folder):
     expect(done.returncode == 0, f"expected exit code 0, got {done.returncode}: {done.stderr.strip()[-200:]}")
 
 
-@open_bug
+@case
 def a_json_object_can_be_read_as_a_map(folder):
     """With the manual's `types=attributes:MAP<STRING,STRING>`, the map is one column, and any strings in it can be read.
 
     Bug: 795
-    Class: REFUSAL
-    Promise: csv-and-json.md ("For a map, give ..."), 12.18
-    Takes: plain use
-    Cause: confirmed. `apply_stated_types` (datasource/src/resolve.rs) retypes the object, but keeps the columns and the doubts
-        that `json::sample` made for its keys. They are no longer hidden, so `SELECT *` and `table put` also gain up to 256
-        columns for each file, such as `attributes.service`. A stated STRUCT does not reach its fields either.
-    Fix: derive the columns of fields from the stated type.
     """
     def table(name, attributes):
         return f"{lines(folder / name, [{'id': 1, 'attributes': attributes}])}#types=attributes:MAP<STRING,STRING>"

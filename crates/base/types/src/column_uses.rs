@@ -12,16 +12,27 @@ pub enum ColumnUse {
     Parsed,
     /// It is compared with a string such as `'0123'`, which a BIGINT would not keep.
     ComparedWithCode,
-    /// The statement names it for anything else, such as a sum or an order.
+    /// It is an operand of arithmetic, a sum or an average.
+    Summed,
+    /// The statement names it for anything else, such as a group or an order.
     Computed,
     /// Its values become text, with or without a cast in the statement.
     Printed,
-    /// Its values are given another type than text, and the statement fails for those that do not fit.
+    /// Its values are given another type than text.
     Converted,
+    /// Floating-point numbers are made of its values.
+    Floated,
     /// Strings become numbers without a cast, in order to be compared or combined with it.
     BesideText,
     /// It is tested for equality as a floating-point number.
     MatchedAsFloat,
+}
+
+impl ColumnUse {
+    /// Whether a statement spells it out. The other uses follow from the columns' types.
+    pub fn is_written(self) -> bool {
+        self <= Self::Computed
+    }
 }
 
 #[derive(Clone, Debug, Default)]

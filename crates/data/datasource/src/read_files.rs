@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tidewater_fileio::{FileOpener, OpenFile, ReadPool, Result, ScanMemory, TAIL_BYTES};
 use tidewater_parquet::Footer;
 use tidewater_sys::{DirectFile, PageBuffer};
-use tidewater_types::{Failure, InputFile, TaskError};
+use tidewater_types::{Failure, FailureKind, InputFile, TaskError};
 
 use crate::parallel::{THREADS, parallel_map, parallel_map_with};
 
@@ -63,6 +63,24 @@ pub(crate) fn read_all<T: Send>(
     read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
 ) -> Result<Vec<T>, Failure> {
     read_each(files, open, read, |outcome| outcome)
+}
+
+/// Returns one of these names, which are in lower case, that some Parquet file has a column of. A file that cannot be read is left
+/// for the scan to report, which may prune it.
+pub(crate) fn find_in_footers(
+    files: &[InputFile],
+    names: &[String],
+    open: &dyn FileOpener,
+) -> Result<Option<String>, Failure> {
+    let find = |mut file: OpenFile, budget: &ScanMemory| {
+        let columns = Footer::read(&mut file, budget)?.columns;
+        Ok(columns.iter().find(|it| names.contains(&it.name.to_lowercase())).map(|it| it.name.clone()))
+    };
+    let unless_damaged = |outcome| match outcome {
+        Err(Failure { kind: FailureKind::Data, .. }) => Ok(None),
+        outcome => outcome,
+    };
+    Ok(read_footers(files, open, find, unless_damaged)?.into_iter().flatten().next())
 }
 
 /// Leaves out the objects that S3 refuses, as it does archived ones, unless that would leave none. They then fail only

@@ -4,11 +4,12 @@
 //! table's schema comes from an even sample of its files, which includes the first and the last. Workers convert
 //! every file to that schema, or fail if they cannot do so exactly.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
+use tidewater_parquet::parts::{inner_parts, is_within, replace_parts};
 use tidewater_parquet::{Annotations, Footer, StoredAs, ambiguous_name, digits_of};
 use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
@@ -219,16 +220,25 @@ impl InferredSchema {
 
     /// Integers in two units cannot be added up, so such a column holds durations whoever wrote it.
     fn set_duration_units(&mut self, durations: &HashSet<(String, TimeUnit)>) {
-        for field in &mut self.fields {
-            let is_of_field =
-                |name: &str| self.options.find_column([name].into_iter(), field.name()).is_some();
-            let units = Vec::from_iter(durations.iter().filter(|it| is_of_field(&it.0)).map(|it| it.1));
+        let mut mixed = HashMap::new();
+        for part in
+            [self.fields.clone(), inner_parts(&self.fields)].concat().iter().filter(|_| !durations.is_empty())
+        {
+            let is_of_part = |name: &str| self.options.find_column([name].into_iter(), part.name()).is_some();
+            let units = Vec::from_iter(durations.iter().filter(|it| is_of_part(&it.0)).map(|it| it.1));
             let Some(&finest) = units.iter().max() else { continue };
-            if *field.data_type() == DataType::Int64 && units.iter().any(|&unit| unit != finest) {
-                field.set_data_type(DataType::Duration(finest));
-                self.checks.has_identical_files = false;
+            if *part.data_type() == DataType::Int64 && units.iter().any(|&unit| unit != finest) {
+                mixed.insert(part.name().clone(), DataType::Duration(finest));
             }
-            self.options.duration_units.push((field.name().clone(), digits_of(finest)));
+            self.options.duration_units.push((part.name().clone(), digits_of(finest)));
+        }
+        self.checks.has_identical_files &= mixed.is_empty();
+        self.set_part_types(&|path| mixed.get(path).cloned());
+    }
+
+    fn set_part_types(&mut self, type_of: &dyn Fn(&str) -> Option<DataType>) {
+        for field in &mut self.fields {
+            field.set_data_type(replace_parts(field.name(), field.data_type(), type_of));
         }
     }
 
@@ -246,16 +256,37 @@ impl InferredSchema {
         has_unseen_files: bool,
         spec: &TableSpec,
     ) -> Result<(), Failure> {
-        for field in stated {
-            let names = self.fields.iter().map(|field| field.name().as_str());
-            let name = match self.options.find_column(names, field.name()) {
-                Some(position) => {
+        let inner = inner_parts(&self.fields);
+        let options = self.options.clone();
+        let find = |fields: &[Field], name: &str| {
+            options.find_column(fields.iter().map(|it| it.name().as_str()), name)
+        };
+        // The fields of a stated struct have the types that it gives them, and it has no others.
+        let stated_parts = inner_parts(&stated);
+        self.fields.retain(|field| {
+            let is_around = |it: &Field| it.data_type().is_nested() && is_within(field.name(), it.name());
+            find(&inner, field.name()).is_none()
+                || !stated.iter().any(is_around)
+                || find(&stated_parts, field.name()).or(find(&stated, field.name())).is_some()
+        });
+        let known_parts = Vec::from_iter(
+            stated_parts
+                .into_iter()
+                .filter(|it| find(&self.fields, it.name()).or(find(&inner, it.name())).is_some()),
+        );
+        let mut unlisted = Vec::new();
+        for field in known_parts.into_iter().chain(stated) {
+            let name = match (find(&self.fields, field.name()), find(&inner, field.name())) {
+                (Some(position), _) => {
                     self.fields[position].set_data_type(field.data_type().clone());
                     self.fields[position].name().clone()
                 }
+                (None, Some(position)) => {
+                    unlisted.push_mut(field.with_name(inner[position].name())).name().clone()
+                }
                 // A key may first appear after the rows that were sampled.
-                None if format == InputFormat::Json => self.fields.push_mut(field).name().clone(),
-                None => {
+                _ if format == InputFormat::Json => self.fields.push_mut(field).name().clone(),
+                _ => {
                     return Err(spec.invalid(format!("it has no column \"{}\" to give a type", field.name())));
                 }
             };
@@ -269,6 +300,11 @@ impl InferredSchema {
             if format != InputFormat::Parquet || has_unseen_files {
                 self.options.stated_columns.push(name);
             }
+        }
+        // A struct has the types of its fields, so that each has one type however it is reached.
+        if !inner.is_empty() {
+            let typed = [self.fields.clone(), unlisted].concat();
+            self.set_part_types(&|path| Some(typed[find(&typed, path)?].data_type().clone()));
         }
         Ok(())
     }
@@ -297,7 +333,7 @@ fn merge_footers(
     let mut schema_changes = 0;
     let mut dotted_names = DottedNames::default();
     let mut durations = HashSet::new();
-    let mut collations = HashMap::new();
+    let mut collations = BTreeMap::new();
     let mut last_spark_schema = Vec::new();
     for batch in files.chunks(FILES_PER_BATCH) {
         let read = |file, budget: &ScanMemory| footer_columns(file, disputed, budget);
@@ -340,6 +376,8 @@ fn merge_footers(
         let collation = spellings.find_map(|name| collations.remove(name));
         column.conflict = dotted_names.conflict(&column.name).or(column.conflict.take()).or(collation);
     }
+    // What remains is inside arrays and maps.
+    inferred.checks.conflicts.extend(collations);
     inferred.options = name_matching(&columns, ignores_case);
     columns.into_iter().for_each(|column| inferred.add(column));
     inferred.checks.has_identical_files =

@@ -19,6 +19,7 @@ use tidewater_types::{
 use crate::deletes::DeleteFilter;
 use crate::partition_columns;
 use crate::read_ahead::{DownloadMemory, ReadAhead, Slice, UpcomingObjects};
+use crate::spark_schema::check_collations;
 use crate::stored_list::read_split;
 use crate::table::InputTable;
 use crate::text::TextSlice;
@@ -319,6 +320,7 @@ impl SliceSequence {
         opened.footer_index = self.footer_index.take();
         self.apply_folder_defaults(file, &mut opened)?;
         let in_file = self.columns_in_file();
+        check_collations(&mut opened, &in_file, &self.options, &self.budget)?;
         let pruning = self.pruning.as_ref().map(|pruning| {
             |bounds: Vec<Option<ArrayRef>>| {
                 pruning(&interleave(&self.partition_values, bounds, |value| Some(value.clone())))

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use tidewater_fileio::{FileOpener, PruningFn};
-use tidewater_nested::canonical;
+use tidewater_nested::{canonical, is_field, top_level};
+use tidewater_parquet::parts::{inner_parts, is_within};
 use tidewater_types::{
     ByteCount, CharColumn, ColumnUses, Failure, InputFile, InputFormat, JobInput, PartitionColumns,
     ReadOptions,
 };
 
-use crate::read_files::read_all;
+use crate::read_files::{find_in_footers, read_all};
 use crate::string_length::declared_parts;
 use crate::{partition_columns, text};
 
@@ -70,7 +71,7 @@ pub struct DeferredChecks {
     pub(crate) utc_only_columns: Vec<(String, Failure)>,
     /// The files whose footers could not be read.
     pub(crate) unreadable_files: Vec<(InputFile, Failure)>,
-    /// The columns of text files that are taken for text because no value of theirs was seen.
+    /// The columns of text files, and the parts of such columns, that are taken for text because no value of theirs was seen.
     pub(crate) untyped_columns: Vec<String>,
     pub(crate) text: text::TextDoubts,
     /// Whether every file is known to have exactly the table's columns.
@@ -127,12 +128,9 @@ impl InputTable {
         };
         let is_stale =
             parts.as_ref().is_none_or(|parts| parts.iter().any(|it| it.0 != column && is_lost(it)));
-        let is_in = |name: &str, outer: &str| {
-            name.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
-        };
         let strings = self.schema.fields().iter().filter(|it| *it.data_type() == DataType::Utf8);
-        for name in strings.map(|it| it.name()).filter(|name| is_in(name, column)) {
-            match parts.iter().flatten().find(|(part, _)| is_in(name, part)) {
+        for name in strings.map(|it| it.name()).filter(|name| is_within(name, column)) {
+            match parts.iter().flatten().find(|(part, _)| is_within(name, part)) {
                 Some(&(ref part, Some(length))) if part == name => self.char_columns.push(CharColumn {
                     name: name.clone(),
                     length,
@@ -174,15 +172,15 @@ impl InputTable {
         Arc::make_mut(&mut self.checks).text.settle_named_headers(uses);
     }
 
-    /// Makes a doubt of each conversion that would show that inference has changed a value.
-    pub fn doubt_conversions(&mut self, uses: &ColumnUses) {
-        Arc::make_mut(&mut self.checks).text.doubt_conversions(uses);
+    /// A statement that parses a column of numbers or dates, and otherwise only returns it, gets its original text.
+    pub fn read_parsed_columns_as_text(&mut self, uses: &ColumnUses) {
+        let parsed = Arc::make_mut(&mut self.checks).text.take_parsed(uses);
+        self.set_types(|field| parsed.contains(field.name()), &DataType::Utf8);
     }
 
-    /// Drops the doubts about columns that their uses settle. A statement that only parses a column gets its original text.
+    /// Drops the doubts about columns that do not matter for these uses.
     pub fn settle_doubts(&mut self, uses: &ColumnUses) {
-        let parsed = Arc::make_mut(&mut self.checks).text.settle(uses);
-        self.set_types(|field| parsed.contains(field.name()), &DataType::Utf8);
+        Arc::make_mut(&mut self.checks).text.settle(uses);
     }
 
     /// Fails if the names of the columns may be a row of a CSV file.
@@ -195,12 +193,16 @@ impl InputTable {
         self.checks.text.check_columns(|name| uses.named.contains(&name.to_lowercase()))
     }
 
-    /// Gives the null type, which suits any operation, to the columns that are text only because they have no values.
-    /// Returns whether there are any.
-    pub fn untype_empty_columns(&mut self, is_wanted: impl Fn(&str) -> bool) -> bool {
+    /// Changes the type of some columns that have no values. Returns whether there are any.
+    pub fn retype_empty_columns(
+        &mut self,
+        is_wanted: impl Fn(&str) -> bool,
+        from: &DataType,
+        to: &DataType,
+    ) -> bool {
         let mut untyped = self.checks.untyped_columns.clone();
         untyped.retain(|name| is_wanted(name));
-        self.set_types(|it| *it.data_type() == DataType::Utf8 && untyped.contains(it.name()), &DataType::Null)
+        self.set_types(|it| it.data_type() == from && untyped.contains(it.name()), to)
     }
 
     fn set_types(&mut self, applies: impl Fn(&Field) -> bool, data_type: &DataType) -> bool {
@@ -221,22 +223,53 @@ impl InputTable {
         self.checks.may_lack_columns
     }
 
-    /// Fails if text files have values under one of these names, although the table's schema lacks it. It reads them to their ends.
+    /// Fails if a file has a column of one of these names, although the table's schema lacks it. It reads every footer, or every
+    /// text file to its end.
     pub fn check_absent(&self, names: &[String], open: &dyn FileOpener) -> Result<(), Failure> {
-        let has_names = self.format == InputFormat::Json
-            || self.format == InputFormat::Csv && self.options.csv.has_header;
         let is_absent =
             |name: &&String| self.schema.fields().iter().all(|it| it.name().to_lowercase() != **name);
-        let absent = Vec::from_iter(names.iter().filter(|name| has_names && is_absent(name)).cloned());
-        text::check_absent(&self.files, self.format, &self.options, &absent, open)
+        let absent = Vec::from_iter(names.iter().filter(is_absent).cloned());
+        let found = match self.format {
+            _ if absent.is_empty() => None,
+            InputFormat::Parquet => find_in_footers(&self.files, &absent, open)?,
+            InputFormat::Csv if !self.options.csv.has_header => None,
+            _ => text::find_key(&self.files, self.format, &self.options, &absent, open)?,
+        };
+        let Some(name) = found else { return Ok(()) };
+        let option = match self.format {
+            InputFormat::Json => format!("types={name}:VARCHAR"),
+            _ => "schema_files=all".into(),
+        };
+        Err(Failure::invalid(format!(
+            "a subquery's table has a column \"{name}\" that the sample of its schema lacks, so that name would mean a column \
+             of the enclosing query. Give PATH#{option}, or name the enclosing query's column with an alias of its table"
+        )))
     }
 
     /// Makes scans fail at any column that the table's schema lacks.
     pub fn refuse_other_columns(&mut self) {
         if self.may_lack_columns() {
-            let names = self.schema.fields().iter().map(|field| field.name().clone());
-            self.options.only_columns = Some(names.collect());
+            let mut columns =
+                Vec::from_iter(top_level(&self.schema).fields().iter().map(|it| it.as_ref().clone()));
+            // A footer lists the fields of structs too. In JSON, a struct checks its own keys.
+            if self.format == InputFormat::Parquet {
+                let fields = self.schema.fields().iter().map(|it| it.as_ref().clone());
+                columns = inner_parts(&columns).into_iter().chain(fields).collect();
+            }
+            self.options.only_columns = Some(columns.iter().map(|it| it.name().clone()).collect());
         }
+    }
+
+    /// Stops listing the fields of the structs that have these names, which are in lower case. A scan then reads such a struct
+    /// whole, and fails at a field that its type lacks.
+    pub fn read_structs_whole(&mut self, names: &[String]) {
+        let is_kept = |field: &&FieldRef| {
+            let name = field.name().to_lowercase();
+            let is_inside = |outer: &String| format!(".{name}").contains(&format!(".{outer}."));
+            !names.iter().any(is_inside) || !is_field(&self.schema, field.name())
+        };
+        self.schema =
+            Schema::new(Vec::from_iter(self.schema.fields().iter().filter(is_kept).cloned())).into();
     }
 
     pub fn size(&self) -> ByteCount {
@@ -329,11 +362,13 @@ impl InputTable {
 
     /// Fails if these columns cannot be read from the files that pruning has left. Call it before reading them.
     pub fn check_columns(&self, used: &Schema, open: &dyn FileOpener) -> Result<(), Failure> {
-        let is_whole =
-            |name: &str| used.fields().find(name).is_some_and(|(_, it)| it.data_type().is_nested());
+        let nested = used.fields().iter().filter(|it| it.data_type().is_nested());
+        let nested = Vec::from_iter(nested.map(|it| it.name().to_lowercase()));
         let is_used = |name: &String| {
             used.fields().find(name).is_some()
-                || name.match_indices('.').any(|(dot, _)| is_whole(&name[..dot]))
+                || nested
+                    .iter()
+                    .any(|outer| is_within(&name.to_lowercase(), outer) && name.len() > outer.len())
         };
         let conflict =
             self.checks.conflicts.iter().find(|(name, _)| is_used(name)).map(|(_, failure)| failure);
@@ -346,9 +381,8 @@ impl InputTable {
         self.checks
             .text
             .check_columns(|name| is_used(name) && !self.partition_columns.names.contains(name))?;
-        let untyped = used.fields().iter().filter(|field| self.checks.untyped_columns.contains(field.name()));
-        let untyped = Vec::from_iter(untyped.map(AsRef::as_ref));
-        text::check_untyped(&self.files, self.format, &self.options, &untyped, open)
+        let untyped = Vec::from_iter(self.checks.untyped_columns.iter().filter(|name| is_used(name)));
+        text::check_untyped(&self.files, self.format, &self.options, used, &untyped, open)
     }
 
     /// Returns a job's input with these of the table's files.

@@ -12,6 +12,7 @@
 //! read alone, as a column named like `address.city`. It does not read intervals, encrypted columns or LZO. A file may have them if
 //! the query does not use them.
 
+pub mod parts;
 mod reader;
 mod stored_as;
 mod types;

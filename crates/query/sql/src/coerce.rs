@@ -278,8 +278,12 @@ fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     };
     let nominal = widest(values.iter().map(|value| value.nominal.clone()))?;
     let storage = storage_type(&nominal, &values)?;
+    let has_text = values.iter().any(|it| it.storage.is_string());
     let convert = |value: TypedExpr| {
         let value = match (&value.storage, &storage) {
+            (_, DataType::Float64) if has_text && is_long_id(&value) => {
+                value.cast(&storage)?.through(kernels::REJECT_ROUNDED)?
+            }
             (DataType::Interval(_) | DataType::Utf8, DataType::Duration(_)) => {
                 value.cast(&CALENDAR_DURATION)?.through(kernels::INTERVAL_LENGTH)?
             }
@@ -312,13 +316,28 @@ fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     durations.into_iter().map(common_kind).collect()
 }
 
+/// Whether it is a whole number of more digits than a double keeps. Spark rounds it to one beside a string.
+fn is_long_id(value: &TypedExpr) -> bool {
+    matches!(value.nominal, DataType::Decimal128(digits, 0) if u32::from(digits) > f64::DIGITS)
+}
+
 pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {
     Ok(unify(vec![left, right])?.try_into().ok().expect("there is one for each operand"))
 }
 
 /// Casts values that are compared with each other to their common type.
 pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
-    let values = reject_uuids_beside_text(values)?;
+    let mut values = reject_uuids_beside_text(values)?;
+    if values.iter().any(is_long_id) {
+        for value in &mut values {
+            if let Some(whole) = value.text().and_then(|it| it.trim().parse::<i128>().ok()) {
+                let exact = (whole.unsigned_abs() < 10_u128.pow(38)).then_some(whole);
+                *value = exact.map_or(Ok(value.clone()), |_| {
+                    TypedExpr::constant(ScalarValue::Decimal128(exact, 38, 0))
+                })?;
+            }
+        }
+    }
     let prepare = |value: TypedExpr| match value.storage {
         DataType::Interval(_) => value.through(kernels::INTERVAL_LENGTH),
         DataType::Null => TypedExpr::constant(ScalarValue::Boolean(None)),

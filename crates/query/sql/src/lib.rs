@@ -70,7 +70,7 @@ pub use self::statement::{
 pub use self::statement_plan::{StatementPlan, add_written_uses};
 pub use self::table_ref::{TableName, TableRef};
 pub use self::text::{Placeholders, is_complete_script, split_script, statements_of};
-pub use self::wildcards::{names_assumed_absent, tables_read_whole};
+pub use self::wildcards::{names_assumed_absent, starred_names, tables_read_whole};
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;

@@ -68,7 +68,7 @@ impl<'a> ExprLowerer<'a> {
             Expr::IsNotFalse(value) => is(value, Operator::IsDistinctFrom, false),
             Expr::Cast(to) => {
                 let operand = self.lower(&to.expr)?;
-                let is_of_text = operand.storage.is_string();
+                let is_of_text = tidewater_nested::leaves(&operand.storage).iter().any(|it| it.is_string());
                 let result = cast(operand, &to.field, OnFailure::Error)?;
                 self.context.written_casts.borrow_mut().extend(is_of_text.then(|| result.scalar.clone()));
                 Ok(result)

@@ -123,13 +123,13 @@ impl StatementPlan {
         }
     }
 
-    /// Adds the conversions that the columns' types imply to the uses of each of the catalog's tables.
-    pub fn add_implied_uses(&self, tables: &mut [ColumnUses]) -> Result<(), Failure> {
+    /// Adds the conversions that the columns' types imply to the uses of each of the catalog's tables. Returns the number of
+    /// places in which the statement may round an exact number to a double.
+    pub fn add_implied_uses(&self, tables: &mut [ColumnUses]) -> Result<usize, Failure> {
         let UntypedStatement { context, plan, result_names, .. } = &self.statement;
         let translated = self.statement.translate(plan, Purpose::Result(result_names));
         let (plan, output, _) = translated.map_err(|error| planning_failure(&error))?;
-        implied::add_uses(context, &plan, &output.rel, tables);
-        Ok(())
+        Ok(implied::add_uses(context, &plan, &output.rel, tables))
     }
 
     /// See [`Context::outer_names`].

@@ -31,8 +31,7 @@ pub fn tables_read_whole(
     if sampled.is_empty() {
         return Ok(sampled);
     }
-    let mut finder = WildcardFinder::default();
-    let _ = parse(sql).map_err(|error| planning_failure(&error))?.query.visit(&mut finder);
+    let finder = WildcardFinder::of(sql)?;
     // A natural join depends on the names of all columns, however few of them it reads.
     if finder.has_natural_join {
         return Ok(sampled);
@@ -45,6 +44,11 @@ pub fn tables_read_whole(
         sampled.retain(|table| readers.contains(table));
     }
     Ok(sampled)
+}
+
+/// Returns the last name before each `.*`, in lower case. The calling thread must be fit for [`StatementPlan::new`].
+pub fn starred_names(sql: &str) -> Result<Vec<String>, Failure> {
+    Ok(WildcardFinder::of(sql)?.starred_names)
 }
 
 /// Returns the names that subqueries take from enclosing queries, and those of the `sampled` tables that must not have them.
@@ -99,9 +103,16 @@ fn readers_of_extra_columns(
 struct WildcardFinder {
     has_wildcard: bool,
     has_natural_join: bool,
+    starred_names: Vec<String>,
 }
 
 impl WildcardFinder {
+    fn of(sql: &str) -> Result<Self, Failure> {
+        let mut finder = Self::default();
+        let _ = parse(sql).map_err(|error| planning_failure(&error))?.query.visit(&mut finder);
+        Ok(finder)
+    }
+
     fn add_joins(&mut self, from: &ast::TableWithJoins) {
         self.has_natural_join |=
             from.joins.iter().any(|join| join_constraint(join) == Some(&JoinConstraint::Natural));
@@ -112,9 +123,15 @@ impl Visitor for WildcardFinder {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-        let is_wildcard =
-            |item| matches!(item, &SelectItem::Wildcard(_) | &SelectItem::QualifiedWildcard(..));
-        self.has_wildcard |= select.projection.iter().any(is_wildcard);
+        for item in &select.projection {
+            self.has_wildcard |= matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
+            if let SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), _) =
+                item
+            {
+                self.starred_names
+                    .extend(name.0.last().and_then(|it| Some(it.as_ident()?.value.to_lowercase())));
+            }
+        }
         select.from.iter().for_each(|from| self.add_joins(from));
         ControlFlow::Continue(())
     }

@@ -18,7 +18,7 @@ use crate::AllowedPaths;
 use crate::parallel::parallel_map_with;
 
 const STARTED: &str = "_started_";
-const COMMITTED: &str = "_committed_";
+pub(super) const COMMITTED: &str = "_committed_";
 
 /// What the markers of one folder say.
 #[derive(Default, Deserialize)]
@@ -37,9 +37,10 @@ pub(super) fn retain_committed(
     path: &str,
     allowed: &AllowedPaths,
 ) -> Result<(), Failure> {
-    let places = found.iter().filter(|file| file.path != path).map(|file| split(&file.path));
-    let folders = places.filter(|(_, name)| write_of(name).is_some()).map(|(folder, _)| folder.to_owned());
-    let folders = Vec::from_iter(BTreeSet::from_iter(folders));
+    let may_have_markers =
+        |file: &&ListedFile| file.may_be_beside_commits || write_of(split(&file.path).1).is_some();
+    let files = found.iter().filter(|file| file.path != path).filter(may_have_markers);
+    let folders = Vec::from_iter(BTreeSet::from_iter(files.map(|file| split(&file.path).0.to_owned())));
     if folders.is_empty() {
         return Ok(());
     }
@@ -60,15 +61,13 @@ pub(super) fn retain_committed(
 /// Does the same for the names and paths of one local folder. It keeps all if the markers cannot be read, so that an
 /// export can still replace the folder.
 pub fn retain_committed_in(folder: &Path, files: &mut Vec<(String, PathBuf)>) {
-    if files.iter().any(|(name, _)| write_of(name).is_some())
-        && let Ok(commits) = Commits::read(&format!("{}/", folder.display()), &AllowedPaths::unrestricted())
-    {
+    if let Ok(commits) = Commits::read(&format!("{}/", folder.display()), &AllowedPaths::unrestricted()) {
         files.retain(|(name, _)| commits.include(name));
     }
 }
 
 /// The folder is empty, or ends in a slash.
-fn split(path: &str) -> (&str, &str) {
+pub(super) fn split(path: &str) -> (&str, &str) {
     path.split_at(path.rfind('/').map_or(0, |slash| slash + 1))
 }
 

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use tidewater_parquet::MAGIC;
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
+use super::databricks::COMMITTED;
 use super::folder::{check_depth, unreadable};
 use super::names::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden, is_hidden_file};
 use super::table_format::{self, MARKERS, TableMarker};
@@ -86,6 +87,7 @@ impl Walker {
         let has_entry =
             |marker: &TableMarker| names.iter().any(|name| name.eq_ignore_ascii_case(marker.folder));
         self.check_not_table_format(canonical_path, has_entry)?;
+        let has_commits = names.iter().any(|name| name.to_string_lossy().starts_with(COMMITTED));
         entries.retain(|entry| !is_hidden(&entry.file_name().to_string_lossy()));
         // Sorting makes the same folder always give the same error.
         entries.sort_by_cached_key(fs::DirEntry::file_name);
@@ -100,7 +102,11 @@ impl Walker {
             let is_link = entry.file_type().map_err(|error| unreadable(&child, &error))?.is_symlink();
             let canonical_child =
                 if is_link { canonical(&child)? } else { canonical_path.join(entry.file_name()) };
+            let earlier = self.found.len();
             self.visit(&child, &canonical_child, &metadata, depth + 1)?;
+            if let Some(file) = self.found.get_mut(earlier).filter(|_| metadata.is_file()) {
+                file.may_be_beside_commits = has_commits;
+            }
         }
         Ok(())
     }
@@ -204,5 +210,5 @@ pub(super) fn listed_file(
     let location = FileLocation::Path { path: name.into(), modified_ns: modified_ns(metadata) };
     let file =
         InputFile { stamp: listing.stamp(metadata), ..InputFile::new(location, ByteCount(metadata.len())) };
-    Ok(ListedFile { format, file, path: path.to_string_lossy().into() })
+    Ok(ListedFile { format, file, path: path.to_string_lossy().into(), may_be_beside_commits: true })
 }

@@ -21,6 +21,8 @@ pub(super) struct ListedFile {
     pub file: InputFile,
     /// The path as it was given or found, without the working folder.
     pub path: String,
+    /// Whether its folder has the commit markers of Databricks, or the listing could not have seen them.
+    pub may_be_beside_commits: bool,
 }
 
 /// Returns whether a file's name is one that an export writes. Spark's names start with `part-` too.

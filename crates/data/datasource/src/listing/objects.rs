@@ -7,6 +7,7 @@ use tidewater_parquet::MAGIC;
 use tidewater_s3::{FolderListing, ListedObject, S3ErrorKind, S3Url};
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
+use super::databricks::{COMMITTED, split};
 use super::exports::ExportRoots;
 use super::names::{
     ListedFile, WILDCARDS, check_skippable, format_by_suffix, format_of, is_hidden, is_hidden_file,
@@ -64,11 +65,20 @@ pub(super) fn list(
     let mut exports = ExportRoots::in_listing(&listed);
     let table_roots = table_roots(url, &prefix, &listed, &mut exports)?;
     let keys = listed.iter().filter(|_| !exports.is_empty()).map(|listed| listed.url.key().into()).collect();
+    let markers = listed.iter().filter(|it| split(it.url.key()).1.starts_with(COMMITTED));
+    let mut with_commits =
+        HashSet::<String>::from_iter(markers.map(|it| split(&it.url.to_string()).0.into()));
     let matched = matching(url, &glob, ends_with_slash, listed)?;
     matched.iter().try_for_each(|listed| check_not_table_format(&listed.url, &table_roots))?;
     exports.check(url, &prefix, &keys, &matched)?;
     let found = parallel_map_with(&matched, || (), |listed, ()| listed_object(listed.clone(), stated, None))?;
-    let found: Vec<ListedFile> = found.into_iter().flatten().collect();
+    let mut found: Vec<ListedFile> = found.into_iter().flatten().collect();
+    // A prefix such as `t/part-` hides the markers beside the files that it matches.
+    let spelled = url.to_string().strip_suffix(&key[prefix.len().min(key.len())..]).map(String::from);
+    with_commits.extend(spelled.filter(|_| !split(&prefix).1.is_empty()).map(|it| split(&it).0.into()));
+    for file in &mut found {
+        file.may_be_beside_commits = with_commits.contains(split(&file.path).0);
+    }
     if found.is_empty() {
         return Err(Failure::invalid(format!("no Parquet, CSV or JSON file is at {url}")));
     }
@@ -134,7 +144,7 @@ fn listed_object(
     };
     let location = FileLocation::Object { url: path.as_str().into(), etag: object.etag.into() };
     let file = InputFile::new(location, ByteCount(object.size));
-    Ok(Some(ListedFile { format, file, path }))
+    Ok(Some(ListedFile { format, file, path, may_be_beside_commits: false }))
 }
 
 /// The folders that hold a key, from the bucket's root (`""`) inwards. Each but the root ends in a slash.

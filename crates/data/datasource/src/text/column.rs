@@ -1,11 +1,13 @@
 //! Turns the fields of one column into an array, a batch at a time.
 
+use std::cell::RefCell;
+
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder};
-use arrow::datatypes::{DataType, FieldRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use tidewater_fileio::{Result, ScanError};
 use tidewater_nested::json::{JsonReader, Misfit, RawValue, text_of};
-use tidewater_nested::leaves;
+use tidewater_parquet::parts::parts;
 use tidewater_types::{Notation, ReadOptions, ValueOptions};
 
 use super::evidence::abbreviated;
@@ -18,20 +20,30 @@ pub(super) struct ColumnParser {
     is_lenient: bool,
     notation: Notation,
     zone: Option<Tz>,
+    /// One for each leaf of a nested column, in their order.
+    leaves: Vec<Self>,
 }
 
 impl ColumnParser {
     pub fn new(field: &FieldRef, options: &ReadOptions) -> Result<Self> {
-        let notation = options.values.notations.iter().find(|(name, _)| name == field.name());
-        let is_instant =
-            leaves(field.data_type()).iter().any(|leaf| matches!(leaf, DataType::Timestamp(_, Some(_))));
+        let notations = &options.values.notations;
+        let notation = options.find_column(notations.iter().map(|it| it.0.as_str()), field.name());
+        let is_instant = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));
+        let is_stated = options.stated_columns.contains(field.name());
+        let leaf = |(path, data_type): (String, &DataType)| {
+            let leaf = Self::new(&Field::new(path, data_type.clone(), true).into(), options)?;
+            Ok(Self { is_stated: is_stated || leaf.is_stated, ..leaf })
+        };
+        let leaves =
+            parts(field.name(), field.data_type()).into_iter().skip(1).filter(|it| !it.1.is_nested());
         let parse =
             |zone: &String| zone.parse().map_err(|_| ScanError::Unsupported(format!("the time zone {zone}")));
         Ok(Self {
             field: field.clone(),
-            is_stated: options.stated_columns.contains(field.name()),
+            is_stated,
             is_lenient: options.lenient_columns.contains(field.name()),
-            notation: notation.map_or(Notation::Standard, |(_, notation)| *notation),
+            notation: notation.map_or(Notation::Standard, |position| notations[position].1),
+            leaves: leaves.map(leaf).collect::<Result<_>>()?,
             zone: options.values.time_zone.as_ref().filter(|_| is_instant).map(parse).transpose()?,
         })
     }
@@ -53,11 +65,15 @@ impl ColumnParser {
             return self.parse_standard(fields.clone());
         }
         if self.field.data_type().is_nested() {
-            return self.parse_nested(fields);
+            return self.parse_nested(fields, options);
         }
-        // These give another meaning to some standard forms, as to `1.200`, or to `2027-01-02` under `%Y-%d-%m`.
+        // These give another meaning to some standard forms, as to `1.200`, to `2027-01-02` under `%Y-%d-%m`, or to ` -999`.
         let must_rewrite = self.notation == Notation::European
-            || (options.date_format.is_some() && self.field.data_type().is_temporal());
+            || (options.date_format.is_some() && self.field.data_type().is_temporal())
+            || options
+                .null
+                .as_ref()
+                .is_some_and(|null| fields.iter().flatten().any(|it| it.trim_ascii() == null.as_bytes()));
         if !must_rewrite && let Ok(values) = self.parse_standard(fields.clone()) {
             return Ok(values);
         }
@@ -75,10 +91,7 @@ impl ColumnParser {
     }
 
     fn parse_standard(&self, fields: BinaryArray) -> Result<ArrayRef, usize> {
-        self.parse_as(fields, self.field.data_type())
-    }
-
-    fn parse_as(&self, fields: BinaryArray, data_type: &DataType) -> Result<ArrayRef, usize> {
+        let data_type = self.field.data_type();
         match self.is_stated && (self.zone.is_none() || !data_type.is_temporal()) {
             true => types::parse_stated(fields, data_type),
             false => types::parse(fields, data_type, self.zone),
@@ -86,13 +99,16 @@ impl ColumnParser {
     }
 
     /// The fields are JSON, in a file of any format.
-    fn parse_nested(&self, fields: &BinaryArray) -> Result<ArrayRef, usize> {
-        let leaf = |values: &[Option<&RawValue>], data_type: &DataType| {
+    fn parse_nested(&self, fields: &BinaryArray, options: &ValueOptions) -> Result<ArrayRef, usize> {
+        let parsers = RefCell::new(self.leaves.iter());
+        let leaf = |values: &[Option<&RawValue>], _: &DataType| {
             let mut texts = BinaryBuilder::with_capacity(values.len(), 0);
             for (row, value) in values.iter().enumerate() {
-                texts.append_option(value.map_or(Ok(None), text_of).map_err(|_| Misfit(row))?.as_deref());
+                let text = value.map_or(Ok(None), text_of).map_err(|_| Misfit(row))?;
+                texts.append_option(text.as_deref().filter(|text| options.null.as_deref() != Some(text)));
             }
-            self.parse_as(texts.finish(), data_type).map_err(Misfit)
+            let parser = parsers.borrow_mut().next().expect("each leaf is read once");
+            parser.parse(&texts.finish(), options).map_err(Misfit)
         };
         let values = fields
             .iter()
@@ -116,9 +132,9 @@ impl ColumnParser {
                 "does not fit the type {data_type}, which the first rows gave the column. Give PATH#sample_rows=all to infer \
                  the types from every row, or PATH#types={name}:VARCHAR to read it as JSON text"
             ),
-            (_, Some(zone)) if !data_type.is_nested() && fits_in_utc() => format!(
-                "has no offset, and is skipped or repeated when the clocks change in {zone}. Give it an offset"
-            ),
+            (_, Some(zone)) if !data_type.is_nested() && fits_in_utc() => {
+                format!("has no offset, and is skipped when the clocks change in {zone}. Give it an offset")
+            }
             _ if self.is_stated => format!("is not a value of the stated type, {data_type}"),
             (None, _) => format!(
                 "is a number that neither DOUBLE nor a DECIMAL of 38 digits holds exactly. State the column's type, \

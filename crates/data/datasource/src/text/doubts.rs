@@ -1,25 +1,69 @@
 //! What inference has left open about a text table. Each doubt fails only the statements that depend on it, and what a
 //! statement says may settle it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use tidewater_types::ColumnUse::{
-    self, BesideText, Cast, ComparedWithCode, MatchedAsFloat, Parsed, Printed, Returned,
+    self, BesideText, Cast, ComparedWithCode, Converted, MatchedAsFloat, Parsed, Printed, Returned, Summed,
 };
 use tidewater_types::{ColumnUses, Failure};
 
-use super::verdict::{Doubt, DoubtKind};
-
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TextDoubts {
+    /// Each is under the path of a column, or of a part of one.
     pub(super) columns: Vec<(String, Doubt)>,
-    /// The typed columns whose values would print otherwise than the files have them.
-    pub(super) rewritten_columns: Vec<String>,
-    /// The columns of numbers that JSON has as strings.
-    pub(super) quoted_numbers: Vec<String>,
-    /// The columns of whole numbers that are too long for a BIGINT, as tracking numbers are.
-    pub(super) long_numbers: Vec<String>,
     pub(super) headers: Vec<DoubtfulHeader>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Doubt {
+    pub kind: DoubtKind,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DoubtKind {
+    /// Text, of numbers or dates that are not all readable.
+    Unreadable,
+    /// As `Unreadable`, but a cast would misread the values that are readable, because it knows only the standard notation.
+    Nonstandard,
+    /// Text whose meaning only an option settles.
+    Ambiguous,
+    /// The text of JSON arrays or objects of no one type, which says little when it is compared.
+    Nested,
+    /// Real text, some of which a cast would misread.
+    Misleading,
+    /// Numbers or dates that would print otherwise than the files have them.
+    Rewritten,
+    /// Numbers that JSON has as strings.
+    Quoted,
+    /// Whole numbers that are too long for a BIGINT, as tracking numbers are.
+    Long,
+    /// Numbers of which one is written in two ways, as the versions `1.1` and `1.10` are.
+    Respelled,
+}
+
+impl DoubtKind {
+    fn matters_for(self, uses: &BTreeSet<ColumnUse>) -> bool {
+        let has = |harmful: &[ColumnUse]| harmful.iter().any(|it| uses.contains(it));
+        let has_other =
+            |harmless: &[ColumnUse]| uses.iter().any(|it| it.is_written() && !harmless.contains(it));
+        // Whoever parses a column knows that it is text, and so may have it returned too.
+        let is_unaware = |parsers: &[ColumnUse]| {
+            has_other(&[parsers, &[Returned]].concat()) || has(&[Returned]) && !has(parsers)
+        };
+        match self {
+            Self::Unreadable => is_unaware(&[Parsed, Cast]),
+            Self::Nonstandard => is_unaware(&[Parsed]) || has(&[Converted]),
+            Self::Ambiguous => has_other(&[]),
+            Self::Nested => has_other(&[Parsed, Cast, Returned]),
+            Self::Misleading => has(&[Converted]),
+            Self::Rewritten => has(&[Printed, Parsed]),
+            Self::Quoted => has(&[ComparedWithCode, BesideText]),
+            Self::Long => has(&[ComparedWithCode, BesideText, MatchedAsFloat]),
+            Self::Respelled => has_other(&[Summed]),
+        }
+    }
 }
 
 /// A first line that may be a header or a row.
@@ -48,45 +92,30 @@ impl DoubtfulHeader {
 }
 
 impl TextDoubts {
-    /// Returns the typed columns that must be read as text, because the statement does nothing but parse them.
-    pub fn settle(&mut self, uses: &ColumnUses) -> Vec<String> {
-        self.columns.retain(|(name, doubt)| {
-            let harmless: &[ColumnUse] = match doubt.kind {
-                DoubtKind::Ambiguous => &[],
-                DoubtKind::Nonstandard => &[Parsed],
-                DoubtKind::Unreadable => &[Parsed, Cast],
-                DoubtKind::Nested => &[Parsed, Cast, Returned],
-            };
-            uses.of(name).iter().any(|kind| !harmless.contains(kind))
-        });
-        self.rewritten_columns.extract_if(.., |name| uses.of(name).into_iter().eq([Parsed])).collect()
+    /// Returns the typed columns that must be read as text, because the statement parses them and needs no other type.
+    pub fn take_parsed(&mut self, uses: &ColumnUses) -> Vec<String> {
+        let is_parsed = |name: &String| {
+            // The type of a struct does not follow that of a field.
+            let is_alone = name.rsplit_once('.').is_none_or(|(parent, _)| uses.of(parent).is_empty());
+            is_alone && uses.of(name).contains(&Parsed) && !DoubtKind::Nonstandard.matters_for(&uses.of(name))
+        };
+        let has_text = |doubt: &Doubt| matches!(doubt.kind, DoubtKind::Rewritten | DoubtKind::Respelled);
+        let parsed = self.columns.iter_mut().filter(|(name, doubt)| has_text(doubt) && is_parsed(name));
+        let take = |(name, doubt): &mut (String, Doubt)| {
+            doubt.kind = DoubtKind::Misleading;
+            name.clone()
+        };
+        parsed.map(take).collect()
     }
 
-    pub fn doubt_conversions(&mut self, uses: &ColumnUses) {
-        let mut doubt = |names: &[String], harmful: &[ColumnUse], problem: &str| {
-            for name in names.iter().filter(|name| uses.of(name).iter().any(|it| harmful.contains(it))) {
-                let message = format!(
-                    "column \"{name}\" {problem}. To read it as it is written, give PATH#types={name}:VARCHAR, or else \
-                     state its type there"
-                );
-                self.columns.push((name.clone(), Doubt { kind: DoubtKind::Ambiguous, message }));
-            }
+    pub fn settle(&mut self, uses: &ColumnUses) {
+        // A use of an array does not say which fields of its elements it needs.
+        let is_unnamed_field = |name: &str| {
+            let field = name.rsplit_once(".element.").and_then(|(_, field)| field.rsplit('.').next());
+            field.is_some_and(|it| it != "element" && !uses.named.contains(&it.to_lowercase()))
         };
-        doubt(
-            &self.rewritten_columns,
-            &[Printed, Parsed],
-            "has numbers or dates, but the query uses it as text",
-        );
-        doubt(
-            &self.quoted_numbers,
-            &[ComparedWithCode, BesideText],
-            "has numbers in quotes, but the query matches it with strings, and different strings can be one number",
-        );
-        doubt(
-            &self.long_numbers,
-            &[ComparedWithCode, BesideText, MatchedAsFloat],
-            "has long numbers, which the query would round in order to match them with strings or doubles",
-        );
+        self.columns
+            .retain(|(name, doubt)| doubt.kind.matters_for(&uses.of(name)) && !is_unnamed_field(name));
     }
 
     pub fn settle_named_headers(&mut self, uses: &ColumnUses) {

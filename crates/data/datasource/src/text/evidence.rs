@@ -6,7 +6,7 @@ use tidewater_types::{Notation, ValueOptions};
 use super::json::nested::NestedEvidence;
 use super::notation::{NULL_MARKERS, is_missing, standardize};
 use super::shape::Shape;
-use super::spellings::Spellings;
+use super::spellings::{Fractions, Spellings};
 use super::types::TypeEvidence;
 use super::values;
 use crate::merge::ColumnType;
@@ -80,8 +80,9 @@ pub(super) struct ColumnEvidence {
     /// Whether even the standard notation has to rewrite a value, as it does `31.01.2027`.
     pub has_rewritten_dates: bool,
     pub spellings: Spellings,
-    /// What its JSON arrays and objects hold, and how many of them there are.
-    pub containers: Option<Box<(NestedEvidence, usize)>>,
+    pub fractions: Fractions,
+    /// What its JSON arrays and objects hold.
+    pub containers: Option<Box<NestedEvidence>>,
     /// Whether a fraction ends in a zero, as `1.200` does.
     has_padded_fractions: bool,
     /// Whether it has a number without a fraction, other than the zero that many programs write bare.
@@ -102,31 +103,30 @@ pub(super) struct ColumnEvidence {
 impl ColumnEvidence {
     pub fn observe(&mut self, field: &[u8], syntax: Syntax, row: usize, sampling: &Sampling) {
         let Sampling { rows, options, .. } = sampling;
-        let is_late = row >= *rows && self.values() > 0;
-        if is_late && !self.may_change() {
-            return;
-        }
         let text = str::from_utf8(field).unwrap_or("\u{FFFD}").trim_ascii();
-        if is_late && self.count(Shape::Digits) >= MIN_ROWS_PER_FILE && values::integer(text).is_some() {
-            return;
-        }
         self.has_fields = true;
         if is_missing(text, options) {
             let marker = NULL_MARKERS.iter().position(|it| *it == text).filter(|_| options.null.is_none());
             self.null_markers |= marker.map_or(0, |bit| 1 << bit);
             return;
         }
-        self.has_bare_values |= syntax == Syntax::Bare;
         if syntax == Syntax::JsonContainer
             && let Ok(value) = serde_json::from_str(text)
         {
-            let (nested, count) = &mut **self.containers.get_or_insert_default();
-            nested.observe(value, 0);
-            *count += 1;
+            return self.containers.get_or_insert_default().observe(value, 0, row, sampling);
         }
+        let is_another_integer =
+            || self.count(Shape::Digits) >= MIN_ROWS_PER_FILE && values::integer(text).is_some();
+        if row >= *rows && (!self.may_change() || is_another_integer()) {
+            return;
+        }
+        self.has_bare_values |= syntax == Syntax::Bare;
         let shape = Shape::of(text);
         self.shapes[shape as usize] += 1;
         self.spellings.observe(text, shape, options.date_format.as_deref());
+        if shape == Shape::Fraction && !text.contains(['e', 'E']) {
+            self.fractions.observe(text);
+        }
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
         self.has_whole_numbers |= shape == Shape::Digits && text != "0";
         self.triples += usize::from(
@@ -147,9 +147,7 @@ impl ColumnEvidence {
 
     /// Whether later rows are likely to give it another type, or to settle its notation.
     fn may_change(&self) -> bool {
-        self.first_misfit.is_none() && self.common.may_be_bigint()
-            || self.values() < MIN_ROWS_PER_FILE
-            || self.containers.is_some()
+        self.first_misfit.is_none() && self.common.may_be_bigint() || self.values() < MIN_ROWS_PER_FILE
     }
 
     fn observe_readings(&mut self, text: &str, shape: Shape, row: usize, date_format: Option<&str>) {
@@ -189,10 +187,20 @@ impl ColumnEvidence {
         self.depths.is_some_and(|(least, greatest)| least != greatest)
     }
 
+    /// Whether its name has only stood for a key of a nested object.
+    pub fn is_field(&self) -> bool {
+        self.depths.is_some_and(|(least, _)| least > 0)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.values() == 0 && self.containers.is_none()
+    }
+
     /// Says which file the values have come from.
     pub fn set_file(&mut self, file: &str) {
         let examples = [&mut self.first_word, &mut self.first_misfit, &mut self.first_ambiguous];
         examples.into_iter().flatten().for_each(|example| example.file = file.into());
+        self.containers.iter_mut().for_each(|nested| nested.set_file(file));
     }
 
     pub fn add(&mut self, other: &Self) {
@@ -201,11 +209,8 @@ impl ColumnEvidence {
         self.shapes.iter_mut().zip(other.shapes).for_each(|(own, other)| *own += other);
         self.null_markers |= other.null_markers;
         self.has_bare_values |= other.has_bare_values;
-        if let Some(theirs) = &other.containers {
-            let (nested, count) = &mut **self.containers.get_or_insert_default();
-            nested.add(&theirs.0);
-            *count += theirs.1;
-        }
+        other.containers.iter().for_each(|theirs| self.containers.get_or_insert_default().add(theirs));
+        self.fractions.add(&other.fractions);
         self.has_padded_fractions |= other.has_padded_fractions;
         self.has_whole_numbers |= other.has_whole_numbers;
         self.triples += other.triples;
@@ -239,7 +244,7 @@ impl ColumnEvidence {
         self.shapes[shape as usize]
     }
 
-    /// The number of values, without NULLs and their markers.
+    /// The number of values, without arrays, objects, NULLs and their markers.
     pub fn values(&self) -> usize {
         self.shapes.iter().sum()
     }

@@ -1,17 +1,18 @@
 //! Infers the dialect, the columns and the types of text files from a sample. This runs in the client.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use arrow::datatypes::{DataType, Field};
-use tidewater_fileio::{FileOpener, OpenFile, Result, ScanMemory};
+use arrow::datatypes::{DataType, Field, Schema};
+use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::ambiguous_name;
+use tidewater_parquet::parts::{inner_parts, is_within};
 use tidewater_types::{
     CsvOptions, Failure, InputFile, InputFormat, Notation, ReadOptions, RowPolicy, ValueOptions,
 };
 
 use super::csv::{self, CsvRows, FirstLine, StatedOptions};
-use super::doubts::{DoubtfulHeader, TextDoubts};
+use super::doubts::{DoubtKind, DoubtfulHeader, TextDoubts};
 use super::evidence::{ColumnEvidence, MIN_ROWS_PER_FILE, Sampling};
 use super::json::{self, JsonRows};
 use super::notation::is_date_format;
@@ -107,64 +108,43 @@ impl TextInference {
     ) -> Result<(Vec<Field>, ReadOptions, DeferredChecks), Failure> {
         let mut checks = DeferredChecks::default();
         let (mut columns, mut options) = self.merge_samples(files, stated, &mut checks.text, open)?;
-        let mut stated_types = vec![None; columns.len()];
-        for field in stated {
-            if let Some(position) =
-                options.find_column(columns.iter().map(|it| it.name.as_str()), field.name())
-            {
-                stated_types[position] = Some(field.data_type());
-            }
+        let stated = [stated, &inner_parts(stated)].concat();
+        let names = Vec::from_iter(columns.iter().map(|it| it.name.clone()));
+        let position_of = |name: &str| options.find_column(names.iter().map(String::as_str), name);
+        let mut stated_types = HashMap::new();
+        for field in stated.iter().rev() {
+            let name = position_of(field.name()).map_or(field.name(), |position| &names[position]);
+            stated_types.insert(name.clone(), field.data_type().clone());
         }
+        // A stated type says which fields an object has.
+        columns.retain(|MergedColumn { name, column_type, .. }| {
+            let is_around =
+                |(outer, stated): (&String, &DataType)| stated.is_nested() && is_within(name, outer);
+            !column_type.is_field() || stated_types.contains_key(name) || !stated_types.iter().any(is_around)
+        });
 
-        let unstated = columns.iter_mut().zip(&stated_types).filter(|(_, stated)| stated.is_none());
-        let untyped = Vec::from_iter(unstated.map(|it| it.0).filter(|it| it.column_type.values() == 0));
-        let names = Vec::from_iter(untyped.iter().map(|column| column.name.clone()));
-        let found = find_values(files, self.format, &options, &names, MAX_SEARCHED_BYTES, open)?;
+        let is_untyped = |it: &&mut MergedColumn<ColumnEvidence>| {
+            it.column_type.is_empty() && !stated_types.contains_key(&it.name)
+        };
+        let untyped = Vec::from_iter(columns.iter_mut().filter(is_untyped));
+        let searched = Vec::from_iter(untyped.iter().map(|column| column.name.clone()));
+        let found = find_values(files, self.format, &options, &searched, MAX_SEARCHED_BYTES, open)?;
         untyped.into_iter().zip(found).for_each(|(column, evidence)| column.column_type.add(&evidence));
 
         let mut conventions = Conventions::default();
         conventions.delimiter = (self.format == InputFormat::Csv).then_some(self.csv.delimiter);
         conventions.stated_numbers = self.stated.numbers;
-        for (column, _) in columns.iter().zip(&stated_types).filter(|it| *it.1 != Some(&DataType::Utf8)) {
+        conventions.has_date_format = options.values.date_format.is_some();
+        for column in columns.iter().filter(|it| stated_types.get(&it.name) != Some(&DataType::Utf8)) {
             conventions.learn_from(&column.column_type);
         }
-        let mut fields = Vec::new();
-        for (MergedColumn { name, column_type: evidence, .. }, stated) in
-            columns.into_iter().zip(stated_types)
-        {
-            let reading = match stated {
-                Some(stated) => {
-                    conventions.notation_for(&name, &evidence, stated).map(|it| (stated.clone(), it))
-                }
-                None => conventions.infer(&name, &evidence),
-            };
-            let (data_type, notation) = reading.unwrap_or_else(|doubt| {
-                checks.text.columns.push((name.clone(), doubt));
-                (DataType::Utf8, Notation::Standard)
-            });
-            let is_rewritten = evidence.has_rewritten_dates
-                || evidence.type_in(Notation::Standard).as_ref() != Some(&data_type);
-            if is_rewritten && stated.is_none() && data_type != DataType::Utf8 {
-                checks.text.rewritten_columns.push(name.clone());
-            }
-            if !evidence.has_bare_values && stated.is_none() && data_type.is_numeric() {
-                checks.text.quoted_numbers.push(name.clone());
-            }
-            if stated.is_none() && matches!(data_type, DataType::Decimal128(_, 0)) {
-                checks.text.long_numbers.push(name.clone());
-            }
-            if notation != Notation::Standard {
-                options.values.notations.push((name.clone(), notation));
-            }
-            if evidence.has_several_depths() {
-                checks.conflicts.push((name.clone(), Failure::data(ambiguous_name(&name))));
-            }
-            if evidence.values() == 0 && stated.is_none() {
-                checks.untyped_columns.push(name.clone());
-            }
-            fields.push(Field::new(name, data_type, true));
-        }
-        Ok((fields, options, checks))
+        let listed = columns.iter().map(|it| it.name.to_lowercase()).collect();
+        let mut typer = Typer { conventions, stated_types, listed, checks, notations: Vec::new() };
+        let field =
+            |it: &MergedColumn<_>| Field::new(&it.name, typer.type_of(&it.name, &it.column_type), true);
+        let fields = columns.iter().map(field).collect();
+        options.values.notations = typer.notations;
+        Ok((fields, options, typer.checks))
     }
 
     fn merge_samples(
@@ -225,6 +205,57 @@ impl TextInference {
     }
 }
 
+/// Gives each column a type, and each part of one by the same rules. It records what those types assume.
+struct Typer {
+    conventions: Conventions,
+    stated_types: HashMap<String, DataType>,
+    /// The names of the table's columns, in lower case.
+    listed: HashSet<String>,
+    checks: DeferredChecks,
+    notations: Vec<(String, Notation)>,
+}
+
+impl Typer {
+    fn type_of(&mut self, path: &str, evidence: &ColumnEvidence) -> DataType {
+        if evidence.has_several_depths() {
+            self.checks.conflicts.push((path.into(), Failure::data(ambiguous_name(path))));
+        }
+        let mut doubts = Vec::new();
+        let reading = if let Some(stated) = self.stated_types.get(path) {
+            self.conventions.notation_for(path, evidence, stated).map(|it| (stated.clone(), it))
+        } else if let Some(nested) = self.nested_type(path, evidence) {
+            return nested;
+        } else {
+            self.checks.untyped_columns.extend(evidence.is_empty().then(|| path.into()));
+            let inferred = self.conventions.infer(path, evidence);
+            inferred.inspect(|(data_type, _)| doubts = self.conventions.limits(path, evidence, data_type))
+        };
+        let (data_type, notation) = reading.unwrap_or_else(|mut doubt| {
+            // A copy of an array is worth more than the types of its elements.
+            if path.contains(".element") {
+                doubt.kind = DoubtKind::Nested;
+            }
+            doubts.push(doubt);
+            (DataType::Utf8, Notation::Standard)
+        });
+        self.checks.text.columns.extend(doubts.into_iter().map(|doubt| (path.into(), doubt)));
+        self.notations.extend((notation != Notation::Standard).then(|| (path.into(), notation)));
+        data_type
+    }
+
+    /// A field that the table lists as a column is typed as that column, whose type later replaces the one here.
+    fn nested_type(&mut self, path: &str, evidence: &ColumnEvidence) -> Option<DataType> {
+        evidence.containers.as_ref().filter(|_| evidence.values() == 0)?.data_type(|step, part| {
+            let path = format!("{path}.{step}");
+            if self.listed.contains(&path.to_lowercase()) {
+                DataType::Null
+            } else {
+                self.type_of(&path, part)
+            }
+        })
+    }
+}
+
 fn rows_per_file(files: &[InputFile]) -> usize {
     (INFERENCE_ROWS / files.len().max(1)).max(MIN_ROWS_PER_FILE)
 }
@@ -243,20 +274,27 @@ pub(super) fn open_rows(
     })
 }
 
-/// Searches the files to their ends for values of these columns, which had none in the sample. Fails if they are not text.
+/// Searches the files to their ends for values under these paths, which had none in the sample and lie within the `used` columns.
+/// Fails if they are not text.
 pub(crate) fn check_untyped(
     files: &[InputFile],
     format: InputFormat,
     options: &ReadOptions,
-    columns: &[&Field],
+    used: &Schema,
+    paths: &[&String],
     open: &dyn FileOpener,
 ) -> Result<(), Failure> {
+    let columns =
+        Vec::from_iter(used.fields().iter().filter(|it| paths.iter().any(|path| is_within(path, it.name()))));
     let names = Vec::from_iter(columns.iter().map(|field| field.name().clone()));
-    for (field, evidence) in columns.iter().zip(find_values(files, format, options, &names, u64::MAX, open)?)
-    {
+    let found = find_values(files, format, options, &names, u64::MAX, open)?;
+    let mut pending = Vec::from_iter(names.into_iter().zip(&found));
+    while let Some((name, evidence)) = pending.pop() {
+        let parts = evidence.containers.iter().flat_map(|nested| nested.parts());
+        pending.extend(parts.map(|(step, part)| (format!("{name}.{step}"), part)));
         let is_text = !evidence.is_typed() && !evidence.is_of_quantities();
-        if !is_text || (field.data_type().is_null() && evidence.has_fields) {
-            let name = field.name();
+        let is_retyped = columns.iter().any(|it| *it.name() == name && *it.data_type() != DataType::Utf8);
+        if paths.contains(&&name) && (!is_text || is_retyped && evidence.has_fields) {
             let of_type =
                 evidence.type_in(Notation::Standard).map_or(String::new(), |it| format!(" of type {it}"));
             return Err(Failure::invalid(format!(
@@ -268,22 +306,28 @@ pub(crate) fn check_untyped(
     Ok(())
 }
 
-/// Searches the files to their ends for columns that the sample lacks, and fails if one has a value.
-pub(crate) fn check_absent(
+/// Searches the files to their ends for columns that the sample lacks, and returns one that has a value.
+pub(crate) fn find_key(
     files: &[InputFile],
     format: InputFormat,
     options: &ReadOptions,
     names: &[String],
     open: &dyn FileOpener,
-) -> Result<(), Failure> {
-    let found = find_values(files, format, options, names, u64::MAX, open)?;
-    let Some((name, _)) = names.iter().zip(found).find(|(_, evidence)| evidence.has_fields) else {
-        return Ok(());
-    };
-    Err(Failure::invalid(format!(
-        "a subquery's table has a column \"{name}\" that the rows which its schema was taken from lack. State its type, \
-         as in PATH#types={name}:VARCHAR, or write the enclosing query's table before the name"
-    )))
+) -> Result<Option<String>, Failure> {
+    let options = ReadOptions { ignores_case: true, ..options.clone() };
+    let found = find_values(files, format, &options, names, u64::MAX, open)?;
+    Ok(names.iter().zip(found).find(|(_, evidence)| evidence.has_fields).map(|(name, _)| name.clone()))
+}
+
+/// Whether more values could change what a column, or one of its parts, is taken for.
+fn needs_more(evidence: &ColumnEvidence, wanted: usize) -> bool {
+    match &evidence.containers {
+        Some(nested) => nested.parts().any(|(_, part)| needs_more(part, 1)),
+        None => {
+            evidence.values()
+                < if evidence.first_misfit.is_some() { wanted.min(MIN_ROWS_PER_FILE) } else { wanted }
+        }
+    }
 }
 
 /// Observes columns whose first rows are all NULL. It reads each file until it has seen enough values, or has read that
@@ -301,10 +345,7 @@ fn find_values(
         return Ok(total);
     }
     let sampling = Sampling { rows: usize::MAX, bytes: 0, options: options.values.clone() };
-    let needs_more = |evidence: &ColumnEvidence| {
-        evidence.values()
-            < if evidence.first_misfit.is_some() { MIN_ROWS_PER_FILE } else { rows_per_file(files) }
-    };
+    let needs_more = |evidence: &ColumnEvidence| needs_more(evidence, rows_per_file(files));
     let search = |file: OpenFile, budget: &ScanMemory| {
         let mut budget = budget.clone();
         if max_bytes == u64::MAX {
@@ -313,9 +354,19 @@ fn find_values(
         let mut rows = open_rows(&file, 0..file.size, columns, format, options, &budget)?;
         let mut found = vec![ColumnEvidence::default(); columns.len()];
         let mut row = 0;
+        let advance = |rows: &mut Box<dyn TextRows>| match rows.advance() {
+            Err(error) if error.is_too_large() && max_bytes == u64::MAX => {
+                Err(ScanError::InvalidData(format!(
+                    "a row is too large for the memory cap under which the client searches for values of \"{0}\". State the type, \
+                     as in PATH#types={0}:VARCHAR. The workers may need more memory for that row too",
+                    columns[0]
+                )))
+            }
+            advanced => unless_too_large(advanced),
+        };
         while found.iter().any(needs_more)
             && rows.stream().position() < max_bytes / files.len() as u64
-            && unless_too_large(rows.advance())?
+            && advance(&mut rows)?
         {
             for (column, evidence) in found.iter_mut().enumerate().filter(|(_, it)| needs_more(it)) {
                 if let Some(field) = rows.field(column) {

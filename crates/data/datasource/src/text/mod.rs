@@ -34,7 +34,7 @@ use tidewater_types::{CsvOptions, InputFormat, ReadOptions, ValueOptions};
 use self::column::ColumnParser;
 pub(crate) use self::doubts::TextDoubts;
 use self::infer::open_rows;
-pub(crate) use self::infer::{TextInference, check_absent, check_untyped};
+pub(crate) use self::infer::{TextInference, check_untyped, find_key};
 use self::rows::TextRows;
 use self::stream::TextStream;
 pub(crate) use self::types::{TypeEvidence, parse_stated};

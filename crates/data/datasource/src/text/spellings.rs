@@ -1,5 +1,6 @@
 //! How a column's numbers and dates are spelled, whether or not one type holds them all.
 
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
 use tidewater_types::Notation::{American, European};
@@ -52,5 +53,36 @@ impl Spellings {
         self.has_unlikely_years |= other.has_unlikely_years;
         self.has_local_numbers.iter_mut().zip(other.has_local_numbers).for_each(|(own, other)| *own |= other);
         self.may_have_thousands_points |= other.may_have_thousands_points;
+    }
+}
+
+/// The distinct fractions of a column that has few, as a column of versions has. Each is kept without its trailing zeros,
+/// with the least and the greatest length at which it was written.
+#[derive(Clone, Default)]
+pub(super) struct Fractions(HashMap<u64, (usize, usize)>);
+
+impl Fractions {
+    const MAX_COUNT: usize = 256;
+
+    pub fn observe(&mut self, text: &str) {
+        self.note(
+            xxhash_rust::xxh3::xxh3_64(text.trim_end_matches('0').as_bytes()),
+            (text.len(), text.len()),
+        );
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&number, &lengths)| self.note(number, lengths));
+    }
+
+    fn note(&mut self, number: u64, (least, greatest): (usize, usize)) {
+        if self.0.len() <= Self::MAX_COUNT {
+            let known = self.0.entry(number).or_insert((least, greatest));
+            *known = (known.0.min(least), known.1.max(greatest));
+        }
+    }
+
+    pub fn has_two_spellings(&self) -> bool {
+        self.0.len() <= Self::MAX_COUNT && self.0.values().any(|(least, greatest)| least != greatest)
     }
 }

@@ -66,7 +66,9 @@ impl CandidateType {
             Self::Time(unit) => values::time(text, unit).is_some(),
             Self::Date => values::date(text).is_some(),
             Self::Timestamp(unit) => values::timestamp(text, unit, false, None).is_some(),
-            Self::Instant(unit) => values::timestamp(text, unit, true, None).is_some(),
+            Self::Instant(unit) => {
+                values::timestamp(text, unit, true, None).is_some() && !values::may_be_period(text)
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use std::iter;
 use arrow::array::timezone::Tz;
 use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime, string_to_time_nanoseconds};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Date32Type, Float64Type, TimeUnit};
-use chrono::Utc;
+use chrono::{TimeZone, Utc};
 
 pub(super) const MAX_DECIMAL_DIGITS: usize = DECIMAL128_MAX_PRECISION as usize;
 /// The exact decimal expansion of a double has at most this many significant digits.
@@ -213,14 +213,27 @@ pub(super) fn timestamp(text: &str, unit: TimeUnit, allows_offset: bool, local: 
         return None;
     }
     let instant = match local {
-        Some(local) => string_to_datetime(&local, text).ok()?.to_utc(),
-        None => string_to_datetime(&Utc, text).ok()?,
+        // As in a cast, a local time that the clocks repeat is the earlier instant.
+        Some(local) if zone.is_empty() => {
+            local.from_local_datetime(&string_to_datetime(&Utc, text).ok()?.naive_utc()).earliest()?.to_utc()
+        }
+        _ => string_to_datetime(&Utc, text).ok()?,
     };
     if unit == TimeUnit::Nanosecond {
         instant.timestamp_nanos_opt()
     } else {
         Some(instant.timestamp_micros())
     }
+}
+
+/// Whether what follows the minus in `2027-01-31 08:00-10:00` may be the end of a period, and not an offset. Programs that
+/// leave out the seconds write a `T` before the time, and no zone is more than 12 hours behind UTC.
+pub(super) fn may_be_period(text: &str) -> bool {
+    let Some((start, end)) = text.get(DATE_LENGTH..).and_then(|times| times.split_once('-')) else {
+        return false;
+    };
+    let has_minutes_only = |time: &str| time.matches(':').count() == 1;
+    end.contains(':') && (start.starts_with(' ') && has_minutes_only(start) || end > "12:00")
 }
 
 /// Whether the unit can hold the seconds of `hh:mm:ss.fff`. No unit holds a leap second.

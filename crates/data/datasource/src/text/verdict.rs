@@ -6,28 +6,11 @@
 use arrow::datatypes::DataType;
 use tidewater_types::Notation::{self, American, European, Standard};
 
+use super::doubts::{Doubt, DoubtKind};
 use super::evidence::ColumnEvidence;
 use super::notation::NULL_MARKERS;
 use super::shape::Shape;
 use super::spellings::Spellings;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum DoubtKind {
-    /// Numbers or dates that are not all readable. A statement that converts the text itself may have it.
-    Unreadable,
-    /// As `Unreadable`, but a cast would misread the values that are readable, because it knows only the standard notation.
-    Nonstandard,
-    /// A cast would guess at the meaning too, so only an option settles it.
-    Ambiguous,
-    /// JSON arrays or objects of no one type. Their text may be copied or converted, but says little when it is compared.
-    Nested,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Doubt {
-    pub kind: DoubtKind,
-    pub message: String,
-}
 
 /// How a table writes its values.
 #[derive(Clone, Debug, Default)]
@@ -36,6 +19,7 @@ pub(super) struct Conventions {
     pub delimiter: Option<u8>,
     /// The notation of numbers, if an option gives it.
     pub stated_numbers: Option<Notation>,
+    pub has_date_format: bool,
     /// The notations that some column of numbers, or of dates, can only be read in.
     numbers: Vec<Notation>,
     dates: Vec<Notation>,
@@ -72,10 +56,7 @@ impl Conventions {
                 "column \"{name}\" {problem}. To read it as text, give PATH#types={name}:VARCHAR"
             ),
         };
-        if let Some((nested, count)) = column.containers.as_deref() {
-            if *count == column.values() && nested.data_type().is_nested() {
-                return Ok((nested.data_type(), Standard));
-            }
+        if column.containers.is_some() {
             let problem =
                 "has JSON arrays or objects of no one type, which a query can return but cannot compute with";
             return Err(doubt(DoubtKind::Nested, problem.into()));
@@ -108,6 +89,49 @@ impl Conventions {
             )),
             None => Ok((DataType::Utf8, Standard)),
         }
+    }
+
+    /// Returns what a statement must not do with a column that [`Self::infer`] has given this type.
+    pub fn limits(&self, name: &str, column: &ColumnEvidence, data_type: &DataType) -> Vec<Doubt> {
+        let is_text = *data_type == DataType::Utf8;
+        let is_rewritten = column.has_rewritten_dates || column.type_in(Standard).as_ref() != Some(data_type);
+        let has_stated_notation = self.stated_numbers.is_some() || self.has_date_format;
+        let limits = [
+            (
+                is_text
+                    && self.is_nonstandard(column)
+                    && (has_stated_notation || column.spellings.may_have_thousands_points),
+                DoubtKind::Misleading,
+                "has words beside numbers or dates in a local notation, which a cast would misread",
+            ),
+            (
+                !is_text && is_rewritten,
+                DoubtKind::Rewritten,
+                "has numbers or dates, but the query uses it as text",
+            ),
+            (
+                data_type.is_numeric() && !column.has_bare_values,
+                DoubtKind::Quoted,
+                "has numbers in quotes, but the query matches it with strings, and different strings can be one number",
+            ),
+            (
+                matches!(data_type, DataType::Decimal128(_, 0)),
+                DoubtKind::Long,
+                "has long numbers, which the query would round in order to match them with strings or doubles",
+            ),
+            (
+                data_type.is_numeric() && self.delimiter.is_some() && column.fractions.has_two_spellings(),
+                DoubtKind::Respelled,
+                "writes one number in two ways, as the versions 1.1 and 1.10 do",
+            ),
+        ];
+        let doubt = |(_, kind, problem)| Doubt {
+            kind,
+            message: format!(
+                "column \"{name}\" {problem}. To read it as it is written, give PATH#types={name}:VARCHAR, or else state its type there"
+            ),
+        };
+        limits.into_iter().filter(|it| it.0).map(doubt).collect()
     }
 
     /// Returns the notation of a column whose type is stated.
@@ -216,7 +240,7 @@ fn describe_misfit(column: &ColumnEvidence) -> String {
         "Correct it, or say how the column is written with the option types, decimal or date_format";
     match (&column.first_word, &column.first_misfit) {
         (Some(word), _) if word.value.parse::<f64>().is_err() => format!(
-            "has numbers or dates, but also {word}. Correct it, or give PATH#null={} if it means NULL",
+            "has numbers or dates, but also {word}. Correct it, or give PATH#null={} if it is the only field that means NULL",
             word.value.replace('%', "%25").replace('&', "%26")
         ),
         (_, Some(misfit)) => {

@@ -258,9 +258,12 @@ fn two_spellings_in_one_file_affect_no_other_column() {
     check_table(&at("*.parquet#schema_files=1"), &["n Int64: 0|1", "x Int64: 5|NULL", "X Int64: 6|7"]);
 
     fs::write(at("a.json"), r#"{"n": 0}"#).unwrap();
-    fs::write(at("b.json"), [r#"{"n": 1, "N": 9}"#, r#"{"N": 9, "n": 2}"#, r#"{"N": 3}"#].join("\n"))
-        .unwrap();
-    check_table(&at("*.json#schema_files=1"), &["n Int64: 0|1|2|3"]);
+    fs::write(at("b.json"), [r#"{"n": 1, "n": 2}"#, r#"{"N": 3}"#].join("\n")).unwrap();
+    check_table(&at("*.json#schema_files=1"), &["n Int64: 0|2|3"]);
+    for both in [r#"{"n": 1, "N": 9}"#, r#"{"N": 9, "n": 2}"#] {
+        fs::write(at("b.json"), both).unwrap();
+        check_refused(&at("*.json#schema_files=1"), &["b.json", "has both", "schema_files=all"]);
+    }
 }
 
 #[test]

@@ -72,6 +72,8 @@ pub const UNPACK_INTERVAL: Kernel = Kernel::of_arrays(
     tuple::unpack_interval,
 );
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
+pub const REJECT_ROUNDED: Kernel =
+    Kernel::of_arrays("reject_rounded", 1, |_| DataType::Float64, text::reject_rounded);
 const ASSERT_TRUE: Kernel = Kernel::of_arrays("assert_true", 2, |_| DataType::Boolean, text::assert_true);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
 const SPLIT_PART: Kernel = Kernel::of_arrays("split_part", 3, |_| DataType::Utf8, text::split_part);
@@ -126,6 +128,7 @@ const ALL: &[Kernel] = &[
     PACK_INTERVAL,
     UNPACK_INTERVAL,
     REJECT_UUID,
+    REJECT_ROUNDED,
     DECIMAL_ADD,
     DECIMAL_SUBTRACT,
     DECIMAL_MULTIPLY,

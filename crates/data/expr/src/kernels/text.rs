@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringBuilder};
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion_common::{Result, exec_err};
 
 use super::convert;
@@ -21,6 +21,19 @@ pub fn reject_uuid(operands: &[ArrayRef]) -> Result<ArrayRef> {
         Some(uuid) => exec_err!(
             "a binary value that may be a UUID is compared with text. For that UUID, write X'{uuid:032x}'. Convert a \
              text column with decode(replace(x, '-', ''), 'hex'), or use CAST(x AS BINARY) to compare its bytes"
+        ),
+        None => Ok(values),
+    }
+}
+
+/// Passes on whole numbers that have become doubles in order to be matched with text, and fails on one that several could have become.
+pub fn reject_rounded(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    const FIRST_INEXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+    let values = convert(&operands[0], &DataType::Float64)?;
+    match values.as_primitive::<Float64Type>().iter().flatten().find(|it| it.abs() >= FIRST_INEXACT) {
+        Some(value) => exec_err!(
+            "a whole number of about {value:e} is matched with text as a DOUBLE, so different ids could be equal. Cast the \
+             number to VARCHAR, or the text to DECIMAL(38,0)"
         ),
         None => Ok(values),
     }

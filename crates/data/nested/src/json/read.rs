@@ -1,5 +1,6 @@
 //! Parses JSON values as a nested type, one level at a time.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StructArray};
@@ -41,10 +42,13 @@ impl JsonReader<'_> {
         for (row, value) in values.iter().enumerate() {
             let Some(members) = value.and_then(members) else { continue };
             are_valid[row] = true;
-            for (key, value) in members {
+            let has_key =
+                |name: &str| members.iter().any(|it| text_of(it.0).ok().flatten().as_deref() == Some(name));
+            for &(key, value) in &members {
                 let key = text_of(key).ok().flatten().unwrap_or_default();
-                let in_any_case =
-                    || fields.iter().position(|it| self.is_strict && it.name().eq_ignore_ascii_case(&key));
+                let is_respelled =
+                    |name: &str| self.is_strict && name.eq_ignore_ascii_case(&key) && !has_key(name);
+                let in_any_case = || fields.iter().position(|it| is_respelled(it.name()));
                 match fields.iter().position(|field| *field.name() == key).or_else(in_any_case) {
                     Some(field) => parts[field][row] = Some(value),
                     None if self.is_strict && value.get() != "null" => return Err(Misfit(row)),
@@ -66,7 +70,12 @@ impl JsonReader<'_> {
         let mut offsets = vec![0];
         let mut add = |value: &Option<_>| {
             let is_valid = match &mut parts[..] {
-                [keys, values] => value.and_then(members).map(|members| {
+                [keys, values] => value.and_then(members).map(|mut members| {
+                    // A key that is repeated has its last value.
+                    let mut seen = HashSet::new();
+                    members.reverse();
+                    members.retain(|(key, _)| !self.is_strict || seen.insert(text_of(key).ok().flatten()));
+                    members.reverse();
                     keys.extend(members.iter().map(|member| Some(member.0)));
                     values.extend(members.iter().map(|member| Some(member.1)));
                 }),

@@ -3,12 +3,13 @@
 //! Parquet has no type for a duration, a `CHAR(n)` or a collation. Arrow and Spark store a plain INT64 or string, and
 //! record their own schema after all row groups, so this takes a pass over the whole footer.
 
-use arrow::datatypes::{DataType, Fields, TimeUnit};
+use arrow::datatypes::{DataType, Field, TimeUnit};
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, parquet_to_arrow_schema};
 use parquet::file::metadata::{KeyValue, ParquetMetaDataReader};
 use tidewater_fileio::{ByteStream, RangeReader, Result, ScanMemory, corrupt};
 
 use super::thrift::{FieldType, ThriftReader, short_bytes};
+use crate::parts::child_paths;
 
 /// What Arrow's Rust library, and so our writer, calls the root of every schema.
 const ARROW_SCHEMA_ROOT: &str = "arrow_schema";
@@ -21,7 +22,7 @@ const ARROW_SCHEMA_COPIES: usize = 3;
 
 #[derive(Default, PartialEq)]
 pub struct Annotations {
-    /// The columns and the fields of structs that hold durations.
+    /// The paths of the columns, and of the parts of columns, that hold durations.
     pub durations: Vec<(String, TimeUnit)>,
     /// Whether [`crate::ResultWriter`] may have written those.
     pub(super) is_from_arrow_rs: bool,
@@ -42,8 +43,12 @@ pub fn digits_of(unit: TimeUnit) -> u8 {
 }
 
 impl Annotations {
-    /// `footer` is positioned just after `encoded_schema`.
-    pub(super) fn read(encoded_schema: &[u8], footer: &mut RangeReader, budget: &ScanMemory) -> Result<Self> {
+    /// `footer` is positioned just after its schema. Without `encoded_schema`, what Arrow has recorded is skipped.
+    pub(super) fn read(
+        encoded_schema: Option<&[u8]>,
+        footer: &mut RangeReader,
+        budget: &ScanMemory,
+    ) -> Result<Self> {
         let mut found = Self::default();
         let entries = if skip_to_metadata(footer)? { footer.list()?.0 } else { 0 };
         for _ in 0..entries {
@@ -56,7 +61,10 @@ impl Annotations {
                     found.spark_schema.clear();
                     reader.append_to(&mut found.spark_schema, length)
                 }
-                (2, FieldType::BINARY) if key.as_deref() == Some(ARROW_SCHEMA_META_KEY.as_bytes()) => {
+                (2, FieldType::BINARY)
+                    if key.as_deref() == Some(ARROW_SCHEMA_META_KEY.as_bytes())
+                        && let Some(encoded_schema) = encoded_schema =>
+                {
                     let length = reader.varint()? as u32 as usize;
                     let _reserved = budget.reserve(ARROW_SCHEMA_COPIES * length, "an Arrow schema")?;
                     let mut text = Vec::new();
@@ -79,22 +87,21 @@ impl Annotations {
         let entry = KeyValue::new(ARROW_SCHEMA_META_KEY.into(), String::from_utf8(text).ok());
         // An Arrow schema that does not fit the file is ignored, as most readers ignore any.
         if let Ok(arrow) = parquet_to_arrow_schema(&schema, Some(&vec![entry])) {
-            self.add_durations(arrow.fields(), "");
+            arrow.fields().iter().for_each(|field| self.add_durations(field.name().clone(), field));
         }
         Ok(())
     }
 
-    fn add_durations(&mut self, fields: &Fields, prefix: &str) {
-        for field in fields {
-            match field.data_type() {
-                DataType::Duration(unit) => {
-                    let name = format!("{prefix}{}", field.name());
-                    self.numeric_durations.extend(crate::StoredAs::is_marked(field).then(|| name.clone()));
-                    self.durations.push((name, *unit));
-                }
-                DataType::Struct(inner) => self.add_durations(inner, &format!("{prefix}{}.", field.name())),
-                _ => {}
+    fn add_durations(&mut self, path: String, field: &Field) {
+        match field.data_type() {
+            DataType::Duration(unit) => {
+                self.numeric_durations.extend(crate::StoredAs::is_marked(field).then(|| path.clone()));
+                self.durations.push((path, *unit));
             }
+            DataType::LargeList(element) | DataType::FixedSizeList(element, _) => {
+                self.add_durations(format!("{path}.element"), element)
+            }
+            other => child_paths(&path, other).for_each(|(path, child)| self.add_durations(path, child)),
         }
     }
 }

@@ -144,8 +144,13 @@ impl Footer {
         Ok(reliable.map(|(name, _)| name).collect())
     }
 
+    /// Returns Spark's schema in JSON, or nothing.
+    pub fn into_spark_schema(mut self, budget: &ScanMemory) -> Result<Vec<u8>> {
+        Ok(Annotations::read(None, &mut self.reader, budget)?.spark_schema)
+    }
+
     pub(super) fn into_annotations(mut self, budget: &ScanMemory) -> Result<Annotations> {
-        Annotations::read(&self.encoded_schema, &mut self.reader, budget)
+        Annotations::read(Some(&self.encoded_schema), &mut self.reader, budget)
     }
 
     /// Selects the row groups whose midpoint lies in `slice`, so that each row group belongs to exactly one slice.

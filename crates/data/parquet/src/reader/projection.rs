@@ -15,6 +15,7 @@ use super::footer::{Footer, RowGroupSelection};
 use super::nested::Shape;
 use super::schema::{FileColumn, LeafColumn};
 use super::statistics::Statistics;
+use crate::parts::is_within;
 use crate::types::{ambiguous_name, stored_type};
 use crate::widening::{common_type, convert};
 
@@ -46,11 +47,14 @@ pub(super) fn project(
     pruning: Option<FilePruningFn>,
     budget: &ScanMemory,
 ) -> Result<(Vec<ProjectedField>, RowGroupSelection)> {
-    let annotations =
-        match options.duration_units.iter().any(|(name, _)| wanted.fields().find(name).is_some()) {
-            true => Footer::read(file, budget)?.into_annotations(budget)?,
-            false => Annotations::default(),
-        };
+    let annotations = match options
+        .duration_units
+        .iter()
+        .any(|(path, _)| wanted.fields().iter().any(|it| is_within(path, it.name())))
+    {
+        true => Footer::read(file, budget)?.into_annotations(budget)?,
+        false => Annotations::default(),
+    };
     let footer = Footer::read(file, budget)?;
     check_related(&footer.columns, &options.csv.column_names)?;
     check_structs(&footer.columns, wanted, options)?;

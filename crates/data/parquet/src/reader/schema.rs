@@ -6,15 +6,16 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use parquet::arrow::{PARQUET_FIELD_ID_META_KEY, parquet_to_arrow_schema};
-use parquet::basic::{ConvertedType, SortOrder, Type};
+use parquet::basic::{ConvertedType, Repetition, SortOrder, Type};
 use parquet::file::metadata::ParquetMetaDataReader;
-use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, Type as SchemaType, TypePtr};
 use tidewater_fileio::{RangeReader, Result, corrupt};
-use tidewater_nested::{children, with_children};
+use tidewater_nested::with_children;
 
 use super::calendar::Rebase;
 use super::thrift::ThriftReader;
 use crate::StoredAs;
+use crate::parts::child_paths;
 
 /// What Spark calls the root of every schema.
 pub(super) const SPARK_SCHEMA_ROOT: &str = "spark_schema";
@@ -106,13 +107,54 @@ pub(super) fn decode_schema_cached(encoded: &[u8]) -> Result<DecodedSchema> {
 /// Types come from Parquet's own schema alone, as in DuckDB, and not from any that Arrow left there.
 fn decode_schema(encoded: &[u8]) -> Result<DecodedSchema> {
     let schema = ParquetMetaDataReader::decode_schema(encoded).map_err(corrupt)?;
-    let fields = parquet_to_arrow_schema(&schema, None).map_err(corrupt)?.fields;
+    let modern = SchemaDescriptor::new(with_modern_lists(&schema.root_schema_ptr()).map_err(corrupt)?);
+    let fields = parquet_to_arrow_schema(&modern, None).map_err(corrupt)?.fields;
     let mut walk = SchemaWalk { schema: &schema, next_leaf: 0 };
     let mut columns = Vec::new();
     for field in &fields {
         walk.column(field, field.name().clone(), false, 0).list_with_fields(&mut columns);
     }
     Ok((columns.into(), schema.num_columns()))
+}
+
+/// The library misreads a two-level list whose elements are lists or maps, as Spark's `writeLegacyFormat` writes it. This adds
+/// the third level, which is required and so changes no value's levels.
+fn with_modern_lists(node: &TypePtr) -> parquet::errors::Result<TypePtr> {
+    if node.is_primitive() {
+        return Ok(node.clone());
+    }
+    let info = node.get_basic_info();
+    let group = |fields| {
+        let group = SchemaType::group_type_builder(node.name())
+            .with_fields(fields)
+            .with_id(info.has_id().then(|| info.id()));
+        group.with_converted_type(info.converted_type()).with_logical_type(info.logical_type_ref().cloned())
+    };
+    let child = |child: &TypePtr| {
+        let own = child.get_basic_info();
+        let is_collection = matches!(own.converted_type(), ConvertedType::LIST | ConvertedType::MAP);
+        let modern = with_modern_lists(child)?;
+        if info.converted_type() != ConvertedType::LIST
+            || !is_collection
+            || own.repetition() != Repetition::REPEATED
+        {
+            return Ok(modern);
+        }
+        let element = SchemaType::group_type_builder("element").with_fields(modern.get_fields().to_vec());
+        let element = element
+            .with_converted_type(own.converted_type())
+            .with_repetition(Repetition::REQUIRED)
+            .build()?;
+        let list = SchemaType::group_type_builder("list").with_fields(vec![element.into()]);
+        list.with_repetition(Repetition::REPEATED).build().map(Arc::new)
+    };
+    let fields = node.get_fields().iter().map(child).collect::<parquet::errors::Result<Vec<_>>>()?;
+    if fields.iter().zip(node.get_fields()).all(|(new, old)| Arc::ptr_eq(new, old)) {
+        return Ok(node.clone());
+    }
+    let rebuilt =
+        if info.has_repetition() { group(fields).with_repetition(info.repetition()) } else { group(fields) };
+    rebuilt.build().map(Arc::new)
 }
 
 /// Visits Arrow's fields and Parquet's leaves together, which are in the same order.
@@ -126,15 +168,9 @@ impl SchemaWalk<'_> {
     fn column(&mut self, field: &Field, name: String, is_field: bool, level: u8) -> FileColumn {
         let written = field.data_type();
         let defined_level = level + u8::from(field.is_nullable());
-        let child = |(at, child): (usize, &FieldRef)| {
-            let (part, is_repeated) = match written {
-                DataType::List(_) => ("element", true),
-                DataType::Map(..) => (["key", "value"][at], true),
-                _ => (child.name().as_str(), false),
-            };
-            self.column(child, format!("{name}.{part}"), true, defined_level + u8::from(is_repeated))
-        };
-        let children: Arc<[FileColumn]> = children(written).iter().enumerate().map(child).collect();
+        let inner_level = defined_level + u8::from(matches!(written, DataType::List(_) | DataType::Map(..)));
+        let child = |(path, child): (String, &FieldRef)| self.column(child, path, true, inner_level);
+        let children: Arc<[FileColumn]> = child_paths(&name, written).map(child).collect();
         let index = self.next_leaf;
         let leaf = self.schema.columns().get(index).filter(|_| !written.is_nested());
         self.next_leaf += usize::from(leaf.is_some());

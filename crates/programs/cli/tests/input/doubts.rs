@@ -27,7 +27,26 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
     let days = ("days.csv", "n;day;kg\n1;31.01.2027;1,5\n2;01.02.2027;2\n");
     let local_cell = ("local.csv", "n;kg\n1;1.200\n2;950\n3;#REF!\n");
     let cases = ("cases.json", "{\"city\":\"Oslo\",\"n\":1}\n{\"City\":\"Oslo\",\"N\":2}\n");
+    let versions = ("versions.csv", "n,v\n1,1.1\n2,1.10\n");
+    let nested = (
+        "nested.json",
+        r#"{"to":{"g":"9","on":"1/31/2027"},"fees":["9","100"],"items":[{"sku":"a","price":"1.5"}]}"#,
+    );
+    let exact = "1234567890123456.78";
+    let beside_empty = format!("SELECT {exact} - coalesce(sum(kg), 0) FROM t");
     for (file, sql, rows) in [
+        (holiday, &*beside_empty, &*format!("{exact}\n")),
+        (days, "SELECT day, strptime(day, '%d.%m.%Y')::DATE FROM t WHERE n = 1", "31.01.2027,2027-01-31\n"),
+        (
+            days,
+            "SELECT concat(count(day), ' ', round(sum(kg), 1), ' ', max(year(day))) FROM t",
+            "2 3.5 2027\n",
+        ),
+        (versions, "SELECT sum(v) FROM t", "2.2\n"),
+        (versions, "SELECT max(split_part(v, '.', 2)) FROM t", "10\n"),
+        (nested, "SELECT s.g + 1, s.on FROM (SELECT \"to\" AS s FROM t)", "10,2027-01-31\n"),
+        (nested, "SELECT max(fee) FROM t, UNNEST(fees) AS u(fee)", "100\n"),
+        (nested, "SELECT item.sku FROM t, UNNEST(items) AS u(item)", "a\n"),
         (cases, "SELECT city, sum(n) FROM t GROUP BY city", "Oslo,3\n"),
         (ids, "SELECT count(*) FROM t JOIN (VALUES ('0123')) v(s) ON id = CAST(s AS BIGINT)", "1\n"),
         (long, "SELECT n FROM t WHERE id = 9400111899223344556608", "2\n"),
@@ -52,6 +71,27 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         assert_eq!(query(&cluster, file, sql).succeeded().stdout.split_once('\n').unwrap().1, rows, "{sql}");
     }
     for (file, sql, message) in [
+        (long, "SELECT s = greatest(id, id) FROM t, (VALUES ('1')) v(s)", "types=id:VARCHAR"),
+        (long, "SELECT array_contains(list(id), min(s)) FROM t, (VALUES ('1')) v(s)", "types=id:VARCHAR"),
+        (
+            ids,
+            "SELECT s = first_value(id) OVER (ORDER BY s) FROM t, (VALUES ('0123')) v(s)",
+            "types=id:VARCHAR",
+        ),
+        (days, "SELECT left(max(day), 2) FROM t", "uses it as text"),
+        (days, "SELECT left(lag(day) OVER (ORDER BY n), 2) FROM t", "uses it as text"),
+        (days, "SELECT left(first(day ORDER BY n), 2) FROM t", "uses it as text"),
+        (days, "SELECT left(mode(day), 2) FROM t", "uses it as text"),
+        (days, "SELECT left(d, 2) FROM t, UNNEST([day]) AS u(d)", "uses it as text"),
+        (days, "SELECT transform([day], d -> left(d, 2)) FROM t", "uses it as text"),
+        (days, "SELECT strptime(day, '%d.%m.%Y') FROM t ORDER BY day", "types=day:VARCHAR"),
+        (days, "SELECT kg, replace(kg, ',', '') FROM t UNION ALL SELECT 1.5, ''", "types=kg:VARCHAR"),
+        (versions, "SELECT v FROM t GROUP BY v", "types=v:VARCHAR"),
+        (
+            nested,
+            "SELECT max(item.price) FROM t, UNNEST(items) AS u(item)",
+            "types=items.element.price:DOUBLE",
+        ),
         (ids, "SELECT count(*) FROM t JOIN (VALUES ('0123')) v(s) ON id = trim(s)", "types=id:VARCHAR"),
         (long, "SELECT n FROM t WHERE id = '9400111899223344556608'", "types=id:VARCHAR"),
         (long, "SELECT s NOT IN (SELECT id FROM t) FROM (VALUES ('1')) v(s)", "types=id:VARCHAR"),

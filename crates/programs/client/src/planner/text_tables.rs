@@ -1,58 +1,87 @@
 //! Plans a statement, and holds what it does with the columns of its text files against what inference has left open.
 
+use arrow::datatypes::DataType;
 use tidewater_sql::{PlanningCatalog, StatementPlan};
 use tidewater_types::{ColumnUse, ColumnUses, Failure, InputFormat};
 
 use super::session::BoundTable;
+
+/// No other number is widened beside it.
+const NARROWEST_NUMBER: DataType = DataType::Decimal128(1, 0);
 
 pub(super) fn plan_over(
     sql: &str,
     catalog: &mut PlanningCatalog,
     inputs: &mut [BoundTable],
 ) -> Result<StatementPlan, Failure> {
+    for (input, info) in inputs.iter_mut().zip(&mut catalog.tables).filter(|it| it.0.table.may_lack_columns())
+    {
+        input.table.read_structs_whole(&tidewater_sql::starred_names(sql)?);
+        info.schema = input.table.schema.clone();
+    }
     if inputs.iter().all(|input| input.table.format == InputFormat::Parquet) {
         return StatementPlan::new(sql, catalog.clone());
     }
     let named = tidewater_sql::column_names(sql)?;
     let mut uses = vec![ColumnUses { named, ..ColumnUses::default() }; inputs.len()];
     inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.settle_headers(uses));
-    let planned = plan_with_uses(sql, catalog, inputs, &mut uses);
-    planned.map_err(|failure| with_likely_cause(failure, inputs, &uses))
+    let planned = tidewater_sql::add_written_uses(sql, catalog.clone(), &mut uses).and_then(|()| {
+        inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.read_parsed_columns_as_text(uses));
+        Trial::best(sql, catalog, inputs, &uses)
+    });
+    let all_uses = planned.as_ref().map_or(&uses, |trial| &trial.uses);
+    inputs.iter_mut().zip(all_uses).for_each(|(input, uses)| input.table.settle_doubts(uses));
+    planned.map(|trial| trial.plan).map_err(|failure| with_likely_cause(failure, inputs, &uses))
 }
 
-fn plan_with_uses(
-    sql: &str,
-    catalog: &mut PlanningCatalog,
-    inputs: &mut [BoundTable],
-    uses: &mut [ColumnUses],
-) -> Result<StatementPlan, Failure> {
-    tidewater_sql::add_written_uses(sql, catalog.clone(), uses)?;
-    inputs.iter_mut().zip(&*uses).for_each(|(input, uses)| input.table.settle_doubts(uses));
-    let mut plan_now = |inputs: &[BoundTable]| {
-        for (input, info) in inputs.iter().zip(&mut catalog.tables) {
-            info.schema = input.table.schema.clone();
+/// A plan for one choice of types for the columns that have no values.
+struct Trial {
+    plan: StatementPlan,
+    uses: Vec<ColumnUses>,
+    roundings: usize,
+}
+
+impl Trial {
+    /// A column with no values is text unless it needs another type. It then has the null type, or else the narrowest
+    /// number, if the doubles that are computed from NULL would round other values.
+    fn best(
+        sql: &str,
+        catalog: &mut PlanningCatalog,
+        inputs: &mut [BoundTable],
+        written: &[ColumnUses],
+    ) -> Result<Self, Failure> {
+        let mut try_now = |inputs: &[BoundTable]| {
+            for (input, info) in inputs.iter().zip(&mut catalog.tables) {
+                info.schema = input.table.schema.clone();
+            }
+            let plan = StatementPlan::new(sql, catalog.clone())?;
+            let mut uses = written.to_vec();
+            plan.add_implied_uses(&mut uses).map(|roundings| Self { plan, uses, roundings })
+        };
+        let retype = |inputs: &mut [BoundTable], uses: &[ColumnUses], kind: Option<ColumnUse>, from, to| {
+            inputs.iter_mut().zip(uses).fold(false, |any, (input, uses)| {
+                let is_wanted = |name: &str| kind.is_none_or(|kind| uses.of(name).contains(&kind));
+                any | input.table.retype_empty_columns(is_wanted, &from, &to)
+            })
+        };
+        let mut trial = try_now(inputs).or_else(|failure| {
+            let has_changed = retype(inputs, written, None, DataType::Utf8, DataType::Null);
+            has_changed.then(|| try_now(inputs).ok()).flatten().ok_or(failure)
+        })?;
+        while retype(inputs, &trial.uses, Some(ColumnUse::Converted), DataType::Utf8, DataType::Null) {
+            trial = try_now(inputs)?;
         }
-        StatementPlan::new(sql, catalog.clone())
-    };
-    // A column with no values is text only where it needs no other type, as it does in `sum` or beside a number.
-    let mut plan = plan_now(inputs).or_else(|failure| {
-        let has_changed =
-            inputs.iter_mut().fold(false, |any, it| any | it.table.untype_empty_columns(|_| true));
-        has_changed.then(|| plan_now(inputs).ok()).flatten().ok_or(failure)
-    })?;
-    loop {
-        let mut all_uses = uses.to_vec();
-        plan.add_implied_uses(&mut all_uses)?;
-        let mut has_changed = false;
-        for (input, uses) in inputs.iter_mut().zip(&all_uses) {
-            has_changed |=
-                input.table.untype_empty_columns(|name| uses.of(name).contains(&ColumnUse::Converted));
+        if trial.roundings > 0
+            && retype(inputs, &trial.uses, Some(ColumnUse::Floated), DataType::Null, NARROWEST_NUMBER)
+        {
+            let exact = try_now(inputs);
+            if exact.as_ref().is_ok_and(|it| it.roundings < trial.roundings) {
+                return exact;
+            }
+            retype(inputs, written, None, NARROWEST_NUMBER, DataType::Null);
+            return try_now(inputs);
         }
-        if !has_changed {
-            inputs.iter_mut().zip(&all_uses).for_each(|(input, uses)| input.table.doubt_conversions(uses));
-            return Ok(plan);
-        }
-        plan = plan_now(inputs)?;
+        Ok(trial)
     }
 }
 

@@ -105,6 +105,8 @@ impl<'a> ExprBinder<'a> {
         let mut alias = None;
         for (depth, scope) in self.scopes().enumerate() {
             if let Some(found) = scope.find_qualified(parts)? {
+                let name = dotted(&parts[..parts.len() - found.1.len()]).to_lowercase();
+                self.context.outer_names.borrow_mut().extend((depth > 0).then_some(name));
                 readings.push(Reading::of(scope, found));
                 break;
             }

@@ -14,6 +14,8 @@ use tidewater_types::{ColumnUse, ColumnUses};
 
 pub use self::names::column_names;
 
+const SUMS: [&str; 3] = ["sum", "avg", "mean"];
+
 /// The uses of a plan's columns, and which of those columns pass on the values of others.
 struct Flow<C> {
     /// Each scanned column, with its table and its name there.

@@ -3,9 +3,10 @@
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Column, Result};
 use datafusion_expr::{Distinct, Expr, LogicalPlan};
-use tidewater_types::{ColumnUse, ColumnUses};
+use tidewater_types::ColumnUse::{self, Cast, ComparedWithCode, Computed, Parsed, Returned, Summed};
+use tidewater_types::ColumnUses;
 
-use super::Flow;
+use super::{Flow, SUMS};
 use crate::context::Context;
 
 /// Whoever passes a column to one of these with a pattern, or to its `try_` form, knows what its text holds.
@@ -22,7 +23,7 @@ const PARSERS: [&str; 8] = [
 
 pub fn add_uses(context: &Context, plan: &LogicalPlan, tables: &mut [ColumnUses]) -> Result<()> {
     let mut flow = Flow::new();
-    flow.add(plan.schema().columns(), ColumnUse::Returned);
+    flow.add(plan.schema().columns(), Returned);
     plan.apply_with_subqueries(|node| flow.add_node(context, node).map(|()| TreeNodeRecursion::Continue))?;
     flow.add_to(tables);
     Ok(())
@@ -49,14 +50,12 @@ impl Flow<Column> {
                 for (expr, output) in projection.expr.iter().zip(node.schema().columns()) {
                     match as_column(expr) {
                         Some(column) => self.copy(column, output),
-                        None => self.add_expr(expr, ColumnUse::Computed)?,
+                        None => self.add_expr(expr, Computed)?,
                     }
                 }
             }
-            LogicalPlan::Distinct(Distinct::All(input)) => {
-                self.add(input.schema().columns(), ColumnUse::Computed)
-            }
-            _ => node.expressions().iter().try_for_each(|expr| self.add_expr(expr, ColumnUse::Computed))?,
+            LogicalPlan::Distinct(Distinct::All(input)) => self.add(input.schema().columns(), Computed),
+            _ => node.expressions().iter().try_for_each(|expr| self.add_expr(expr, Computed))?,
         }
         Ok(())
     }
@@ -73,7 +72,7 @@ impl Flow<Column> {
             Expr::SetComparison(test) => Some(&test.subquery),
             _ => None,
         };
-        self.add(subquery.iter().flat_map(|it| it.subquery.schema().columns()), ColumnUse::Computed);
+        self.add(subquery.iter().flat_map(|it| it.subquery.schema().columns()), Computed);
         let mut operands = Vec::new();
         expr.apply_children(|operand| {
             operands.push(operand);
@@ -85,20 +84,18 @@ impl Flow<Column> {
             _ => matches!(expr, Expr::InList(_) | Expr::Between(_)),
         };
         if is_comparison && operands.iter().any(|it| is_code(it)) {
-            self.add(operands.iter().flat_map(|it| it.column_refs()).cloned(), ColumnUse::ComparedWithCode);
+            self.add(operands.iter().flat_map(|it| it.column_refs()).cloned(), ComparedWithCode);
         }
-        let of_first = match expr {
-            Expr::Cast(_) | Expr::TryCast(_) => ColumnUse::Cast,
+        let (of_first, of_others) = match expr {
+            Expr::Cast(_) | Expr::TryCast(_) => (Cast, Computed),
             Expr::ScalarFunction(call) if PARSERS.contains(&call.name().trim_start_matches("try_")) => {
-                if operands.len() > 1 {
-                    ColumnUse::Parsed
-                } else {
-                    ColumnUse::Cast
-                }
+                (if operands.len() > 1 { Parsed } else { Cast }, Computed)
             }
-            _ => ColumnUse::Computed,
+            Expr::BinaryExpr(binary) if binary.op.is_numerical_operators() => (Summed, Summed),
+            Expr::AggregateFunction(call) if SUMS.contains(&call.func.name()) => (Summed, Computed),
+            _ => (Computed, Computed),
         };
-        let kinds = [of_first].into_iter().chain(std::iter::repeat(ColumnUse::Computed));
+        let kinds = [of_first].into_iter().chain(std::iter::repeat(of_others));
         operands.into_iter().zip(kinds).try_for_each(|(operand, kind)| self.add_expr(operand, kind))
     }
 }

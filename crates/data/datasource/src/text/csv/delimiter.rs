@@ -10,6 +10,37 @@ pub(super) fn detect_delimiter(lines: &[Vec<u8>]) -> Option<u8> {
     OTHER_DELIMITERS.into_iter().find(|&delimiter| is_delimited_by(delimiter, header, rows))
 }
 
+/// Like [`detect_delimiter`], but refuses lines that commas and another punctuation mark both explain, unless the commas are
+/// decimal marks. With a header, a query's names show whether the choice was right.
+pub(super) fn choose_delimiter(
+    lines: &[Vec<u8>],
+    has_header: bool,
+    has_decimal_commas: bool,
+) -> Result<Option<u8>> {
+    let explains = |delimiter: u8| {
+        let mut counts = lines.iter().map(|line| count_unquoted(line, delimiter));
+        counts.next().is_some_and(|first| first > 0 && counts.all(|count| count == first))
+    };
+    let detected = detect_delimiter(lines);
+    let is_in_number = |line: &[u8], at: usize| {
+        at > 0 && line[at - 1].is_ascii_digit() && line.get(at + 1).is_some_and(u8::is_ascii_digit)
+    };
+    let are_in_numbers =
+        || lines.iter().all(|line| memchr::memchr_iter(b',', line).all(|at| is_in_number(line, at)));
+    match b";|".iter().copied().find(|&it| explains(it) && explains(b',')) {
+        None => Ok(detected),
+        Some(_) if detected.is_some_and(|it| it.is_ascii_control() || it == b';' && are_in_numbers()) => {
+            Ok(detected)
+        }
+        Some(other) if has_decimal_commas => Ok(Some(other)),
+        Some(_) if has_header => Ok(detected),
+        Some(other) => Err(ScanError::WrongFormat(format!(
+            "its fields may be separated by ',' or by '{0}'. Give PATH#delimiter=, or PATH#delimiter={0}",
+            char::from(other)
+        ))),
+    }
+}
+
 /// Refuses a file that seems to have another delimiter than the one detected for the table.
 pub(super) fn check_delimiter(lines: &[Vec<u8>], delimiter: u8) -> Result<()> {
     let has_delimiter = lines.first().is_some_and(|header| count_unquoted(header, delimiter) > 0);

@@ -51,24 +51,32 @@ fn role(field: &[u8], below: &ColumnEvidence, sampling: &Sampling) -> Role {
     }
 }
 
-/// `second_line` is empty if the file has no rows.
+/// `second_line` is empty if the file has no rows. `recurs` says which fields of the line are values of their columns too.
 pub(super) fn judge(
     line: &Line,
     second_line: &Line,
     below: &[ColumnEvidence],
+    recurs: &[bool],
     sampling: &Sampling,
 ) -> FirstLine {
     let roles = Vec::from_iter(line.iter().zip(below).map(|(field, below)| role(field, below, sampling)));
     let columns = |role| Vec::from_iter((0..roles.len()).filter(|&column| roles[column] == role));
     let labels: HashSet<_> = columns(Role::Label).into_iter().map(|column| &line[column]).collect();
     let values = columns(Role::Value);
-    if labels.len() > values.len() || is_series(&values, line, second_line, !labels.is_empty()) {
+    let recurring = (0..roles.len()).filter(|&column| recurs[column] && roles[column] != Role::Value).count();
+    if labels.len() > values.len() + recurring || is_series(&values, line, second_line, !labels.is_empty()) {
         FirstLine::Header
     } else if values.is_empty() {
         FirstLine::Unknown
     } else {
         FirstLine::LikeARow
     }
+}
+
+/// Whether it has only dashes, as `sqlcmd` writes below a header.
+pub(super) fn is_underline(line: &Line) -> bool {
+    let is_dashes = |field: &Vec<u8>| !field.is_empty() && field.iter().all(|&byte| byte == b'-');
+    line.iter().all(is_dashes) && line.iter().any(|field| field.len() > 1)
 }
 
 /// Whether the numbers in these columns name them, as in `depot,2026,2027`, `depot,01,02`, `id,1,2` and pandas' `,0,1`.

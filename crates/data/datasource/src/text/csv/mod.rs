@@ -32,7 +32,7 @@ use super::stream::TextStream;
 const ESCAPED_NULL: &[u8] = b"\\N";
 
 const SEEMS_A_TOTAL: &str =
-    "it seems to hold the totals of the rows above. Give PATH#totals=skip or PATH#totals=keep";
+    "it seems to hold the totals of other rows. Give PATH#totals=skip or PATH#totals=keep";
 
 /// Returns a file's column names, and leaves `records` before the first row. An empty file has no columns.
 fn read_names(records: &mut RecordReader, options: &CsvOptions) -> Result<Vec<String>> {
@@ -82,6 +82,8 @@ pub(super) struct CsvRows {
     ends_file: bool,
     /// The start of the current row, unless it is the first of the file.
     later_row: Option<u64>,
+    /// The start of the first row, if it is a total. That is an error once a second row follows.
+    first_total: Option<u64>,
 }
 
 impl CsvRows {
@@ -144,6 +146,7 @@ impl CsvRows {
             has_rows: false,
             ends_file: true,
             later_row: None,
+            first_total: None,
         }
     }
 
@@ -163,7 +166,12 @@ impl CsvRows {
             };
         }
         let has_gaps = || (0..fields).any(|index| self.records.field(index).is_empty());
-        match (self.totals, if self.totals == RowPolicy::Keep { None } else { self.label() }) {
+        let label = match self.totals {
+            RowPolicy::Keep => None,
+            RowPolicy::Skip => self.label_anywhere(),
+            RowPolicy::Refuse => self.label(),
+        };
+        match (self.totals, label) {
             (RowPolicy::Skip, Some(Label::Qualified)) => {
                 return Err("it may be the total of a group, or a row whose name has such a word. Give \
                             PATH#totals=keep, and leave out the totals with WHERE"
@@ -206,8 +214,20 @@ impl CsvRows {
         self.stream().with_line_number(start, ScanError::InvalidData(SEEMS_A_TOTAL.into()))
     }
 
+    /// The label in a later column may well be data, so it never lets a row be skipped.
+    fn label_anywhere(&self) -> Option<Label> {
+        let fields = (0..self.records.fields).map(|index| self.records.field(index).trim_ascii());
+        let is_plain = |label| matches!(label, Label::Total | Label::Subtotal);
+        self.label().or_else(|| fields.filter_map(Label::of).any(is_plain).then_some(Label::Qualified))
+    }
+
+    /// The label in the first field that is not empty, apart from an index without a name.
     fn label(&self) -> Option<Label> {
-        let mut fields = (0..self.records.fields).map(|index| self.records.field(index).trim_ascii());
+        let mut fields =
+            (0..self.records.fields).map(|index| self.records.field(index).trim_ascii()).peekable();
+        fields.next_if(|index| {
+            self.header.first().is_some_and(Vec::is_empty) && index.iter().all(u8::is_ascii_digit)
+        });
         let first = fields.find(|field| !field.is_empty())?;
         // Most rows start with an id or a date, and need no closer look.
         let is_numeric = first[0].is_ascii_digit() && first[first.len() - 1].is_ascii_digit();
@@ -221,12 +241,20 @@ impl TextRows for CsvRows {
             let invalid =
                 |message| self.stream().with_line_number(self.records.start, ScanError::InvalidData(message));
             if self.is_row().map_err(invalid)? {
+                if let Some(start) = self.first_total {
+                    return Err(self.refuse_total(start));
+                }
+                let is_checked = self.totals == RowPolicy::Refuse && !self.has_rows;
+                self.first_total =
+                    (is_checked && self.label() == Some(Label::Total)).then_some(self.records.start);
                 self.later_row = std::mem::replace(&mut self.has_rows, true).then_some(self.records.start);
                 return Ok(true);
             }
         }
         match self.later_row {
-            Some(start) if self.ends_file && self.totals == RowPolicy::Refuse && self.label().is_some() => {
+            Some(start)
+                if self.ends_file && self.totals == RowPolicy::Refuse && self.label_anywhere().is_some() =>
+            {
                 Err(self.refuse_total(start))
             }
             _ => Ok(false),

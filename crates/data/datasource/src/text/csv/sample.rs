@@ -1,10 +1,11 @@
 //! Reads the first rows of CSV files, to find their dialect and to observe their columns.
 
 use tidewater_fileio::{OpenFile, Result, ScanError, ScanMemory};
-use tidewater_types::{CsvOptions, RowPolicy};
+use tidewater_types::{CsvOptions, Notation, RowPolicy};
 
-use super::delimiter::{check_delimiter, detect_delimiter};
+use super::delimiter::{check_delimiter, choose_delimiter, detect_delimiter};
 use super::records::{RecordReader, skip_preamble};
+use super::totals::RunningSums;
 use super::{CsvRows, StatedOptions, header, read_names, unique_names};
 use crate::text::evidence::{ColumnEvidence, Sampling, Syntax};
 use crate::text::infer::FileSample;
@@ -26,8 +27,10 @@ pub(in crate::text) fn detect_options(
     let mut stream = TextStream::open_start(file, budget)?;
     let named = skip_preamble(&mut stream, &options)?.or(is_tsv.then_some(b'\t'));
     let lines = sniff::check_csv(&mut stream)?;
-    let delimiter =
-        stated.delimiter.then_some(options.delimiter).or(named).or_else(|| detect_delimiter(&lines));
+    let delimiter = match stated.delimiter.then_some(options.delimiter).or(named) {
+        None => choose_delimiter(&lines, options.has_header, stated.numbers == Some(Notation::European))?,
+        known => known,
+    };
     options.delimiter = delimiter.unwrap_or(b',');
     options.may_be_unquoted = !stated.quote && !b",;".contains(&options.delimiter);
     let mut records = RecordReader::new(stream, &options, budget);
@@ -60,6 +63,13 @@ fn check_title(file: &OpenFile, options: &CsvOptions, budget: &ScanMemory) -> Re
             _ => break,
         }
         starts.push(records.start);
+    }
+    if lines.get(1).is_some_and(header::is_underline) {
+        return Err(ScanError::WrongFormat(
+            "its second line seems to underline the header. Give PATH#skip=2&columns=NAME,NAME to leave both out, or \
+             PATH#skip=0 if it is a row"
+                .into(),
+        ));
     }
     let Some(position) = header::find_later_header(&lines) else { return Ok(()) };
     drop(records);
@@ -98,6 +108,8 @@ pub(in crate::text) fn sample(
     let mut evidence = vec![ColumnEvidence::default(); width];
     let mut second_line = Vec::new();
     let mut last_total = None;
+    let mut sums = RunningSums::new(width);
+    let mut recurs = vec![false; width];
     let mut row = 0;
     while sampling.covers(row, reader.stream().position()) {
         if !unless_too_large(reader.advance())? {
@@ -115,15 +127,21 @@ pub(in crate::text) fn sample(
             for (column, evidence) in evidence.iter_mut().enumerate() {
                 if let Some(field) = reader.field(column) {
                     evidence.observe(field, Syntax::Bare, row, sampling);
+                    recurs[column] |= reader.header.get(column).is_some_and(|name| name == field);
                 }
             }
-            last_total = reader.label().map(|_| reader.row_start());
+            if !stated.totals
+                && sums.is_total((0..width).map(|column| reader.records.field(column).trim_ascii()))
+            {
+                return Err(reader.refuse_total(reader.row_start()));
+            }
+            last_total = reader.label_anywhere().map(|_| reader.row_start());
         }
         row += 1;
     }
     let header = (width > 0 && options.has_header && !stated.header).then(|| {
         let given = reader.header.iter().map(|it| String::from_utf8_lossy(it.trim_ascii()).to_lowercase());
-        let verdict = header::judge(&reader.header, &second_line, &evidence, sampling);
+        let verdict = header::judge(&reader.header, &second_line, &evidence, &recurs, sampling);
         (given.filter(|name| !name.is_empty()).collect(), verdict)
     });
     let empty_rows = if width <= 1 { RowPolicy::Keep } else { RowPolicy::Refuse };

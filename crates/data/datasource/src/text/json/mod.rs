@@ -184,12 +184,16 @@ impl JsonRows {
                 if earlier_depth.is_some_and(|earlier| earlier != depth) {
                     problem = Some(ambiguous_name(name));
                 }
-                // If a line has several spellings, the exact one wins, and otherwise the first.
-                let spelling = &mut self.spellings[column];
-                if wanted.name != name
-                    && (!wanted.ignores_case || earlier_depth.is_some() && spelling != name)
-                {
+                if wanted.name != name && !wanted.ignores_case {
                     continue;
+                }
+                let spelling = &mut self.spellings[column];
+                let earlier = if spelling.is_empty() { &wanted.name } else { &*spelling };
+                if earlier_depth == Some(depth) && earlier != name {
+                    problem = Some(format!(
+                        "it has both \"{earlier}\" and \"{name}\", which the sampled rows made one column. Give \
+                         PATH#sample_rows=all&schema_files=all"
+                    ));
                 }
                 spelling.clear();
                 if wanted.name != name {
@@ -201,6 +205,12 @@ impl JsonRows {
                         self.bytes.extend_from_slice(text.as_bytes());
                         (self.bytes.len() - text.len()..self.bytes.len(), syntax_of(value))
                     });
+            }
+            if key.has_wanted_fields && hides_objects(value) {
+                problem = Some(format!(
+                    "\"{name}\" is not an object here, but has objects inside it, so their fields cannot be read as columns. \
+                     Give PATH#types={name}:VARCHAR to read it as JSON text"
+                ));
             }
             if key.has_wanted_fields && depth == MAX_DEPTH {
                 problem =
@@ -286,6 +296,13 @@ impl TextRows for JsonRows {
 fn fold_case(name: &str) -> Cow<'_, str> {
     let may_change = |byte: u8| byte.is_ascii_uppercase() || !byte.is_ascii();
     if name.bytes().any(may_change) { name.to_lowercase().into() } else { name.into() }
+}
+
+/// Whether it is an array of objects, or JSON in a string.
+fn hides_objects(value: &RawValue) -> bool {
+    let text = value.get();
+    text.strip_prefix('"').map_or(text.starts_with('['), |it| it.trim_start().starts_with(['{', '[']))
+        && text.contains('{')
 }
 
 fn syntax_of(value: &RawValue) -> Syntax {

@@ -1,52 +1,54 @@
-//! Infers the type of a column of JSON arrays or objects.
+//! The shape of a column of JSON arrays or objects. Each of its leaves has the evidence that a column has.
+
+use std::collections::HashSet;
 
 use arrow::datatypes::DataType;
 use tidewater_nested::json::{RawValue, elements, members, text_of};
 use tidewater_nested::{MAX_DEPTH, list_of, struct_of};
 
-use super::MAX_NESTED_COLUMNS;
-use crate::text::types::TypeEvidence;
+use super::{MAX_NESTED_COLUMNS, syntax_of};
+use crate::text::evidence::{ColumnEvidence, Sampling, Syntax};
 
-/// What the sampled values at one place in a column have been.
+/// What the sampled arrays and objects at one place in a column have held.
 #[derive(Clone, Default)]
 pub(in crate::text) struct NestedEvidence {
-    elements: Option<Box<Self>>,
-    fields: Option<Vec<(String, Self)>>,
-    scalars: TypeEvidence,
-    has_strings: bool,
-    has_bare_values: bool,
+    elements: Option<ColumnEvidence>,
+    fields: Option<Vec<(String, ColumnEvidence)>>,
 }
 
 impl NestedEvidence {
-    pub fn observe(&mut self, value: &RawValue, depth: usize) {
-        if depth < MAX_DEPTH
-            && let Some(elements) = elements(value)
-        {
+    pub fn observe(&mut self, value: &RawValue, depth: usize, row: usize, sampling: &Sampling) {
+        let observe = |part: &mut ColumnEvidence, value: &RawValue| match syntax_of(value) {
+            Syntax::JsonContainer => {
+                part.containers.get_or_insert_default().observe(value, depth + 1, row, sampling)
+            }
+            syntax => text_of(value)
+                .into_iter()
+                .flatten()
+                .for_each(|it| part.observe(it.as_bytes(), syntax, row, sampling)),
+        };
+        if depth >= MAX_DEPTH {
+            return;
+        }
+        if let Some(elements) = elements(value) {
             let own = self.elements.get_or_insert_default();
-            elements.into_iter().for_each(|element| own.observe(element, depth + 1));
-        } else if depth < MAX_DEPTH
-            && let Some(members) = members(value)
-        {
+            elements.into_iter().for_each(|element| observe(own, element));
+        } else if let Some(members) = members(value) {
             self.fields.get_or_insert_default();
             for (key, value) in members {
                 let name = text_of(key).ok().flatten().unwrap_or_default();
-                self.field(&name).into_iter().for_each(|field| field.observe(value, depth + 1));
+                self.field(&name).into_iter().for_each(|field| observe(field, value));
             }
-        } else if let Ok(Some(text)) = text_of(value) {
-            // An empty string is a value, which only text can hold.
-            self.scalars.observe(if text.is_empty() { value.get() } else { &text }.as_bytes());
-            self.has_strings |= value.get().starts_with('"');
-            self.has_bare_values |= !value.get().starts_with('"');
         }
     }
 
     /// Returns `None` once the objects have too many keys to be structs.
-    fn field(&mut self, name: &str) -> Option<&mut Self> {
+    fn field(&mut self, name: &str) -> Option<&mut ColumnEvidence> {
         let fields =
             Some(self.fields.get_or_insert_default()).filter(|fields| fields.len() <= MAX_NESTED_COLUMNS)?;
         match fields.iter().position(|(known, _)| known == name) {
             Some(known) => Some(&mut fields[known].1),
-            None => Some(&mut fields.push_mut((name.into(), Self::default())).1),
+            None => Some(&mut fields.push_mut((name.into(), ColumnEvidence::default())).1),
         }
     }
 
@@ -55,27 +57,30 @@ impl NestedEvidence {
         for (name, field) in other.fields.iter().flatten() {
             self.field(name).into_iter().for_each(|own| own.add(field));
         }
-        self.scalars.add(&other.scalars);
-        self.has_strings |= other.has_strings;
-        self.has_bare_values |= other.has_bare_values;
     }
 
-    /// A part whose values are of several kinds is text.
-    pub fn data_type(&self) -> DataType {
-        let is_struct = |fields: &[(String, Self)]| {
-            let names = std::collections::HashSet::<String>::from_iter(
-                fields.iter().map(|(name, _)| name.to_lowercase()),
-            );
+    pub fn set_file(&mut self, file: &str) {
+        let fields = self.fields.iter_mut().flatten().map(|(_, field)| field);
+        self.elements.iter_mut().chain(fields).for_each(|part| part.set_file(file));
+    }
+
+    /// Each part, with the last step of its path.
+    pub fn parts(&self) -> impl Iterator<Item = (&str, &ColumnEvidence)> {
+        let fields = self.fields.iter().flatten().map(|(name, field)| (name.as_str(), field));
+        self.elements.iter().map(|it| ("element", it)).chain(fields)
+    }
+
+    /// Returns `None` if the values are of several kinds. `type_of` gets each of the [parts](Self::parts).
+    pub fn data_type(&self, mut type_of: impl FnMut(&str, &ColumnEvidence) -> DataType) -> Option<DataType> {
+        let is_struct = |fields: &[(String, ColumnEvidence)]| {
+            let names = HashSet::<String>::from_iter(fields.iter().map(|(name, _)| name.to_lowercase()));
             names.len() == fields.len() && (1..=MAX_NESTED_COLUMNS).contains(&fields.len())
         };
-        match (&self.elements, &self.fields, self.has_strings, self.has_bare_values) {
-            (Some(elements), None, false, false) => list_of(elements.data_type()),
-            (None, Some(fields), false, false) if is_struct(fields) => {
-                struct_of(fields.iter().map(|it| (&it.0, it.1.data_type())))
-            }
-            (None, None, false, true) => self.scalars.data_type(),
-            (None, None, true, false) if self.scalars.data_type().is_temporal() => self.scalars.data_type(),
-            _ => DataType::Utf8,
+        let mut typed = self.parts().map(|(name, part)| (name, type_of(name, part)));
+        match (&self.elements, &self.fields) {
+            (Some(_), None) => typed.next().map(|(_, element)| list_of(element)),
+            (None, Some(fields)) if is_struct(fields) => Some(struct_of(typed)),
+            _ => None,
         }
     }
 }

@@ -1,0 +1,221 @@
+"""What a statement may assume about the types and the columns that a sample gives a table."""
+
+import json
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from harness import case, expect, local_cluster, main, ok, tidewater
+
+REFUSED = "refused"
+
+
+def text(folder, name, content, options=""):
+    (folder / name).write_text(content)
+    return f"--table={name.split('.')[0]}={folder / name}{options}"
+
+
+def table(folder, name, /, **columns):
+    pq.write_table(pa.table(columns), folder / f"{name}.parquet")
+    return f"--table={name}={folder / name}.parquet"
+
+
+def rows(sql, *more):
+    """The CSV lines of the last statement, REFUSED for exit 2, or the message of a job that failed."""
+    done = tidewater("run", sql, "--format", "csv", *more)
+    if done.returncode in (1, 2):
+        return REFUSED if done.returncode == 2 else done.stderr[done.stderr.find("error"):].strip()[:200]
+    return ok(done).stdout.splitlines()[1:]
+
+
+@case
+def to_date_keeps_its_pattern_when_the_column_is_also_returned(folder):
+    """`to_date(day, 'MM.dd.yyyy')` of a CSV file's 01.02.2027 is 2 January, or is refused, also beside `*`.
+
+    Bug: 916
+    """
+    t = text(folder, "t.csv", "n,day\n1,01.02.2027\n2,03.04.2027\n")
+    january = "FROM t WHERE to_date(day, 'MM.dd.yyyy') < DATE '2027-02-01'"
+    assert rows(f"SELECT n {january}", t) == ["1"]
+    kept, got = rows(f"SELECT * {january}", t), rows("SELECT to_date(day, 'MM.dd.yyyy'), * FROM t WHERE n = 1", t)
+    expect((kept == REFUSED or len(kept) == 1) and (got == REFUSED or got[0].startswith("2027-01-02")),
+           f"January has one row, and the filter kept {kept}; its date is 2027-01-02, and the row was {got}")
+
+
+@case
+def dates_of_unlikely_years_do_not_sort_as_text(folder):
+    """The latest of 31/01/2567 and 01/02/2568 (Thai years), or of dates before 1800, is right or is refused.
+
+    Bug: 919
+    """
+    def latest(year):
+        return rows("SELECT n FROM t ORDER BY day DESC LIMIT 1", text(folder, "t.csv", f"n,day\n1,31/01/{year}\n2,01/02/{year + 1}\n"))
+
+    assert latest(2024) == ["2"]
+    got = [latest(2567), latest(1750)]
+    expect(all(it in (["2"], REFUSED) for it in got), f"the latest row is 2 in both files, got {got}")
+
+
+@case
+def a_late_row_with_both_cases_of_a_key_does_not_give_one_for_the_other(folder):
+    """`sum("t")` never adds the values of the key `T`, if a row has both, although that row is outside the sample.
+
+    Bug: 920
+    """
+    events = [{"t": 0}, {"T": 0}] * 750 + [{"t": 1, "T": 100}] + [{"t": 0}] * 1500
+    t = text(folder, "e.json", "".join(json.dumps(it) + "\n" for it in events))
+    sql = 'SELECT sum("t"), sum("T") FROM e'
+    assert rows(sql, t + "#sample_rows=all") == ["1,100"]
+    got = rows(sql, t + "#sample_rows=100")
+    expect(got == ["1,100"] or isinstance(got, str), f"expected 1,100 or a failure, got {got}")
+
+
+@case
+def a_star_beside_a_parsed_column_is_not_refused(folder):
+    """`SELECT *, strptime(day, …)` and `SELECT * … WHERE TRY_CAST(kg AS INT) IS NULL` work on a CSV file, as in 0.3.0.
+
+    Bug: 922
+    """
+    days, bad = text(folder, "days.csv", "n,day\n1,31.01.2027\n"), text(folder, "bad.csv", "n,kg\n1,9\n2,25\n3,#REF!\n")
+    queries = "SELECT {}, strptime(day, '%d.%m.%Y') FROM days", "SELECT {} FROM bad WHERE TRY_CAST(kg AS INT) IS NULL"
+    assert all(len(rows(sql.format("n"), days, bad)) == 1 for sql in queries)
+    got = [rows(sql.format("*"), days, bad) for sql in queries]
+    expect(REFUSED not in got, f"expected a row from each, got {got}")
+
+
+@case
+def long_ids_match_only_themselves_after_an_aggregate_or_a_window(folder):
+    """`DELETE … WHERE id IN (SELECT max(id) FROM gone GROUP BY customer)` removes only the listed parcel.
+
+    Bug: 924
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        def left(prefix):
+            ids = [f"{prefix}94001118992233445566{n:02}" for n in range(50)]
+            ok(tidewater("run", "CREATE OR REPLACE TABLE parcels AS SELECT * FROM p", table(folder, "p", id=ids), *cluster))
+            gone = text(folder, "gone.json", json.dumps({"customer": "a", "id": ids[7]}) + "\n")
+            done = tidewater("run", "DELETE FROM parcels WHERE id IN (SELECT max(id) FROM gone GROUP BY customer)", gone, *cluster)
+            return done.returncode, int(rows("SELECT count(*) FROM parcels", *cluster)[0])
+
+        assert left("X") == (0, 49)
+        got = left("")
+    expect(got in [(0, 49), (1, 50), (2, 50)], f"expected 49 of 50 parcels to be left, got {got[1]} with exit {got[0]}")
+
+
+@case
+def a_late_json_object_in_a_subquery_is_not_the_outer_table(folder):
+    """`DELETE FROM parcel WHERE id IN (SELECT parcel.id FROM events)` does not empty the table if only a late event has `parcel`.
+
+    Bug: 926
+    """
+    events = text(folder, "events.json", "".join(json.dumps({"n": n} | ({"parcel": {"id": 2}} if n == 1500 else {})) + "\n" for n in range(3000)))
+    with local_cluster(folder, workers=1) as cluster:
+        def left(sample):
+            ok(tidewater("run", "CREATE OR REPLACE TABLE parcel AS SELECT * FROM (VALUES (1), (2), (3)) v(id)", *cluster))
+            done = tidewater("run", "DELETE FROM parcel WHERE id IN (SELECT parcel.id FROM events)", f"{events}#sample_rows={sample}", *cluster)
+            return done.returncode, int(rows("SELECT count(*) FROM parcel", *cluster)[0])
+
+        assert left("all") == (0, 2)
+        got = left(100)
+    expect(got in [(0, 2), (1, 3), (2, 3)], f"expected 2 of 3 rows to be left, got {got[1]} with exit {got[0]}")
+
+
+@case
+def an_empty_csv_file_does_not_round_the_rows_beside_its_refunds(folder):
+    """`SELECT amount FROM sales UNION ALL SELECT -amount FROM refunds` keeps its digits on a day without refunds.
+
+    Bug: 928
+    """
+    wanted = ["1234567890123456.78"]
+    sales = table(folder, "sales", amount=pa.array([Decimal(wanted[0])], pa.decimal128(20, 2)))
+    refunds = text(folder, "refunds.csv", "id,amount\n")
+
+    def united(item, options=""):
+        groups = "GROUP BY id" if "max" in item else ""
+        return rows(f"SELECT amount FROM sales UNION ALL SELECT {item} FROM refunds {groups}", sales, refunds + options)
+
+    items = "-amount", "abs(amount)", "round(amount, 2)", "max(amount)"
+    assert all(united(it, "#types=amount:BIGINT") == wanted for it in items)
+    got = {it: united(it) for it in items}
+    expect(all(it in (wanted, REFUSED) for it in got.values()), f"expected {wanted}, got {got}")
+
+
+@case
+def try_cast_reads_a_stated_notation_in_a_column_of_mostly_words(folder):
+    """With `decimal=,&thousands=.`, TRY_CAST reads `1.200` as 1200 or is refused, also if most rows have words.
+
+    Bug: 929
+    """
+    def total(more):
+        return rows("SELECT sum(TRY_CAST(kg AS DOUBLE)) FROM t", text(folder, "t.csv", "n;kg\n1;1.200\n2;950\n" + more, "#decimal=,&thousands=."))
+
+    assert total("") == ["2150.0"]
+    got = total("3;offen\n4;offen\n5;storniert\n")
+    expect(got in (["2150.0"], REFUSED), f"expected 2150, got {got}")
+
+
+@case
+def long_ids_match_only_themselves_after_they_are_stored(folder):
+    """A DELETE by ids of 22 digits, which a table has as numbers, removes no other row of a table that has them as text.
+
+    Bug: 924
+    """
+    ids = [f"94001118992233445566{n:02}" for n in range(50)]
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("run", "CREATE TABLE parcels AS SELECT * FROM p; CREATE TABLE gone AS SELECT * FROM g",
+                     table(folder, "p", id=ids), text(folder, "g.csv", f"id\n{ids[7]}\n"), *cluster))
+        failed = tidewater("run", "DELETE FROM parcels WHERE id IN (SELECT id FROM gone)", *cluster)
+        left = rows("SELECT count(*) FROM parcels", *cluster)
+        expect(left == (["50"] if failed.returncode else ["49"]), f"exit {failed.returncode} left {left} of 50 parcels")
+        assert [rows(f"SELECT count(*) FROM gone WHERE id = '{it}'", *cluster) for it in ids[7:9]] == [["1"], ["0"]]
+        ok(tidewater("run", "DELETE FROM parcels WHERE id IN (SELECT CAST(id AS VARCHAR) FROM gone)", *cluster))
+        assert rows("SELECT count(*) FROM parcels", *cluster) == ["49"]
+
+
+@case
+def a_column_of_an_unsampled_parquet_file_is_not_the_outer_tables(folder):
+    """A subquery does not take a name from the enclosing query if a Parquet file outside the sample of footers has it.
+
+    Bug: 763
+    """
+    (folder / "events").mkdir()
+    for name in "abc":
+        table(folder / "events", name, n=[1])
+    outer, events = table(folder, "parcel", id=[1, 2, 3]), f"--table=events={folder / 'events'}#schema_files="
+    for name, column in ("id", {"id": [2]}), ("parcel.id", {"parcel": [{"id": 2}]}):
+        sql = f"SELECT count(*) FROM parcel WHERE id IN (SELECT {name} FROM events)"
+        table(folder / "events", "b", n=[1], other=[1])
+        assert rows(sql, outer, events + "2") == ["3"]
+        table(folder / "events", "b", n=[1], **column)
+        assert rows(sql, outer, events + "all") == ["1"]
+        got = rows(sql, outer, events + "2")
+        expect(got in (["1"], REFUSED), f"expected 1 parcel or a refusal for {name}, got {got}")
+
+
+@case
+def a_stated_type_of_a_parquet_field_holds_for_its_struct(folder):
+    """With `types=s.x:DOUBLE`, the field is a DOUBLE through `SELECT *` too.
+
+    Bug: 955
+    """
+    t = table(folder, "t", s=[{"x": 1}]) + "#types=s.x:DOUBLE"
+    got = [rows(f"SELECT s.x FROM {source}", t) for source in ("t", "(SELECT * FROM t)")]
+    expect(got == [["1.0"]] * 2, f"expected 1.0 twice, got {got}")
+
+
+@case
+def margins_and_underlines_are_not_rows(folder):
+    """The row `All` of pandas' margins is not added to a sum, and sqlcmd's dashes below a header are not counted.
+
+    Bug: 956
+    """
+    margins, dashes = "depot,n\nAlta,1\nOslo,2\nAll,3\n", "depot,n\n-----,-\nAlta,1\nOslo,2\n"
+    got = rows("SELECT sum(n) FROM t", text(folder, "t.csv", margins)), rows("SELECT count(depot) FROM t", text(folder, "t.csv", dashes))
+    expect(got[0] in (["3"], REFUSED) or "totals=" in got[0], f"expected the sum 3 or a refusal, got {got[0]}")
+    expect(got[1] in (["2"], REFUSED), f"expected 2 rows or a refusal, got {got[1]}")
+    assert rows("SELECT sum(n) FROM t WHERE depot <> 'All'", text(folder, "t.csv", margins, "#totals=keep")) == ["3"]
+    assert rows("SELECT sum(n) FROM t", text(folder, "t.csv", dashes, "#skip=2&columns=depot,n")) == ["3"]
+
+
+if __name__ == "__main__":
+    main()
