@@ -16,9 +16,13 @@ tables (bug 764), knew 21 functions (765), and could not see a join (761) or a u
 and the typed one what the types imply. One table in `text/doubts.rs` says which uses each doubt allows. A column that only breaks
 ties has no use, so its doubt fails nothing.
 
-A column that is only parsed is scanned as text. No result can show that type, because a column that is also returned or compared is refused.
+A column that is parsed, and otherwise only returned, is scanned as text.
 
 **A wrong guess.** The typed plan alone seemed enough. It cannot tell `CAST(s AS BIGINT) = id` from `s = id`, so lowering lists the casts that were written.
 
-**What is left.** Headers are still settled by the names in the syntax. A struct is still inferred apart from its fields (769), and the scan
-does not check all that the sample assumed (771). A value is followed through casts, CASE and grouping keys, but not through `max` or `lag`.
+**A second wrong guess.** We listed the operators that pass a value on, and a tester found `max`, `lag`, `list` and `greatest` within the hour (bug 924). A value is now followed
+wherever the result's type could hold it, except through arithmetic, sums, counts and functions of plain values. A mistake in that rule refuses a query, and hides nothing.
+No analysis of one statement can see a table that an earlier one stored, so the comparison of long ids with text has its own check.
+
+**What is left.** Headers are still settled by the names in the syntax. Parsing a column changes its type, and so the winner of a tie on it (927). Scanning its text beside its
+value would cure that, but needs a hidden column to pass through every subquery.
