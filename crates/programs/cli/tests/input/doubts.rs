@@ -72,12 +72,14 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
     }
     for (file, sql, message) in [
         (long, "SELECT s = greatest(id, id) FROM t, (VALUES ('1')) v(s)", "types=id:VARCHAR"),
-        (long, "SELECT array_contains(list(id), min(s)) FROM t, (VALUES ('1')) v(s)", "types=id:VARCHAR"),
         (
             ids,
             "SELECT s = first_value(id) OVER (ORDER BY s) FROM t, (VALUES ('0123')) v(s)",
             "types=id:VARCHAR",
         ),
+        (long, "SELECT array_contains(list(id), min(s)) FROM t, (VALUES ('1')) v(s)", "types=id:VARCHAR"),
+        (ids, "SELECT array_contains([id], s) FROM t, (VALUES ('0123')) v(s)", "types=id:VARCHAR"),
+        (ids, "SELECT array_position([s], id) FROM t, (VALUES ('0123')) v(s)", "types=id:VARCHAR"),
         (days, "SELECT left(max(day), 2) FROM t", "uses it as text"),
         (days, "SELECT left(lag(day) OVER (ORDER BY n), 2) FROM t", "uses it as text"),
         (days, "SELECT left(first(day ORDER BY n), 2) FROM t", "uses it as text"),
@@ -101,7 +103,7 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         (days, "SELECT day || '' FROM t", "uses it as text"),
         (days, "SELECT lpad(d, 3, ' ') FROM (SELECT day AS d FROM t GROUP BY day)", "uses it as text"),
         (local_cell, "SELECT sum(TRY_CAST(kg AS DOUBLE)) FROM t", "#REF!"),
-        (bad_cell, "SELECT count(*) FROM (SELECT kg FROM t INTERSECT ALL SELECT '9')", "#REF!"),
+        (bad_cell, "SELECT count(*) FROM (SELECT kg FROM t INTERSECT SELECT '9')", "#REF!"),
         (bad_cell, "SELECT '9' IN (SELECT kg FROM t)", "#REF!"),
         (bad_cell, "SELECT '9' > ALL (SELECT kg FROM t)", "#REF!"),
         (bad_cell, "SELECT count(*) FROM t JOIN t AS u USING (kg)", "#REF!"),

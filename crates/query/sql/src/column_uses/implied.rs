@@ -117,9 +117,14 @@ impl Finder<'_> {
             }
             // A lambda has columns of its own, which stand for any of the operands.
             Operation::Transform(body) => {
+                let is_text = |it: &ScalarExpr| leaves(&self.type_of(it)).iter().all(|it| it.is_string());
+                let has_text = operands.iter().any(is_text);
                 for node in scalars::nodes(body) {
                     if let ScalarExpr::Apply(Operation::Cast(to) | Operation::TryCast(to), _) = node {
                         self.add_uses_of(operands, uses_of_cast(&to.0));
+                        if has_text && to.0.is_numeric() {
+                            self.add_uses_of(operands, &[BesideText]);
+                        }
                     }
                 }
                 return;
