@@ -257,6 +257,16 @@ pub(crate) enum WorkerCommand {
     Hurry(Vec<FileId>),
     /// Fetch a replica of a file of this open job's result, or verify the one that is here.
     FetchFile(JobId, Box<StoredFile>),
+    /// Asks the worker to report those of these files of which it has no intact replica.
+    #[serde(serialize_with = "Since::<13>::variant")]
+    CheckFiles(OwnedFiles),
+}
+
+/// Some of the files that an open job or upload has stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OwnedFiles {
+    pub owner: JobId,
+    pub files: Vec<FileId>,
 }
 
 /// Tells an elastic worker what a member would read in its log.
@@ -277,6 +287,7 @@ impl WorkerCommand {
             Self::Run { task, .. } => {
                 task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes()).sum()
             }
+            Self::CheckFiles(check) => size_of_val(&check.files[..]),
             Self::PeersFound(peers) => ENTRY_BYTES * peers.len(),
             Self::JobUpdate(update) => ENTRY_BYTES * update.moved_files.len(),
             _ => 0,
@@ -359,6 +370,9 @@ pub(crate) enum WorkerEvent {
         file: FileId,
         has_succeeded: bool,
     },
+    /// Answers [`WorkerCommand::CheckFiles`], unless the worker has all the files.
+    #[serde(serialize_with = "Since::<13>::variant")]
+    FilesAbsent(OwnedFiles),
 }
 
 /// A worker's disk and memory, as last measured.

@@ -211,6 +211,12 @@ impl ResultTracker {
         lacking.for_each(|file| file.holders.push(holder));
     }
 
+    /// Records that a live worker lacks these files. [`Self::workers_changed`] must follow.
+    pub fn remove_holder(&mut self, lost: &BTreeSet<FileId>, holder: WorkerId) {
+        let files = self.files.values_mut().flatten().filter(|file| lost.contains(&file.id));
+        files.for_each(|file| file.holders.retain(|&it| it != holder));
+    }
+
     /// Fails once the remaining workers have been unable to finish the result for too long.
     pub fn check_stall(&mut self, workers: &Workers, now: Duration) -> Result<(), Failure> {
         let cause = if workers.usable().next().is_none() {

@@ -17,6 +17,7 @@ impl FormatVersion {
     pub const NEWEST: Self = Self(13);
     /// The version of release 0.2.1, for replaying the logs that it and its predecessor wrote.
     pub const V11: Self = Self(11);
+    pub const V13: Self = Self(13);
 }
 
 impl Default for FormatVersion {

@@ -48,7 +48,9 @@ use self::waiting::PendingRequests;
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
 use crate::event::CallId;
-use crate::message::{ElasticCommand, ElasticMessage, Heartbeat, SessionId, WorkerCommand, WorkerEvent};
+use crate::message::{
+    ElasticCommand, ElasticMessage, Heartbeat, OwnedFiles, SessionId, WorkerCommand, WorkerEvent,
+};
 use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 
 const SYNC_TIMEOUT: Duration = Duration::from_millis(300);
@@ -405,6 +407,12 @@ impl Leader {
                 self.jobs.copy_ended(cx, worker, job, run, has_succeeded)
             }
             WorkerEvent::RunsChecked { job, lost } => self.jobs.runs_checked(cx, worker, job, &lost),
+            WorkerEvent::FilesAbsent(OwnedFiles { owner, files }) => {
+                tracing::warn!(job = %owner, %worker, files = files.len(), "has lost replicas of a table that is being saved");
+                let absent = files.into_iter().collect();
+                self.jobs.files_absent(cx, worker, owner, &absent);
+                self.waiting.files_absent(worker, owner, &absent);
+            }
             WorkerEvent::ReplicaCheckAck(number) => self
                 .sessions
                 .get_mut(worker)

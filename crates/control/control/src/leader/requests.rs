@@ -357,7 +357,7 @@ impl RequestHandler<'_> {
             cx.catalog.check_memory_budget(manifest.files.len())?;
             return Ok(propose(cx, &next, None, Some(request.clone())));
         }
-        let call = ReplicaCheck::begin(self.sessions, &manifest.files);
+        let call = ReplicaCheck::new(id, &manifest.files);
         Ok(RequestAction::Wait(WaitFor::ReplicaCheck(call, id, Box::new(request.clone()))))
     }
 

@@ -5,10 +5,11 @@
 //! take turns, oldest first, and one step of the control plane serves only a few large ones. The driver sends their
 //! replies and reads its peers' messages before the next step.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_consensus::ReadId;
-use tidewater_types::JobId;
+use tidewater_types::{FileId, JobId, StoredFile, WorkerId};
 
 use super::requests::{RequestAction, RequestHandler, WaitFor, propose};
 use super::sessions::Sessions;
@@ -145,7 +146,9 @@ impl PendingRequests {
     }
 
     pub fn answer_overdue(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler) {
-        for (call_id, wait) in self.take(|_, deadline| cx.uptime >= deadline) {
+        let is_hopeless =
+            |wait: &WaitFor| matches!(wait, WaitFor::ReplicaCheck(check, ..) if check.has_failed());
+        for (call_id, wait) in self.take(|wait, deadline| cx.uptime >= deadline || is_hopeless(wait)) {
             match wait {
                 WaitFor::Watching(id) => {
                     let mut report = handler.jobs.report(cx, handler.sessions, id);
@@ -163,9 +166,19 @@ impl PendingRequests {
         }
     }
 
+    pub fn files_absent(&mut self, holder: WorkerId, upload: JobId, absent: &BTreeSet<FileId>) {
+        for request in &mut self.waits {
+            if let WaitFor::ReplicaCheck(check, id, publish) = &mut request.wait
+                && *id == upload
+            {
+                check.record_absence(holder, absent, files_of(publish));
+            }
+        }
+    }
+
     pub fn publish_uploads(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler) {
         let is_answered = |wait: &mut WaitFor, _| match wait {
-            WaitFor::ReplicaCheck(call, ..) => call.is_answered(handler.sessions),
+            WaitFor::ReplicaCheck(check, _, publish) => check.advance(handler.sessions, files_of(publish)),
             _ => false,
         };
         for (call_id, wait) in self.take(is_answered) {
@@ -223,6 +236,13 @@ impl PendingRequests {
             RequestAction::Busy => cx.redirect(call_id),
         }
     }
+}
+
+fn files_of(publish: &ClientRequest) -> &[StoredFile] {
+    let ClientRequest::Publish { manifest, .. } = publish else {
+        unreachable!("only a publication waits for a replica check")
+    };
+    &manifest.files
 }
 
 /// Returns the number of items that the leader visited to build a reply.

@@ -138,6 +138,12 @@ impl Worker {
                 WorkerCommand::CheckRuns(job) => {
                     cx.act(ControlAction::CheckRuns { job, runs: self.attempts.runs_of(job) })
                 }
+                WorkerCommand::CheckFiles(mut check) => {
+                    check.files.retain(|&file| !self.reconciler.has(file));
+                    if !check.files.is_empty() {
+                        self.channel.push(WorkerEvent::FilesAbsent(check));
+                    }
+                }
                 WorkerCommand::ReplicaCheck(number) => {
                     self.channel.push(WorkerEvent::ReplicaCheckAck(number))
                 }

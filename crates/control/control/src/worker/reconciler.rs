@@ -246,7 +246,7 @@ impl ReplicaReconciler {
         self.files.get(&file).map(|local| local.state)
     }
 
-    fn has(&self, file: FileId) -> bool {
+    pub(super) fn has(&self, file: FileId) -> bool {
         self.files.get(&file).is_some_and(|local| local.is_intact && local.state != ReplicaState::Deleting)
     }
 

@@ -115,6 +115,43 @@ fn an_upload_is_not_saved_on_holders_that_have_just_died() {
     assert!(matches!(cluster.publish(id, "frail", manifest), ClientReply::Refused(_)));
 }
 
+fn restart_without_files(cluster: &mut TestCluster, index: usize) {
+    cluster.crash(index);
+    cluster.machines[index].disk.files.clear();
+    cluster.restart(index);
+    cluster.run_for(SECOND);
+    cluster.wait_until_up(cluster.machines.len());
+}
+
+#[test]
+fn an_upload_is_saved_only_if_two_holders_still_have_each_file() {
+    for restored in 1..=3 {
+        let mut cluster = TestCluster::new(3);
+        let (id, manifest) = cluster.upload(600);
+        (0..restored).for_each(|index| restart_without_files(&mut cluster, 2 - index));
+        assert_eq!(cluster.publish(id, "scans", manifest) == ClientReply::Done, restored == 1);
+        assert_eq!(cluster.open("scans").is_some(), restored == 1);
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_save_a_result_on_a_holder_that_has_lost_its_files() {
+    let mut cluster = TestCluster::new(3);
+    let mut plan = plan(4, 3000, Some("totals"));
+    plan.exchanges[0].ranges = 60;
+    plan.destination.replicas = 2;
+    let job = cluster.submit(plan);
+    let restored = cluster.follower();
+    cluster.run_until(120 * SECOND, |cluster| cluster.machines[restored].disk.files.len() > 6);
+    restart_without_files(&mut cluster, restored);
+    assert!(cluster.open("totals").is_none());
+    cluster.restart(cluster.leader().unwrap());
+    cluster.machines.iter_mut().for_each(|machine| machine.fails_fetches = true);
+    cluster.finish(job);
+    let (_, table) = cluster.open("totals").unwrap();
+    assert!(table.files.iter().all(|file| cluster.replicas(file.id) >= 2));
+}
+
 #[test]
 fn a_result_is_not_saved_on_holders_that_have_just_died() {
     let mut cluster = TestCluster::new(7);

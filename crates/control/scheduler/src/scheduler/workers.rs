@@ -1,8 +1,9 @@
 //! What the leader tells a job about its workers, and what it asks about them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, ExcludedWorkerReport, Member, Slowdown, WorkerId};
+use tidewater_types::{ByteCount, ExcludedWorkerReport, FileId, Member, Slowdown, WorkerId};
 
 use super::JobScheduler;
 use crate::capacity::Weakness;
@@ -25,6 +26,14 @@ impl JobScheduler {
     /// does if the workers that the job has known are in two.
     pub fn set_needs_two_domains(&mut self, needs_two: Option<bool>, now: Duration) {
         if self.outcome.is_none() && self.result.set_needs_two_domains(needs_two) {
+            self.recompute_unreplicated_results(now);
+        }
+    }
+
+    /// Records that a live worker lacks replicas that it once stored. Files that are left with too few are recomputed.
+    pub fn replicas_lost(&mut self, holder: WorkerId, lost: &BTreeSet<FileId>, now: Duration) {
+        if self.outcome.is_none() {
+            self.result.remove_holder(lost, holder);
             self.recompute_unreplicated_results(now);
         }
     }

@@ -1,5 +1,7 @@
 //! Passes what workers report about attempts and their runs to each job's scheduler.
 
+use std::collections::BTreeSet;
+
 use tidewater_types::{AttemptId, FileId, JobId, TaskError, TaskOutput, WorkerId};
 
 use super::{JobManager, crowding};
@@ -63,6 +65,19 @@ impl JobManager {
         if let Some(job) = self.running.get_mut(&id) {
             job.update_schedule(|schedule| schedule.fetch_ended(worker, file, has_succeeded));
             // The list of holders may have changed.
+            job.replica_check = None;
+        }
+    }
+
+    pub fn files_absent(
+        &mut self,
+        cx: &ControlContext,
+        holder: WorkerId,
+        id: JobId,
+        absent: &BTreeSet<FileId>,
+    ) {
+        if let Some(job) = self.running.get_mut(&id) {
+            job.update_schedule(|schedule| schedule.replicas_lost(holder, absent, cx.uptime));
             job.replica_check = None;
         }
     }

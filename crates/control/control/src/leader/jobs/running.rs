@@ -179,10 +179,9 @@ impl RunningJob {
             return None;
         }
         if let (Ok(finished), true) = (outcome, saves(cx, id)) {
-            let replica_check = self
-                .replica_check
-                .get_or_insert_with(|| ReplicaCheck::begin(sessions, &finished.manifest.files));
-            return replica_check.is_answered(sessions).then(|| outcome.clone());
+            let files = &finished.manifest.files;
+            let replica_check = self.replica_check.get_or_insert_with(|| ReplicaCheck::new(id, files));
+            return replica_check.advance(sessions, files).then(|| outcome.clone());
         }
         Some(outcome.clone())
     }
