@@ -269,7 +269,8 @@ impl Client {
         self.change(ClientRequest::DropTable { id: JobId(rand::random()), name: name.into(), as_of }, || {
             no_table(name)
         })
-        .await
+        .await?;
+        self.confirm_save().await.map(drop)
     }
 
     pub(crate) async fn change(
