@@ -64,3 +64,12 @@ A restarted worker votes once a survey has been answered by:
 - Clocks must run at about the same rate, and a paused process must see the time that passed. This
   matters only to a vote or an entry that is in flight when a disk goes back in time.
 - A worker may restart at another address. If a majority does, their `--peers` must [name some of the new addresses](bugs/all-workers-moved.md).
+
+## Later: an empty folder is no answer
+
+The limits above took an empty disk at a member's address as proof that nothing more would ever be learnt. That guess was
+wrong: the volume may only be unmounted, and our own error advised starting an empty worker beside an intact disk.
+Three more guesses failed in the same way, by reading an absence as a fact: [silent peers at `cluster init`](bugs/init-beside-silent-members.md),
+[silence around a sole member](bugs/backup-of-a-sole-member-led-after-a-wait.md), and [a log that shows no damage](bugs/cut-log-trusted-at-the-next-start.md).
+The rule is now that only an answer, a record in the folder or an operator's word counts. For an empty disk that word is
+[`--replace-lost-disk`](bugs/empty-folder-vouched-for-an-old-disk.md), whose note has the other options.

@@ -12,7 +12,7 @@ from fixtures import filling, services
 from fixtures.filling import fill, noise
 from fixtures.joining import part, remove_while_paused, small_disks, wide_file
 from fixtures.services import parquet
-from harness import expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
 from steps import (
     background,
     counts_its_rows,
@@ -32,20 +32,11 @@ from steps import (
 )
 
 
-@open_bug
+@case
 def a_cluster_survives_the_loss_of_its_leader_as_a_drain_ends(folder):
     """Once a drained worker has exited, two of the three members that are left elect a leader.
 
     Bug: 807
-    Class: HANG
-    Promise: B4, B8, 4.1, 4.21
-    Takes: a drain from four members to three, and a leader that is cut off within one fsync of its end, and is then lost.
-        Slow fsyncs only widen that window. Neither empty workers at the two addresses nor --trust-disk bring the cluster back.
-    Cause: confirmed by the timing. `RaftContext::notify_removed` (crates/control/consensus/src/node/context.rs) tells the drained
-        worker as soon as the commit of `LeaveJoint` is on the leader's own disk, and that worker deletes its log. The other two
-        have not heard of the commit, so they still need three of the four old voters, of which two no longer exist.
-    Fix: let a removed worker keep its log and its vote until a majority of the new voters has recorded that commit, for example
-        until a barrier entry after `LeaveJoint` is committed. List it in `cluster status` until then.
     """
     def drain(folder, delay):
         with machines(folder, 4) as cluster:
@@ -171,17 +162,11 @@ def a_worker_that_cannot_hold_the_catalog_joins_or_is_refused(folder):
                f"exits with {insert.returncode}: {last_line(insert)}")
 
 
-@open_bug
+@case
 def a_removed_worker_rejoins_although_its_program_was_installed_again(folder):
     """A removed worker that returns joins under a new id, although its program's file has been replaced meanwhile.
 
     Bug: 812
-    Class: CRASH
-    Promise: 4.21, and "A removed worker that returns joins under a new id" (docs/operations/failures.md)
-    Takes: `install` of the program, as before an upgrade, and a worker that is away until it is removed. It deletes its log, and exits
-        with "the worker failed: No such file or directory". A local cluster does not restart it.
-    Cause: confirmed. `start_again` (crates/programs/worker/src/lib.rs) executes `current_exe()`, which then ends in " (deleted)".
-    Fix: use a path that was resolved at the start, or the running image itself, wherever the program starts itself.
     """
     with machines(folder, 4) as cluster:
         def rejoins():

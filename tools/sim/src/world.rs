@@ -243,6 +243,8 @@ impl World {
         let peers = (0..listed).filter(|&peer| !self.machines[peer].member.id.is_elastic());
         let peers = peers.map(|peer| peer.to_string()).collect();
         let mut config = ConsensusConfig::new(self.machines[at].member.clone(), peers, pid.incarnation);
+        // The operator knows of every disk that a fault wipes.
+        config.replaces_lost_disk = true;
         config.trust_disk = self.has_bug(InjectedBug::OldDiskVotes);
         let last_write = self.machines[at].disk.log.as_ref().map(PersistentState::last_write);
         config.is_log_current =

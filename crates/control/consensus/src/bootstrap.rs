@@ -163,11 +163,12 @@ impl Bootstrap {
             MessageBody::CannotGrow { incarnation, reason } if incarnation == self.incarnation() => {
                 output.events.push_back(ConsensusEvent::CannotGrow(reason));
             }
+            // An empty folder proves nothing, because the member's volume may only be unmounted.
             MessageBody::Peer {
                 to,
                 payload: PeerMessage::RecoveryQuery(RecoveryQuery { round, .. }),
                 ..
-            } => {
+            } if self.config.replaces_lost_disk => {
                 self.send(&reply_to, MessageBody::NotAMember { round, id: to }, output);
             }
             // The leader may have admitted this process, and its acceptance may have been lost.

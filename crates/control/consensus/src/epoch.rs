@@ -3,7 +3,7 @@
 //! A *recovery epoch* is a period in which a worker has forgotten nothing that it wrote to its log. An epoch
 //! continues across a restart if the machine's restart marker shows that the log is the last one written
 //! there (see [`crate::WriteId`]). Any other start begins a new epoch, which a recovery quorum records before
-//! the worker may vote.
+//! the worker may vote. Only a disk that an operator trusts votes first, and has its epoch recorded afterwards.
 //!
 //! The restart marker cannot show that a copy of the data folder has run on another machine in the meantime.
 //! But that copy began a new epoch, and every majority has a member that recorded it. So a restarted worker

@@ -60,6 +60,9 @@ pub struct ConsensusConfig {
     /// The operator asserts that the disk is not an old copy, so the worker may vote without a recovery
     /// query.
     pub trust_disk: bool,
+    /// The operator asserts that the log of the member that had this address is gone for good. A worker with no log
+    /// then answers recovery queries in that member's place.
+    pub replaces_lost_disk: bool,
     /// The restart marker shows that the log ends with the last write that was reported durable on this
     /// machine, or with the write that followed it.
     pub is_log_current: bool,
@@ -79,6 +82,7 @@ impl ConsensusConfig {
             former_cluster: None,
             seed,
             trust_disk: false,
+            replaces_lost_disk: false,
             is_log_current: false,
             #[cfg(feature = "forgery")]
             omitted_check: None,

@@ -168,10 +168,6 @@ impl Membership {
         self.version
     }
 
-    pub(crate) fn removed_count(&self) -> usize {
-        (self.last_id as usize).saturating_sub(self.records.len())
-    }
-
     /// Whether this is the id of a present or a former member.
     pub fn has_admitted(&self, id: WorkerId) -> bool {
         (1..=self.last_id).contains(&id.0)

@@ -110,6 +110,8 @@ pub struct LogWrite {
     /// The cluster version, so that any build which may be a member can read the write.
     #[serde(skip)]
     pub(crate) version: FormatVersion,
+    #[serde(skip)]
+    pub(crate) is_caught_up: bool,
     pub(crate) id: WriteId,
     pub(crate) identity: NodeIdentity,
     pub(crate) hard_state: HardState,
@@ -131,6 +133,11 @@ impl LogWrite {
     /// The format version in which the write must be stored.
     pub fn version(&self) -> FormatVersion {
         self.version
+    }
+
+    /// Whether the log holds, after this write, every entry that its worker has ever helped to commit.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
     }
 
     pub fn id(&self) -> WriteId {
@@ -164,6 +171,7 @@ impl PersistentState {
     pub fn after(before: Option<Self>, write: LogWrite) -> Self {
         let LogWrite {
             version: _,
+            is_caught_up: _,
             id: last_write,
             identity,
             hard_state,

@@ -235,7 +235,7 @@ impl DataFolder {
 }
 
 /// A folder that does not exist has no entries.
-fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
+pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
     match fs::read_dir(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         entries => entries?.map(|entry| Ok(entry?.file_name())).collect(),

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::DataFolderLayout;
 use crate::format::{FORMAT_MARKER, mark_format, other_version};
+use crate::lineage::{self, LogLineage};
 
 /// The watermark and its checksum.
 const WATERMARK_BYTES: u64 = 16;
@@ -84,6 +85,7 @@ pub struct LogFile {
     file: Option<File>,
     /// Where the last durable record ends.
     end: u64,
+    lineage: LogLineage,
 }
 
 impl LogFile {
@@ -91,8 +93,18 @@ impl LogFile {
     pub fn resume(layout: &DataFolderLayout, contents: &LogContents) -> io::Result<Self> {
         let folder = layout.log_folder();
         fs::create_dir_all(&folder)?;
-        let mut log = Self { layout: layout.clone(), folder, file: None, end: contents.end };
+        let mut log = Self {
+            layout: layout.clone(),
+            folder,
+            file: None,
+            end: contents.end,
+            lineage: LogLineage::Original,
+        };
         if let Some(saved) = &contents.saved {
+            if contents.is_damaged {
+                lineage::mark_cut(&log.folder)?;
+            }
+            log.lineage = LogLineage::of(layout)?;
             let file = File::options().write(true).open(layout.log())?;
             let dropped_bytes = file.metadata()?.len() - contents.end;
             if dropped_bytes > 0 {
@@ -104,6 +116,10 @@ impl LogFile {
             log.file = Some(file);
             log.advance_watermark();
             layout.mark_member(saved.cluster());
+            if log.lineage == LogLineage::Original {
+                // Only a log of an earlier release lacks the marker. A full disk must not stop its upgrade.
+                let _ = lineage::mark_original(&layout.log());
+            }
         } else {
             layout.remove_log()?;
             mark_format(&log.folder)?;
@@ -130,7 +146,25 @@ impl LogFile {
         if is_first && result.is_ok() {
             self.layout.mark_member(write.cluster());
         }
+        if result.is_ok()
+            && write.is_caught_up()
+            && self.lineage != LogLineage::Original
+            && let Err(error) = self.mark_caught_up()
+        {
+            tracing::warn!(%error, "could not record that the log has caught up");
+        }
         result
+    }
+
+    pub fn lineage(&self) -> LogLineage {
+        self.lineage
+    }
+
+    fn mark_caught_up(&mut self) -> io::Result<()> {
+        lineage::mark_original(&self.layout.log())?;
+        lineage::remove_other_markers(&self.layout)?;
+        self.lineage = LogLineage::Original;
+        File::open(&self.folder)?.sync_all()
     }
 
     fn append(&mut self, record: &[u8]) -> io::Result<()> {
@@ -157,8 +191,15 @@ impl LogFile {
         file.write_all_at(&encode_watermark(end), 0)?;
         file.write_all_at(record, WATERMARK_BYTES)?;
         file.sync_data()?;
+        let is_original = self.lineage == LogLineage::Original;
+        if is_original {
+            lineage::mark_original(&staged)?;
+        }
         fs::rename(&staged, self.layout.log())?;
         File::open(&self.folder)?.sync_all()?;
+        if is_original {
+            lineage::remove_other_markers(&self.layout)?;
+        }
         self.file = Some(file);
         self.end = end;
         self.create_ballast();

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,6 +14,8 @@ use crate::log_file::LogContents;
 pub struct LogImage {
     path: PathBuf,
     bytes: Vec<u8>,
+    /// When the file was last written, by the clock of the machine that wrote it.
+    pub modified: SystemTime,
     /// The error that ended the read before the end of the file.
     pub read_error: Option<io::Error>,
 }
@@ -24,9 +27,11 @@ impl LogImage {
             return Err(other_version(path));
         }
         let mut bytes = Vec::new();
-        match File::open(path)?.read_to_end(&mut bytes) {
+        let mut file = File::open(path)?;
+        let modified = file.metadata()?.modified()?;
+        match file.read_to_end(&mut bytes) {
             Err(error) if bytes.is_empty() => Err(error),
-            outcome => Ok(Self { path: path.into(), bytes, read_error: outcome.err() }),
+            outcome => Ok(Self { path: path.into(), bytes, modified, read_error: outcome.err() }),
         }
     }
 
@@ -46,7 +51,8 @@ impl LogImage {
         self.path.to_string_lossy().ends_with(&self.hash())
     }
 
-    fn hash(&self) -> String {
+    /// The end of the name that [`Self::copy_to`] gives the copy.
+    pub fn hash(&self) -> String {
         format!("{:016x}", xxh3_64(&self.bytes))
     }
 

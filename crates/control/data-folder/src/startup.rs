@@ -22,6 +22,7 @@ use tidewater_storage::{ReplicaName, list_replicas};
 use tidewater_types::ClusterId;
 
 use crate::folder::{DataFolderLayout, QUARANTINED_LOG_PREFIX, create_dir_durably};
+use crate::lineage::LogLineage;
 use crate::log_file::{LogContents, LogFile};
 use crate::restart_marker::RestartMarker;
 use crate::salvage::LogImage;
@@ -78,7 +79,6 @@ pub fn open_log(
     let is_lost = contents.is_damaged || (contents.saved.is_none() && cluster.is_some() && !was_discarded);
 
     if contents.is_damaged {
-        config.trust_disk = false;
         // A sole member would elect itself, and would treat the prefix as the whole history.
         contents.saved.take_if(|saved| saved.committed_membership().len() == 1);
     }
@@ -103,6 +103,12 @@ pub fn open_log(
         );
     }
     let file = LogFile::resume(layout, &contents)?;
+    if file.lineage() == LogLineage::Cut && std::mem::take(&mut config.trust_disk) {
+        tracing::error!(
+            "--trust-disk is ignored, because this log was damaged and has not caught up since. Start the workers that \
+             are down. If they are lost for good, use `tidewater recover`"
+        );
+    }
     let log = MarkedLog { file, runtime_dir: runtime_dir.into(), marker: OnceCell::new(), departure_marker };
     if let Some(saved) = &contents.saved {
         let marker = log.marker.get_or_init(|| RestartMarker::open(runtime_dir, saved.cluster(), saved.id()));

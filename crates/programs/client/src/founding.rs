@@ -35,14 +35,17 @@ pub struct InitializedCluster {
 impl Client {
     /// Founds a cluster from the workers at these addresses, unless one of them already belongs to a cluster. Returns
     /// once the cluster has a leader and its founders are up, which must be within `limit`.
+    ///
+    /// Every peer of these workers must answer too, except those in `without`, which the operator knows to have no cluster.
     pub async fn init(
         &self,
         addresses: &[String],
+        without: &[String],
         is_temporary: bool,
         limit: Duration,
     ) -> Result<InitializedCluster> {
         let began = Instant::now();
-        let mut survey = Survey::new(&self.leader.dialer, addresses);
+        let mut survey = Survey::new(&self.leader.dialer, addresses, without);
         let Ok(founded) = timeout(limit, survey.found(self.cluster_id(), is_temporary)).await else {
             return Err(Error::FoundingUnfinished { limit, detail: survey.obstacle });
         };
@@ -72,15 +75,18 @@ struct Survey<'a> {
     /// The addresses to ask. The first `listed` are the user's, and the rest are peers of workers that answered.
     addresses: Vec<String>,
     listed: usize,
+    /// The peers that may stay silent.
+    without: &'a [String],
     answers: HashMap<String, Affiliation>,
     /// What is being waited for, for the message at a timeout.
     obstacle: String,
 }
 
 impl<'a> Survey<'a> {
-    fn new(dialer: &'a Dialer, addresses: &[String]) -> Self {
+    fn new(dialer: &'a Dialer, addresses: &[String], without: &'a [String]) -> Self {
         Self {
             dialer,
+            without,
             addresses: addresses.to_vec(),
             listed: addresses.len(),
             answers: HashMap::new(),
@@ -144,8 +150,13 @@ impl<'a> Survey<'a> {
                     Err(why) if self.addresses[..self.listed].contains(&address) => {
                         self.obstacle = format!("{address}: {why}")
                     }
+                    Err(_) if self.without.contains(&address) => {}
                     Err(why) => {
-                        self.obstacle = format!("{address}, which a worker has among its --peers: {why}")
+                        self.obstacle = format!(
+                            "{address}, which a worker has among its --peers: {why}. It may belong to a cluster already, so \
+                             start it. If it has never had a cluster, you can name it with --without. If it has one, that \
+                             founds a second cluster, and the tables saved in one of them will be lost"
+                        )
                     }
                 }
             }
@@ -172,15 +183,20 @@ impl<'a> Survey<'a> {
     }
 
     /// Returns the founders, once enough have answered. A silent peer may be the last member of an earlier cluster, so
-    /// it is left to join later only if the user's own list outnumbers such peers, and is long enough to admit them.
-    fn founders(&self) -> Option<Vec<String>> {
+    /// it is left to join later only on the operator's word, and only if the cluster will be large enough to admit it.
+    fn founders(&mut self) -> Option<Vec<String>> {
+        if !self.have_listed_answered() || self.silent().any(|peer| !self.without.contains(peer)) {
+            return None;
+        }
         let mut seen = HashSet::new();
         let advertised = self.in_order().map(|answer| &answer.address);
         let founders = Vec::from_iter(advertised.filter(|address| seen.insert(*address)).cloned());
-        let silent = self.silent().count();
-        let chosen = founders.len().min(self.listed);
-        let may_join_later = chosen >= MIN_MEMBERS_TO_RESIZE && chosen > silent;
-        (silent == 0 || (self.have_listed_answered() && may_join_later)).then_some(founders)
+        let Some(peer) = self.silent().next().filter(|_| founders.len() < MIN_MEMBERS_TO_RESIZE) else {
+            return Some(founders);
+        };
+        self.obstacle =
+            format!("{peer} does not answer, and could never join a cluster of fewer than three workers");
+        None
     }
 
     fn check_all_free(&self, pinned: Option<ClusterId>) -> Result<(), Failure> {

@@ -95,8 +95,10 @@ impl LeaderState {
         match &self.is_recovering {
             Some(address) => format!(
                 "{address} has restarted, and may not vote until more workers have compared logs with it: start \
-                 a worker that is down, with its data folder or an empty one, or if the folder of {address} \
-                 is surely not an old copy, restart that worker once with --trust-disk"
+                 the workers that are down, with their data folders. If you cannot, there are two ways on, and either \
+                 can lose saved tables if a running worker's folder is an old copy or was damaged: restart {address} \
+                 once with --trust-disk, or start an empty worker with --replace-lost-disk at the address of every \
+                 member whose folder is lost"
             ),
             None => self.last_error.take().unwrap_or_else(|| "no worker answered".into()),
         }

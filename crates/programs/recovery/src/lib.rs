@@ -9,11 +9,13 @@
 //!    save, no table counts as recovered, and all are laid out as unconfirmed.
 //!
 //! So the folders need not be on one machine. Runs that share an output folder add up, in any order, and
-//! so do output folders that are copied into one another.
+//! so do output folders that are copied into one another. But a log proves nothing about what the cluster did after it
+//! was collected, so it no longer counts once another log shows a later write.
 
 mod logs;
 mod output;
 mod report;
+mod sighting;
 mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,13 +32,16 @@ use crate::source::{FileReplicas, SourceFolder};
 
 /// Collects `data_folders` into `output`, and assembles every table that can be. As each file is
 /// collected, `progress` is given its size and that of all the files to collect.
+///
+/// `trusts_copies` is the operator's word that no folder is a copy from before its cluster last ran.
 pub fn recover(
     data_folders: &[PathBuf],
+    trusts_copies: bool,
     output: &Path,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<RecoveryReport, Failure> {
     let mut warnings = Vec::new();
-    let sources = SourceFolder::read_all(data_folders, &mut warnings)?;
+    let sources = SourceFolder::read_all(data_folders, trusts_copies, &mut warnings)?;
     let mut folder = OutputFolder::open(output, &sources)?;
     let failed =
         |error: io::Error| Failure::new(FailureKind::Faults, format!("{}: {error}", output.display()));
@@ -51,10 +56,8 @@ fn collect(
     progress: impl Fn(ByteCount, ByteCount),
 ) -> io::Result<Vec<String>> {
     let mut wanted = BTreeMap::<FileId, FileReplicas>::new();
+    output.add_logs(&Vec::from_iter(sources.iter().flat_map(|source| &source.logs)))?;
     for source in sources {
-        for log in &source.logs {
-            output.add_log(&log.image, log.is_suspect)?;
-        }
         for (name, path) in source.replicas.iter().filter(|(name, _)| !output.has_file(name.meta.id)) {
             let replicas =
                 wanted.entry(name.meta.id).or_insert(FileReplicas { name: *name, paths: Vec::new() });

@@ -4,20 +4,24 @@ use std::collections::BTreeSet;
 
 use tidewater_consensus::PersistentState;
 use tidewater_control::ReplayedCatalog;
-use tidewater_data_folder::LogContents;
 use tidewater_types::{Member, WorkerId};
 
 use crate::report::{LogState, WorkerLog};
 
-pub(crate) struct CollectedLogs(Vec<LogContents>);
+pub(crate) struct CollectedLog {
+    pub saved: PersistentState,
+    pub state: LogState,
+}
+
+pub(crate) struct CollectedLogs(Vec<CollectedLog>);
 
 impl CollectedLogs {
-    pub fn new(logs: Vec<LogContents>) -> Self {
+    pub fn new(logs: Vec<CollectedLog>) -> Self {
         Self(logs)
     }
 
     fn saved(&self) -> impl Iterator<Item = &PersistentState> {
-        self.0.iter().filter_map(|log| log.saved.as_ref())
+        self.0.iter().map(|log| &log.saved)
     }
 
     /// Committed entries are the same in every log, so this one has all that any other records as committed.
@@ -75,9 +79,12 @@ impl CollectedLogs {
     }
 
     fn state_of(&self, id: WorkerId) -> LogState {
-        let is_own = |log: &&LogContents| log.saved.as_ref().is_some_and(|saved| saved.id() == id);
-        let state = |log: &LogContents| if log.is_damaged { LogState::Damaged } else { LogState::Intact };
-        self.0.iter().filter(is_own).map(state).max().unwrap_or(LogState::Absent)
+        self.0
+            .iter()
+            .filter(|log| log.saved.id() == id)
+            .map(|log| log.state)
+            .max()
+            .unwrap_or(LogState::Absent)
     }
 }
 

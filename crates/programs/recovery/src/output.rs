@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! tidewater-recovery-CLUSTER   says that the folder is a recovery's, and of which cluster
-//! logs/                        every log collected so far
+//! logs/                        every log collected so far, and when
 //! files/JOB/ID-HASH.parquet    every table file collected so far, under the job or upload that made it
 //! tables/NAME/                 each table's newest committed version, as hard links into files/
 //! unconfirmed/NAME/            a newer version that may or may not have been committed
@@ -16,14 +16,17 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 
-use tidewater_data_folder::{LogContents, LogImage};
+use tidewater_data_folder::LogImage;
 use tidewater_datasource::{ResultWriter, decode_schema};
 use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{HashingWriter, sync_folder};
 use tidewater_types::{ClusterId, Failure, FileId, JobId, TableManifest};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::source::{SourceFolder, Unreadable};
+use crate::logs::CollectedLog;
+use crate::report::LogState;
+use crate::sighting::Sightings;
+use crate::source::{SourceFolder, SourceLog, Unreadable};
 
 const MARKER_PREFIX: &str = "tidewater-recovery-";
 const LOG_PREFIX: &str = "log-";
@@ -111,20 +114,32 @@ impl OutputFolder {
         self.cluster
     }
 
-    pub fn add_log(&self, log: &LogImage, is_suspect: bool) -> io::Result<()> {
-        log.copy_to(&self.root.join("logs"), if is_suspect { SUSPECT_LOG_PREFIX } else { LOG_PREFIX })
+    pub fn add_logs(&self, logs: &[&SourceLog]) -> io::Result<()> {
+        let folder = self.root.join("logs");
+        for name in Sightings::parse(&names_in(&folder)?).additions_for(logs) {
+            File::create(folder.join(name))?;
+        }
+        logs.iter().try_for_each(|log| {
+            log.image.copy_to(&folder, if log.is_suspect { SUSPECT_LOG_PREFIX } else { LOG_PREFIX })
+        })
     }
 
     /// Reads the collected logs. One that cannot be read is left out with a warning.
-    pub fn logs(&self, warnings: &mut Vec<String>) -> io::Result<Vec<LogContents>> {
+    pub fn logs(&self, warnings: &mut Vec<String>) -> io::Result<Vec<CollectedLog>> {
         let folder = self.root.join("logs");
+        let names = names_in(&folder)?;
+        let sightings = Sightings::parse(&names);
         let mut logs = Vec::new();
-        for name in names_in(&folder)?.iter().filter(|name| name.starts_with(LOG_PREFIX)) {
+        for name in names.iter().filter(|name| name.starts_with(LOG_PREFIX)) {
             let path = folder.join(name);
             match LogImage::read(&path).and_then(|image| image.salvage()) {
-                Ok(mut log) => {
-                    log.is_damaged |= name.starts_with(SUSPECT_LOG_PREFIX);
-                    logs.push(log);
+                Ok(log) => {
+                    let state = match sightings.is_current(name) {
+                        _ if log.is_damaged || name.starts_with(SUSPECT_LOG_PREFIX) => LogState::Damaged,
+                        true => LogState::Intact,
+                        false => LogState::PossiblyOld,
+                    };
+                    logs.extend(log.saved.map(|saved| CollectedLog { saved, state }));
                 }
                 Err(error) => warnings.push(format!("{} was left out: {error}", path.display())),
             }

@@ -10,7 +10,7 @@ use tidewater_types::StoredFile;
 pub struct RecoveryReport {
     pub cluster: String,
     /// Whether the intact logs cover half of the workers, or every failure domain but one, so that no confirmed save
-    /// can be missing from them. This assumes that no data folder is an old backup, and that the cluster gained no
+    /// can be missing from them. This assumes that no data folder is an old snapshot, and that the cluster gained no
     /// worker after those in `workers`. Recovery cannot check either assumption.
     pub has_every_confirmed_save: bool,
     pub workers: Vec<WorkerLog>,
@@ -35,6 +35,8 @@ pub enum LogState {
     /// The log was not in any of the data folders, or none of it could be read.
     Absent,
     Damaged,
+    /// The log is from a copy of a data folder, or was collected before the cluster last ran.
+    PossiblyOld,
     Intact,
 }
 
@@ -120,6 +122,14 @@ impl RecoveryReport {
         }
         if self.workers.iter().any(|worker| worker.log == LogState::Damaged) {
             self.errors.push("a log is damaged, and the intact ones may not have all that it had".into());
+        }
+        if self.workers.iter().any(|worker| worker.log == LogState::PossiblyOld) {
+            self.errors.push(format!(
+                "the logs of {} may be old, because they are from copies of data folders, or were collected before \
+                 the cluster last ran. If a copy was made after that, add --trust-copies. With an older one, that \
+                 would hide the loss of confirmed saves",
+                describe(self.workers.iter().filter(|worker| worker.log == LogState::PossiblyOld))
+            ));
         }
         if self.unlisted.iter().any(|files| !files.was_running) {
             self.errors

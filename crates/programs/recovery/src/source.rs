@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use tidewater_consensus::PersistentState;
-use tidewater_data_folder::{DataFolderLayout, LogContents, LogImage};
+use tidewater_data_folder::{DataFolderLayout, LogContents, LogImage, LogLineage};
 use tidewater_storage::{ReplicaName, ReplicaReader, list_replicas};
 use tidewater_sys::{ALIGN, PageBuffer};
 use tidewater_types::{ClusterId, Failure};
@@ -26,6 +26,8 @@ pub(crate) struct SourceLog {
     /// Whether it may look intact and be old. That is so if it was quarantined or could be read only in part, or if
     /// the worker has restarted from part of a damaged log and may not have caught up since.
     pub is_suspect: bool,
+    /// Whether it is a copy that the operator has not vouched for.
+    pub may_be_backup: bool,
 }
 
 struct SalvagedLog {
@@ -54,8 +56,12 @@ impl SalvagedLog {
 impl SourceFolder {
     /// Reads as much as possible of each folder, with a warning for every unreadable part. Damage in one
     /// folder never prevents the use of the others. It fails only if nothing can be read in any folder.
-    pub fn read_all(paths: &[PathBuf], warnings: &mut Vec<String>) -> Result<Vec<Self>, Failure> {
-        let folders = Vec::from_iter(paths.iter().map(|path| Self::read(path, warnings)));
+    pub fn read_all(
+        paths: &[PathBuf],
+        trusts_copies: bool,
+        warnings: &mut Vec<String>,
+    ) -> Result<Vec<Self>, Failure> {
+        let folders = Vec::from_iter(paths.iter().map(|path| Self::read(path, trusts_copies, warnings)));
         if !folders.is_empty() && folders.iter().all(Self::is_empty) {
             return Err(Failure::invalid(warnings.join("; ")));
         }
@@ -66,7 +72,7 @@ impl SourceFolder {
         self.logs.is_empty() && self.replicas.is_empty()
     }
 
-    fn read(path: &Path, warnings: &mut Vec<String>) -> Self {
+    fn read(path: &Path, trusts_copies: bool, warnings: &mut Vec<String>) -> Self {
         let mut warn = |what: &Path, error: &io::Error| {
             warnings.push(format!("{} could not be read: {error}", what.display()))
         };
@@ -87,7 +93,7 @@ impl SourceFolder {
                     let is_whole = image.read_error.as_ref().inspect(|error| warn(log, error)).is_none();
                     folder.clusters.extend(contents.saved.as_ref().map(|saved| saved.cluster()));
                     let is_unchanged_copy = image.is_unchanged_copy();
-                    folder.logs.push(SourceLog { image, is_suspect: true });
+                    folder.logs.push(SourceLog { image, is_suspect: true, may_be_backup: false });
                     is_whole.then_some(SalvagedLog { contents, is_unchanged_copy })
                 }
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
@@ -101,7 +107,10 @@ impl SourceFolder {
         if let (Some(current), Ok(prefixes)) = (current, prefixes)
             && prefixes.iter().all(|prefix| prefix.as_ref().is_some_and(|it| it.is_superseded_by(&current)))
         {
-            folder.logs.last_mut().expect("the current log was added last").is_suspect = false;
+            let lineage = LogLineage::of(&layout).unwrap_or(LogLineage::Copy);
+            let log = folder.logs.last_mut().expect("the current log was added last");
+            log.is_suspect = lineage == LogLineage::Cut;
+            log.may_be_backup = lineage == LogLineage::Copy && !trusts_copies;
         }
         if folder.is_empty() {
             warnings.push(format!(

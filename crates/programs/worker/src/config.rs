@@ -39,6 +39,8 @@ pub struct WorkerConfig {
     pub io_limits: tidewater_types::IoLimits,
     /// The operator's assurance that the data folder is not an old copy, which lets the worker vote immediately.
     pub trust_disk: bool,
+    /// The operator's assurance that the data folder of the member that had this address is gone for good.
+    pub replaces_lost_disk: bool,
     /// How long the worker may wait after SIGTERM for the jobs that need it.
     pub grace: Duration,
     /// Without credentials, anyone who can reach `listen` is trusted.

@@ -36,6 +36,7 @@ mod threads;
 
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -85,6 +86,8 @@ const DISCARD_TIMEOUT: Duration = Duration::from_millis(400);
 /// If the cluster has removed this worker's id, the worker executes the program again, and joins under a new id.
 pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     WorkerBudget::check_cap(config.memory)?;
+    // Once the file has been replaced, as before an upgrade, the kernel no longer gives its path.
+    let program = std::env::current_exe()?;
     tidewater_sys::set_private_umask();
     process::limit_fault_around();
     let memory = WorkerBudget::new(config.memory, config.cores);
@@ -113,7 +116,7 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     let exit_reason = control.block_on(serve(&config, me, &folder, listener, data.handle()));
     // The runtimes are not shut down, because a thread may be blocked on a hung disk or may still be using them.
     std::mem::forget((data, control));
-    let outcome = exit_reason.and_then(|exit_reason| shut_down(exit_reason, &config, folder));
+    let outcome = exit_reason.and_then(|exit_reason| shut_down(exit_reason, &config, folder, &program));
     QueuedStderr.flush()?;
     outcome
 }
@@ -203,6 +206,7 @@ async fn serve(
         tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.peers.extend(std::env::var(REJOIN_SEED_VARIABLE));
     raft_config.trust_disk = config.trust_disk;
+    raft_config.replaces_lost_disk = config.replaces_lost_disk;
     raft_config.former_cluster = config.cluster_id;
     let opened =
         (!config.is_elastic).then(|| open_log(&folder.layout, &config.runtime_dir, &mut raft_config));
@@ -334,7 +338,12 @@ fn open_store(
     })
 }
 
-fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder) -> Result<(), WorkerError> {
+fn shut_down(
+    exit_reason: ExitReason,
+    config: &WorkerConfig,
+    folder: DataFolder,
+    program: &Path,
+) -> Result<(), WorkerError> {
     // The folder stays locked until the process ends.
     let folder: &DataFolder = Box::leak(Box::new(folder));
     match exit_reason {
@@ -362,7 +371,11 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder)
         }
         ExitReason::Removed(informant) => {
             tracing::warn!("this worker was removed in its absence, and will join again as a new one");
-            start_again(clean_up(config, Duration::MAX, move || Ok(folder.forget_identity()?))?, informant)
+            start_again(
+                program,
+                clean_up(config, Duration::MAX, move || Ok(folder.forget_identity()?))?,
+                informant,
+            )
         }
         ExitReason::Diverged => {
             tracing::error!(
@@ -373,7 +386,7 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder)
                 quarantine_log(&folder.layout).map_err(|source| folder.unusable(source))?;
                 Ok(folder.forget_identity()?)
             })?;
-            start_again(cleanup, None)
+            start_again(program, cleanup, None)
         }
     }
 }
@@ -426,12 +439,12 @@ fn clean_up(
 }
 
 /// Replaces this process with a new one that has the same arguments, unless it has been asked to stop.
-fn start_again(cleanup: FinishedCleanup, seed: Option<String>) -> Result<(), WorkerError> {
+fn start_again(program: &Path, cleanup: FinishedCleanup, seed: Option<String>) -> Result<(), WorkerError> {
     if cleanup.was_signalled {
         return Ok(());
     }
     QueuedStderr.flush()?;
-    Err(Command::new(std::env::current_exe()?)
+    Err(Command::new(program)
         .args(std::env::args_os().skip(1))
         .envs(seed.map(|address| (REJOIN_SEED_VARIABLE, address)))
         .exec()

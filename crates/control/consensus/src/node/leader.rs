@@ -14,6 +14,7 @@ use bytes::Bytes;
 use raft::ReadState;
 
 use super::context::{HEARTBEAT_TICKS, QUORUM_TIMEOUT, RaftContext, TICK};
+use super::departures::Departures;
 use super::flow_control::FlowControl;
 use super::raft_internals::RaftInternals;
 use super::reconfiguration::{self, PendingChanges};
@@ -37,6 +38,7 @@ pub(super) struct Leadership {
     may_pipeline: bool,
     pub reads: ReadIndexQueue,
     pub pending_changes: PendingChanges,
+    pub departures: Departures,
     pub flow_control: FlowControl,
 }
 
@@ -59,6 +61,7 @@ impl Leadership {
             may_pipeline: false,
             reads: ReadIndexQueue::new(term),
             pending_changes: PendingChanges::default(),
+            departures: Departures::default(),
             flow_control: FlowControl::default(),
         }
     }
@@ -71,6 +74,7 @@ impl Leadership {
     pub fn advance(&mut self, cx: &mut RaftContext) {
         if cx.is_leading() {
             reconfiguration::leave_joint_consensus(cx);
+            self.departures.advance(cx);
             self.reads.begin_round(cx);
         }
         let log = &cx.raw_node.raft.raft_log;

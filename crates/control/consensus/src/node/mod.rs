@@ -6,7 +6,9 @@
 //! The node routes each input to the part that owns the relevant state, and processes Raft's `Ready`. The parts
 //! share a `RaftContext`. `raft_internals` lists everything that is changed inside the library.
 
+mod announcement;
 mod context;
+mod departures;
 mod election;
 mod eligibility;
 mod flow_control;
@@ -76,15 +78,13 @@ impl RaftNode {
         now: Duration,
         output: &mut Output,
     ) -> Self {
-        let eligibility = if config.trust_disk {
-            VotingEligibility::recovered(state.claim.map(|claim| claim.epoch).unwrap_or_default())
-        } else {
-            VotingEligibility::Recovering {
-                started: now,
-                claim: state.claim.filter(|_| config.is_log_current),
-            }
-        };
-        Self::new(config, state, eligibility, now, output)
+        let claim = state.claim.filter(|_| config.is_log_current);
+        let mut node =
+            Self::new(config, state, VotingEligibility::Recovering { started: now, claim }, now, output);
+        if node.cx.config.trust_disk {
+            node.recovery.trust_disk(&mut node.cx);
+        }
+        node
     }
 
     fn new(
@@ -210,8 +210,12 @@ impl RaftNode {
         self.advance_clock(now);
         match body {
             MessageBody::JoinRequest(request) => {
-                let pending = self.leadership.as_mut().map(|leadership| &mut leadership.pending_changes);
-                reconfiguration::handle_join_request(&mut self.cx, pending, &reply_to, *request);
+                reconfiguration::handle_join_request(
+                    &mut self.cx,
+                    self.leadership.as_mut(),
+                    &reply_to,
+                    *request,
+                );
             }
             MessageBody::JoinChallenge { at, token } => {
                 reconfiguration::send_join_request(&mut self.cx, at, token)
@@ -231,7 +235,8 @@ impl RaftNode {
             MessageBody::Peer { from, payload, .. }
                 if self.cx.membership.has_removed(from) && payload != PeerMessage::Removed =>
             {
-                self.cx.notify_removed(from, reply_to);
+                let departures = self.leadership.as_mut().map(|leadership| &mut leadership.departures);
+                departures::handle_call(&mut self.cx, departures, from, reply_to);
             }
             MessageBody::Peer { from, .. }
                 if from > self.cx.membership.last_id() && self.may_lead_alone() =>
@@ -272,7 +277,6 @@ impl RaftNode {
             self.cx.events.push(ConsensusEvent::Removed { informant: reply_to.clone() });
         }
         self.cx.remember_address(from, reply_to);
-        self.recovery.newest_caller = self.recovery.newest_caller.max(from);
         match payload {
             PeerMessage::Removed => {}
 
@@ -390,12 +394,14 @@ impl RaftNode {
 
     pub fn poll_write(&mut self) -> Option<LogWrite> {
         let hard_state = self.cx.hard_state();
+        let is_caught_up = self.recovery.eligibility.allows_voting_for(self.cx.last());
         self.cx.write_queue.start_write(
             self.cx.cluster_version(),
             self.cx.identity,
             hard_state,
             self.cx.raw_node.store(),
             &self.recovery.crash_vector,
+            is_caught_up,
         )
     }
 

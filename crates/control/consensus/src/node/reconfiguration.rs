@@ -15,6 +15,8 @@ use tidewater_types::format::{self, FormatVersion};
 use tidewater_types::{Member, WorkerId};
 
 use super::context::{ELECTION_TIMEOUT, RaftContext};
+use super::departures;
+use super::leader::Leadership;
 use super::recovery::MAX_ROUND_DURATION;
 use crate::membership::{MIN_MEMBERS_TO_RESIZE, MemberRecord, MembershipChange};
 use crate::message::{JoinRequest, JoinToken, MessageBody};
@@ -46,10 +48,10 @@ pub(super) struct RecordUpdater {
     next_seed_query_at: Duration,
 }
 
-/// Handles a join request. `pending` is `None` unless this worker leads.
+/// Handles a join request. `leadership` is `None` unless this worker leads.
 pub(super) fn handle_join_request(
     cx: &mut RaftContext,
-    pending: Option<&mut PendingChanges>,
+    leadership: Option<&mut Leadership>,
     sender: &str,
     request: JoinRequest,
 ) {
@@ -58,9 +60,10 @@ pub(super) fn handle_join_request(
         return;
     }
     if let Some(identity) = request.identity.filter(|it| cx.membership.has_removed(it.id)) {
-        cx.notify_removed(identity.id, request.member.address);
+        let departures = leadership.map(|leadership| &mut leadership.departures);
+        departures::handle_call(cx, departures, identity.id, request.member.address);
     } else if request.build.formats.newest < cx.cluster_version()
-        || (pending.is_some() && !is_supported(cx, &request))
+        || (leadership.is_some() && !is_supported(cx, &request))
     {
         // A follower may be behind, so only the leader knows that the cluster is too old for a build.
         let refusal = MessageBody::JoinRefused {
@@ -68,8 +71,8 @@ pub(super) fn handle_join_request(
             cluster_version: cx.cluster_version(),
         };
         cx.send_to(request.member.address, refusal);
-    } else if let Some(pending) = pending {
-        pending.add_applicant(cx, request);
+    } else if let Some(leadership) = leadership {
+        leadership.pending_changes.add_applicant(cx, request);
     } else if let Some(leader) = cx.membership.member(WorkerId(cx.raw_node.raft.leader_id)) {
         let redirect = MessageBody::JoinChallenge { at: leader.address.clone(), token: None };
         cx.send_to(request.member.address, redirect);

@@ -10,17 +10,17 @@
 //! have a member among the responders that remembers it, and no such majority may still be forming. That
 //! takes either:
 //!
-//! - a response from every worker, where an address that now has an empty disk counts as a response, as long as a
-//!   majority of the voters still have theirs; or
+//! - a response from every worker. A member whose disk an operator has declared lost counts as having responded, as long
+//!   as a majority of the voters still have theirs; or
 //! - responses from [`TOLERATED_STALE_DISKS`] more voters than it takes to intersect every majority, all sent
 //!   after the worker's earlier votes and acknowledgements have expired (see [`QUORUM_TIMEOUT`]).
 //!
 //! The second rule means a majority plus one of an odd number of voters, and a majority of an even number. So
-//! in a cluster of three, a worker that reboots while another is down cannot vote until that one returns (an
-//! empty disk will do), or until the operator passes `--trust-disk`.
+//! in a cluster of three, a worker that reboots while another is down cannot vote until that one returns, or until the
+//! operator passes `--trust-disk` or `--replace-lost-disk`.
 //!
 //! A sole member is its own recovery quorum, because a cluster of one never grows. Release 0.2 did grow such clusters, so a
-//! log in its format first waits for signs of that (see `Recovery::seems_alone`).
+//! log in its format waits for the cluster to call, or for `--trust-disk`.
 //!
 //! One coordinator serves all requesters. It is the leader if there is one, and otherwise the worker whose
 //! election timer fires first. So recovery from a power cut costs a few messages per worker, not per pair of
@@ -35,6 +35,7 @@ use rand::Rng;
 use tidewater_types::WorkerId;
 use tidewater_types::format::FormatVersion;
 
+use super::announcement::EpochAnnouncement;
 use super::context::{QUORUM_TIMEOUT, RaftContext};
 use super::election::ElectionTimer;
 use super::eligibility::VotingEligibility;
@@ -54,8 +55,6 @@ const ROUND_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a round stays open if it has too few responses.
 pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
 const MAX_REQUESTERS: usize = 4096;
-/// A running cluster calls each member's address within this time, even if it must first replace its leader.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A worker's three roles in recovery: requester, responder and coordinator.
 pub(super) struct Recovery {
@@ -63,8 +62,7 @@ pub(super) struct Recovery {
     pub crash_vector: CrashVector,
     /// When this process started, or last stopped leading.
     pub following_since: Duration,
-    /// The greatest id of a member that has sent this process a message.
-    pub newest_caller: WorkerId,
+    announcement: Option<EpochAnnouncement>,
     /// The requests that arrived after the current round began, and so must wait for the next.
     waiting: BTreeMap<WorkerId, Requester>,
     round: Option<RecoveryRound>,
@@ -103,15 +101,25 @@ impl Recovery {
             eligibility,
             crash_vector,
             following_since: now,
-            newest_caller: WorkerId(0),
+            announcement: None,
             waiting: BTreeMap::new(),
             round: None,
             next_request_at: Duration::ZERO,
         }
     }
 
+    /// Lets this worker vote on the operator's word. It begins a new epoch, because this disk may be a copy of one whose
+    /// restart marker is still valid on another machine.
+    pub fn trust_disk(&mut self, cx: &mut RaftContext) {
+        let epoch = self.crash_vector.propose(cx.id(), cx.incarnation(), &cx.membership);
+        self.merge_crash_vector(cx, &CrashVector::encode(&[(cx.id(), epoch)].into()));
+        self.eligibility = VotingEligibility::recovered(epoch);
+        self.announcement = Some(EpochAnnouncement::new(cx));
+    }
+
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.round.as_ref().map(|round| round.decide_at)
+        let repeat_at = self.announcement.iter().map(|announcement| announcement.repeat_at);
+        self.round.iter().map(|round| round.decide_at).chain(repeat_at).min()
     }
 
     /// Applies the result of this worker's own request.
@@ -246,6 +254,9 @@ impl Recovery {
         response: Option<RecoveryResponse>,
         crash_vector: &[u8],
     ) {
+        if let (Some(announcement), Some(_)) = (&mut self.announcement, response) {
+            announcement.handle_response(from, id);
+        }
         if let Some(round) = self.round.as_mut().filter(|round| round.id == id)
             && cx.membership.record(from).is_some()
         {
@@ -257,13 +268,16 @@ impl Recovery {
     }
 
     pub fn advance(&mut self, cx: &mut RaftContext, election: &mut ElectionTimer) {
+        if let Some(announcement) = &mut self.announcement {
+            announcement.handle_timeout(cx, &self.crash_vector);
+        }
         // A round expires, because a responder may since have restarted, recovered, and lost the epochs that
         // it recorded.
         if let Some(mut round) = self.round.take().filter(|round| cx.now < round.began + QUORUM_TIMEOUT) {
             let records = || cx.membership.records().map(|record| record.member.id);
             let is_complete = round.answers.len() >= records().len()
                 && records().all(|id| round.answers.contains_key(&id))
-                && (!round.may_be_sole_copy || self.seems_alone(cx));
+                && !round.may_be_sole_copy;
             if !is_complete && cx.now < round.decide_at {
                 self.round = Some(round);
             } else if !self.decide_round(cx, election, &mut round, is_complete)
@@ -276,19 +290,6 @@ impl Recovery {
         if self.round.is_none() && !self.waiting.is_empty() && !cx.membership.is_empty() {
             self.begin_round(cx, false);
         }
-    }
-
-    /// Whether a sole member has waited long enough, and has had no sign that its cluster has grown.
-    fn seems_alone(&self, cx: &RaftContext) -> bool {
-        // This worker may have admitted the caller, and have restarted before it recorded the commit.
-        let mut unapplied = cx.raw_node.store().entries_from(cx.applied.index + 1);
-        let may_know_callers = self.newest_caller <= cx.membership.last_id()
-            || unapplied.any(|entry| entry.is_membership_change);
-        // The log does not keep the addresses of removed members, so each of those explains any one peer.
-        let peers = BTreeSet::from_iter(cx.config.peers.iter().filter(|peer| **peer != cx.config.me.address));
-        may_know_callers
-            && cx.now >= self.following_since + CALL_TIMEOUT
-            && peers.len() <= cx.membership.removed_count()
     }
 
     /// Sends the results that the responses allow. Returns whether the round is over.

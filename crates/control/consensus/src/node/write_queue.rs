@@ -133,6 +133,7 @@ impl WriteQueue {
         hard_state: HardState,
         log: &Log,
         crash_vector: &CrashVector,
+        is_caught_up: bool,
     ) -> Option<LogWrite> {
         if self.writing.is_some() {
             return None;
@@ -147,6 +148,7 @@ impl WriteQueue {
         self.last_write.serial += 1;
         Some(LogWrite {
             version,
+            is_caught_up,
             id: self.last_write,
             identity,
             hard_state,

@@ -23,6 +23,8 @@ pub struct RaftMachine {
     pub disk: Option<PersistentState>,
     /// The restart marker, which names the last write.
     pub marker: Option<WriteId>,
+    /// Whether an empty disk only seems so. Otherwise the operator says that the earlier one is lost.
+    pub is_unmounted: bool,
     pub write_time: Duration,
     pub paused_until: Duration,
     pub cores: u32,
@@ -141,6 +143,7 @@ impl RaftCluster {
         let peers = (0..self.founders).map(address_of).collect();
         let mut config = ConsensusConfig::new(me, peers, self.random.random());
         (config.trust_disk, config.snapshot_threshold) = (self.trust_disks, ByteCount::kib(2));
+        config.replaces_lost_disk = !machine.is_unmounted;
         config.build = machine.build.unwrap_or(config.build);
         config.is_log_current =
             self.keeps_markers && machine.marker == machine.disk.as_ref().map(PersistentState::last_write);

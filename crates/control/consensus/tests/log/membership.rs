@@ -206,3 +206,27 @@ fn a_worker_that_restarts_with_other_settings_keeps_its_id() {
         |cluster: &RaftCluster| cluster.process(2).membership().member(WorkerId(2)).unwrap().cores == 16;
     cluster.run_until("changed", ms(5000), has_changed);
 }
+
+#[test]
+fn the_leader_may_be_lost_at_any_point_of_a_removal() {
+    for delay in 0..60 {
+        let mut cluster = RaftCluster::bootstrap(4, delay);
+        let (leader, followers) = (cluster.leader().unwrap(), cluster.followers());
+        let (leaver, id) = (followers[0], cluster.id(followers[0]));
+        for index in [leader, leaver] {
+            cluster.machines[index].write_time = ms(500);
+        }
+        cluster.call(leader, |process, now| process.remove(now, id));
+        cluster.run(ms(50 * delay));
+        cluster.cuts.extend(followers[1..].iter().flat_map(|&other| [(leader, other), (other, leader)]));
+        for _ in 0..600 {
+            if cluster.machines[leaver].removed {
+                cluster.kill(leaver);
+            }
+            cluster.run(ms(10));
+        }
+        cluster.kill(leader);
+        cluster.commit(ms(20_000));
+        cluster.run_until("told", ms(20_000), |cluster| cluster.machines[leaver].removed);
+    }
+}

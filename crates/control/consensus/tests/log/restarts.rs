@@ -85,6 +85,19 @@ fn an_old_disk_does_not_lose_a_commit() {
 }
 
 #[test]
+fn an_empty_disk_does_not_vouch_for_an_old_one() {
+    let mut cluster = old_disk_as_the_only_link(false);
+    cluster.kill(0);
+    let intact = cluster.machines[0].disk.take();
+    cluster.cuts.clear();
+    cluster.machines[0].is_unmounted = true;
+    cluster.start(0);
+    assert_eq!(cluster.try_commit(ms(60_000)), None);
+    cluster.restart_with(0, intact);
+    cluster.commit(ms(5000));
+}
+
+#[test]
 #[should_panic(expected = "disagrees with the log")]
 fn a_trusted_old_disk_loses_a_commit() {
     old_disk_as_the_only_link(true).try_commit(ms(60_000));
@@ -240,6 +253,7 @@ fn a_copy_of_a_sole_member_that_has_no_seeds_stops_when_it_hears_from_the_cluste
     // The others cannot elect a leader yet, so the copy leads a term that nobody else does.
     cluster.isolate(1);
     cluster.run(ms(100));
+    cluster.trust_disks = true;
     cluster.start(0);
     cluster.run_until("elected", ms(7000), |cluster| cluster.process(0).leader().is_some());
     cluster.cuts.clear();
@@ -247,11 +261,15 @@ fn a_copy_of_a_sole_member_that_has_no_seeds_stops_when_it_hears_from_the_cluste
 }
 
 #[test]
-fn a_sole_member_of_release_0_2_leads_if_nobody_calls_it_and_grows_no_more() {
+fn a_sole_member_of_release_0_2_needs_to_be_trusted_once_and_grows_no_more() {
     let mut cluster = sole_member_of_release_0_2();
     cluster.commit(ms(100));
-    cluster.start(0);
-    cluster.commit(ms(7000));
+    for is_trusted in [true, false] {
+        cluster.trust_disks = is_trusted;
+        cluster.start(0);
+        cluster.commit(ms(100));
+        cluster.run(ms(3000));
+    }
     let joiner = cluster.add();
     cluster.run_until("refused", ms(2000), |cluster| cluster.machines[joiner].was_refused);
 }
@@ -387,6 +405,53 @@ fn an_original_does_not_vote_away_what_its_copy_committed() {
     assert_eq!(cluster.try_commit(ms(60_000)), None);
     cluster.cuts.clear();
     cluster.commit(ms(5000));
+}
+
+#[test]
+fn an_original_does_not_vote_away_what_its_trusted_copy_committed() {
+    for is_away_at_first in [false, true] {
+        let mut cluster = with_markers(3);
+        if is_away_at_first {
+            cluster.isolate(2);
+        }
+        cluster.trust_disks = true;
+        let original = cluster.run_copy_elsewhere(1);
+        cluster.trust_disks = false;
+        cluster.run(ms(10_000));
+        cluster.cuts.clear();
+        cluster.run(ms(1000));
+        cluster.isolate(2);
+        cluster.commit(ms(1000));
+        cluster.cuts.clear();
+        cluster.isolate(0);
+        cluster.start_original(1, original);
+        cluster.start(2);
+        assert_eq!(cluster.try_commit(ms(60_000)), None);
+        cluster.cuts.clear();
+        cluster.commit(ms(5000));
+    }
+}
+
+#[test]
+fn a_disk_that_was_trusted_once_can_restart_in_a_bare_majority() {
+    let mut cluster = with_markers(3);
+    cluster.kill(2);
+    cluster.run_copy_elsewhere(1);
+    assert_eq!(cluster.try_commit(ms(20_000)), None);
+    for is_trusted in [true, false] {
+        cluster.trust_disks = is_trusted;
+        cluster.start(1);
+        cluster.commit(ms(6000));
+    }
+}
+
+#[test]
+fn a_copy_of_a_sole_member_that_has_no_seeds_does_not_lead_by_itself() {
+    let mut cluster = first_worker_with_its_first_disk();
+    cluster.run(ms(100));
+    cluster.start(0);
+    cluster.run(ms(60_000));
+    assert!(cluster.process(0).is_recovering());
 }
 
 /// `holders` of nine hold an entry that was not committed. All restart, and four die before the election.

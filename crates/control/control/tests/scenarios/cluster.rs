@@ -192,6 +192,8 @@ impl TestCluster {
         config.is_log_current = self.machines[index].disk.is_log_current;
         let Disk { log, build, source_hash, files, .. } = self.machines[index].disk.clone();
         config.build = build.or(self.default_build).unwrap_or(Build::CURRENT);
+        // The operator knows of every disk that a test wipes.
+        let config = ConsensusConfig { replaces_lost_disk: true, ..config };
         let control = match self.machines[index].disk.is_elastic {
             true => ControlPlane::elastic(config, self.now),
             false => ControlPlane::new(config, log, self.now),

@@ -152,6 +152,10 @@ pub struct RecoverArgs {
     /// Workers' data folders, which are not modified. Without this, use what OUT has already collected
     #[arg(long, value_name = "DIR", num_args = 1..)]
     pub data: Vec<PathBuf>,
+    /// State that any data folder that is a copy was made after its cluster last ran. With an older backup, confirmed
+    /// saves can be missing without an error
+    #[arg(long)]
+    pub trust_copies: bool,
     /// A new or empty folder, or that of an earlier recovery to add to. Tables appear in OUT/tables
     #[arg(long, value_name = "OUT")]
     pub output: PathBuf,
@@ -490,6 +494,10 @@ pub enum ClusterCommand {
         /// Found a cluster that saves no tables. Unlike others, it can grow from or shrink to fewer than three workers
         #[arg(long)]
         temporary: bool,
+        /// Do not wait for these --peers of the workers. Name only ones that have never had a cluster: otherwise this
+        /// founds a second one, which can lose saved tables
+        #[arg(long, value_name = "ADDRS", value_delimiter = ',')]
+        without: Vec<String>,
     },
     /// List the workers
     #[command(after_help = examples::CLUSTER_STATUS)]

@@ -122,6 +122,12 @@ pub struct NodeArgs {
     /// too few workers are left for that check: with an old disk, it can lose saved tables
     #[arg(long)]
     pub trust_disk: bool,
+    // With this, rebooted members stop waiting for a disk that is gone. It is off by default because an empty folder may
+    // only be a volume that is not mounted. Turn it on for the first start of the replacement. See journal/old-disks.md.
+    /// State that the member which had this address has lost its data folder for good, so that restarted members
+    /// stop waiting for it. If one of them has an old or damaged disk, it can lose saved tables
+    #[arg(long)]
+    pub replace_lost_disk: bool,
     /// Serve GET /healthz and /readyz at this address, over plain HTTP. They reveal nothing about the data
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_HEALTH")]
     pub health: Option<SocketAddr>,

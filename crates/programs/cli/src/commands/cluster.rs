@@ -25,7 +25,7 @@ const SHARED_MACHINE: &str =
 pub async fn execute(command: ClusterCommand) -> Result<()> {
     match command {
         ClusterCommand::Up { folder, size, access } => up(&folder.cluster, size, &access).await?,
-        ClusterCommand::Init { target, temporary } => init(&target, temporary).await?,
+        ClusterCommand::Init { target, temporary, without } => init(&target, &without, temporary).await?,
         ClusterCommand::Status(target) => status(&target).await?,
         ClusterCommand::Down(folder) => {
             let stopped = count(LocalCluster::open(&folder.cluster)?.down()? as u64, "worker");
@@ -69,12 +69,12 @@ async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<()>
     Ok(())
 }
 
-async fn init(target: &ClusterArgs, is_temporary: bool) -> Result<()> {
+async fn init(target: &ClusterArgs, without: &[String], is_temporary: bool) -> Result<()> {
     let location = ClusterLocation::of(&target.cluster)?;
     let client = location.connect(target.pin, &target.keys, target.leader_timeout)?;
     let InitializedCluster { is_new, status } = match &location {
         ClusterLocation::Addresses(addresses) => {
-            client.init(addresses, is_temporary, target.leader_timeout.leader_timeout).await?
+            client.init(addresses, without, is_temporary, target.leader_timeout.leader_timeout).await?
         }
         // The first `cluster up` has founded it.
         ClusterLocation::Local(_) => InitializedCluster { is_new: false, status: client.cluster().await? },

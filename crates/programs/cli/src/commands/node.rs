@@ -41,6 +41,7 @@ pub fn serve(node: NodeArgs) -> Result<()> {
         network_rate: node.network_rate,
         io_limits: node.limits.into(),
         trust_disk: node.trust_disk,
+        replaces_lost_disk: node.replace_lost_disk,
         grace: node.grace,
     };
     tidewater_worker::run(config).map_err(|error| Failure::new(FailureKind::Faults, error.to_string()).into())

@@ -8,9 +8,9 @@ use crate::args::RecoverArgs;
 use crate::error::Result;
 use crate::terminal::{count, note, print, print_json, progress, table};
 
-pub fn execute(RecoverArgs { data, output, json }: RecoverArgs) -> Result<()> {
+pub fn execute(RecoverArgs { data, trust_copies, output, json }: RecoverArgs) -> Result<()> {
     let bar = progress::transfer("collecting", ByteCount(0));
-    let report = tidewater_recovery::recover(&data, &output, |size, total| {
+    let report = tidewater_recovery::recover(&data, trust_copies, &output, |size, total| {
         bar.set_length(total.0);
         bar.inc(size.0);
     })?;
@@ -41,7 +41,7 @@ pub fn execute(RecoverArgs { data, output, json }: RecoverArgs) -> Result<()> {
     ));
     if report.has_every_confirmed_save {
         note(format!(
-            "Every confirmed save is listed, provided that no data folder is an old backup, and that the cluster \
+            "Every confirmed save is listed, provided that no data folder is an old snapshot, and that the cluster \
              gained no worker after the {} that these logs know of.",
             count(report.workers.len() as u64, "worker")
         ));

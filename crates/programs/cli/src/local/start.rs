@@ -147,7 +147,7 @@ impl StartedCluster {
         let workers = self.cluster.workers();
         let addresses = self.cluster.addresses();
         let mut founding =
-            std::pin::pin!(client.init(&addresses, self.kind == ClusterKind::Temporary, limit));
+            std::pin::pin!(client.init(&addresses, &[], self.kind == ClusterKind::Temporary, limit));
         loop {
             self.start_missing(&workers)?;
             let outcome = timeout(EXIT_POLL_INTERVAL, &mut founding).await;

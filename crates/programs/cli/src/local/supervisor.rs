@@ -117,6 +117,8 @@ impl Supervisor {
         let config = &self.cluster.config;
         let mut command = Command::new(&self.program);
         command.arg("node").arg("--data").arg(&local.data).arg("--lock-file").arg(&local.lock);
+        // No copy of the only worker's folder can be from before the cluster grew, as one of release 0.2 otherwise may.
+        command.args((self.cluster.workers().len() == 1).then_some("--trust-disk"));
         command.args([
             "--listen",
             &local.address,

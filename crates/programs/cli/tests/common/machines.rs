@@ -102,6 +102,11 @@ impl Machines {
         self.processes[worker] = Some(self.spawn(worker, &self.addresses));
     }
 
+    pub fn restart_trusting_disk(&mut self, worker: usize) {
+        self.kill(worker);
+        self.processes[worker] = Some(Running::start(self.node(worker, &self.addresses).arg("--trust-disk")));
+    }
+
     /// Restarts a worker so that each write of its log is delayed by half a second, while everything else
     /// runs at full speed.
     pub fn restart_with_slow_log(&mut self, worker: usize) {

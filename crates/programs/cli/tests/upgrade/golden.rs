@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tidewater_types::format::{FormatVersion, VersionRange};
 
-use crate::common::{Machines, eventually, in_repository};
+use crate::common::{Machines, Running, eventually, in_repository};
 use crate::copy_folder;
 
 const SAVE: [&str; 6] = [
@@ -41,7 +41,11 @@ fn the_golden_data_folders_are_read() {
         machines.kill(0);
         fs::remove_dir_all(machines.data(0)).unwrap();
         copy_folder(&golden(version), &machines.data(0));
-        machines.restart(0);
+        if version <= FormatVersion::V11 {
+            machines.restart_trusting_disk(0);
+        } else {
+            machines.restart(0);
+        }
         eventually("the worker to announce its new address", || {
             let status = machines.run(&["cluster", "status", "--json"]).json();
             (status["workers"][0]["address"] == machines.addresses[0]).then_some(())
@@ -64,7 +68,8 @@ fn a_sole_member_of_an_old_release_may_have_its_own_alias_as_a_peer() {
     copy_folder(&in_repository("tools/golden/v11/data-folder"), &machines.data(0));
     // The resolver takes an address as one number too.
     let address: std::net::SocketAddrV4 = machines.addresses[0].parse().unwrap();
-    let _worker = machines.spawn(0, &[format!("{}:{}", address.ip().to_bits(), address.port())]);
+    let alias = format!("{}:{}", address.ip().to_bits(), address.port());
+    let _worker = Running::start(machines.node(0, &[alias]).arg("--trust-disk"));
     machines.await_ready(0);
     assert_eq!(machines.run(&["table", "list", "--json"]).json().as_array().unwrap().len(), 2);
 }
