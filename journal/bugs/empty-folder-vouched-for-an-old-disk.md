@@ -9,6 +9,8 @@ third, as the error advised.
 unmounted.
 
 **Fix.** It answers only with `--replace-lost-disk`. The error and the manual say what that can lose.
+At first that also stopped `cluster up` after a worker's folder was deleted. A local cluster sees all its folders, so it now passes
+the option itself, unless one of the logs is a copy or was damaged.
 
 **Test.** `an_empty_disk_does_not_vouch_for_an_old_one` in `crates/control/consensus/tests/log`, and the case in
 `tools/reproductions/old_disks.py`. The simulations now pass the option for the disks that they wipe, so their seeds run as

@@ -14,6 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, WaitOptions};
+use tidewater_data_folder::{DataFolderLayout, LogLineage};
 use tidewater_sys::crash::FATAL_SIGNALS;
 
 use super::{LocalCluster, LocalWorker, cores_per_worker, failure_domain, process};
@@ -111,6 +112,17 @@ impl Supervisor {
         }
     }
 
+    /// All the data folders are in the cluster's own, so a missing one was deleted, and no snapshot can have rolled back only
+    /// some. The others may then go on without it, unless one of them was restored or damaged.
+    fn may_replace_disk(&self, local: &LocalWorker) -> bool {
+        let is_original = |worker: &LocalWorker| {
+            let layout = DataFolderLayout::new(&worker.data);
+            !layout.log().exists()
+                || LogLineage::of(&layout).is_ok_and(|lineage| lineage == LogLineage::Original)
+        };
+        !DataFolderLayout::new(&local.data).log().exists() && self.cluster.workers().iter().all(is_original)
+    }
+
     fn spawn(&self, local: &LocalWorker) -> Result<Pid> {
         let log =
             File::options().append(true).create(true).open(&local.log).map_err(invalid_path(&local.log))?;
@@ -119,6 +131,7 @@ impl Supervisor {
         command.arg("node").arg("--data").arg(&local.data).arg("--lock-file").arg(&local.lock);
         // No copy of the only worker's folder can be from before the cluster grew, as one of release 0.2 otherwise may.
         command.args((self.cluster.workers().len() == 1).then_some("--trust-disk"));
+        command.args(self.may_replace_disk(local).then_some("--replace-lost-disk"));
         command.args([
             "--listen",
             &local.address,
