@@ -134,7 +134,9 @@ class Machines:
         """Runs `cluster init`. Its outcome is not checked, because workers of release 0.2 found a cluster by themselves."""
         keys = self.flags[self.flags.index("--credentials") :][:2] if "--credentials" in self.flags else []
         cluster = ",".join(self.addresses[n] for n in founders)
-        subprocess.run([self.binary, "cluster", "init", "--cluster", cluster, *keys], capture_output=True)
+        # Release 0.3.0 has no such option, so it is given only if it is needed.
+        later = [f"--without={address}" for address in set().union(*self.peers) - set(cluster.split(","))]
+        subprocess.run([self.binary, "cluster", "init", "--cluster", cluster, *later, *keys], capture_output=True)
 
     def signal(self, how: int, *workers: int) -> None:
         for n in workers:
