@@ -10,6 +10,10 @@ voters.
 **Fix.** Only the leader tells it, after committing a barrier that it appended once the removal was applied. Followers refer it to
 the leader, unless another member has taken its address.
 
+At first that failed `many_lasting_broken_links_are_found_together`. In seed 3, 49 removed workers could not reach the leader, and
+took 103 s to learn of their removal once they could, because their votes for each other postponed their own calls. So a worker
+with no leader now also asks four members every five seconds.
+
 **Test.** `the_leader_may_be_lost_at_any_point_of_a_removal` in `crates/control/consensus/tests/log`, and the case in
 `tools/reproductions/leaving.py`.
 
