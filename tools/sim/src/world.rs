@@ -232,6 +232,11 @@ impl World {
 
     /// Starts a process, unless one is running or the machine is gone.
     pub fn start(&mut self, at: usize) {
+        self.start_with_seed(at, None);
+    }
+
+    /// `seed` is the address that a removed worker passes to the process that replaces it.
+    fn start_with_seed(&mut self, at: usize, seed: Option<String>) {
         if self.machines[at].process.is_some() || self.machines[at].is_gone {
             return;
         }
@@ -241,7 +246,7 @@ impl World {
         let is_elastic = self.machines[at].member.id.is_elastic();
         let listed = if is_elastic { self.machines.len() } else { at.max(self.scenario.workers) };
         let peers = (0..listed).filter(|&peer| !self.machines[peer].member.id.is_elastic());
-        let peers = peers.map(|peer| peer.to_string()).collect();
+        let peers = peers.map(|peer| peer.to_string()).chain(seed).collect();
         let mut config = ConsensusConfig::new(self.machines[at].member.clone(), peers, pid.incarnation);
         // The operator knows of every disk that a fault wipes.
         config.replaces_lost_disk = true;
@@ -418,8 +423,8 @@ impl World {
         let before = leadership(process.control.consensus());
         process.control.handle(now - process.started, event);
         while let Some(action) = self.machines.process(pid).control.poll_action() {
-            if let ControlAction::Removed { drained, .. } = action {
-                return self.retire(at, drained);
+            if let ControlAction::Removed { drained, informant } = action {
+                return self.retire(at, drained, informant);
             } else if let ControlAction::Stop = action {
                 self.recorder.count("workers stopped", at);
                 return self.kill(at);
@@ -534,7 +539,7 @@ impl World {
 
     /// Handles a worker's removal. A drained machine is taken away with its data, and any other machine
     /// rejoins.
-    fn retire(&mut self, at: usize, drained: bool) {
+    fn retire(&mut self, at: usize, drained: bool, informant: Option<String>) {
         self.recorder.count(if drained { "workers drained" } else { "workers removed" }, at);
         // The drain of a worker that is down ends once the cluster has no table, and nobody can empty its folder.
         let id = self.machines[at].process.as_ref().and_then(|it| it.control.consensus().id());
@@ -551,7 +556,7 @@ impl World {
                     .violate(Invariant::NoLeaks, format!("machine {at} was drained, and left with {file}"));
             }
         }
-        self.start(at);
+        self.start_with_seed(at, informant);
     }
 
     /// Whether a majority may have been unavailable, in which case a refusal or a failure is allowed.
