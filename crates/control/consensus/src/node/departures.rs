@@ -7,16 +7,23 @@
 //! A removed worker hears from no leader, and so keeps calling the members. They refer it to the leader.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
+use rand::seq::IteratorRandom;
 use tidewater_types::WorkerId;
 
 use super::context::RaftContext;
 use super::raft_internals::RaftInternals;
+use super::reconfiguration::send_join_request;
 use crate::message::MessageBody;
 
 /// Further callers are ignored, and call again.
 const MAX_CALLERS: usize = 2048;
+/// This is longer than an election takes, so that elections cost no further messages.
+const FIRST_INQUIRY_DELAY: Duration = Duration::from_secs(30);
+const INQUIRY_INTERVAL: Duration = Duration::from_secs(5);
+const MEMBERS_ASKED: usize = 4;
 
 /// The leader's state.
 #[derive(Default)]
@@ -69,6 +76,42 @@ impl Departures {
                 let proposal = cx.raw_node.propose_shared(Bytes::new());
                 self.barrier = proposal.ok().map(|()| Barrier { index: cx.last().index, membership_version });
             }
+        }
+    }
+}
+
+/// Asks a few members at a time whether this worker was removed, if it has long had no leader and no turn to campaign.
+///
+/// A campaign calls every member. But workers that were removed together vote for each other, and each vote postpones one.
+pub(super) struct RemovalInquiry {
+    due_at: Duration,
+}
+
+impl RemovalInquiry {
+    pub fn new(now: Duration) -> Self {
+        Self { due_at: now + FIRST_INQUIRY_DELAY }
+    }
+
+    pub fn postpone(&mut self, now: Duration) {
+        self.due_at = now + FIRST_INQUIRY_DELAY;
+    }
+
+    pub fn poll_timeout(&self, cx: &RaftContext) -> Option<Duration> {
+        (!cx.has_leader()).then_some(self.due_at)
+    }
+
+    pub fn handle_timeout(&mut self, cx: &mut RaftContext) {
+        if cx.has_leader() {
+            return self.postpone(cx.now);
+        }
+        if cx.now < self.due_at {
+            return;
+        }
+        self.due_at = cx.now + INQUIRY_INTERVAL;
+        let membership = cx.membership.clone();
+        let others = membership.members().filter(|member| member.id != cx.identity.id);
+        for member in others.choose_multiple(&mut cx.random, MEMBERS_ASKED) {
+            send_join_request(cx, member.address.clone(), None);
         }
     }
 }

@@ -28,6 +28,7 @@ use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, WorkerId};
 
 use self::context::RaftContext;
+use self::departures::RemovalInquiry;
 use self::election::ElectionTimer;
 use self::eligibility::VotingEligibility;
 use self::flow_control::Payload;
@@ -56,6 +57,7 @@ pub(crate) struct RaftNode {
     leadership: Option<Leadership>,
     recovery: Recovery,
     record_updater: RecordUpdater,
+    removal_inquiry: RemovalInquiry,
 }
 
 impl RaftNode {
@@ -101,6 +103,7 @@ impl RaftNode {
             election: ElectionTimer::new(state.hard_state.term),
             leadership: None,
             record_updater: RecordUpdater::new(now, eligibility.has_unconfirmed_claim()),
+            removal_inquiry: RemovalInquiry::new(now),
             recovery: Recovery::new(eligibility, crash_vector, now),
             cx: RaftContext::new(config, state, membership, now),
             applied_bytes_since_snapshot: 0,
@@ -173,6 +176,7 @@ impl RaftNode {
             .poll_timeout()
             .into_iter()
             .chain(self.record_updater.poll_timeout(&self.cx))
+            .chain(self.removal_inquiry.poll_timeout(&self.cx))
             .fold(role, Duration::min)
     }
 
@@ -195,6 +199,7 @@ impl RaftNode {
             self.step_down();
         }
         if self.election.handle_timeout(&mut self.cx) {
+            self.removal_inquiry.postpone(self.cx.now);
             if self.may_campaign() {
                 self.cx.raw_node.campaign().expect("Raft never refuses to campaign");
             } else {
@@ -204,6 +209,7 @@ impl RaftNode {
         }
         self.recovery.advance(&mut self.cx, &mut self.election);
         self.record_updater.handle_timeout(&mut self.cx);
+        self.removal_inquiry.handle_timeout(&mut self.cx);
     }
 
     pub fn handle_message(&mut self, now: Duration, ConsensusMessage { reply_to, body }: ConsensusMessage) {

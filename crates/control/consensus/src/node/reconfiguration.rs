@@ -26,9 +26,8 @@ use crate::state::NodeIdentity;
 const MAX_APPLICANTS: usize = 2048;
 /// While there is no leader, a moved member's join request is passed on to this many others.
 const JOIN_REQUEST_FAN_OUT: usize = 8;
-/// While a member knows no leader, it asks its seeds and a few members this often whether it is still a member.
+/// While a member knows no leader, it asks its seeds this often whether it is still a member.
 const SEED_QUERY_INTERVAL: Duration = Duration::from_secs(5);
-const MEMBERS_QUERIED: usize = 4;
 
 /// The changes that the leader has been asked for, and has not proposed yet.
 #[derive(Default)]
@@ -47,7 +46,6 @@ pub(super) struct RecordUpdater {
     /// the claim to be confirmed, but not beyond this time.
     deferred_until: Duration,
     next_seed_query_at: Duration,
-    members_queried: usize,
 }
 
 /// Handles a join request. `leadership` is `None` unless this worker leads.
@@ -175,12 +173,7 @@ impl PendingChanges {
 impl RecordUpdater {
     pub fn new(now: Duration, has_claim: bool) -> Self {
         let deferred_until = if has_claim { now + MAX_ROUND_DURATION } else { now };
-        Self {
-            next_request_at: now,
-            deferred_until,
-            next_seed_query_at: now + SEED_QUERY_INTERVAL,
-            members_queried: 0,
-        }
+        Self { next_request_at: now, deferred_until, next_seed_query_at: now + SEED_QUERY_INTERVAL }
     }
 
     pub fn stop_deferring(&mut self, cx: &mut RaftContext) {
@@ -221,16 +214,6 @@ impl RecordUpdater {
                 cx.config.peers.iter().filter(|&seed| !known.contains(seed) && *seed != cx.config.me.address);
             for seed in Vec::from_iter(seeds.rev().take(JOIN_REQUEST_FAN_OUT).cloned()) {
                 send_join_request(cx, seed, None);
-            }
-            // Workers that were removed together vote for each other, and so each of them rarely campaigns.
-            let others = cx.membership.members().filter(|member| member.id != cx.id());
-            let first = (cx.id().0 as usize + self.members_queried) % cx.membership.len().max(1);
-            let mut addresses = Vec::from_iter(others.map(|member| &member.address));
-            let first = first.min(addresses.len());
-            addresses.rotate_left(first);
-            self.members_queried += MEMBERS_QUERIED;
-            for address in Vec::from_iter(addresses.into_iter().take(MEMBERS_QUERIED).cloned()) {
-                send_join_request(cx, address, None);
             }
         }
     }

@@ -230,3 +230,20 @@ fn the_leader_may_be_lost_at_any_point_of_a_removal() {
         cluster.run_until("told", ms(20_000), |cluster| cluster.machines[leaver].removed);
     }
 }
+
+#[test]
+fn workers_that_were_removed_together_soon_learn_of_it() {
+    let mut cluster = RaftCluster::bootstrap(61, 0);
+    let leader = cluster.leader().unwrap();
+    let leavers = cluster.followers()[..30].to_vec();
+    for &leaver in &leavers {
+        let others = (0..61).filter(|other| !leavers.contains(other));
+        cluster.cuts.extend(others.flat_map(|other| [(leaver, other), (other, leaver)]));
+        let id = cluster.id(leaver);
+        cluster.call(leader, |process, now| process.remove(now, id));
+    }
+    cluster.run(ms(60_000));
+    cluster.cuts.clear();
+    let are_told = |cluster: &RaftCluster| leavers.iter().all(|&leaver| cluster.machines[leaver].removed);
+    cluster.run_until("told", ms(45_000), are_told);
+}
