@@ -8,6 +8,7 @@ use tidewater_control::protocol::{
     ClientReply, ClientRequest, MAX_MESSAGE_BYTES, ReadTarget, ReaderId, UploadRequest,
 };
 use tidewater_rpc::{Connection, Credentials, Dialer, NetErrorKind, PeerIdentity, Service};
+use tidewater_storage::{ReplicaClient, ReplicaMeta};
 use tidewater_types::{ByteCount, FileId, JobId, SaveMode, StoredFile, TableManifest, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -154,8 +155,8 @@ fn a_flooded_leader_finishes_its_jobs_within_its_cap() {
     }
 }
 
-/// Publishes a table `t` of 12,000 files. They are never stored, since only their list is read.
-async fn publish_long_table(leader: &mut Connection) {
+/// Publishes a table `t` of 12,000 files. All are the same stored file, since only their list is read.
+async fn publish_long_table(leader: &mut Connection, dialer: Dialer) {
     let mut ask = async |request: &ClientRequest| {
         leader.send_message(request).await.unwrap();
         leader.receive_message::<ClientReply>(MAX_MESSAGE_BYTES).await.unwrap()
@@ -165,8 +166,14 @@ async fn publish_long_table(leader: &mut Connection) {
     let size = ByteCount(1);
     let upload = UploadRequest { id, as_of: status.as_of, replicas: 3, size, first_file: 0, files: 1 };
     let ClientReply::Copysets(copysets) = ask(&ClientRequest::Upload(upload)).await else { panic!() };
-    let file = |id| StoredFile { id: FileId(id), size, rows: 1, holders: copysets[0].clone() };
-    let manifest = TableManifest { schema: Default::default(), files: (1..=12_000).map(file).collect() };
+    let file = StoredFile { id: FileId(12_000), size, rows: 1, holders: copysets[0].clone() };
+    status.members().for_each(|worker| dialer.set_address(worker.member.id, &worker.member.address));
+    let replicas = ReplicaClient::new(dialer, tokio::runtime::Handle::current());
+    replicas
+        .upload(ReplicaMeta { id: file.id, owner: id, size }, |_, _| Ok(()), &file.holders)
+        .await
+        .unwrap();
+    let manifest = TableManifest { schema: Default::default(), files: vec![file; 12_000] };
     let publish = ClientRequest::Publish {
         id,
         name: Some("t".into()),
@@ -187,7 +194,7 @@ fn many_clients_that_open_a_long_table_at_once_leave_the_leader_within_its_cap()
             let dialer = cluster.dialer();
             dialer.connect_to(&leader.address, Service::Client).await.unwrap()
         };
-        publish_long_table(&mut connect().await).await;
+        publish_long_table(&mut connect().await, cluster.dialer()).await;
         let mut connections = Vec::new();
         for _ in 0..200 {
             connections.push(connect().await);
