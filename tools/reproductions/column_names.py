@@ -160,7 +160,7 @@ def a_window_does_not_fail_for_a_column_that_the_query_never_names(folder):
     with local_cluster(folder, workers=1) as cluster:
         for path in "mix", "int96.parquet", "late.csv#sample_rows=100", "late.json#sample_rows=100":
             for flags in [], [*cluster, "--save", "first"]:
-                def first(columns):
+                def first(columns, path=path, flags=flags):
                     sql = f"SELECT {columns} FROM (SELECT * FROM t) QUALIFY row_number() OVER (ORDER BY ts) = 1"
                     return tidewater("run", sql, f"--table=t={folder / path}", *flags)
 

@@ -437,5 +437,33 @@ def a_name_in_public_never_means_a_temporary_table(folder):
             expect(done.returncode != 0 and "hides public." in done.stderr, f"{sql}: {said(done)}")
 
 
+@case
+def partitions_of_a_public_table_are_not_those_of_a_temporary_one(folder):
+    """`partitions(public.t)` describes the lasting table or is refused, as `SELECT * FROM public.t` is, while a temporary `t` hides it.
+
+    Bug: 993
+    """
+    with database(folder) as db:
+        script = f"CREATE TEMPORARY TABLE t AS SELECT 1 AS n; {LONG_OUTPUT}; SELECT _files FROM partitions(public.t)"
+        with started(db.flags, script, "--format", "csv") as client:
+            client.stdout.readline()
+            db.run("CREATE TABLE t AS SELECT 1 AS n; INSERT INTO t VALUES (2); INSERT INTO t VALUES (3)")
+            found = client.communicate()[0].split()[-1]
+        assert db.rows("SELECT _files FROM partitions(public.t)") == ["3"]
+        expect(client.returncode == 2 or found == "3", f"expected exit 2 or 3 files, and got exit {client.returncode} and {found}")
+
+
+@case
+def old_tables_that_differ_only_in_case_stay_apart(folder):
+    """Each is read by its exact name, and any other spelling is refused."""
+    with LocalCluster(old_binary(), folder / "cluster", "--workers", 1, "--cores", 1) as old:
+        for n, name in enumerate(["Totals", "totals"]):
+            old.call("table", "put", name, services.parquet(folder / f"{n}.parquet", n=[n]))
+    with LocalCluster(options.binary, folder / "cluster", "--workers", 1, "--cores", 1) as new:
+        found = [new.call("run", f"SELECT n FROM {name}", "--format", "csv").split()[1] for name in ["Totals", "totals"]]
+        done = new.attempt("run", "SELECT n FROM TOTALS")
+        expect(found == ["0", "1"] and done.returncode == 2 and "could mean the table" in done.stderr, f"{found}, and {said(done)}")
+
+
 if __name__ == "__main__":
     main()

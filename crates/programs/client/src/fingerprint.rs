@@ -98,6 +98,7 @@ pub(crate) fn fingerprint_statement(
         destination: destination_version,
         others: combine_inputs(others.iter().map(in_detail)),
         other_files: others.iter().map(|input| input.stored_files()).sum(),
+        covers_definitions: true,
     };
     let input = combine_inputs(inputs.iter().map(FoundInput::fingerprint));
     RequestFingerprint { details: Some(details), ..fingerprint(sql, paths, input, options) }

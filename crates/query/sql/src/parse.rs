@@ -52,6 +52,7 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
     };
     let named_in_public = match &statement {
         ast::Statement::Drop { names, .. } => named_in_public(names, &statement),
+        ast::Statement::OptimizeTable { name, .. } => named_in_public(std::slice::from_ref(name), &statement),
         _ => named_in_public(&[], &statement),
     };
     let declared_timestamps = match &statement {
@@ -117,11 +118,25 @@ fn summarize(kind: StatementKind, query: &Option<ast::Query>) -> Result<Statemen
 
 /// Returns the keys of those of these names, and of the tables in `syntax`, that are written with the default schema.
 fn named_in_public(names: &[ast::ObjectName], syntax: &impl Visit) -> Vec<String> {
-    let mut names = names.to_vec();
-    let _ = ast::visit_relations(syntax, |name| {
-        names.push(name.clone());
-        ControlFlow::<()>::Continue(())
-    });
+    struct Names(Vec<ast::ObjectName>);
+
+    impl Visitor for Names {
+        type Break = ();
+
+        fn pre_visit_relation(&mut self, name: &ast::ObjectName) -> ControlFlow<()> {
+            self.0.push(name.clone());
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+            self.0.extend(crate::partitions::argument_of(factor));
+            ControlFlow::Continue(())
+        }
+    }
+
+    let mut found = Names(names.to_vec());
+    let _ = syntax.visit(&mut found);
+    let Names(names) = found;
     names.iter().filter(|name| name.0.len() > 1 && schema_of(name).is_none()).flat_map(table_name).collect()
 }
 

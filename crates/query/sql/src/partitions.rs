@@ -2,12 +2,18 @@
 
 use std::ops::ControlFlow;
 
-use datafusion_sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, TableFactor, Visit, Visitor};
+use datafusion_sql::sqlparser::ast::{
+    Expr, FunctionArg, FunctionArgExpr, ObjectName, TableFactor, Visit, Visitor,
+};
 
 use crate::parse::{parse, table_name};
 
 /// Returns `t` for `partitions(t)`.
 pub(crate) fn table_of(factor: &TableFactor) -> Option<String> {
+    table_name(&argument_of(factor)?).ok()
+}
+
+pub(crate) fn argument_of(factor: &TableFactor) -> Option<ObjectName> {
     let TableFactor::Table { name, args: Some(list), .. } = factor else { return None };
     let parts = match &list.args[..] {
         _ if !name.to_string().eq_ignore_ascii_case("partitions") || list.settings.is_some() => return None,
@@ -15,7 +21,7 @@ pub(crate) fn table_of(factor: &TableFactor) -> Option<String> {
         [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::CompoundIdentifier(parts)))] => parts.clone(),
         _ => return None,
     };
-    table_name(&parts.into()).ok()
+    Some(parts.into())
 }
 
 /// The name under which planning knows the partitions of a table.

@@ -93,9 +93,14 @@ impl OtherAttempts<'_> {
         };
         let client = client?;
         let id = JobIdentity::new(Some(request_id)).id;
+        // An attempt that is only paused must not commit once this one has reported a failure.
+        let give_up = async || match client.give_up_request(id, self.tracker.started_ms()).await {
+            Err(tidewater_client::Error::Failed(too_late)) => Ok(Some(too_late.message)),
+            given_up => given_up.map(|()| None),
+        };
         // An attempt has no fingerprint before its final job. Such attempts are listed first, as they come first.
         let listed = match only {
-            Some(fingerprint) if !client.recognize(id, fingerprint).await? => return Ok(None),
+            Some(fingerprint) if !client.recognize(id, fingerprint).await? => return Ok(give_up().await?),
             Some(_) => Vec::new(),
             None => [client.attempts(request_id).await?, Vec::from_iter(self.earlier.cloned())].concat(),
         };
@@ -123,11 +128,7 @@ impl OtherAttempts<'_> {
             Some(JobState::Failed) => None,
             Some(JobState::Queued | JobState::Running) => Some(is_running(id)),
             None => match open.map(is_running).or_else(|| attempts.iter().find_map(describe)) {
-                // An attempt that is only paused must not commit once this one has reported a failure.
-                None => match client.give_up_request(id, self.tracker.started_ms()).await {
-                    Err(tidewater_client::Error::Failed(too_late)) => Some(too_late.message),
-                    given_up => given_up.map(|()| None)?,
-                },
+                None => give_up().await?,
                 found => found,
             },
         })

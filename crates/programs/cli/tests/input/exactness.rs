@@ -128,5 +128,8 @@ fn a_table_name_means_exactly_one_table() {
         cluster.run(&["table", "put", name, &path]).succeeded();
         cluster.run(&["run", &format!("SELECT count(*) FROM {name}")]).succeeded();
     }
-    cluster.run(&["run", "SELECT count(*) FROM TOTALS"]).ended_with(INVALID, "could mean the table");
+    cluster.run(&["run", "DROP TABLE TOTALS"]).succeeded();
+    for name in ["Totals", "totals"] {
+        cluster.run(&["run", &format!("SELECT count(*) FROM {name}")]).ended_with(INVALID, "no table");
+    }
 }

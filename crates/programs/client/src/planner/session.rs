@@ -207,7 +207,10 @@ impl PlannerSession {
             return InputFingerprint::Absent;
         }
         let listed = digest_files(&table.files);
-        let scans = reads.iter().filter(|read| read.table == position && self.plan.prerequisite().is_none());
+        let name = &self.catalog.tables[position].name;
+        let may_read_all =
+            self.plan.prerequisite().is_some() || self.catalog.partitions.iter().any(|(it, _)| it == name);
+        let scans = reads.iter().filter(|read| read.table == position && !may_read_all);
         let digests = std::collections::BTreeSet::from_iter(scans.map(|read| {
             let mut pruned = table.clone();
             prune(&mut pruned, read);

@@ -79,7 +79,12 @@ impl CheckedQuery {
         let fingerprint = fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options);
         // Release 0.3.0 recorded nothing of views and macros, and its requests are compared as it did.
         let fingerprint = match self.first_try {
-            Some(first) if first.options == fingerprint.options => fingerprint,
+            Some(first)
+                if first.options == fingerprint.options
+                    && !first.details.is_some_and(|it| it.covers_definitions) =>
+            {
+                fingerprint
+            }
             _ => self.with_definitions(fingerprint),
         };
         self.bound.as_ref().map_or(fingerprint, |bound| {

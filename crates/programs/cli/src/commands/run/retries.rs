@@ -103,7 +103,10 @@ impl QueryRun<'_> {
         let is_unreadable = fingerprint.input == InputFingerprint::Unreadable;
         match client.recognize(self.name.id, fingerprint).await {
             Ok(true) => self.is_retry = true,
-            Ok(false) => return Err(self.unplanned(cause.into())),
+            Ok(false) => {
+                self.new_request = Some(fingerprint);
+                return Err(self.unplanned(cause.into()));
+            }
             // The input's storage is down or hangs, so this may be a retry of a job that has succeeded.
             Err(tidewater_client::Error::Failed(_))
                 if is_unreadable && matches!(cause.kind, FailureKind::Faults | FailureKind::Refused) =>
