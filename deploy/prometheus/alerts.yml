@@ -18,10 +18,11 @@ groups:
         annotations:
           summary: "No leader answers, so no job can start or finish. The page says how many workers are left."
 
+      # The leader removes such members after a minute, so this must fire sooner.
       - alert: TidewaterMajorityAtRisk
         expr: >
           sum without (state) (tidewater_workers{state="down"}) / sum without (state) (tidewater_workers) > 0.34
-        for: 2m
+        for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the members are down. At half, the cluster stops."
@@ -71,6 +72,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.worker }} at {{ $labels.address }} is not up. Restart it, or remove it."
+
+      # The leader removes a dead member within minutes, which ends its series. A new worker at its address ends this alert.
+      - alert: TidewaterWorkerRemoved
+        expr: >
+          (last_over_time(tidewater_worker_up{role="member"}[12h]) == 0
+          unless on (instance, address) last_over_time(tidewater_worker_up[12h]) == 1
+          unless on (instance, address) tidewater_worker_up)
+          and on (instance) tidewater_leader_answers == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.worker }} at {{ $labels.address }} was down, and is no longer a member. Replace it."
 
       - alert: TidewaterWorkersSlow
         expr: tidewater_workers{state="slow"} > 0

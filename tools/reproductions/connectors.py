@@ -304,17 +304,11 @@ def jdbc_is_told_how_many_rows_an_insert_added(folder):
         expect(found == ["2"], f"expected the count 2, got {found}")
 
 
-@open_bug
+@case
 def a_query_that_ends_soon_after_the_gateways_sigterm_delivers_its_rows(folder):
     """A query that ends within the 10 s that a stopping gateway gives it must succeed.
 
     Bug: 877
-    Class: PROMISE
-    Promise: 16.6
-    Takes: an ordinary fault: SIGTERM while a job runs. A write commits, and its client gets UNAVAILABLE too
-    Cause: crates/programs/gateway/src/listen.rs, `serve` and `serve_connection`, close the port and send GOAWAY at once. The job
-        runs in `GetFlightInfo`, and the rows need a second call, `DoGet`, which can then never be made. Confirmed.
-    Fix: during the grace period keep the connections open, and refuse only new statements.
     """
     sql = SLOW_COUNT.replace("n a", "(SELECT x FROM n WHERE x < 10000) a")
     with local_cluster(folder, memory="256MiB") as cluster, connecting.gateway(folder, cluster) as query:
@@ -330,16 +324,11 @@ def a_query_that_ends_soon_after_the_gateways_sigterm_delivers_its_rows(folder):
         expect(found == [(9,)], f"the query ended {seconds:.1f} s after SIGTERM: expected [(9,)], and got: {found}")
 
 
-@open_bug
+@case
 def a_closed_cursor_frees_its_place_in_the_gateway(folder):
     """A cursor that is closed unread stops counting towards --max-queries.
 
     Bug: 878
-    Class: PROMISE
-    Promise: 16.4 ("counts until it is closed")
-    Takes: plain use: `execute` and `close`, with a result of over 1 MiB. It takes 32 such cursors by default.
-    Cause: suspected. The driver never fetches the ticket, which holds the place for `TICKET_LIFETIME` (crates/programs/gateway/src/flight/queries.rs).
-    Fix: give the place back when the job has ended and its result is stored, and take one again at DoGet. Also end a query at its ClosePreparedStatement.
     """
     parquet(folder / "t.parquet", k=list(range(2_000_000)))
     with local_cluster(folder) as cluster, gateway(folder, *cluster, "--table", f"t={folder}/t.parquet", "--max-queries", 2) as connection:
@@ -359,18 +348,11 @@ def a_closed_cursor_frees_its_place_in_the_gateway(folder):
         expect(found < 30, f"with every earlier cursor closed, expected a query to take about {usual:.0f} s, and it took {found:.0f} s")
 
 
-@open_bug
+@case
 def flight_returns_the_uuids_of_a_small_table(folder):
     """The gateway must return a small table's UUID column, as release 0.2.1 does.
 
     Bug: 879
-    Class: REFUSAL (an internal error, and a regression)
-    Promise: 1.8, 16.1
-    Takes: plain use: a query that needs no job, and that selects a UUID, JSON, duration, TIME(3), FLOAT16 or fixed binary column
-    Cause: crates/programs/client/src/written_types.rs, `result_schema`, marks such fields in `LocalResult::schema`, and the batches
-        of `LocalResult::next` lack the mark. Arrow's encoder in `flight_stream` (crates/programs/gateway/src/flight/mod.rs) refuses
-        them. Confirmed in that just the marked types fail.
-    Fix: give every batch the result's schema in `LocalResult::next`, as `TableSnapshot::batches` does.
     """
 
     duckdb.sql(f"COPY (SELECT 7 AS n, '00000000-0000-0000-0000-000000000001'::UUID AS id) TO '{folder}/t.parquet'")

@@ -14,22 +14,14 @@ from concurrent.futures import ThreadPoolExecutor
 from fixtures import operating
 from fixtures.operating import REPLACE, add_scans, gateway, nightly, script_environment, unwritten
 from fixtures.retrying import rows, run
-from harness import racy_bug, expect, local_cluster, main, ok, open_bug, options, released, tidewater
+from harness import case, expect, local_cluster, main, ok, options, released, tidewater
 
 
-@open_bug
+@case
 def a_statement_that_writes_nothing_ends_no_alert(folder):
     """The alert for a failed destination stays when yesterday's request is repeated, which writes nothing.
 
     Bug: 870
-    Class: MISREPORT
-    Promise: 28.5
-    Takes: plain use. Today's partition fails, and a scheduler repeats yesterday's command. The alert then ends on the page and in
-        `tidewater_unwritten_destinations`, although today's rows are missing. `CREATE TABLE IF NOT EXISTS` of a lake table that exists
-        does the same, as in examples/pipeline/night.sh.
-    Cause: confirmed. `Statements::record` and `update_alerts` (crates/control/control/src/catalog/statements.rs) end an output's alert for any
-        statement that names the output and succeeds.
-    Fix: let the client say whether it has published, and end an alert only then, or for a retry of the request that raised it.
     """
     (folder / "scans.csv").write_text("day,parcels\n1,5\n2,0\n")
     with local_cluster(folder) as cluster, gateway(folder, cluster) as fetch:
@@ -45,17 +37,11 @@ def a_statement_that_writes_nothing_ends_no_alert(folder):
         expect(found == ["daily"], f"nothing has been written since day 2 failed, so expected the alerts ['daily'], and found {found}")
 
 
-@open_bug
+@case
 def a_retry_that_writes_nothing_leaves_the_alert_of_a_later_failure(folder):
     """The alert for a failed change of a Delta table stays when an earlier step is repeated, which writes nothing.
 
     Bug: 870
-    Class: MISREPORT
-    Promise: 28.5
-    Takes: plain use: a scheduler repeats a load that has succeeded, as examples/nightly.cron does, after another step has failed.
-    Cause: confirmed. A retry that the table recognizes (crates/programs/cli/src/commands/run/retries.rs:29) ends as a success with that
-        destination, which `update_alerts` (crates/control/control/src/catalog/statements.rs) takes for a write.
-    Fix: let a statement report whether it has published anything, and clear an alert only then.
     """
     (token := folder / "token").touch(mode=0o600)
     token.write_text("t" * 32)
@@ -88,18 +74,11 @@ def a_retry_that_writes_nothing_leaves_the_alert_of_a_later_failure(folder):
                 gateway.kill()
 
 
-@open_bug
+@case
 def a_script_that_succeeds_at_its_second_try_leaves_no_alert(folder):
     """Once a failed script has been run again and has written its tables, none of its alerts is left.
 
     Bug: 871
-    Class: MISREPORT
-    Promise: 28.5, 28.6 (`unwritten_destinations`: "that nothing has written since")
-    Takes: plain use. The step that fails fills a temporary table, as in docs/guide/tables.md, or spells its table in another case and lacks
-        its input. TidewaterDestinationNotWritten then pages until someone dismisses the job.
-    Cause: confirmed. Alerts are keyed by the text of a name (`update_alerts` and `table_written`, crates/control/control/src/catalog/statements.rs).
-        A temporary table has a new schema in each run, and a statement that fails before it is bound reports its name unresolved.
-    Fix: resolve the name in the catalog, and raise no alert for a temporary table.
     """
     with local_cluster(folder) as cluster, gateway(folder, cluster) as fetch:
 
@@ -118,18 +97,11 @@ def a_script_that_succeeds_at_its_second_try_leaves_no_alert(folder):
         expect(found == [], f"every statement has succeeded since, so expected no alert, and found {found}")
 
 
-@racy_bug
+@case
 def the_gateway_stays_ready_beside_many_running_jobs(folder):
     """While a leader answers, the gateway says so, however many jobs run.
 
     Bug: 872
-    Class: MISREPORT
-    Promise: 28.6, 28.7, 28.4
-    Takes: plain use, with over about 170 running jobs. Every few seconds `/readyz` then fails, the page says that no leader answers, and a
-        scrape has no gauges, which resets the timers of the alerts for deadlines, replicas and workers.
-    Cause: confirmed. `ClusterPoller::fetch_job` (crates/programs/gateway/src/web/poller.rs) uses `watch`, which the leader holds for 200 ms,
-        for eight jobs at a time. `last_response` is set only after the whole round, which outlasts `STALE_AFTER`.
-    Fix: fetch reports with a request that does not wait, and count any answer of the leader as one.
     """
     ok(tidewater("scans", "write", folder / "scans", "--rows", 2_000_000, "--rows-per-file", 100_000))
     # The slow link only makes the jobs last.
@@ -147,17 +119,11 @@ def the_gateway_stays_ready_beside_many_running_jobs(folder):
         expect(stale == 0, f"expected every scrape to find the leader beside 192 running jobs, and {stale} of 230 had leader_answers 0")
 
 
-@open_bug
+@case
 def the_example_alerts_notice_two_dead_members_of_five(folder):
     """With deploy/prometheus/alerts.yml, some alert fires if two members of five die for good.
 
     Bug: 873
-    Class: PROMISE
-    Promise: 28.4 and 29.5, and the rules' own words: a ticket for a worker that is down, and a page if over a third are
-    Takes: an ordinary fault. The cluster shrinks to three members, and nobody is ever told. The rules' waits date from 0.2.1, which removed nobody.
-    Cause: confirmed. TidewaterWorkerDown waits for 15 minutes and TidewaterMajorityAtRisk for 2. But healing
-        (crates/control/control/src/leader/healing.rs) now removes one dead member after 5 minutes and two after 1, and their series end.
-    Fix: alert when the number of members has fallen, or export a count of removed members. Or wait for less time than the removal does.
     """
     def alerts_for(scrapes):
         """Evaluates the rules over scrapes that are 15 s apart, of which the last stays as it is for half an hour."""
@@ -188,17 +154,11 @@ def the_example_alerts_notice_two_dead_members_of_five(folder):
         expect(set(alerts_for(scrapes)) - usual, f"expected an alert, and none fires within half an hour. The cluster has {members} members left of 5")
 
 
-@open_bug
+@case
 def the_pipelines_night_can_be_finished_after_scans_have_arrived(folder):
     """examples/pipeline/night.sh gets past a failure of its last step, although a scan of that day has arrived in the meantime.
 
     Bug: 874
-    Class: PROMISE
-    Promise: 10.6, and the script's "after a kill or a failure, run the script again"
-    Takes: an ordinary fault, and an append to the lake before the next run. Every further run exits with 2, and never writes the totals.
-    Cause: confirmed. The script gives step 6, an INSERT OVERWRITE that reads the scans, one request id for good. `check_same_request`
-        (crates/programs/client/src/statement/changes.rs) refuses it once the day's files differ, and `set -e` ends the script.
-    Fix: give a request id only to the steps that must not run twice.
     """
     examples = options.project / "examples/pipeline"
     with local_cluster(folder) as cluster:
@@ -224,18 +184,11 @@ def the_pipelines_night_can_be_finished_after_scans_have_arrived(folder):
         expect(done.returncode == 0, f"expected exit code 0 and the totals, and got {done.returncode}: {done.stderr.strip()[-170:]}")
 
 
-@open_bug
+@case
 def the_nightly_script_takes_late_scans_for_a_day_that_the_cluster_has_forgotten(folder):
     """examples/nightly.sh rolls a day up again when its input has changed, however many requests have come since.
 
     Bug: 875
-    Class: PROMISE
-    Promise: 10.4
-    Takes: plain use, after 9,216 further request ids, of which 1,024 wrote tables. Every run for that day then exits with 2, for good,
-        and its totals stay outdated. 0.2.1 had no such filter.
-    Cause: confirmed. `state_of` (examples/nightly.sh) takes "no such job" from `job show` to mean that try 1 is free, but `Jobs::accept`
-        (crates/control/control/src/catalog/jobs.rs) refuses that id by `past_writes`, which `job show` does not consult.
-    Fix: let `job show` say that an id is used up, so that the script moves on to the next try.
     """
     with local_cluster(folder, workers=1, memory="128MiB") as cluster:
 
@@ -252,18 +205,11 @@ def the_nightly_script_takes_late_scans_for_a_day_that_the_cluster_has_forgotten
                f"expected exit code 0 and a total of 3, and got {done.returncode} and {found}: {done.stderr.strip()[-220:]}")
 
 
-@open_bug
+@case
 def date_patterns_keep_their_values_or_are_in_the_changelog(folder):
     """A date pattern gives what it gave in 0.2.1, or fails, or is among the changes that CHANGELOG.md lists.
 
     Bug: 876
-    Class: PROMISE
-    Promise: 27.1, and CHANGELOG.md's list "Some values change without a message", which has only `%z` and `%f`
-    Takes: plain use after the upgrade. The advice to run each query once shows nothing, since none fails. A folder that is partitioned by
-        such a text would get a second partition for each day that is replaced.
-    Cause: confirmed by comparing the releases. `date_format`, `to_char`, `to_date` and `to_timestamp` took chrono's fields, and now take
-        DuckDB's, in which `%x`, `%c`, `%g`, `%Z` and `%y` mean something else.
-    Fix: list them, or refuse the fields whose meaning has changed outside `strftime` and `strptime`.
     """
     def both(expression):
         words = "run", f"SELECT {expression} AS v", "--format", "csv", "--workers", "1", "--memory", "128MiB"

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::format::OptionalSince;
 use crate::{Failure, FailureKind, JobId, JobMetadata, JobReport, JobState, Priority};
 
 /// The progress of a statement whose job has ended, and whose client still works.
@@ -33,6 +34,12 @@ pub struct Statement {
     pub state: StatementState,
     pub priority: Priority,
     pub user: Option<String>,
+    /// Whether it found its work done, as a retry does, and so left its output as it was.
+    #[serde(with = "OptionalSince::<13>")]
+    pub was_done_before: bool,
+    /// The rows that a change affects. Its jobs also rewrite the other rows of their files.
+    #[serde(with = "OptionalSince::<13>")]
+    pub affected_rows: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +122,9 @@ pub struct Alert {
     pub job: JobId,
     pub at_ms: u64,
     pub cause: String,
+    /// The request whose retry ends the alert even if it finds its work done.
+    #[serde(with = "OptionalSince::<13>")]
+    pub request: Option<String>,
 }
 
 impl Destination {
@@ -140,6 +150,8 @@ impl Statement {
             state,
             priority: Priority::default(),
             user: None,
+            was_done_before: false,
+            affected_rows: None,
         }
     }
 

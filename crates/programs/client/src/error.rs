@@ -69,7 +69,7 @@ pub(crate) fn no_worker(worker: WorkerId) -> Error {
 }
 
 pub(crate) fn no_job(id: JobId) -> Error {
-    Failure::invalid(format!("the cluster has no job {id}: it was never accepted, or ended long ago")).into()
+    Failure::invalid(format!("the cluster has no job {id}: it was never accepted, ended long ago, or was a small query under an earlier leader")).into()
 }
 
 pub(crate) fn no_table(name: &str) -> Error {

@@ -10,7 +10,9 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use tidewater_control::protocol::{ClientRequest, LEASE_DURATION, MAX_DESTINATION_BYTES, listed};
 use tidewater_s3::without_passwords;
-use tidewater_types::{Failure, FailureKind, JobId, Priority, Statement, StatementState, abbreviated};
+use tidewater_types::{
+    Failure, FailureKind, JobId, Priority, Statement, StatementState, TEMPORARY_PREFIX, abbreviated,
+};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -87,12 +89,24 @@ impl StatementTracker {
         self.0.lock().statement.sql = listed(sql);
     }
 
+    /// A temporary table is no destination, since no later script could write it and so end its alert.
     pub fn set_table(&self, table: Option<&str>) {
-        self.0.lock().statement.table = table.map(String::from);
+        self.0.lock().statement.table =
+            table.filter(|name| !name.starts_with(TEMPORARY_PREFIX)).map(String::from);
     }
 
-    pub fn set_output(&self, output: &Path) {
-        self.0.lock().statement.output = Some(name_of_output(output));
+    pub fn set_lake_table(&self, path: &str) {
+        let without_options = path.split('#').next().unwrap_or(path);
+        self.0.lock().statement.output = Some(name_of_output(without_options.as_ref()));
+    }
+
+    /// Records that it has found its work done, and leaves its output as it is.
+    pub fn set_done_before(&self) {
+        self.0.lock().statement.was_done_before = true;
+    }
+
+    pub(crate) fn set_affected_rows(&self, rows: Option<u64>) {
+        self.0.lock().statement.affected_rows = rows;
     }
 
     /// Tells this attempt's record from those of other attempts at its request.

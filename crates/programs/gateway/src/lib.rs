@@ -49,9 +49,10 @@ impl Gateway {
                 flight::router(gateway.clone(), queries.clone()),
                 ConnectionLimits::FLIGHT,
                 &gateway.users,
-                stop.clone()
+                stop.clone(),
+                queries.drain()
             ),
-            http.serve(web::router(gateway.clone()), ConnectionLimits::WEB, &gateway.users, stop)
+            http.serve(web::router(gateway.clone()), ConnectionLimits::WEB, &gateway.users, stop, async {})
         );
         queries.stop().await;
     }

@@ -20,7 +20,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
-use tidewater_types::Failure;
+use tidewater_types::{Failure, FailureKind};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -94,7 +94,12 @@ struct ConnectionState {
 
 impl GatewayListener {
     pub async fn bind(address: SocketAddr, tls: Option<ServerConfig>) -> Result<Self, Failure> {
-        let refuse = |error| Failure::invalid(format!("cannot listen on {address}: {error}"));
+        let refuse = |error: std::io::Error| {
+            // A busy port may soon be free, and a supervisor does not restart after a wrong setting.
+            let is_busy = error.kind() == std::io::ErrorKind::AddrInUse;
+            let kind = if is_busy { FailureKind::Refused } else { FailureKind::Invalid };
+            Failure::new(kind, format!("cannot listen on {address}: {error}"))
+        };
         let socket = TcpListener::bind(address).await.map_err(refuse)?;
         let tls = tls.map(|mut config| {
             config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
@@ -112,12 +117,14 @@ impl GatewayListener {
         self.address
     }
 
+    /// After `stop` the port closes, but its connections take further requests until `drain` completes.
     pub(crate) async fn serve(
         self,
         router: Router,
         limits: ConnectionLimits,
         users: &Users,
         stop: impl Future<Output = ()>,
+        drain: impl Future<Output = ()>,
     ) {
         let mut stop = pin!(stop);
         let mut connections = JoinSet::new();
@@ -159,9 +166,13 @@ impl GatewayListener {
                 },
             }
         }
-        drop((self.socket, stopping));
-        let _ =
-            timeout(SHUTDOWN_GRACE_PERIOD, async { while connections.join_next().await.is_some() {} }).await;
+        drop(self.socket);
+        let closing = async {
+            drain.await;
+            drop(stopping);
+            while connections.join_next().await.is_some() {}
+        };
+        let _ = timeout(SHUTDOWN_GRACE_PERIOD, closing).await;
         connections.shutdown().await;
     }
 }

@@ -89,6 +89,7 @@ impl Catalog {
         changes: &mut Vec<CatalogChange>,
     ) -> ClientReply {
         self.version = at;
+        self.statements.has_format_13 = self.members.cluster_version() >= FormatVersion(13);
         if command.touches_files() {
             changes.push(CatalogChange::Files);
         }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::format::OptionalSince;
 use tidewater_types::{
     Alert, Destination, Failure, FailureKind, JobId, Statement, StatementState, abbreviated,
 };
@@ -20,6 +21,8 @@ const MAX_BYTES: usize = 192 << 10;
 /// This keeps a stream of trivial statements from pushing out those that ran jobs.
 const MAX_ENDED_WITHOUT_JOBS: usize = 64;
 const MAX_ALERTS: usize = 64;
+/// The destination of the alert that stands for those beyond the limit. Only a dismissal ends it.
+const OTHER_DESTINATIONS: &str = "several more destinations";
 const MAX_MESSAGE_BYTES: usize = 512;
 /// What a record takes in a snapshot, besides its texts and its jobs.
 const FIXED_BYTES: usize = 48;
@@ -29,6 +32,9 @@ const FIXED_BYTES: usize = 48;
 pub(crate) struct Statements {
     records: VecDeque<Statement>,
     alerts: VecDeque<Alert>,
+    /// Whether the log has reached the version whose rules for alerts differ from those of 12.
+    #[serde(with = "OptionalSince::<13>")]
+    pub(super) has_format_13: bool,
 }
 
 impl Statements {
@@ -60,12 +66,10 @@ impl Statements {
 
     /// Whether [`Self::record`] would have an effect. Most renewals of a lease have none, and so need no log entry.
     pub fn is_news(&self, told: &Statement, jobs: &Jobs) -> bool {
-        let has_alert = |output: &String| {
-            self.alerts.iter().any(|it| it.destination == Destination::Output(output.clone()))
-        };
+        let told = &Statement { was_done_before: told.was_done_before && self.has_format_13, ..told.clone() };
         self.merged(told, jobs).is_some()
             || self.is_failed_second_export(told)
-            || told.state == StatementState::Succeeded && told.output.as_ref().is_some_and(has_alert)
+            || self.alerts.iter().any(|alert| ends_alert(told, alert))
     }
 
     /// Records what a client says of its statement, or what the leader concludes from the client's silence.
@@ -121,6 +125,8 @@ impl Statements {
             started_ms: told.started_ms,
             updated_ms: told.updated_ms,
             due_ms: known.due_ms.or(told.due_ms),
+            was_done_before: told.was_done_before,
+            affected_rows: told.affected_rows.or(known.affected_rows),
             ..known.clone()
         })
     }
@@ -153,7 +159,9 @@ impl Statements {
     }
 
     pub(super) fn table_written(&mut self, table: &str) {
-        self.alerts.retain(|alert| !matches!(&alert.destination, Destination::Table(name) if name == table));
+        let is_same =
+            |name: &str| name == table || self.has_format_13 && name.to_lowercase() == table.to_lowercase();
+        self.alerts.retain(|alert| !matches!(&alert.destination, Destination::Table(name) if is_same(name)));
     }
 
     pub(super) fn dismiss(&mut self, job: JobId) {
@@ -190,26 +198,60 @@ impl Statements {
     /// A cancelled statement neither raises an alert nor ends one.
     fn update_alerts(&mut self, statement: &Statement) {
         let output = statement.output.clone().map(Destination::Output);
-        if statement.state == StatementState::Succeeded {
-            self.alerts.retain(|alert| Some(&alert.destination) != output.as_ref());
-        }
+        self.alerts.retain(|alert| !ends_alert(statement, alert));
         let Some(error) = statement.error().filter(|error| error.kind != FailureKind::Cancelled) else {
             return;
         };
         let table = statement.table.clone().filter(|_| !statement.is_saved).map(Destination::Table);
         for destination in table.into_iter().chain(output) {
-            self.alerts.retain(|alert| alert.destination != destination);
-            if self.alerts.len() == MAX_ALERTS {
-                self.alerts.pop_front();
+            let position = self.alerts.iter().position(|alert| alert.destination == destination);
+            let request = match position.and_then(|position| self.alerts.remove(position)) {
+                // This one has written nothing, so the earlier request's rows are still missing.
+                Some(earlier) if matches!(statement.state, StatementState::Failed(_)) => earlier.request,
+                _ => self.has_format_13.then(|| request_of(statement)),
+            };
+            if self.alerts.len() >= MAX_ALERTS {
+                self.evict_alert();
             }
             self.alerts.push_back(Alert {
                 destination,
                 job: statement.listed_id(),
                 at_ms: statement.updated_ms,
                 cause: error.message.clone(),
+                request,
             });
         }
     }
+
+    /// Merges the two oldest alerts. The result stays the oldest.
+    fn evict_alert(&mut self) {
+        let (Some(oldest), Some(next), true) =
+            (self.alerts.pop_front(), self.alerts.front_mut(), self.has_format_13)
+        else {
+            return;
+        };
+        let others = Destination::Output(OTHER_DESTINATIONS.into());
+        let earlier_names =
+            if oldest.destination == others { &oldest.cause } else { oldest.destination.name() };
+        let names = format!("{}, {earlier_names}", next.destination.name());
+        *next = Alert {
+            destination: others,
+            cause: abbreviated(&names, MAX_MESSAGE_BYTES),
+            request: None,
+            ..oldest
+        };
+    }
+}
+
+fn request_of(statement: &Statement) -> String {
+    statement.request_id.clone().unwrap_or_else(|| statement.id.to_string())
+}
+
+/// Whether a statement has written the alert's output, or has found that the alert's own request did.
+fn ends_alert(statement: &Statement, alert: &Alert) -> bool {
+    statement.state == StatementState::Succeeded
+        && matches!(&alert.destination, Destination::Output(output) if statement.output.as_ref() == Some(output))
+        && (!statement.was_done_before || alert.request == Some(request_of(statement)))
 }
 
 /// Returns a client's statement with its texts cut to the lengths that the catalog keeps, and without any jobs.

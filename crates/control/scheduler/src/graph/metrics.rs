@@ -91,10 +91,7 @@ impl StageMetrics {
     }
 
     pub fn record_task_time(&mut self, task: u32, worker: WorkerIdx, elapsed: Duration, now: Duration) {
-        let rank = self.slowest.partition_point(|&(other, ..)| other >= elapsed);
-        self.slowest.insert(rank, (elapsed, task, worker));
-        self.slowest.truncate(MAX_SLOWEST_TASKS);
-        self.ended = now;
+        self.record_end(task, worker, elapsed, now);
         self.add_to_mean(elapsed);
     }
 
@@ -104,9 +101,11 @@ impl StageMetrics {
         self.total_time += elapsed;
     }
 
-    /// Records that a fragment has ended. Its duration is left out, because it says nothing about the stage's
-    /// whole tasks.
-    pub fn record_fragment_end(&mut self, now: Duration) {
+    /// Leaves the duration out of the mean. That of a fragment says nothing about the stage's whole tasks.
+    pub fn record_end(&mut self, task: u32, worker: WorkerIdx, elapsed: Duration, now: Duration) {
+        let rank = self.slowest.partition_point(|&(other, ..)| other >= elapsed);
+        self.slowest.insert(rank, (elapsed, task, worker));
+        self.slowest.truncate(MAX_SLOWEST_TASKS);
         self.ended = now;
     }
 

@@ -213,7 +213,7 @@ impl JobScheduler {
         let elapsed = now.saturating_sub(attempt.started);
         let metrics = &mut execution.graph[task.stage].metrics;
         match task.is_fragment() {
-            true => metrics.record_fragment_end(now),
+            true => metrics.record_end(task.index, worker, elapsed, now),
             false => metrics.record_task_time(task.index, worker, elapsed, now),
         }
         // A remote read says nothing about its worker's speed.

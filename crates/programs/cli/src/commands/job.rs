@@ -172,6 +172,9 @@ async fn deliver(
     client: &Client,
     interrupts: &Interrupts,
 ) -> Result<()> {
+    if monitor.was_written_before() {
+        tracker.set_done_before();
+    }
     let outcome = monitor.deliver(client, interrupts).await;
     if monitor.delivers() {
         outcome::record(tracker, client, outcome::state_after(outcome.as_ref()), interrupts).await;

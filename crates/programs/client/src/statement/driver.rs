@@ -118,6 +118,10 @@ impl CheckedQuery {
         let has_found_table = matches!(last, LastStep::Done(_))
             && self.accepts_existing_table()
             && client.record.state() == PublicationState::NothingSent;
+        frontend.tracker().set_affected_rows(self.changed_rows());
+        if has_found_table {
+            frontend.tracker().set_done_before();
+        }
         if has_found_table && self.identity.repeatable {
             frontend.interruptible(self.submit_empty_job(client, options, frontend.tracker())).await?;
         }

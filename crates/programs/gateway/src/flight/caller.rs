@@ -18,7 +18,7 @@ const PRIORITY_HEADER: &str = "tidewater-priority";
 pub struct Caller {
     pub user: Arc<User>,
     pub priority: Priority,
-    has_auto_commit: bool,
+    pub has_auto_commit: bool,
 }
 
 /// A statement to run, and how it was sent.
@@ -28,6 +28,8 @@ pub struct StatementCall {
     /// Whether this is a prepared update without parameters. A driver sends a batch of those as one execution, and does
     /// not say how many the batch had.
     pub may_be_batch: bool,
+    /// The id of the prepared statement that it runs.
+    pub prepared: Option<u64>,
 }
 
 impl Caller {

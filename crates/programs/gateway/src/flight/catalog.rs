@@ -120,7 +120,13 @@ fn batch(command: Command, contents: &Contents, is_read_only: bool) -> Result<Re
 fn list(request: CommandGetTables, tables: &[ListedTable]) -> Result<RecordBatch, FlightError> {
     let mut builder = request.into_builder();
     for table in tables {
-        builder.append(CATALOG, &table.schema, &table.name, table.kind, &table.columns)?;
+        builder.append(
+            CATALOG,
+            &table.schema,
+            &table.name,
+            table.kind,
+            &super::with_column_metadata(&table.columns),
+        )?;
     }
     builder.build()
 }

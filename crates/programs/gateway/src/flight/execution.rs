@@ -14,7 +14,7 @@ use tidewater_client::{
     PlanningTarget, PreparedJob, PublicationRecord, PublicationState, ReadTarget, Result, StatementKind,
     StatementTracker, TableSnapshot,
 };
-use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination};
+use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination, StatementState};
 use tokio::runtime::Handle;
 
 use super::caller::{Caller, StatementCall, only_reads};
@@ -58,9 +58,27 @@ async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<Checke
 /// Returns the columns of a statement's result, and runs nothing. One that changes a table has none, which is
 /// how JDBC recognizes an update. An INSERT or a change of rows is given a column that it never returns, so that JDBC sends a single one
 /// as a query. As an update it could not be told from a batch, and would be refused.
-pub async fn describe(gateway: &Gateway, caller: &Caller, sql: String) -> Result<SchemaRef> {
+///
+/// Drivers prepare each statement before they run it. So a write that fails while `is_preparing` is recorded as failed.
+pub async fn describe(
+    gateway: &Gateway,
+    caller: &Caller,
+    sql: String,
+    is_preparing: bool,
+) -> Result<SchemaRef> {
+    let tracker = new_tracker(JobIdentity::new(None), caller, &sql);
     let mut query = check(gateway, caller, sql).await?;
-    query.bind(Some(&gateway.client)).await?;
+    let bound = query.bind(Some(&gateway.client)).await;
+    let would_write =
+        caller.has_auto_commit && !only_reads(query.kind()) && query.explain_mode() != ExplainMode::Plan;
+    if let Err(Error::Failed(failure)) = &bound
+        && is_preparing
+        && would_write
+    {
+        set_destination(&tracker, &query);
+        tracker.end(&gateway.client, StatementState::Failed(failure.clone())).await?;
+    }
+    bound?;
     let schema = match query.explain_mode() {
         ExplainMode::No
             if matches!(query.kind(), StatementKind::Insert { .. } | StatementKind::Change { .. }) =>
@@ -73,6 +91,20 @@ pub async fn describe(gateway: &Gateway, caller: &Caller, sql: String) -> Result
     };
     query.close().await;
     schema
+}
+
+fn new_tracker(name: JobIdentity, caller: &Caller, sql: &str) -> StatementTracker {
+    let tracker =
+        StatementTracker::new(name, None, None, None).for_user(caller.user.name.as_deref(), caller.priority);
+    tracker.set_sql(sql);
+    tracker
+}
+
+fn set_destination(tracker: &StatementTracker, query: &CheckedQuery) {
+    match query.changed_path() {
+        Some(path) => tracker.set_lake_table(path),
+        None => tracker.set_table(query.written_table()),
+    }
 }
 
 /// Returns early when `abandoned` completes, except during a submission or a commit. If a submission were dropped half
@@ -89,9 +121,7 @@ pub async fn execute(
     let client = &gateway.client.clone().recording_to(record.clone());
     let abandoned = abandoned.shared();
     let final_job = JobIdentity::new(None);
-    let tracker = StatementTracker::new(final_job, None, None, None)
-        .for_user(call.caller.user.name.as_deref(), call.caller.priority);
-    tracker.set_sql(&call.sql);
+    let tracker = new_tracker(final_job, &call.caller, &call.sql);
     // A statement that is refused is listed too.
     *tracked = Some(tracker.clone());
     let mut query =
@@ -100,7 +130,7 @@ pub async fn execute(
     // Connection pools send `SELECT 1` all day, and it must not need the cluster.
     *tracked = (query.has_tables() && query.explain_mode() != ExplainMode::Plan).then(|| tracker.clone());
     let bound = cancellable(abandoned.clone(), query.bind(Some(client))).await;
-    tracker.set_table(query.written_table());
+    set_destination(&tracker, &query);
     bound?;
     let destination = OutputDestination::new(None, RESULT_REPLICAS);
     let options = &JobOptions { destination, overrides: Default::default() };

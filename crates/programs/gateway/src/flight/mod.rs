@@ -25,8 +25,8 @@ mod turns;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
@@ -113,7 +113,9 @@ impl FlightService for FlightSql {
         let command = decode_command(&descriptor.cmd)?;
         let (schema, ticket, rows) = match sql_in(&self.queries, &caller, &command).await? {
             Some(sql) => {
-                let offer = self.queries.run(StatementCall { sql, caller, may_be_batch: false }).await?;
+                let prepared = prepared::id_in(&command);
+                let offer =
+                    self.queries.run(StatementCall { sql, caller, may_be_batch: false, prepared }).await?;
                 let ticket = TicketStatementQuery { statement_handle: offer.ticket };
                 (offer.schema, packed(&ticket), offer.rows)
             }
@@ -130,7 +132,7 @@ impl FlightService for FlightSql {
         let caller = Caller::of(&request, self.gateway.priority)?;
         let command = decode_command(&request.get_ref().cmd)?;
         let schema = match sql_in(&self.queries, &caller, &command).await? {
-            Some(sql) => self.queries.describe(&caller, sql).await?,
+            Some(sql) => self.queries.describe(&caller, sql, false).await?,
             None => catalog::schema(command)?,
         };
         Ok(Response::new(SchemaResult { schema: encoded(&schema)? }))
@@ -158,7 +160,7 @@ impl FlightService for FlightSql {
         let metadata = match prepared::bind(request.into_inner(), bind_values).await? {
             PutRequest::Bound(handle) => handle.encode_to_vec(),
             PutRequest::Update { sql, may_be_batch } => {
-                let call = StatementCall { sql, caller, may_be_batch };
+                let call = StatementCall { sql, caller, may_be_batch, prepared: None };
                 let record_count = self.queries.update(call).await?.map_or(-1, |rows| rows as i64);
                 DoPutUpdateResult { record_count }.encode_to_vec()
             }
@@ -176,7 +178,7 @@ impl FlightService for FlightSql {
                 let statement = prepared::create(&self.queries, &caller, &body, &reservation).await?;
                 Ok(replies([arrow_flight::Result::new(packed(&statement))]))
             }
-            CLOSE_PREPARED => Ok(replies([])),
+            CLOSE_PREPARED => prepared::close(&self.queries, &body).map(|()| replies([])),
             _ => Err(unsupported(&action)),
         }
     }
@@ -231,9 +233,25 @@ fn packed(message: &impl ProstMessageExt) -> Bytes {
     message.as_any().encode_to_vec().into()
 }
 
+/// JDBC takes a decimal's precision and scale from these keys, and not from its type.
+fn with_column_metadata(schema: &Schema) -> Schema {
+    let fields = schema.fields().iter().map(|field| {
+        let mut field = field.as_ref().clone();
+        if let DataType::Decimal128(precision, scale) | DataType::Decimal256(precision, scale) =
+            *field.data_type()
+        {
+            field.metadata_mut().insert("ARROW:FLIGHT:SQL:PRECISION".to_string(), precision.to_string());
+            field.metadata_mut().insert("ARROW:FLIGHT:SQL:SCALE".to_string(), scale.to_string());
+        }
+        field
+    });
+    Schema::new_with_metadata(Vec::from_iter(fields), schema.metadata().clone())
+}
+
 fn encoded(schema: &Schema) -> Result<Bytes, Status> {
-    let IpcMessage(bytes) =
-        SchemaAsIpc::new(schema, &IpcWriteOptions::default()).try_into().map_err(internal)?;
+    let IpcMessage(bytes) = SchemaAsIpc::new(&with_column_metadata(schema), &IpcWriteOptions::default())
+        .try_into()
+        .map_err(internal)?;
     Ok(bytes)
 }
 
@@ -246,6 +264,14 @@ fn flight_stream(
     schema: SchemaRef,
     batches: impl Stream<Item = Result<RecordBatch, Status>> + Send + 'static,
 ) -> Response<Replies<FlightData>> {
+    let schema = Arc::new(with_column_metadata(&schema));
+    let sent_schema = schema.clone();
+    // The encoder refuses a batch whose fields lack any of the schema's metadata.
+    let batches = batches.map(move |batch| {
+        let (_, columns, rows) = batch?.into_parts();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows)).with_match_field_names(false);
+        RecordBatch::try_new_with_options(sent_schema.clone(), columns, &options).map_err(internal)
+    });
     let slices =
         batches.map_ok(|batch| stream::iter(split_by_bytes(batch)).map(Ok::<_, Status>)).try_flatten();
     let data = FlightDataEncoderBuilder::new().with_schema(schema).build(slices.map_err(FlightError::from));

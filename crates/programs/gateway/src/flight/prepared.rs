@@ -9,8 +9,9 @@ use std::time::Duration;
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow_flight::FlightData;
 use arrow_flight::sql::{
-    ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command,
-    CommandPreparedStatementQuery, DoPutPreparedStatementResult,
+    ActionClosePreparedStatementRequest, ActionCreatePreparedStatementRequest,
+    ActionCreatePreparedStatementResult, Any, Command, CommandPreparedStatementQuery,
+    DoPutPreparedStatementResult,
 };
 use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
@@ -36,6 +37,9 @@ struct Handle {
     /// With values in place of its placeholders.
     #[prost(string, optional, tag = "2")]
     bound: Option<String>,
+    /// A random number, by which closing the statement finds its unfetched results.
+    #[prost(fixed64, optional, tag = "3")]
+    id: Option<u64>,
 }
 
 /// Refuses bad SQL, unless it has placeholders: the types of their values decide what it means.
@@ -53,12 +57,27 @@ pub async fn create(
     let parameter = |number| Field::new(format!("${number}"), DataType::Null, true);
     Ok(ActionCreatePreparedStatementResult {
         dataset_schema: match values {
-            0 => encoded(&*queries.describe(caller, sql.clone()).await?)?,
+            0 => encoded(&*queries.describe(caller, sql.clone(), true).await?)?,
             _ => Default::default(),
         },
         parameter_schema: encoded(&Schema::new((1..=values).map(parameter).collect::<Vec<_>>()))?,
-        prepared_statement_handle: Handle { written: sql, bound: None }.encode_to_vec().into(),
+        prepared_statement_handle: Handle { written: sql, bound: None, id: Some(rand::random()) }
+            .encode_to_vec()
+            .into(),
     })
+}
+
+pub fn close(queries: &QueryRegistry, request: &[u8]) -> Result<(), Status> {
+    let request = Any::decode(request).map_err(malformed)?.unpack().map_err(malformed)?;
+    let ActionClosePreparedStatementRequest { prepared_statement_handle: handle } =
+        request.ok_or_else(|| malformed("it names no statement to close"))?;
+    decode_handle(&handle)?.id.inspect(|&id| queries.close_prepared(id));
+    Ok(())
+}
+
+pub fn id_in(command: &Command) -> Option<u64> {
+    let Command::CommandPreparedStatementQuery(statement) = command else { return None };
+    decode_handle(&statement.prepared_statement_handle).ok()?.id
 }
 
 /// What a client asks for with `DoPut`.
@@ -139,7 +158,8 @@ mod tests {
     async fn a_second_row_is_refused_however_many_messages_come_before_it() {
         let row =
             RecordBatch::try_from_iter([("", Arc::new(StringArray::from(vec!["a"])) as ArrayRef)]).unwrap();
-        let handle = Handle { written: "INSERT INTO t VALUES (?)".into(), bound: None }.encode_to_vec();
+        let handle =
+            Handle { written: "INSERT INTO t VALUES (?)".into(), ..Handle::default() }.encode_to_vec();
         let command = CommandPreparedStatementQuery { prepared_statement_handle: handle.into() };
         for others in 0..2 * MAX_MESSAGES {
             let mut messages = batches_to_flight_data(&row.schema(), [&row, &row]).unwrap();
@@ -159,7 +179,7 @@ mod tests {
         ];
         let row = RecordBatch::try_from_iter(values.map(|value| ("", value))).unwrap();
         let mut valid = batches_to_flight_data(&row.schema(), [&row]).unwrap();
-        let handle = Handle { written: "SELECT ?, ?, ?, ?".into(), bound: None }.encode_to_vec();
+        let handle = Handle { written: "SELECT ?, ?, ?, ?".into(), ..Handle::default() }.encode_to_vec();
         let command = CommandPreparedStatementQuery { prepared_statement_handle: handle.into() };
         valid[0].flight_descriptor = Some(FlightDescriptor::new_cmd(crate::flight::packed(&command)));
         assert!(bind(stream::iter(valid.clone()).map(Ok), bind_here).await.is_ok());

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arrow::datatypes::{Schema, SchemaRef};
@@ -14,8 +15,8 @@ use parking_lot::Mutex;
 use prost::bytes::Bytes;
 use tidewater_client::{Error, ParameterMessage, Result, run_blocking};
 use tidewater_types::StatementState;
-use tokio::sync::{Semaphore, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 
 use super::caller::{Caller, StatementCall};
@@ -25,13 +26,15 @@ use super::status::{internal, status};
 use super::turns::{Turn, Turns};
 use crate::Gateway;
 
-/// The rows that may wait for their clients after their queries have given up their permits. A driver does not say that
-/// a cursor was closed unread, so its rows must be kept until its ticket expires.
+/// The rows that may wait for their clients after their queries have given up their permits.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// What such a result takes besides its rows.
 const BYTES_PER_BUFFERED_RESULT: usize = 16 << 10;
 /// Drivers fetch immediately, so a ticket can expire soon.
 const TICKET_LIFETIME: Duration = Duration::from_secs(60);
+/// How long a client has for the call that follows another at once. It may fetch after it has closed its prepared
+/// statement, and it fetches a write's empty result after the query has ended.
+const NEXT_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The ticket of a write that has committed. It never expires, since an error would make the client write again.
 const EMPTY_RESULT_TICKET: &[u8] = b"empty";
 /// How long a gateway that is stopping waits for its jobs to be cancelled.
@@ -48,9 +51,19 @@ pub struct QueryRegistry {
     pending_cleanups: Semaphore,
     buffered_bytes: Arc<Semaphore>,
     /// The results that have not been fetched yet, by ticket.
-    unfetched: Mutex<HashMap<Bytes, (SchemaRef, Rows)>>,
+    unfetched: Mutex<HashMap<Bytes, Unfetched>>,
     /// Each query's task holds a receiver of this.
     tasks: watch::Sender<()>,
+    last_query_ended: Mutex<Option<Instant>>,
+    is_draining: AtomicBool,
+}
+
+struct Unfetched {
+    schema: SchemaRef,
+    rows: Rows,
+    prepared: Option<u64>,
+    /// It is notified when that prepared statement is closed.
+    closed: Arc<Notify>,
 }
 
 /// A result that is ready to be fetched.
@@ -64,6 +77,7 @@ type WaitingCall = oneshot::Sender<Result<ReadyResult>>;
 
 struct RunningQuery {
     job: JobGuard,
+    prepared: Option<u64>,
     /// Once every row has been read, it holds a part of the registry's `buffered_bytes` instead.
     turn: Turn,
 }
@@ -76,6 +90,8 @@ impl QueryRegistry {
             buffered_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
             unfetched: Mutex::default(),
             tasks: watch::Sender::new(()),
+            last_query_ended: Mutex::default(),
+            is_draining: AtomicBool::new(false),
             gateway,
         })
     }
@@ -105,13 +121,22 @@ impl QueryRegistry {
         self.gateway.planners.planner().bind_parameters(sql, messages).await.map_err(status)
     }
 
-    pub async fn describe(&self, caller: &Caller, sql: String) -> Result<SchemaRef, Status> {
+    pub async fn describe(
+        &self,
+        caller: &Caller,
+        sql: String,
+        is_preparing: bool,
+    ) -> Result<SchemaRef, Status> {
         let _turn = self.admit(caller).await;
-        execution::describe(&self.gateway, caller, sql).await.map_err(status)
+        execution::describe(&self.gateway, caller, sql, is_preparing).await.map_err(status)
     }
 
     /// Runs a query until its rows are ready. Dropping the future cancels the query.
     pub async fn run(self: &Arc<Self>, call: StatementCall) -> Result<ReadyResult, Status> {
+        let _task = self.tasks.subscribe();
+        if self.is_draining.load(Ordering::SeqCst) {
+            return Err(Status::unavailable("the gateway is stopping, so the statement was not run"));
+        }
         let turn = self.admit(&call.caller).await;
         let (caller, offered) = oneshot::channel();
         tokio::spawn(self.clone().execute(call, caller, turn));
@@ -130,12 +155,28 @@ impl QueryRegistry {
         if ticket == EMPTY_RESULT_TICKET {
             return Ok((Schema::empty().into(), stream::empty().boxed()));
         }
-        self.unfetched.lock().remove(ticket).ok_or_else(|| {
+        self.unfetched.lock().remove(ticket).map(|it| (it.schema, it.rows)).ok_or_else(|| {
             Status::not_found(format!(
                 "a ticket is good once, for {TICKET_LIFETIME:?}, at one gateway: run the query again, unless it is \
                  an EXPLAIN ANALYZE that changes a table, which it has done"
             ))
         })
+    }
+
+    pub fn close_prepared(&self, id: u64) {
+        self.unfetched
+            .lock()
+            .values()
+            .filter(|it| it.prepared == Some(id))
+            .for_each(|it| it.closed.notify_one());
+    }
+
+    /// Refuses new statements, and waits until the others need no more calls.
+    pub async fn drain(&self) {
+        self.is_draining.store(true, Ordering::SeqCst);
+        self.tasks.closed().await;
+        let Some(ended) = *self.last_query_ended.lock() else { return };
+        sleep_until(ended + NEXT_CALL_TIMEOUT).await;
     }
 
     /// Waits until every query has cleaned up. It must be called after the connections are closed.
@@ -146,7 +187,7 @@ impl QueryRegistry {
 
     async fn execute(self: Arc<Self>, call: StatementCall, mut caller: WaitingCall, turn: Turn) {
         let task = self.tasks.subscribe();
-        let mut query = RunningQuery { job: JobGuard::new(), turn };
+        let mut query = RunningQuery { job: JobGuard::new(), prepared: call.prepared, turn };
         let mut tracker = None;
         let outcome = match execution::execute(
             &self.gateway,
@@ -165,7 +206,7 @@ impl QueryRegistry {
                 Err(error)
             }
         };
-        let RunningQuery { job, turn } = query;
+        let RunningQuery { job, turn, .. } = query;
         if let Err(error) = &outcome {
             tracing::info!(job = job.id().map(tracing::field::display), %error, "a Flight SQL query ended early");
         }
@@ -179,6 +220,7 @@ impl QueryRegistry {
                 tracing::warn!(%error, "the cluster could not be told that a result was delivered");
             }
         }
+        *self.last_query_ended.lock() = Some(Instant::now());
         drop((turn, task));
         if job.needs_cleanup() {
             self.retry_cleanup(job).await;
@@ -206,10 +248,18 @@ impl QueryRegistry {
         }
         let ticket = Bytes::from_owner(rand::random::<[u8; 16]>());
         let (sender, rows) = download::channel();
-        self.unfetched.lock().insert(ticket.clone(), (schema.clone(), rows));
+        let closed = Arc::new(Notify::new());
+        let unfetched =
+            Unfetched { schema: schema.clone(), rows, prepared: query.prepared, closed: closed.clone() };
+        self.unfetched.lock().insert(ticket.clone(), unfetched);
+        let drop_if_closed = async {
+            closed.notified().await;
+            sleep(NEXT_CALL_TIMEOUT).await;
+            self.unfetched.lock().remove(&ticket);
+        };
         let offered = caller.send(Ok(ReadyResult { ticket: ticket.clone(), schema, rows: answer.rows() }));
         let lifetime = if offered.is_ok() { TICKET_LIFETIME } else { Duration::ZERO };
-        let mut sending = std::pin::pin!(self.send_rows(answer, sender, query));
+        let mut sending = std::pin::pin!(self.send_rows(answer, sender, query, drop_if_closed));
         let early = timeout(lifetime, &mut sending).await;
         self.unfetched.lock().remove(&ticket);
         match early {
@@ -218,14 +268,20 @@ impl QueryRegistry {
         }
     }
 
+    /// `while_reading` runs only for as long as the query needs its turn.
     async fn send_rows(
         &self,
         answer: QueryResult,
         mut sender: download::RowSender,
         query: &mut RunningQuery,
+        while_reading: impl Future<Output = ()>,
     ) -> Result<()> {
         let read = move || Ok((answer.read(sender.closed(), |batch| sender.send(batch)), answer, sender));
-        let (outcome, answer, sender) = run_blocking(read).await?;
+        let mut reading = std::pin::pin!(run_blocking(read));
+        let (outcome, answer, sender) = tokio::select! {
+            read = &mut reading => read?,
+            () = while_reading => reading.await?,
+        };
         let bytes = u32::try_from(BYTES_PER_BUFFERED_RESULT + sender.buffered_bytes()).unwrap_or(u32::MAX);
         let delivery = sender.end(outcome);
         answer.close().await;

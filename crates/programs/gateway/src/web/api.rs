@@ -5,12 +5,12 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Form};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use parking_lot::Mutex;
@@ -53,10 +53,40 @@ pub async fn job(
     let view = poller.view();
     match id.parse().ok().and_then(|id| view.job(id)) {
         Some(job) => Json::new(&json!(job.shown)).respond(&headers),
-        None => {
-            (StatusCode::NOT_FOUND, "no such job: it was never accepted, or ended long ago\n").into_response()
+        None => (StatusCode::NOT_FOUND, "the cluster has no record of this job\n").into_response(),
+    }
+}
+
+#[derive(serde::Deserialize)]
+pub struct Search {
+    words: String,
+}
+
+/// The jobs that have all of these words, and those that might but whose SQL is known only in part. The overview has
+/// only the start of each job's SQL.
+pub async fn search(
+    State(poller): State<Arc<ClusterPoller>>,
+    headers: HeaderMap,
+    Form(Search { words }): Form<Search>,
+) -> Response {
+    let view = poller.view();
+    let words = words.to_lowercase();
+    let mut found = Vec::new();
+    let mut uncertain = Vec::new();
+    for job in view.open.iter().chain(&view.ended) {
+        let JobSummary { id, sql, metadata, .. } = &job.summary;
+        let sql = job.report().map(|report| &report.sql).filter(|whole| !whole.is_empty()).unwrap_or(sql);
+        let names =
+            [Some(sql), job.table(), job.output(), metadata.user.as_ref(), metadata.request_id.as_ref()];
+        let mut text = format!("{id} {} priority", metadata.priority);
+        names.into_iter().flatten().for_each(|name| text.extend([" ", &name.to_lowercase()]));
+        if words.split_whitespace().all(|word| text.contains(word)) {
+            found.push(id.to_string());
+        } else if sql.ends_with('…') {
+            uncertain.push(id.to_string());
         }
     }
+    Json::new(&json!({"found": found, "uncertain": uncertain})).respond(&headers)
 }
 
 fn describe(view: &ClusterView, gateway: &Gateway) -> Value {
@@ -84,11 +114,14 @@ fn describe(view: &ClusterView, gateway: &Gateway) -> Value {
 fn job_summary(job: &JobView) -> Value {
     let JobSummary { id, state, progress, seconds, sql, metadata, .. } = &job.summary;
     let report = job.report();
+    // The page times the whole statement. A record that was evicted has no start.
+    let started_ms = job.statement().map(|it| it.started_ms).filter(|&at| at > 0).unwrap_or(u64::MAX);
+    let earlier_ms = metadata.submitted_ms.saturating_sub(started_ms);
     json!({
         "id": id.to_string(),
         "state": DisplayedState::of(*state, job.statement()),
         "progress": progress,
-        "seconds": seconds,
+        "seconds": seconds + earlier_ms as f64 / 1e3,
         "seconds_left": job.seconds_left(),
         "sql": sql,
         "table": job.table(),
@@ -96,10 +129,12 @@ fn job_summary(job: &JobView) -> Value {
         "statement": job.statement().map(|statement| statement.id.to_string()),
         "is_last_job": job.statement().is_none_or(|statement| statement.listed_id() == *id || statement.id == *id),
         "is_in_client": !state.has_ended() && job.statement().is_some_and(|it| it.jobs.is_empty() || job.finished_work().is_some()),
+        "step": job.statement().filter(|it| it.id != *id).and_then(|it| Some(it.jobs.iter().position(|job| job == id)? + 1)),
+        "affected_rows": job.statement().and_then(|it| it.affected_rows),
         "user": metadata.user,
         "priority": metadata.priority,
         "request_id": metadata.request_id,
-        "submitted_ms": metadata.submitted_ms,
+        "submitted_ms": metadata.submitted_ms - earlier_ms,
         "due_ms": metadata.due_ms,
         "error": job.error(),
         "input_rows": report.map(|report| report.input.rows),
@@ -107,7 +142,7 @@ fn job_summary(job: &JobView) -> Value {
     })
 }
 
-fn alert(Alert { destination, job, at_ms, cause }: &Alert) -> Value {
+fn alert(Alert { destination, job, at_ms, cause, .. }: &Alert) -> Value {
     json!({"destination": destination.name(), "job": job.to_string(), "at_ms": at_ms, "cause": cause})
 }
 
@@ -133,8 +168,8 @@ fn worker(worker: &WorkerStatus, view: &ClusterView) -> Value {
     })
 }
 
-fn table(TableSummary { name, rows, bytes, copies, .. }: &TableSummary) -> Value {
-    json!({"name": name, "rows": rows, "bytes": bytes, "copies": copies})
+fn table(TableSummary { name, version, rows, bytes, copies, .. }: &TableSummary) -> Value {
+    json!({"name": name, "version": version.0, "rows": rows, "bytes": bytes, "copies": copies})
 }
 
 /// A JSON response with its gzip form. Uncompressed, a thousand workers each second are too much for a phone.

@@ -73,6 +73,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     files
         .route("/api/overview", get(api::overview).layer(Extension(Arc::<api::OverviewCache>::default())))
         .route("/api/jobs/{id}", get(api::job).delete(requests::cancel))
+        .route("/api/search", get(api::search))
         .route("/api/columns", get(requests::columns))
         .layer(Extension(gateway.clone()))
         .route("/metrics", get(scrape))

@@ -118,8 +118,12 @@ impl ClusterPoller {
         let report = match summary.state {
             JobState::Queued => None,
             _ if has_no_job => None,
-            _ => self.client.watch(summary.id).await?,
+            _ => self.client.find_job(summary.id).await?,
         };
+        // A round over many jobs takes long, and only a leader with a majority reports on a running job.
+        if report.as_ref().is_some_and(|report| !report.state.has_ended()) {
+            self.update(ClusterView::keep_current);
+        }
         if !is_listed {
             summary.metadata.statement = self.client.statement(summary.id).await?;
         }

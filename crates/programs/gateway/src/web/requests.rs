@@ -1,6 +1,7 @@
 //! The two routes that reach the cluster. The page uses them only when it is clicked.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -17,6 +18,8 @@ use crate::{Gateway, User};
 
 /// Finding the columns of an external table takes a planner process.
 static TABLE_READERS: Semaphore = Semaphore::const_new(2);
+const CANCEL_TRIES: u32 = 50;
+const CANCEL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 type Refusal = (StatusCode, String);
 
@@ -54,10 +57,22 @@ pub async fn cancel(
         return Err((StatusCode::FORBIDDEN, "A read-only token may cancel only its own user’s jobs.".into()));
     }
     tracing::info!(job = %job.id, user = user.name, "cancelling a job from the page");
-    match gateway.client.cancel(job.id).await.map_err(refusal)?.state {
-        JobState::Succeeded => Err((StatusCode::CONFLICT, "The job had already succeeded.".into())),
-        _ => Ok(()),
+    // A statement may be between two of its jobs, or have gone on to the next.
+    for _ in 0..CANCEL_TRIES {
+        let statement = gateway.client.statement(job.id).await.map_err(refusal)?;
+        let latest = statement.as_ref().map_or(job.id, |it| it.listed_id());
+        if gateway.client.cancel(latest).await.map_err(refusal)?.state != JobState::Succeeded {
+            return Ok(());
+        }
+        if statement.is_none_or(|it| it.has_ended() || it.id == latest) {
+            return Err((StatusCode::CONFLICT, "The job had already succeeded.".into()));
+        }
+        tokio::time::sleep(CANCEL_RETRY_INTERVAL).await;
     }
+    Err((
+        StatusCode::CONFLICT,
+        "The statement has no work on the workers now. To cancel it, stop its client.".into(),
+    ))
 }
 
 fn refusal(error: Error) -> Refusal {

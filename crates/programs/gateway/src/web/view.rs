@@ -73,6 +73,13 @@ impl ClusterView {
         self.age().is_some_and(|age| age < STALE_AFTER)
     }
 
+    /// Notes a response that is only a part of the next view. A view that is stale already stays so.
+    pub fn keep_current(&mut self) {
+        if let Some((at, _)) = self.last_response.as_mut().filter(|(at, _)| at.elapsed() < STALE_AFTER) {
+            *at = Instant::now();
+        }
+    }
+
     pub fn cluster(&self) -> Option<&ClusterStatus> {
         self.last_response.as_ref().map(|(_, cluster)| &**cluster)
     }

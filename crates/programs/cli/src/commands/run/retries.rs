@@ -19,13 +19,13 @@ impl QueryRun<'_> {
         }
         self.tracker.expect_no_final_job();
         self.monitor.expect_no_final_job();
-        let path = query.changed_path().unwrap_or_default();
-        self.tracker.set_output(path.split('#').next().unwrap_or(path).as_ref());
+        self.tracker.set_lake_table(query.changed_path().unwrap_or_default());
         let client = self.args.cluster.as_ref().map(|cluster| self.connect(cluster)).transpose()?;
         if query.explain_mode() == ExplainMode::Plan || !query.was_committed(client.as_ref()).await? {
             return Ok(false);
         }
         PUBLICATION.record_published();
+        self.tracker.set_done_before();
         self.monitor.succeed_locally(Some(0));
         note("The table records that this request has changed it, so nothing new runs.");
         Ok(true)
@@ -70,6 +70,7 @@ impl QueryRun<'_> {
 
     pub(super) fn skip_published_request(&mut self) -> Result<()> {
         PUBLICATION.record_published();
+        self.tracker.set_done_before();
         self.tracker.speak_for_earlier_attempt();
         self.monitor.expect_no_final_job();
         self.monitor.succeed_locally(None);

@@ -1,5 +1,7 @@
 // The buttons that ask the gateway for something. Each keeps its progress and its answer among the user's choices.
 
+const EXTERNAL_COLUMNS_LAST_MS = 60e3;
+
 async function ask(path, method) {
   try {
     const response = await fetch(path, { method });
@@ -18,11 +20,28 @@ export const actions = {
     choices.cancellations.set(id, await ask(`/api/jobs/${id}`, 'DELETE'));
   },
 
-  async columns(table, choices, draw) {
+  async columns(table, choices, draw, cluster) {
     if (choices.columns.delete(table)) return;
-    const answer = {};
-    choices.columns.set(table, answer);
+    choices.columns.set(table, {});
     draw();
-    Object.assign(answer, await ask(`/api/columns?${new URLSearchParams({ table })}`, 'GET'));
+    await refreshColumns(cluster, choices);
   },
 };
+
+/** Reads the columns that are shown, if their tables may have changed. An external table has no version. */
+export function refreshColumns({ tables, now_ms }, choices) {
+  return Promise.all([...choices.columns].map(async ([table, answer]) => {
+    const version = tables.find(it => it.name === table)?.version ?? `at ${Math.floor(now_ms / EXTERNAL_COLUMNS_LAST_MS)}`;
+    if (answer.version === version) return;
+    answer.version = version;
+    const { text, error } = await ask(`/api/columns?${new URLSearchParams({ table })}`, 'GET');
+    if (answer.version === version) Object.assign(answer, { text, error });
+  }));
+}
+
+export async function refreshSearch(choices) {
+  const words = choices.search;
+  if (!words) return;
+  const { text } = await ask(`/api/search?${new URLSearchParams({ words })}`, 'GET');
+  if (text && words === choices.search) choices.matches = JSON.parse(text);
+}

@@ -6,26 +6,32 @@ import { clock, count, duration, jobName, number, percent, some } from './format
 
 /** A missed deadline, or a failure that has no destination, stays at the top of the page for this long. */
 const ALERT_LASTS_MS = 12 * 3600e3;
+/** A job may take this long to show progress. */
+const MIN_STALL_S = 10;
 const MAX_SHOWN = 5;
 
 export const isOpen = job => job.state === 'queued' || job.state === 'running';
 
+const done = ({ progress, step }) => `${percent(progress)} done${step ? ` with its job ${step}` : ''}`;
+
 /** Returns a job's actual or expected end, and compares it with the deadline. */
 export function outlook(job, nowMs) {
   const expected = job.seconds_left == null ? null : nowMs + 1000 * job.seconds_left;
-  const endMs = isOpen(job) ? expected : job.submitted_ms + 1000 * job.seconds;
-  const spare = job.due_ms == null ? null : (job.due_ms - (endMs ?? nowMs)) / 1000;
+  // If the job is only a step of its statement, the statement ends at some time after it.
+  const endMs = !isOpen(job) ? job.submitted_ms + 1000 * job.seconds : job.step ? null : expected;
+  const spare = job.due_ms == null ? null : (job.due_ms - (endMs ?? expected ?? nowMs)) / 1000;
   const isLate = spare != null && spare < 0;
   const margin = spare == null || ['failed', 'unknown'].includes(job.state) ? null
     : isLate ? `late by ${endMs ? '' : 'at least '}${duration(-spare)}`
-    : endMs ? `${duration(spare)} to spare` : `due in ${duration(spare)}`;
+    : endMs ? `${duration(spare)} to spare` : `due in ${duration((job.due_ms - nowMs) / 1000)}, with no estimate of its end`;
   return { endMs, isLate, margin };
 }
 
 /** Returns at least one alert, each as `{level, title, detail, href}`. */
 export function alerts(cluster) {
   if (cluster.isStale) return [outage(cluster)];
-  const all = [...lateJobs(cluster), ...unwritten(cluster), ...failedJobs(cluster), ...missedDeadlines(cluster), ...tables(cluster), ...workers(cluster)];
+  const all = [...lateJobs(cluster), ...unwritten(cluster), ...failedJobs(cluster), ...missedDeadlines(cluster), ...tables(cluster), ...workers(cluster),
+    ...stalledJobs(cluster)];
   const worstFirst = ['bad', 'warn'].flatMap(level => all.filter(alert => alert.level === level));
   return worstFirst.length ? worstFirst : [allClear(cluster)];
 }
@@ -61,7 +67,19 @@ function lateJobs({ open, now_ms }) {
   return open.filter(job => outlook(job, now_ms).isLate).map(job => ({
     level: 'bad',
     title: `${jobName(job)} ${job.due_ms < now_ms ? 'has missed' : 'is set to miss'} its deadline`,
-    detail: `It is ${percent(job.progress)} done and due at ${clock(job.due_ms, now_ms)}: ${outlook(job, now_ms).margin}.`,
+    detail: `It is ${done(job)} and due at ${clock(job.due_ms, now_ms)}: ${outlook(job, now_ms).margin}.`,
+    href: `#job/${job.id}`,
+  }));
+}
+
+/** The jobs that have no estimate, and that would be late at their pace so far. */
+function stalledJobs({ open, now_ms }) {
+  const isAtRisk = job => job.due_ms && job.state === 'running' && job.seconds_left == null && job.seconds > MIN_STALL_S
+    && job.due_ms >= now_ms && now_ms + (1000 * job.seconds * (1 - job.progress)) / Math.max(job.progress, 0.01) > job.due_ms;
+  return open.filter(isAtRisk).map(job => ({
+    level: 'warn',
+    title: `${jobName(job)} may miss its deadline`,
+    detail: `It is ${done(job)} after ${duration(job.seconds)}, and ${outlook(job, now_ms).margin}.`,
     href: `#job/${job.id}`,
   }));
 }
@@ -142,7 +160,7 @@ function workers({ workers, open }) {
 function allClear({ workers, open, now_ms }) {
   const up = workers.filter(worker => worker.health === 'up').length;
   const due = open.find(job => job.due_ms);
-  const jobs = due ? `${jobName(due)} is ${percent(due.progress)} done, ${outlook(due, now_ms).margin}.`
+  const jobs = due ? `${jobName(due)} is ${done(due)}, ${outlook(due, now_ms).margin}.`
     : open.length ? `${count(open.length, 'job')} under way.` : 'No job is running.';
   return { level: 'good', title: 'All is well', detail: `${number(up)} of ${count(workers.length, 'worker')} up. ${jobs}` };
 }

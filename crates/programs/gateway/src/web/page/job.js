@@ -13,7 +13,8 @@ const back = h('a.back', { href: '#' }, '← All jobs');
 
 /** An alert may outlast the record of its job. */
 export function unknownJobPage(cluster, id) {
-  return [back, card('job', 'No such job', null, h('p', 'The cluster never accepted it, or it ended long ago.')), alertAdvice(cluster, id)];
+  const text = 'The cluster has no record of it. It forgets old jobs, and forgets small queries when its leader changes.';
+  return [back, card('job', 'No such job', null, h('p', text)), alertAdvice(cluster, id)];
 }
 
 function alertAdvice({ unwritten }, id) {
@@ -30,12 +31,15 @@ function otherJobs({ open, ended }, job) {
 
 export function jobPage(cluster, job, report, choices) {
   const hasRun = report?.stages.length > 0;
+  // The top of the page is about the whole statement, for which its latest job stands.
+  const latest = [...cluster.open, ...cluster.ended].find(other => job.statement && other.statement === job.statement && other.is_last_job);
+  const whole = { ...(latest ?? job), id: job.id };
   return [
     back,
-    h('section.card.job', headline(job, cluster),
+    h('section.card.job', headline(whole, cluster),
       // The buttons come before whatever arrives later, so that they do not move under the pointer.
-      isOpen(job) && !job.is_in_client && cancelling(job, choices),
-      job.error && h('p.error', job.error.message), deadlineBar(job, cluster), hasRun && figures(report), otherJobs(cluster, job)),
+      isOpen(whole) && (!whole.is_in_client || whole.step != null) && cancelling(whole, choices),
+      whole.error && h('p.error', whole.error.message), deadlineBar(whole, cluster), hasRun && figures(job, report), otherJobs(cluster, job)),
     alertAdvice(cluster, job.id),
     hasRun && stages(job, report),
     h('div.columns',
@@ -66,14 +70,15 @@ export function stateBadge({ state, error }) {
 const forecast = (job, { isStale, now_ms }) => outlook(isStale ? { ...job, seconds_left: null } : job, now_ms);
 
 export function headline(job, cluster) {
-  const { margin, isLate } = forecast(job, cluster);
-  const left = job.is_in_client ? 'in its client, not delivered yet'
+  const { endMs, margin, isLate } = forecast(job, cluster);
+  const left = isOpen(job) && job.step ? `of its job ${job.step}, and more work follows`
+    : job.is_in_client ? 'in its client, not delivered yet'
     : job.seconds_left != null && !cluster.isStale && `about ${duration(Math.ceil(job.seconds_left))} left`;
   return h('div.headline',
     h('div', h('h3', h('span', jobName(job)), stateBadge(job)), h('small', h('code', job.id), owner(job) && ` · ${owner(job)}`, job.table && ` · saves ${job.table}`, job.output && ` · writes ${job.output}`)),
     h('div.standing',
       h('strong', isOpen(job) ? percent(job.progress) : duration(job.seconds)),
-      h('span', left, left && margin && ' · ', margin && h('b', { class: isLate ? 'bad' : 'good' }, margin))));
+      h('span', left, left && margin && ' · ', margin && h('b', { class: isLate ? 'bad' : endMs ? 'good' : null }, margin))));
 }
 
 /** Draws the elapsed time, the estimated remaining time and the deadline on one scale. */
@@ -96,13 +101,14 @@ export function deadlineBar(job, cluster) {
       moment('due', 'Due', job.due_ms)));
 }
 
-function figures({ state, job_state: jobState, input, output, shuffle, stages }) {
+function figures({ affected_rows: affected, step }, { state, job_state: jobState, input, output, shuffle, stages }) {
   const spilled = stages.reduce((sum, stage) => sum + stage.spilled_bytes, 0);
   return facts('figures', [
     ['Read', `${roughly(input.rows)} rows`, `${jobState === 'succeeded' ? '' : 'of '}${bytes(input.bytes)}`],
     ['Shuffled', bytes(shuffle.bytes), `over ${count(shuffle.connections, 'connection')}`],
     ['Spilled', bytes(spilled), 'to the workers’ disks'],
-    state === 'succeeded' ? ['Result', `${roughly(output.rows)} ${output.rows === 1 ? 'row' : 'rows'}`, `${bytes(output.bytes)}, ${count(output.copies, 'copy', 'copies')}`]
+    state === 'succeeded' && affected != null ? ['Affected', count(affected, 'row'), 'by the whole statement']
+      : state === 'succeeded' ? [step ? 'Passed on' : 'Result', `${roughly(output.rows)} ${output.rows === 1 ? 'row' : 'rows'}`, `${bytes(output.bytes)}, ${count(output.copies, 'copy', 'copies')}`]
       : jobState === 'succeeded' ? ['Result', '–', 'computed, but not confirmed as delivered']
       : ['Result', '–', state === 'failed' ? 'nothing was published' : 'appears whole, at the end'],
   ]);
@@ -143,7 +149,7 @@ function slowWorkers({ slow_workers: slow }) {
 function slowestTasks({ stages }) {
   const timed = stages.filter(stage => stage.slowest_tasks.length > 0);
   const task = ({ input, worker, seconds }) => h('li', h('small', duration(seconds)), h('code', `${input} on ${worker}`));
-  return timed.length > 0 && card('losses.tasks', 'Slowest tasks', null, timed.flatMap(stage => [
+  return timed.length > 0 && card('losses.tasks', 'Slowest tasks', h('small', 'of those that have ended'), timed.flatMap(stage => [
     h('p', h('b', stage.name), ' ', h('small', `mean ${duration(stage.mean_task_s)}`)),
     h('ul', stage.slowest_tasks.map(task)),
   ]));
@@ -153,7 +159,7 @@ function hotKeys({ hot_keys: keys }) {
   const aside = keys.length > 0 && h('small', keys.every(key => key.exact) ? 'counted exactly' : 'estimated from a sample');
   const row = ({ key, rows, share }) =>
     h('li', h('code', { title: key }, key), h('small', `${roughly(rows)} rows`), h('b', `${+(100 * share).toFixed(1)}%`), meter(share));
-  return card('keys', 'Hottest keys', aside, keys.length ? h('ul', keys.map(row)) : h('small', 'No key stands out.'));
+  return card('keys', 'Hottest keys', aside, keys.length ? h('ul', keys.map(row)) : h('small', 'None is known. The keys of joins and windows are not counted.'));
 }
 
 function receipt({ coverage }) {

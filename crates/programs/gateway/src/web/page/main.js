@@ -3,7 +3,7 @@
 // Rendering never waits for a response. Stale data must look stale, so its age is recomputed every second,
 // whatever has happened to the requests.
 
-import { actions } from './actions.js';
+import { actions, refreshColumns, refreshSearch } from './actions.js';
 import { h, patch } from './dom.js';
 import { jobPage, unknownJobPage } from './job.js';
 import { overview } from './overview.js';
@@ -57,6 +57,8 @@ async function poll() {
     const isFinal = report?.id === job?.id && report?.state === job?.state && !isOpen(job ?? {});
     if (job && !isFinal) report = await get(`/api/jobs/${job.id}`);
     [lastResponse, pollingSince] = [{ cluster, at: Date.now() }, null];
+    refreshColumns(cluster, choices);
+    refreshSearch(choices);
   } catch {
     // `draw` reports the outage once it has lasted long enough.
   }
@@ -112,13 +114,13 @@ function choose(button) {
 addEventListener('click', event => choose(event.target.closest('[data-choice]')));
 addEventListener('click', event => {
   const button = event.target.closest('[data-action]');
-  if (button) actions[button.dataset.action](button.value, choices, draw).then(draw);
+  if (button) actions[button.dataset.action](button.value, choices, draw, lastResponse.cluster).then(draw);
 });
 addEventListener('submit', () => (isSigningOut = true));
 addEventListener('pageshow', () => (isSigningOut = false));
 addEventListener('input', ({ target }) => {
   choices.search = target.value;
-  draw();
+  refreshSearch(choices).then(draw);
 });
 addEventListener('mousemove', event => choose(event.target.closest?.('button.worker')));
 // The whole map is a single Tab stop, and the arrow keys move between its workers.

@@ -41,14 +41,13 @@ function jobs(all, { now_ms }, choices) {
       h('small', remarks, job.error && job.error.kind !== 'cancelled' ? job.error.message : h('code', job.sql)),
       h('small.figure', clock(job.submitted_ms, now_ms)));
   };
+  const listed = all.filter(FILTERS[filter]);
+  const matches = choices.search && choices.matches;
+  const uncertain = matches ? listed.filter(job => matches.uncertain.includes(job.id)).length : 0;
   return card('jobs', all.some(isOpen) ? 'Other jobs' : 'Past jobs', tabs('jobs', Object.keys(FILTERS), filter),
     h('input.search', { type: 'search', placeholder: 'Search by user, SQL, table or id', 'aria-label': 'Search the jobs' }),
-    list('allJobs', all.filter(FILTERS[filter]).filter(job => matches(job, choices.search ?? '')), row, choices));
-}
-
-function matches(job, search) {
-  const text = [job.id, owner(job), job.sql, job.table, job.output, job.request_id].join(' ').toLowerCase();
-  return search.toLowerCase().split(/\s+/).every(word => text.includes(word));
+    list('allJobs', listed.filter(job => !matches || matches.found.includes(job.id)), row, choices),
+    uncertain > 0 && h('small', `Only the start of the SQL could be searched in ${count(uncertain, 'other statement')}.`));
 }
 
 function tables({ tables, external_tables: external }, choices) {
