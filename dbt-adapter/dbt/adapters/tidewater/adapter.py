@@ -2,10 +2,12 @@
 
 import decimal
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 from typing import Any
 
 import agate
 from dbt.adapters.base import BaseRelation, available
+from dbt.adapters.contracts.relation import ComponentName
 from dbt.adapters.sql import SQLAdapter
 from dbt_common.exceptions import DbtDatabaseError
 
@@ -13,7 +15,17 @@ from . import seeds
 from .connections import TidewaterConnections
 
 
+@dataclass(frozen=True, eq=False, repr=False)
+class TidewaterRelation(BaseRelation):
+    require_alias: bool = False
+
+    def _is_exactish_match(self, field: ComponentName, value: str) -> bool:
+        """The cluster compares names in any case, even quoted ones."""
+        return self.path.get_lowered_part(field) == value.lower()
+
+
 class TidewaterAdapter(SQLAdapter):
+    Relation = TidewaterRelation
     ConnectionManager = TidewaterConnections
 
     @classmethod
@@ -47,7 +59,7 @@ class TidewaterAdapter(SQLAdapter):
         types = config.get("column_types", {})
         names = [self.quote_seed_column(name, config.get("quote_columns")) for name in table.column_names]
         publication = f"CREATE OR REPLACE TABLE {target} AS"
-        if self.execute_macro("tidewater_is_remembered", kwargs={"relation": target}):
+        if any(path for (path,) in self.execute_macro("tidewater_location", kwargs={"relation": target})):
             # A lake table cannot be replaced, so it keeps its types.
             stored = {column.name.lower(): column.dtype for column in self.get_columns_in_relation(target)}
             types = {name: stored.get(name.lower(), "STRING") for name in table.column_names}

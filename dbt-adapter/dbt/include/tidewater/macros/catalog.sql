@@ -11,16 +11,20 @@
   {{ return(run_query(sql)) }}
 {% endmacro %}
 
-{% macro tidewater_is_remembered(relation) %}
+{# Returns no row if there is no such relation. Only a remembered table has a location. #}
+{% macro tidewater_location(relation) %}
   {% set sql %}
-    SELECT 1 FROM information_schema.tables WHERE location IS NOT NULL
-    AND lower(table_schema) = lower('{{ escape_single_quotes(relation.schema) }}')
+    SELECT location FROM information_schema.tables
+    WHERE lower(table_schema) = lower('{{ escape_single_quotes(relation.schema or 'public') }}')
     AND lower(table_name) = lower('{{ escape_single_quotes(relation.identifier) }}')
   {% endset %}
-  {{ return(run_query(sql) | length > 0) }}
+  {{ return(run_query(sql)) }}
 {% endmacro %}
 
 {% macro tidewater__get_columns_in_relation(relation) %}
+  {% if relation is not string and tidewater_location(relation) | length == 0 %}
+    {{ return([]) }}
+  {% endif %}
   {{ return(sql_convert_columns_in_relation(run_query("DESCRIBE " ~ relation))) }}
 {% endmacro %}
 
@@ -39,16 +43,4 @@
 
 {% macro tidewater__truncate_relation(relation) %}
   {% do run_query("DELETE FROM " ~ relation) %}
-{% endmacro %}
-
-{% macro tidewater__current_timestamp() %} now() {% endmacro %}
-
-{# dbt counts the boundaries that are crossed. So does the SQL function if its unit is quoted, except for weeks. #}
-{% macro tidewater__datediff(first_date, second_date, datepart) %}
-  {% set unit = datepart | trim(" '") | lower %}
-  {% if unit.rstrip('s') == 'week' %}
-    date_diff('week', date_trunc('week', {{ first_date }}), date_trunc('week', {{ second_date }}))
-  {% else %}
-    date_diff('{{ unit }}', {{ first_date }}, {{ second_date }})
-  {% endif %}
 {% endmacro %}

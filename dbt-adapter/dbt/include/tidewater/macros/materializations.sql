@@ -33,8 +33,22 @@
   {{ return({'relations': [this.incorporate(type=kind)]}) }}
 {% endmacro %}
 
+{# Returns the model's relation. One that a killed run has left as a backup first gets its name back. #}
+{% macro tidewater_existing() %}
+  {% set backup = load_cached_relation(make_backup_relation(this, 'table')) %}
+  {% if backup and not load_cached_relation(this) %}
+    {% do run_query("ALTER " ~ backup.type ~ " " ~ backup ~ " RENAME TO " ~ this) %}
+    {% do adapter.cache_renamed(backup, this.incorporate(type=backup.type)) %}
+    {# The model's SQL was compiled while `is_incremental()` was false. #}
+    {% if config.get('materialized') == 'incremental' and backup.is_table and not should_full_refresh() %}
+      {% do exceptions.raise_compiler_error("Restored " ~ this ~ " from a killed run's backup. Run dbt again") %}
+    {% endif %}
+  {% endif %}
+  {{ return(load_cached_relation(this)) }}
+{% endmacro %}
+
 {% macro tidewater_replace(kind) %}
-  {% set existing, target = load_cached_relation(this), this.incorporate(type=kind) %}
+  {% set existing, target = tidewater_existing(), this.incorporate(type=kind) %}
   {{ tidewater_begin() }}
   {% set changes_kind = existing and existing.type != kind %}
   {% if changes_kind %}
@@ -79,7 +93,7 @@
 {% endmaterialization %}
 
 {% materialization incremental, adapter='tidewater' %}
-  {% set existing, key = load_cached_relation(this), config.get('unique_key') %}
+  {% set existing, key = tidewater_existing(), config.get('unique_key') %}
   {% set strategy = config.get('incremental_strategy') or 'merge' %}
   {% if strategy not in ['append', 'merge'] or config.get('on_schema_change') not in [none, 'ignore'] %}
     {% do exceptions.raise_compiler_error("Tidewater supports the strategies append and merge, without on_schema_change") %}

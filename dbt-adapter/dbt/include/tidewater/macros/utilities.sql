@@ -1,0 +1,27 @@
+{# dbt's cross-database macros, where their defaults do not fit. #}
+
+{% macro tidewater__current_timestamp() %} now() {% endmacro %}
+
+{# dbt counts the boundaries that are crossed. So does the SQL function if its unit is quoted, except for weeks. #}
+{% macro tidewater__datediff(first_date, second_date, datepart) %}
+  {% set unit = datepart | trim(" '") | lower %}
+  {% if unit.rstrip('s') == 'week' %}
+    date_diff('week', date_trunc('week', {{ first_date }}), date_trunc('week', {{ second_date }}))
+  {% else %}
+    date_diff('{{ unit }}', {{ first_date }}, {{ second_date }})
+  {% endif %}
+{% endmacro %}
+
+{% macro tidewater__type_float() %} DOUBLE {% endmacro %}
+
+{% macro tidewater__date(year, month, day) %} DATE '{{ modules.datetime.date(year, month, day) }}' {% endmacro %}
+
+{% macro tidewater__array_concat(array_1, array_2) %} concat({{ array_1 }}, {{ array_2 }}) {% endmacro %}
+
+{% macro tidewater__listagg(measure, delimiter_text, order_by_clause, limit_num) %}
+  {% if limit_num %}
+    array_to_string(slice(array_agg({{ measure }} {{ order_by_clause or '' }}), 1, {{ limit_num }}), {{ delimiter_text }})
+  {% else %}
+    string_agg({{ measure }}, {{ delimiter_text }} {{ order_by_clause or '' }})
+  {% endif %}
+{% endmacro %}
