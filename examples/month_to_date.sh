@@ -12,8 +12,9 @@ key=${ROLLUP_KEY:-depot}
 id=${ROLLUP_ID:-shipment_id}
 # Set this to true if the ids are integers from a counter. Any others are given such numbers first.
 are_sequential=${ROLLUP_SEQUENTIAL_IDS:-false}
-# States that another version of this script made, or other settings, must not be merged with these.
-folder=${2:?$usage}/$(cat "$0" - <<<"$key $id $are_sequential" | sha256sum | cut -c 1-16)
+# States that another version of this script made, or other settings or types, must not be merged with these.
+types=$(tidewater run --table "scans=$scans" --format csv "DESCRIBE SELECT $key AS rollup_key, $id AS id FROM scans" </dev/null)
+folder=${2:?$usage}/$(cat "$0" - <<<"$key $id $are_sequential $types" | sha256sum | cut -c 1-16)
 in_range="day BETWEEN DATE '$(date --date "${3:?$usage}" +%F)' AND DATE '$(date --date "${4:?$usage}" +%F)'"
 
 mkdir -p "$folder/ids"

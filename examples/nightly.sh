@@ -31,9 +31,19 @@ state_of() {
     esac
 }
 
+# `job show` does not know a try that the cluster has forgotten, but `run` still refuses its id. The script then starts
+# again after that try.
 rollup() {
-    tidewater run --request-id "$(request_id "$1")" --deadline 06:00 \
-        --file "$sql" --table "scans=$scans" --save "totals_${day//-/_}" "${@:2}"
+    local said code=0
+    {
+        said=$(tidewater run --request-id "$(request_id "$1")" --deadline 06:00 \
+            --file "$sql" --table "scans=$scans" --save "totals_${day//-/_}" "${@:2}" 2>&1 >&3 | tee >(cat >&2)) || code=$?
+    } 3>&1
+    if [[ $code == 2 && $said == *"has almost certainly saved a table"* ]]; then
+        tidewater job dismiss --request-id "$(request_id "$1")" 2>/dev/null || true
+        ROLLUP_FORGOTTEN_TRIES=$1 exec "$BASH" "$0" "$day"
+    fi
+    return "$code"
 }
 
 # Exchanges two folders in one step. From coreutils 9.5 on, `mv --exchange -T` does the same.
@@ -47,7 +57,8 @@ if ctypes.CDLL(None, use_errno=True).renameat2(AT_FDCWD, one, AT_FDCWD, other, R
 END
 }
 
-try=0
+forgotten_tries=${ROLLUP_FORGOTTEN_TRIES:-0}
+try=$forgotten_tries
 state=none
 while true; do
     next_state=$(state_of $((try + 1)))
@@ -108,6 +119,6 @@ fi
 sync "$totals_root"
 rm -rf "$totals_root/.day=$day"-*
 # Nothing will write the folders of the tries that failed, so their alerts would stay.
-for ((failed = 1; failed < try; failed++)); do
+for ((failed = forgotten_tries + 1; failed < try; failed++)); do
     tidewater job dismiss --request-id "$(request_id "$failed")" 2>/dev/null || break
 done

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs one night: the steps in night/, and then the totals of the month so far.
 #
-# Each step has a request id, so after a kill or a failure, run the script again. Further arguments go to `tidewater run`.
+# After a kill or a failure, or when more input has arrived, run the script again. Further arguments go to `tidewater run`.
 set -euo pipefail
 
 usage="usage: night.sh LAKE DAY"
@@ -9,11 +9,26 @@ lake=${1:?$usage}
 # The date becomes part of the SQL, so `date` checks it first.
 day=$(date --date "${2:?$usage}" +%F)
 here=$(dirname "$0")
+options=("${@:3}")
 
+run() {
+    tidewater run --table "scans=$lake/scans" --table "journeys=$lake/journeys#format=delta" \
+        --table "uploads=$lake/uploads/$day.jsonl" --table "erasures=$lake/erasures/$day.csv" "${options[@]}" "$@"
+}
+
+# A cluster refuses one request id for two tables. So lakes that share a cluster each need this file from their start.
+lake_id=
+[[ ! -e $lake/id ]] || lake_id=" $(<"$lake/id")"
+uploads_version=$(run --format csv "SELECT _version FROM partitions(uploads)" | tail -n 1)
 for step in "$here"/night/*.sql; do
-    tidewater run --request-id "$day $(basename "$step")" \
-        --table "scans=$lake/scans" --table "journeys=$lake/journeys#format=delta" \
-        --table "uploads=$lake/uploads/$day.jsonl" --table "erasures=$lake/erasures/$day.csv" \
-        "${@:3}" -- "$(sed "s/{day}/$day/g" "$step")"
+    # A request id is refused once its statement's input has changed, so the steps that may be repeated have none.
+    case $step in
+        # The lake has this id for earlier nights too. With another, a second run would refund them twice.
+        *-refund-delays.sql) request=(--request-id "$day 3-refund-delays.sql$lake_id") ;;
+        # Merging the same uploads again would bring back the shipments that later nights have erased.
+        *-merge-late-scans.sql) request=(--request-id "$day merge $uploads_version$lake_id") ;;
+        *) request=() ;;
+    esac
+    run "${request[@]}" -- "$(sed "s/{day}/$day/g" "$step")"
 done
 exec "$here/pipeline.sh" "$lake" "${day%-*}-01" "$day" "${@:3}"

@@ -9,6 +9,7 @@ sample_lake.py morning LAKE        compare the scans and the journeys with that,
 """
 
 import sys
+import uuid
 from pathlib import Path
 
 import duckdb
@@ -37,6 +38,7 @@ def scans(day, first, count, delay_minutes):
 def create(lake):
     for day in DAYS:
         write_deltalake(lake / "scans", scans(day, 0, SCANS_PER_DAY, 0), partition_by=["day"], mode="append")
+    (lake / "id").write_text(uuid.uuid4().hex)
     # The last few depots are too new to be listed.
     depots = [f"DEP-{number},{['north', 'east', 'south', 'west'][number % 4]}" for number in range(DEPOTS - 5)]
     (lake / "depots.csv").write_text("\n".join(["depot,region", "HUB-MEM,south", *depots, ""]))
@@ -79,8 +81,8 @@ def evening(lake: Path, day: str) -> None:
         CREATE OR REPLACE TABLE erasures AS SELECT range * 1000 + day(DATE '{day}') AS shipment_id FROM range(20);
         COPY uploads TO '{lake}/uploads/{day}.jsonl';
         COPY erasures TO '{lake}/erasures/{day}.csv'""")
-    merge, erase, refund, *_, journeys = (step.read_text().format(day=day) for step in sorted(Path(__file__).parent.glob("night/*.sql")))
-    db.execute(f"{merge}; {erase}; {refund}")
+    refund, merge, erase, *_, journeys = (step.read_text().format(day=day) for step in sorted(Path(__file__).parent.glob("night/*.sql")))
+    db.execute(f"{refund}; {merge}; {erase}")
     db.execute(f"CREATE OR REPLACE TABLE journeys AS SELECT *, DATE '{day}' AS day FROM ({journeys.splitlines()[-1]})")
 
 

@@ -1,8 +1,10 @@
 -- A scanner that was offline uploads its scans in batches. Some have arrived before, some are corrected, and some withdrawn.
 MERGE INTO scans
 USING (
-    SELECT DATE '{day}' AS day, scan.id AS scan_id, scanner.depot, scan.shipment_id, scan.charge, scan.dwell_minutes,
-           received_at, scan.is_withdrawn
+    SELECT DATE '{day}' AS day, scan.id AS scan_id, scanner.depot, scan.shipment_id,
+           -- These charges replace those that the step before has refunded.
+           scan.charge - CASE WHEN scan.dwell_minutes > 600 THEN 1.00 ELSE 0 END AS charge,
+           scan.dwell_minutes, received_at, scan.is_withdrawn
     FROM uploads, UNNEST(batch) AS u(scan)
     QUALIFY row_number() OVER (PARTITION BY scan.id ORDER BY received_at DESC) = 1
 ) AS late

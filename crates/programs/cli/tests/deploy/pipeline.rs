@@ -77,8 +77,8 @@ fn the_whole_night_gives_duckdbs_tables_although_its_leader_is_lost_and_it_runs_
     sample(&["evening", &lake, "2027-01-03"]);
     let leader = cluster.leader();
     let mut running = Running::start(&mut night);
-    // The fourth job of the merge rewrites the files.
-    eventually("the merge", || (cluster.count_in_logs("job running") >= 4).then_some(()));
+    // The refund has two jobs, and the fourth job of the merge rewrites the files.
+    eventually("the merge", || (cluster.count_in_logs("job running") >= 6).then_some(()));
     leader.kill();
     assert!(!running.has_ended());
     running.wait().succeeded();
