@@ -14,7 +14,14 @@ from fixtures import connecting, services
 from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, dbt, jobs, package_variables, pause_during_the_first_job, rows, settle, terminal
 from fixtures.retrying import run
 from fixtures.services import TOKEN, gateway, parquet
-from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, racy_bug, tidewater, wait
+
+
+def run_jdbc(program, connection):
+    url = f"jdbc:arrow-flight-sql://{connection.address}?useEncryption=false&tidewater-autocommit=true"
+    words = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-XX:TieredStopAtLevel=1", f"-Djava.io.tmpdir={program.parent}",
+             "-cp", max(options.project.glob("target/tools/jdbc/*.jar")), program, url, TOKEN]
+    return subprocess.run(words, capture_output=True, text=True, check=True, timeout=120).stdout.split()
 
 
 @case
@@ -282,8 +289,9 @@ def jdbc_is_told_how_many_rows_an_insert_added(folder):
     Class: MISREPORT
     Promise: docs/guide/flight-sql.md, which advises that call. JDBC defines its result as the count of rows.
     Takes: plain use
-    Cause: suspected. crates/programs/gateway/src/flight/ gives a prepared write a result schema, so the driver runs it as a query.
-    Fix: answer a write's preparation with an empty schema, and return its count from DoPut.
+    Cause: `describe` (crates/programs/gateway/src/flight/execution.rs) gives a write a column, so the driver runs it as a query and returns -1.
+        As an update, it could not be told from a batch, which would then run only once (journal/gateway-writes-and-waiting.md).
+    Fix: none is known in the gateway. The driver would have to send a batch's size, or a plain statement without preparing it.
     """
     (folder / "Count.java").write_text("""
         public class Count {
@@ -296,10 +304,7 @@ def jdbc_is_told_how_many_rows_an_insert_added(folder):
         }""")
     with local_cluster(folder) as cluster, gateway(folder, *cluster) as connection:
         ok(tidewater("run", "CREATE TABLE t (k BIGINT)", *cluster))
-        url = f"jdbc:arrow-flight-sql://{connection.address}?useEncryption=false&tidewater-autocommit=true"
-        words = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-XX:TieredStopAtLevel=1", f"-Djava.io.tmpdir={folder}",
-                 "-cp", max(options.project.glob("target/tools/jdbc/*.jar")), folder / "Count.java", url, TOKEN]
-        found = subprocess.run(words, capture_output=True, text=True, check=True).stdout.split()
+        found = run_jdbc(folder / "Count.java", connection)
         assert services.rows("SELECT * FROM t", *cluster) == ["1", "2"]
         expect(found == ["2"], f"expected the count 2, got {found}")
 
@@ -614,6 +619,92 @@ def a_dbt_seed_may_have_long_rows_and_a_dot_in_its_alias(folder):
         expect(done.returncode == 0, f"dbt failed: {done.stdout[-600:]}")
         found = rows(cluster, 'SELECT count(*), sum(length(note)), (SELECT a FROM "rates.v2") FROM notes')
         expect(found == ["601,700000,1"], f"the seeds were stored as {found}")
+
+
+@case
+def jdbc_is_told_a_decimals_precision_and_scale(folder):
+    """JDBC's metadata of a table, a prepared statement and a result all have a decimal's precision and scale.
+
+    Bug: 893
+    """
+    (folder / "Sizes.java").write_text("""
+        public class Sizes {
+            public static void main(String[] words) throws Exception {
+                var connection = java.sql.DriverManager.getConnection(words[0], "user", words[1]);
+                var columns = connection.getMetaData().getColumns(null, null, "t", null);
+                columns.next();
+                System.out.println(columns.getInt("COLUMN_SIZE") + "," + columns.getInt("DECIMAL_DIGITS"));
+                var statement = connection.prepareStatement("SELECT price FROM t");
+                for (var it : java.util.List.of(statement.getMetaData(), statement.executeQuery().getMetaData()))
+                    System.out.println(it.getPrecision(1) + "," + it.getScale(1));
+                System.exit(0);
+            }
+        }""")
+    with local_cluster(folder) as cluster, gateway(folder, *cluster) as connection:
+        rows(cluster, "CREATE TABLE t (price DECIMAL(9, 2))")
+        found = run_jdbc(folder / "Sizes.java", connection)
+        expect(found == ["9,2"] * 3, f"expected 9,2 each time, and got {found}")
+
+
+@case
+def dbts_cross_database_macros_work(folder):
+    """dbt's own macros give what they give on other adapters, and a model's name may change its case.
+
+    Bug: 1022, 1023
+    """
+    model = """select cast('16777217' as {{ dbt.type_float() }}) = 16777217 as a, {{ dbt.date(2027, 1, 2) }} as b,
+        {{ dbt.listagg('s', "'-'", 'order by s desc', 2) }} as c, size({{ dbt.array_concat('[1]', '[2]') }}) as d,
+        {{ adapter.get_columns_in_relation(this.incorporate(path={'identifier': 'absent'})) | length if execute }} as e
+        from {{ ref('letters') }} as own_alias"""
+    files = {"models/m.sql": model, "models/letters.sql": "select * from (values ('x'), ('y'), ('z')) v(s)"}
+    with local_cluster(folder) as cluster:
+        rows(cluster, 'CREATE VIEW "M" AS SELECT 1 AS n')
+        for flags in (["--empty"], []):
+            done = dbt(folder, cluster, files, "run", *flags)
+            expect(done.returncode == 0, f"dbt failed: {done.stdout[-600:]}")
+        expect((found := rows(cluster, "SELECT * FROM m")) == ["true,2027-01-02,z-y,2,0"], f"the macros gave {found}")
+
+
+@case
+def dbt_restores_the_backup_of_a_killed_run(folder):
+    """An incremental model keeps its history although a killed run has left it under the backup's name.
+
+    Bug: 1026
+    """
+    files = {"models/m.sql": "{{ config(materialized='incremental') }} select 2 as day"}
+    with local_cluster(folder) as cluster:
+        rows(cluster, "CREATE TABLE m__dbt_backup AS SELECT 1 AS day")
+        assert any(dbt(folder, cluster, files, "run").returncode == 0 for _ in range(2))
+        expect((found := rows(cluster, "SELECT day FROM m ORDER BY 1")) == ["1", "2"], f"expected the days 1 and 2, and found {found}")
+
+
+@racy_bug
+def a_killed_dbt_run_leaves_a_model_under_its_name(folder):
+    """A model that changes from a table to a view can be read, old or new, whenever dbt is killed.
+
+    Bug: 1026
+    Class: PROMISE
+    Promise: 19.1
+    Takes: a kill in the few milliseconds between two renames. No rows are lost, and the next run restores the name.
+    Cause: `swap_relation` (dbt-adapter/dbt/adapters/tidewater/adapter.py) needs two statements, since none replaces a table by a view.
+    Fix: a rename that replaces its target, in one entry of the log.
+    """
+    package_variables(folder)
+    (wrapper := folder / "bin/tidewater").unlink()
+    wrapper.write_text(f"""#!{sys.executable}
+import subprocess, sys
+with subprocess.Popen(["{options.binary}", *sys.argv[1:]], stderr=subprocess.PIPE, close_fds=False) as child:
+    for line in child.stderr:
+        if b"Renamed" in line:
+            child.kill()
+        sys.stderr.buffer.write(line)
+sys.exit(child.returncode)
+""")
+    wrapper.chmod(0o700)
+    with local_cluster(folder) as cluster:
+        rows(cluster, "CREATE TABLE m AS SELECT 1 AS n")
+        dbt(folder, cluster, {"models/m.sql": "select 2 as n"}, "run")
+        expect("m" in (found := rows(cluster, "SHOW TABLES")), f"the cluster has only {found}")
 
 
 if __name__ == "__main__":

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fixtures import operating
 from fixtures.operating import REPLACE, add_scans, gateway, nightly, script_environment, unwritten
 from fixtures.retrying import rows, run
+from fixtures.services import parquet
 from harness import case, expect, local_cluster, main, ok, options, released, tidewater
 
 
@@ -92,7 +93,10 @@ def a_script_that_succeeds_at_its_second_try_leaves_no_alert(folder):
         query = "SELECT 10 // parcels AS n FROM scans"
         assert alerts_after(f"CREATE OR REPLACE TABLE totals AS {query}", "bad.csv") == []
         assert alerts_after(f"INSERT INTO totals {query}", "missing.csv") == []
-        alerts_after(f"INSERT INTO Totals {query}", "missing.csv")
+        for start in ["INSERT INTO Totals", "INSERT INTO public.TOTALS", "CREATE TEMPORARY TABLE sets AS", "CREATE TABLE tidewater.public.New AS"]:
+            alerts_after(f"{start} {query}", "missing.csv")
+        assert tidewater("run", "CREATE TABLE Later AS SELECT * FROM nothing", *cluster).returncode == 2
+        ok(tidewater("run", "CREATE TABLE later AS SELECT 1 AS n", *cluster))
         found = alerts_after(f"CREATE TEMPORARY TABLE sets AS {query}; CREATE OR REPLACE TABLE totals AS SELECT * FROM sets", "bad.csv")
         expect(found == [], f"every statement has succeeded since, so expected no alert, and found {found}")
 
@@ -183,6 +187,15 @@ def the_pipelines_night_can_be_finished_after_scans_have_arrived(folder):
         done = rerun(folder / "busy", "late")
         expect(done.returncode == 0, f"expected exit code 0 and the totals, and got {done.returncode}: {done.stderr.strip()[-170:]}")
 
+        def charges():
+            return operating.rows(f"SELECT count(*), sum(charge) FROM '{folder}/quiet/scans'", *cluster)
+
+        before = charges()
+        for path in [folder / "quiet/uploads/2027-01-03.jsonl", folder / "quiet/erasures/2027-01-03.csv"]:
+            path.write_text(path.read_text() + path.read_text().splitlines(True)[-1])
+        done = subprocess.run([examples / "night.sh", folder / "quiet", "2027-01-03"], env=script_environment(folder, cluster), capture_output=True, text=True)
+        expect(done.returncode == 0 and charges() == before, f"a repeated upload and erasure changed {before} to {charges()}: {done.stderr[-300:]}")
+
 
 @case
 def the_nightly_script_takes_late_scans_for_a_day_that_the_cluster_has_forgotten(folder):
@@ -203,6 +216,9 @@ def the_nightly_script_takes_late_scans_for_a_day_that_the_cluster_has_forgotten
         done, found = total_after("later")
         expect((done.returncode, found) == (0, ["3"]),
                f"expected exit code 0 and a total of 3, and got {done.returncode} and {found}: {done.stderr.strip()[-220:]}")
+        expect(nightly(folder, cluster, "2027-01-01").returncode == 0 and total_after("latest")[1] == ["4"], "a further run failed")
+        with gateway(folder, cluster) as fetch:
+            expect(unwritten(fetch) == [], "the refused try has left an alert")
 
 
 @case
@@ -225,6 +241,51 @@ def date_patterns_keep_their_values_or_are_in_the_changelog(folder):
     values = {field: both(call) for field, call in calls.items() if f"`{field}`" not in changelog}
     changed = {field: pair for field, pair in values.items() if pair[0] != pair[-1]}
     expect(not changed, f"expected the same values in both releases, and got these old and new ones: {changed}")
+
+
+@case
+def alerts_beyond_the_limit_are_not_forgotten(folder):
+    """After 66 destinations have failed and the newest 64 have been written, an alert still names the first two.
+
+    Bug: 886
+    """
+    with local_cluster(folder) as cluster, gateway(folder, cluster) as fetch:
+        for n in range(66):
+            assert tidewater("run", f"CREATE TABLE t{n} AS SELECT * FROM nothing", *cluster).returncode == 2
+        ok(tidewater("run", ";".join(f"CREATE TABLE t{n} AS SELECT 1 AS n" for n in range(2, 66)), *cluster))
+        expect(len(found := unwritten(fetch)) == 1, f"expected one alert, and found {found}")
+        [alert] = json.loads(fetch("/api/overview"))["unwritten"]
+        expect("t1, t0" in alert["cause"], f"the alert is {alert}")
+        ok(tidewater("job", "dismiss", alert["job"], *cluster))
+        expect(unwritten(fetch) == [], "the alert cannot be dismissed")
+
+
+@case
+def a_gateway_whose_port_is_busy_may_be_restarted(folder):
+    """A busy port does not give exit code 2, after which the systemd unit stays down.
+
+    Bug: 1024
+    """
+    (token := folder / "token").touch(mode=0o600)
+    token.write_text("t" * 32)
+    with local_cluster(folder) as cluster, socket.create_server(("127.0.0.1", 0)) as busy:
+        done = tidewater("serve", *cluster, "--token-file", token, "--flight", f"127.0.0.1:{busy.getsockname()[1]}", "--http", "127.0.0.1:0")
+        expect(done.returncode == 3, f"expected exit code 3, and got {done.returncode}: {done.stderr}")
+
+
+@case
+def the_month_to_date_script_follows_a_change_of_its_ids_type(folder):
+    """examples/month_to_date.sh goes on after the scans have been rewritten with text ids in place of integers.
+
+    Bug: 1025
+    """
+    words = [options.project / "examples/month_to_date.sh", folder / "scans", folder / "states", "2027-01-01", "2027-01-31", "--format", "csv"]
+    (folder / "scans/day=2027-01-01").mkdir(parents=True)
+    with local_cluster(folder, memory="256MiB") as cluster:
+        for ids, counts in [([1, 2, 2], "Oslo,3,2"), (["1", "01", "A2"], "Oslo,3,3")]:
+            parquet(folder / "scans/day=2027-01-01/0.parquet", depot=["Oslo"] * 3, shipment_id=ids)
+            done = subprocess.run(words, env=script_environment(folder, cluster), capture_output=True, text=True)
+            expect(done.stdout.split()[1:] == [counts], f"for the ids {ids}, expected {counts}, and got {done.stdout + done.stderr[-300:]}")
 
 
 if __name__ == "__main__":

@@ -96,8 +96,12 @@ impl StatementTracker {
     }
 
     pub fn set_lake_table(&self, path: &str) {
-        let without_options = path.split('#').next().unwrap_or(path);
-        self.0.lock().statement.output = Some(name_of_output(without_options.as_ref()));
+        let (table, options) = path.split_once('#').unwrap_or((path, ""));
+        let name = match options.split('&').find_map(|option| option.strip_prefix("catalog=")) {
+            Some(catalog) => format!("{}/{table}", catalog.trim_end_matches('/')),
+            None => table.into(),
+        };
+        self.0.lock().statement.output = Some(name_of_output(name.as_ref()));
     }
 
     /// Records that it has found its work done, and leaves its output as it is.

@@ -114,6 +114,8 @@ fn describe(view: &ClusterView, gateway: &Gateway) -> Value {
 fn job_summary(job: &JobView) -> Value {
     let JobSummary { id, state, progress, seconds, sql, metadata, .. } = &job.summary;
     let report = job.report();
+    // Until then, the progress is only a guess.
+    let has_timed_a_task = report.is_some_and(|report| report.stages.iter().any(|stage| stage.done > 0));
     // The page times the whole statement. A record that was evicted has no start.
     let started_ms = job.statement().map(|it| it.started_ms).filter(|&at| at > 0).unwrap_or(u64::MAX);
     let earlier_ms = metadata.submitted_ms.saturating_sub(started_ms);
@@ -122,7 +124,7 @@ fn job_summary(job: &JobView) -> Value {
         "state": DisplayedState::of(*state, job.statement()),
         "progress": progress,
         "seconds": seconds + earlier_ms as f64 / 1e3,
-        "seconds_left": job.seconds_left(),
+        "seconds_left": job.seconds_left().filter(|_| has_timed_a_task),
         "sql": sql,
         "table": job.table(),
         "output": job.output(),
