@@ -276,6 +276,11 @@ impl WorkerBudget {
         self.task.as_usize() / 8
     }
 
+    /// Returns the limit on the table in which a worker keeps the size of each of a task's buckets in each of its sources.
+    pub fn source_sizes(&self) -> usize {
+        self.task.as_usize() / 48
+    }
+
     /// An executor is replaced if it still has more than this allocated after a task, not counting retained pages.
     pub fn max_leftover(&self) -> ByteCount {
         ByteCount(self.task.0 / 6)

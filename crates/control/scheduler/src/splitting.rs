@@ -4,7 +4,7 @@
 //! - **It is oversize.** Each task is given a limit on its input. It learns its exact size from its sources, and
 //!   reports `InputTooLarge` if that is over the limit. So a job with no skew sends the leader no sizes at all.
 //! - **It would end long after the rest of its stage,** as when a few ranges are recomputed after a late loss, or when it
-//!   belongs to the part of a lost owner.
+//!   belongs to the part of a lost owner. A fragment cannot be split again, so a range that may have a hot key is measured first.
 //! - **It is a merge that has ended without its lost inputs.** What it has read is one fragment, and the rest another.
 //!
 //! A split needs no entry in the replicated log, because nothing outside the task depends on it: the next stage
@@ -60,6 +60,11 @@ const TIME_OF_TWO_STEPS: f64 = 0.7;
 /// Returns the input size above which an attempt must report `InputTooLarge`, or `None` if the task cannot be
 /// split.
 pub fn max_input_bytes(execution: &Execution, task: TaskId) -> Option<ByteCount> {
+    let limit = oversize_threshold(execution, task)?;
+    Some(if execution.planned_splits.contains_key(&task) { ByteCount(0) } else { limit })
+}
+
+fn oversize_threshold(execution: &Execution, task: TaskId) -> Option<ByteCount> {
     let graph = &execution.graph;
     let stage = &graph[task.stage];
     if task.is_fragment() || !stage.shape().is_splittable {
@@ -88,6 +93,12 @@ pub fn split_oversize(
     bytes_by_holder: &[(WorkerId, ByteCount)],
     now: Duration,
 ) {
+    let measured: ByteCount = bytes_by_holder.iter().map(|&(_, bytes)| bytes).sum();
+    if let Some(count) = execution.planned_splits.remove(&task)
+        && oversize_threshold(execution, task).is_some_and(|threshold| measured <= threshold)
+    {
+        return split_evenly(execution, task, count, now);
+    }
     let graph = &execution.graph;
     let inputs = ordered_inputs(graph, task);
     let sizes = input_sizes(execution, &inputs, bytes_by_holder);
@@ -136,9 +147,21 @@ pub fn split_off_unread(
     execution.graph.fragments().of(task).next()
 }
 
-/// Splits a task that is about to start, if enough slots would otherwise be idle. Returns whether it did.
+/// Splits a task that is about to start, if enough slots would otherwise be idle. Returns whether it did. A range of
+/// unknown size is not split yet: the attempt that starts only measures it.
 pub fn split_for_idle_slots(execution: &mut Execution, task: TaskId, now: Duration) -> bool {
+    execution.planned_splits.remove(&task);
     let Some(count) = fragments_for_idle_slots(execution, task, now) else { return false };
+    let stage = &execution.graph[task.stage];
+    if !stage.is_merge() && !stage.metrics.was_accepted(task.index) {
+        execution.planned_splits.insert(task, count);
+        return false;
+    }
+    split_evenly(execution, task, count, now);
+    true
+}
+
+fn split_evenly(execution: &mut Execution, task: TaskId, count: u32, now: Duration) {
     let graph = &execution.graph;
     let inputs = ordered_inputs(graph, task);
     let bytes = graph.input_bytes(task);
@@ -147,7 +170,6 @@ pub fn split_for_idle_slots(execution: &mut Execution, task: TaskId, now: Durati
     let second_step = SecondStep { partitioning, fragment_bytes: 1, max_fragments: count };
     let second_step = (!graph[task.stage].is_merge()).then_some(second_step);
     execution.split(task, SplitPlan { inputs, first_step, second_step }, now);
-    true
 }
 
 fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId, now: Duration) -> Option<u32> {

@@ -1,21 +1,18 @@
 //! One attempt's requests to its sources. They are retried, and a wait for them ends early if the attempt is
 //! cancelled or redirected.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidewater_sys::CancellationToken;
-use tidewater_types::{AttemptId, RunSource, SourceList, TaskError, WorkerId};
+use tidewater_types::{RunSource, SourceList, TaskError};
 use tokio::task::JoinSet;
 
 use crate::client::ShuffleClient;
-use crate::protocol::SelectionStats;
 use crate::redirect::RedirectLog;
 use crate::retry::RequestRetry;
-use crate::stats::SourceSizes;
+use crate::stats::{SizeAnswers, SourceSizes};
 use crate::target::FetchTarget;
 
 /// The most requests that one task has in flight.
@@ -32,24 +29,6 @@ pub struct AttemptHandle {
     pub report_lost_run: Option<Arc<dyn Fn(TaskError) + Send + Sync>>,
     /// Tells the leader that the attempt can do nothing more until lost runs have been recomputed. It must not block.
     pub report_stall: Option<Arc<dyn Fn() + Send + Sync>>,
-}
-
-/// The sizes that sources have given so far for one span of buckets. They outlast a redirect, because a task could otherwise
-/// start only if all its sources answered between two losses.
-#[derive(Clone, Default)]
-pub(crate) struct SizeAnswers(Arc<Mutex<BTreeMap<SourceKey, (RunSource, SelectionStats)>>>);
-
-/// A source's holder and its first run. No run is in two sources of one list.
-type SourceKey = (WorkerId, Option<AttemptId>);
-
-fn key_of(source: &RunSource) -> SourceKey {
-    (source.holder, source.runs.iter().next())
-}
-
-impl SizeAnswers {
-    fn has(&self, source: &RunSource) -> bool {
-        self.0.lock().get(&key_of(source)).is_some_and(|(asked, _)| asked == source)
-    }
 }
 
 /// A client that reads on behalf of one attempt.
@@ -87,21 +66,19 @@ impl AttemptReader {
         self.client.block_on(either, &self.attempt.cancel)
     }
 
-    /// Asks for the sizes of `buckets`, of every source that is not in `answers`. Returns `None` if the attempt is
+    /// Asks for the sizes of every source that is not in `answers`. Returns `None` if the attempt is
     /// redirected meanwhile, since a source may then never answer.
     pub fn request_sizes(
         &self,
         sources: SourceList,
-        buckets: Range<u32>,
-        answers: &SizeAnswers,
+        answers: &Arc<Mutex<SizeAnswers>>,
     ) -> Result<Option<SourceSizes>, TaskError> {
-        let unanswered = Vec::from_iter((0..sources.len()).filter(|&at| !answers.has(sources.get(at))));
+        let unanswered = Vec::from_iter((0..sources.len()).filter(|&at| !answers.lock().has(sources.get(at))));
         let requests = futures::stream::iter(unanswered).map({
             let reader = self.clone();
             let sources = sources.clone();
-            let buckets = buckets.clone();
             let answers = answers.clone();
-            move |at| reader.clone().describe(sources.get(at).clone(), buckets.clone(), answers.clone())
+            move |at| reader.clone().describe(sources.get(at).clone(), answers.clone())
         });
         // The set aborts the requests when it is dropped.
         let mut in_flight = JoinSet::new();
@@ -114,24 +91,20 @@ impl AttemptReader {
             return Ok(None);
         };
         joined.and_then(Result::ok).ok_or(TaskError::Cancelled)??;
-        let mut answers = std::mem::take(&mut *answers.0.lock());
-        let responses = sources.iter().map(|source| Some(answers.remove(&key_of(source))?.1));
-        let responses =
-            responses.collect::<Option<_>>().ok_or_else(|| self.target.overlap("a run is listed twice"))?;
-        SourceSizes::new(self.target, sources, buckets, responses).map(Some)
+        answers.lock().take(self.target, sources).map(Some)
     }
 
     async fn describe(
         self,
         source: RunSource,
-        buckets: Range<u32>,
-        answers: SizeAnswers,
+        answers: Arc<Mutex<SizeAnswers>>,
     ) -> Result<(), TaskError> {
+        let buckets = answers.lock().buckets();
         let mut retry = self.new_retry();
         loop {
             match self.client.describe(source.holder, self.target.select(&source, buckets.clone())).await {
                 Ok(stats) => {
-                    answers.0.lock().insert(key_of(&source), (source, stats));
+                    answers.lock().insert(source, stats);
                     return Ok(());
                 }
                 Err(error) => retry.after(error).await?,

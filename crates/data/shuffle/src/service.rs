@@ -19,9 +19,9 @@ use crate::client::ShuffleClient;
 use crate::fetch::ShuffleFetcher;
 use crate::link_meter::LinkMeter;
 use crate::probe;
-use crate::reader::{AttemptHandle, AttemptReader, SizeAnswers};
+use crate::reader::{AttemptHandle, AttemptReader};
 use crate::redirect::apply_redirects;
-use crate::stats::{MapOutputStats, SourceSizes, count_runs};
+use crate::stats::{MapOutputStats, SizeAnswers, SourceSizes, count_runs};
 use crate::store::RunStore;
 use crate::target::FetchTarget;
 
@@ -62,16 +62,22 @@ impl ShuffleService {
     ///
     /// A worker's next task usually reads the next buckets of the same runs, and on a real network a request costs
     /// as much as a hundred kilobytes. So the buckets up to `ahead` are requested too, and cached.
+    /// The sources' sizes of single buckets are kept only if they fit in `memory` bytes.
     pub fn map_output_stats(
         &self,
         task: &TaskDescription,
         buckets: Range<u32>,
         ahead: u32,
+        memory: usize,
         attempt: &AttemptHandle,
     ) -> Result<MapOutputStats, TaskError> {
         let max_ahead = (MAX_SIZES_AHEAD / task.sources.len().max(1)) as u32;
         let end = ahead.min(buckets.end.saturating_add(max_ahead)).max(buckets.end);
-        let answers = SizeAnswers::default();
+        let fits = task.sources.len() * (buckets.start..end).len() * size_of::<u64>() <= memory;
+        let answers = Arc::new(Mutex::new(match fits {
+            true => SizeAnswers::detailed(buckets.start..end),
+            false => SizeAnswers::totals_only(buckets.clone()),
+        }));
         loop {
             let moves = attempt.redirects.since(0);
             let reader = self.reader(task, attempt, moves.len());
@@ -84,8 +90,8 @@ impl ShuffleService {
             let cached = self.cached_sizes.lock().clone();
             let mut sizes = cached.filter(|sizes| sizes.include(reader.target, &sources, &buckets));
             if sizes.is_none() {
-                sizes = reader.request_sizes(sources, buckets.start..end, &answers)?.map(Arc::new);
-                if end > buckets.end {
+                sizes = reader.request_sizes(sources, &answers)?.map(Arc::new);
+                if fits && end > buckets.end {
                     self.cached_sizes.lock().clone_from(&sizes);
                 }
             }
@@ -99,7 +105,8 @@ impl ShuffleService {
         }
     }
 
-    /// Starts fetching `spans` into `memory`. The task must then read them in that order.
+    /// Starts fetching `spans` into `memory`. The task must then read them in that order. Unless `stats` has their
+    /// sizes, each source is asked for each span, and a large span takes a second round trip.
     pub fn fetch_spans(
         &self,
         task: &TaskDescription,

@@ -1,9 +1,13 @@
 //! The sizes and the coverage of what a task's sources hold for it.
+//!
+//! The size of every bucket in every source saves a round trip for each transfer, but that table grows with the cluster. If it
+//! would be too large, each answer is reduced to totals as it arrives.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_types::{ByteCount, Coverage, JobId, RunSource, SourceList, TaskError, WorkerId};
+use tidewater_types::{AttemptId, ByteCount, Coverage, JobId, RunSource, SourceList, TaskError, WorkerId};
 
 use crate::protocol::SelectionStats;
 use crate::target::FetchTarget;
@@ -29,39 +33,110 @@ pub(crate) struct SourceSizes {
     coverage: Coverage,
     /// Each source's response, and the joined coverage of its runs.
     responses: Vec<(SelectionStats, Arc<Coverage>)>,
+    /// If this is present, each response has only one size, which is that of all the buckets.
+    totals: Option<BucketTotals>,
+}
+
+/// Estimates for some buckets, summed over sources.
+#[derive(Clone)]
+struct BucketTotals {
+    packed_sizes: Vec<u64>,
+    rows: f64,
+}
+
+impl BucketTotals {
+    fn new(buckets: usize) -> Self {
+        Self { packed_sizes: vec![0; buckets], rows: 0.0 }
+    }
+
+    /// `sizes` are the part of the response that is about these buckets.
+    fn add(&mut self, response: &SelectionStats, sizes: &[u64]) {
+        let described = response.sizes.iter().map(|&size| size as f64).sum::<f64>().max(1.0);
+        for (total, &size) in self.packed_sizes.iter_mut().zip(sizes) {
+            let share = size as f64 / described;
+            *total = total.saturating_add((share * response.packed_bytes as f64).ceil() as u64);
+            self.rows += share * response.rows as f64;
+        }
+    }
+}
+
+/// The sizes that sources have given so far for one span of buckets. They outlast a redirect, because a task could otherwise
+/// start only if all its sources answered between two losses.
+pub(crate) struct SizeAnswers {
+    buckets: Range<u32>,
+    by_source: BTreeMap<SourceKey, (RunSource, SelectionStats)>,
+    /// A source that is replaced after it has answered counts twice here, which only makes the task more cautious.
+    totals: Option<BucketTotals>,
+}
+
+/// A source's holder and its first run. No run is in two sources of one list.
+type SourceKey = (WorkerId, Option<AttemptId>);
+
+fn key_of(source: &RunSource) -> SourceKey {
+    (source.holder, source.runs.iter().next())
+}
+
+fn sum(sizes: &[u64]) -> u64 {
+    sizes.iter().copied().fold(0, u64::saturating_add)
+}
+
+impl SizeAnswers {
+    /// Keeps the size of every bucket in every source.
+    pub fn detailed(buckets: Range<u32>) -> Self {
+        Self { buckets, by_source: BTreeMap::new(), totals: None }
+    }
+
+    /// Keeps only each bucket's total and each source's.
+    pub fn totals_only(buckets: Range<u32>) -> Self {
+        Self { totals: Some(BucketTotals::new(buckets.len())), ..Self::detailed(buckets) }
+    }
+
+    pub fn buckets(&self) -> Range<u32> {
+        self.buckets.clone()
+    }
+
+    pub fn has(&self, source: &RunSource) -> bool {
+        self.by_source.get(&key_of(source)).is_some_and(|(asked, _)| asked == source)
+    }
+
+    pub fn insert(&mut self, source: RunSource, mut response: SelectionStats) {
+        response.sizes.resize(self.buckets.len(), 0);
+        if let Some(totals) = &mut self.totals {
+            totals.add(&response, &response.sizes);
+            response.sizes = vec![sum(&response.sizes)];
+        }
+        self.by_source.insert(key_of(&source), (source, response));
+    }
+
+    /// Takes the answers of `sources`, which must all have answered. It fails if any two runs overlap.
+    pub fn take(&mut self, target: FetchTarget, sources: SourceList) -> Result<SourceSizes, TaskError> {
+        let mut responses = Vec::new();
+        for source in sources.iter() {
+            let answer = self.by_source.remove(&key_of(source));
+            let (_, mut response) = answer.ok_or_else(|| target.overlap("a run is listed twice"))?;
+            let coverage = target.join(&std::mem::take(&mut response.coverage))?;
+            responses.push((response, Arc::new(coverage)));
+        }
+        let coverage = target.join(responses.iter().map(|(_, coverage)| &**coverage))?;
+        Ok(SourceSizes { target, sources, buckets: self.buckets(), coverage, responses, totals: self.totals.take() })
+    }
 }
 
 impl SourceSizes {
-    /// Takes one response for each source, and fails if any two runs overlap.
-    pub fn new(
-        target: FetchTarget,
-        sources: SourceList,
-        buckets: Range<u32>,
-        responses: Vec<SelectionStats>,
-    ) -> Result<Self, TaskError> {
-        let mut joined = Vec::new();
-        for mut response in responses {
-            let coverage = target.join(&std::mem::take(&mut response.coverage))?;
-            response.sizes.resize(buckets.len(), 0);
-            joined.push((response, Arc::new(coverage)));
-        }
-        let coverage = target.join(joined.iter().map(|(_, coverage)| &**coverage))?;
-        Ok(Self { target, sources, buckets, coverage, responses: joined })
-    }
-
     /// Returns what all the sources cover together.
     pub fn coverage(&self) -> &Coverage {
         &self.coverage
     }
 
-    /// Returns each source with its coverage, and with exactly how many bytes it will send of each span.
+    /// Returns each source with its coverage, and with exactly how many bytes it will send of each span if that is known.
     pub fn by_source(
         &self,
         spans: &[Range<u32>],
-    ) -> impl Iterator<Item = (&RunSource, Arc<Coverage>, Vec<u64>)> {
+    ) -> impl Iterator<Item = (&RunSource, Arc<Coverage>, Option<Vec<u64>>)> {
+        let is_known = spans.iter().all(|span| self.has_sizes_of(span));
         self.sources.iter().enumerate().map(move |(position, source)| {
-            let total = |span| self.of_source(position, span).iter().copied().fold(0, u64::saturating_add);
-            (source, self.responses[position].1.clone(), spans.iter().map(total).collect())
+            let sizes = is_known.then(|| spans.iter().map(|span| sum(self.of_source(position, span))).collect());
+            (source, self.responses[position].1.clone(), sizes)
         })
     }
 
@@ -72,12 +147,17 @@ impl SourceSizes {
     /// Returns whether these sizes answer a request for `buckets` from `sources`.
     pub fn include(&self, target: FetchTarget, sources: &SourceList, buckets: &Range<u32>) -> bool {
         (self.target.job, self.target.tag, &self.sources) == (target.job, target.tag, sources)
-            && self.buckets.start <= buckets.start
-            && buckets.end <= self.buckets.end
+            && self.has_sizes_of(buckets)
     }
 
+    fn has_sizes_of(&self, span: &Range<u32>) -> bool {
+        self.totals.is_none() && self.buckets.start <= span.start && span.end <= self.buckets.end
+    }
+
+    /// Returns sizes that add up to what a source holds of `span`, which must be all the buckets if only totals were kept.
     fn of_source(&self, source: usize, span: &Range<u32>) -> &[u64] {
-        &self.responses[source].0.sizes[(span.start - self.buckets.start) as usize..][..span.len()]
+        let sizes = &self.responses[source].0.sizes;
+        if *span == self.buckets { sizes } else { &sizes[(span.start - self.buckets.start) as usize..][..span.len()] }
     }
 
     /// Fails with `InputTooLarge` if the sources hold more than `limit` of these buckets.
@@ -116,16 +196,15 @@ impl MapOutputStats {
         buckets: Range<u32>,
     ) -> Self {
         let scale = 1.0 + count_runs(&lost) as f64 / count_runs(sizes.sources.iter()).max(1) as f64;
-        let mut packed_sizes = vec![0; buckets.len()];
-        let mut rows = 0.0;
-        for (source, (response, _)) in sizes.responses.iter().enumerate() {
-            let described = response.sizes.iter().map(|&size| size as f64).sum::<f64>().max(1.0);
-            for (total, &size) in packed_sizes.iter_mut().zip(sizes.of_source(source, &buckets)) {
-                let packed = (size as f64 / described * response.packed_bytes as f64 * scale).ceil() as u64;
-                *total = packed.saturating_add(*total);
-                rows += size as f64 / described * response.rows as f64 * scale;
+        let totals = sizes.totals.clone().unwrap_or_else(|| {
+            let mut totals = BucketTotals::new(buckets.len());
+            for (source, (response, _)) in sizes.responses.iter().enumerate() {
+                totals.add(response, sizes.of_source(source, &buckets));
             }
-        }
-        Self { sizes, lost, redirects_seen, buckets, packed_sizes, estimated_rows: rows.ceil() as u64 }
+            totals
+        });
+        let scaled = |amount: f64| (amount * scale).ceil() as u64;
+        let packed_sizes = totals.packed_sizes.into_iter().map(|size| scaled(size as f64)).collect();
+        Self { sizes, lost, redirects_seen, buckets, packed_sizes, estimated_rows: scaled(totals.rows) }
     }
 }

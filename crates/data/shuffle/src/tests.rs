@@ -131,7 +131,7 @@ impl Cluster {
                 )?;
             }
         } else {
-            let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, &attempt)?;
+            let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt)?;
             let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
             let mut fetcher = shuffle.fetch_spans(&task, &stats, spans, buffers(memory), &attempt);
             (0..BUCKETS).try_for_each(|bucket| read_span(&mut fetcher, bucket, &mut fetched))?;
@@ -236,7 +236,7 @@ fn a_redirected_reader_keeps_what_it_has_read_and_gets_the_rest_from_the_new_run
     let new = [cluster.add_run(3, 1, 900), cluster.add_run(4, 2, 1100)];
     let shuffle = &cluster.workers[0];
     let attempt = AttemptHandle::default();
-    let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, &attempt).unwrap();
+    let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt).unwrap();
     let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
     let mut fetcher = shuffle.fetch_spans(&task, &stats, spans, buffers(6000), &attempt);
     let mut fetched = Contents::new();
@@ -311,7 +311,7 @@ fn a_task_is_handed_back_only_if_its_exact_size_is_over_its_limit() {
     for limit in [5199, 5200] {
         let task = TaskDescription { max_input_bytes: Some(ByteCount(limit)), ..cluster.task(3, 3000) };
         let attempt = AttemptHandle::default();
-        let with_sizes = cluster.workers[0].map_output_stats(&task, 0..1, BUCKETS, &attempt).map(drop);
+        let with_sizes = cluster.workers[0].map_output_stats(&task, 0..1, BUCKETS, usize::MAX, &attempt).map(drop);
         let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(60_000), &attempt);
         for outcome in [with_sizes, read_span(&mut fetcher, 0, &mut Contents::new())] {
             match outcome {

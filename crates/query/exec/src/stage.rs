@@ -115,8 +115,8 @@ fn find_input<'a>(attempt: &'a TaskContext, position: usize) -> Result<(&'a Bran
         Source::Materialized(_) => Input::Materialized,
         &Source::Exchange(exchange) => match &physical.exchanges[exchange] {
             ExchangeContent::Rows(rows) => match attempt.task.fragment {
-                Some(Fragment::Reduce(partitioning, _)) => {
-                    Input::Rows(rows, rows::split::input_stats(attempt, partitioning)?)
+                Some(Fragment::Reduce(partitioning, ref own)) => {
+                    Input::Rows(rows, rows::split::input_stats(attempt, partitioning, own)?)
                 }
                 _ => Input::Rows(rows, attempt.input_stats(&attempt.job.exchanges[exchange])?),
             },

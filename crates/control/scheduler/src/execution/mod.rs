@@ -48,6 +48,8 @@ pub struct Execution {
     pub stale_runs: StaleRuns,
     pub losses: LossSeries,
     pub waves: Waves,
+    /// The tasks that will be split for idle slots once their input has been measured, and into how many fragments.
+    pub planned_splits: BTreeMap<TaskId, u32>,
     /// How often a worker has changed its state.
     pub worker_changes: u64,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
@@ -69,6 +71,7 @@ impl Execution {
             workers: Workers::default(),
             speeds: Speeds::default(),
             attempts: Attempts::new(term),
+            planned_splits: BTreeMap::new(),
             has_started: false,
             run_counts: BTreeMap::new(),
             held: BTreeSet::new(),

@@ -19,6 +19,7 @@ mod sources;
 mod window;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidewater_sys::SharedSlice;
 use tidewater_types::{ByteCount, Coverage, Failure, Redirect, TaskDescription, TaskError, TaskStats};
@@ -29,8 +30,8 @@ use self::sources::SourceSet;
 pub use self::window::ShuffleTransfer;
 use self::window::{Response, TransferWindow};
 use crate::protocol::TransferExtent;
-use crate::reader::{AttemptReader, SizeAnswers};
-use crate::stats::MapOutputStats;
+use crate::reader::AttemptReader;
+use crate::stats::{MapOutputStats, SizeAnswers};
 
 /// Delivers a task's input, one transfer at a time.
 pub struct ShuffleFetcher {
@@ -215,11 +216,8 @@ impl ShuffleFetcher {
     fn check_size(&mut self, stats: &TaskStats) -> Result<(), TaskError> {
         let Some(projection) = self.projection.take_if(|it| it.is_over_limit()) else { return Ok(()) };
         let buckets = &self.spans[0];
-        let sizes = self.reader.request_sizes(
-            self.sources.without_sizes(),
-            buckets.clone(),
-            &SizeAnswers::default(),
-        )?;
+        let answers = Arc::new(SizeAnswers::totals_only(buckets.clone()).into());
+        let sizes = self.reader.request_sizes(self.sources.without_sizes(), &answers)?;
         sizes.map_or(Ok(()), |sizes| sizes.check_limit(buckets, Some(projection.limit), stats.received_bytes))
     }
 

@@ -84,7 +84,7 @@ impl SourceSet {
     /// Unless they are extrapolated, the coverage of `stats` has already been checked against the task's.
     pub fn with_sizes(task: &TaskDescription, stats: &MapOutputStats, spans: &[Range<u32>]) -> Self {
         let sources = stats.sizes.by_source(spans).map(|(source, coverage, span_bytes)| SourceState {
-            span_bytes: Some(span_bytes),
+            span_bytes,
             coverage: Some(coverage),
             ..SourceState::new(source)
         });

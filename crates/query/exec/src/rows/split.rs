@@ -68,7 +68,9 @@ impl Layout {
         own: &Range<u32>,
     ) -> Vec<Work> {
         let homes = |section, partitions: &BTreeSet<u32>| {
-            Vec::from_iter(partitions.iter().map(|&at| self.span(section, &(at..at + 1))))
+            let partitions = Vec::from_iter(partitions.iter().copied());
+            let consecutive = partitions.chunk_by(|a, b| a + 1 == *b);
+            Vec::from_iter(consecutive.map(|it| self.span(section, &(it[0]..it[0] + it.len() as u32))))
         };
         let work = |part, partitions: &BTreeSet<u32>, probe| {
             let mut build = homes(PROBE - side, partitions);
@@ -101,10 +103,10 @@ impl Layout {
     }
 }
 
-/// The sizes of all the buckets that a second step may read.
-pub fn input_stats(attempt: &TaskContext, partitioning: Partitioning) -> Result<InputStats, TaskError> {
-    let end = Layout(partitioning.buckets).directory().end;
-    attempt.services.input_stats(0..end, end)
+/// The sizes of the build rows that have stayed in the partitions `own` of a second step.
+pub fn input_stats(attempt: &TaskContext, partitioning: Partitioning, own: &Range<u32>) -> Result<InputStats, TaskError> {
+    let span = Layout(partitioning.buckets).span(BUILD, own);
+    attempt.services.input_stats(span.clone(), span.end)
 }
 
 struct Repartitioner<'a> {

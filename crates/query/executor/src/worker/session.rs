@@ -130,7 +130,8 @@ impl<'a> AttemptSession<'a> {
 
     fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64, bool), TaskError> {
         require(!self.task.sources.is_empty() && buckets.len() <= self.worker.memory.max_call_bytes())?;
-        let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, self.attempt)?;
+        let memory = self.worker.memory.source_sizes();
+        let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, memory, self.attempt)?;
         let input = self.input.insert(input);
         Ok((input.packed_sizes.clone(), input.estimated_rows, input.is_extrapolated()))
     }
@@ -145,12 +146,7 @@ impl<'a> AttemptSession<'a> {
         let shuffle = &self.worker.shuffle;
         self.fetcher = Some(match (&self.input, &spans[..]) {
             (Some(input), _) => {
-                let is_described = |span: &Range<u32>| {
-                    input.buckets.start <= span.start
-                        && span.start <= span.end
-                        && span.end <= input.buckets.end
-                };
-                require(spans.iter().all(is_described))?;
+                require(spans.iter().all(|span| span.start <= span.end))?;
                 shuffle.fetch_spans(self.task, input, spans, buffers, self.attempt)
             }
             (None, [buckets]) => shuffle.fetch_all(self.task, buckets.clone(), buffers, self.attempt),
