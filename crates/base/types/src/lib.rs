@@ -78,7 +78,7 @@ pub use statement::{
 };
 pub use table::{StoredFile, TableManifest};
 pub use task::{
-    MaterializedInput, Redirect, RowTally, RunConsumer, RunRedirect, RunSource, RunTag, SourceList,
+    MaterializedInput, OngoingAttempt, Redirect, RowTally, RunConsumer, RunRedirect, RunSource, RunTag, SourceList,
     TaskDescription, TaskKey, TaskOutput, TaskStats,
 };
 pub use units::{ByteCount, HashRanges};

@@ -57,6 +57,12 @@ pub struct MaterializedInput {
     pub broadcasts: Box<[Vec<StoredFile>]>,
 }
 
+impl MaterializedInput {
+    pub fn file_count(&self) -> usize {
+        self.scanned.len() + self.broadcasts.iter().map(Vec::len).sum::<usize>()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunConsumer {
     pub stage: StageId,
@@ -121,6 +127,30 @@ impl TaskDescription {
     pub fn key(&self) -> TaskKey {
         let split = self.coverage.iter().next().filter(|_| self.sources.is_empty());
         TaskKey { stage: self.stage, position: split.unwrap_or(self.ranges.start) }
+    }
+}
+
+/// What a worker tells a new leader about an attempt that is still running, so that it need not start again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OngoingAttempt {
+    pub attempt: AttemptId,
+    pub stage: StageId,
+    pub ranges: HashRanges,
+    pub coverage: Coverage,
+    pub replica_targets: Vec<WorkerId>,
+}
+
+impl OngoingAttempt {
+    /// Fragments, waves and passes are one leader's choices, so no other leader can continue their attempts.
+    pub fn of(task: &TaskDescription) -> Option<Self> {
+        let is_in_pass = task.input_pass.is_some() || task.output_pass.is_some();
+        (task.fragment.is_none() && task.wave.is_none() && !is_in_pass).then(|| Self {
+            attempt: task.attempt,
+            stage: task.stage,
+            ranges: task.ranges,
+            coverage: task.coverage.clone(),
+            replica_targets: task.replica_targets.clone(),
+        })
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! Apart from consensus and [`ElasticMessage`], messages flow only between the leader and each worker, within a *session*. The
 //! leader opens one when it first hears from a worker in its term, when the worker has restarted, and when a
-//! dead worker returns. A new session voids all work in progress: the worker cancels its attempts and reports
-//! the output that it holds. Within a session, commands and events arrive exactly once and in order, so the
+//! dead worker returns. In a new session the worker reports the output that it holds. It offers a new leader the
+//! attempts that it could continue, and cancels the others. Within a session, commands and events arrive exactly once and in order, so the
 //! code above this layer never handles lost or duplicated messages.
 
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_types::format::{self, Build, FormatError, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
-    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, Redirect, ResourceProbe, Slowdown,
+    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, OngoingAttempt, Redirect, ResourceProbe, Slowdown,
     StoredFile, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId, WorkerLoad,
 };
 
@@ -283,9 +283,12 @@ impl WorkerCommand {
     /// Estimates the memory that the command's lists take, if they grow with the job.
     pub fn memory_size(&self) -> usize {
         const ENTRY_BYTES: usize = 64;
+        /// A file with its list of holders, and its encoding in a message.
+        const FILE_BYTES: usize = 160;
         match self {
             Self::Run { task, .. } => {
-                task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes()).sum()
+                let sources = task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes());
+                sources.sum::<usize>() + FILE_BYTES * task.materialized.file_count()
             }
             Self::CheckFiles(check) => size_of_val(&check.files[..]),
             Self::PeersFound(peers) => ENTRY_BYTES * peers.len(),
@@ -309,7 +312,7 @@ pub(crate) enum WorkerEvent {
         counts: AttemptCounts,
         timeline: Timeline,
     },
-    /// The sync is complete. The listed attempts were cancelled but still occupy slots.
+    /// The sync is complete. The listed attempts are from earlier sessions, and still occupy slots.
     Ready {
         stopping: Vec<(JobId, AttemptId)>,
     },
@@ -373,6 +376,9 @@ pub(crate) enum WorkerEvent {
     /// Answers [`WorkerCommand::CheckFiles`], unless the worker has all the files.
     #[serde(serialize_with = "Since::<13>::variant")]
     FilesAbsent(OwnedFiles),
+    /// An attempt of an earlier leader is still running. It precedes `Ready`, and the leader either continues or cancels it.
+    #[serde(serialize_with = "Since::<13>::variant")]
+    Continues(Box<(JobId, CatalogVersion, OngoingAttempt)>),
 }
 
 /// A worker's disk and memory, as last measured.

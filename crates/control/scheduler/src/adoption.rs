@@ -5,22 +5,26 @@
 //! leaders may have chosen differently. Merged runs therefore wait as candidates until the scheduler starts.
 //! A disjoint set of their batches is then kept, and all other runs are batched afresh. How to split a task was
 //! also the old leader's choice, and its fragments are not kept.
+//!
+//! Running attempts are adopted too, or a task that takes longer than a leader lasts would never end.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, Coverage, HashRanges, TaskOutput};
+use tidewater_types::{AttemptId, Coverage, HashRanges, OngoingAttempt, StageId, TaskOutput};
 
 use crate::execution::Execution;
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{batching, holders};
+use crate::{batching, holders, waves};
 
 #[derive(Debug, Default)]
 pub struct Adoption {
     /// The runs that were made from each batch, by its stage, its part of the previous level, and its coverage.
     candidates: BTreeMap<(usize, u32, Coverage), Vec<ReportedRun>>,
+    /// The running attempts that have been reported, until the scheduler has started.
+    ongoing: Vec<(WorkerIdx, OngoingAttempt)>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -54,7 +58,7 @@ impl Adoption {
     ) -> AdoptionDecision {
         let graph = &execution.graph;
         let stage = usize::from(output.stage.0);
-        let whole = output.fragment.is_none().then(|| identify(graph, output)).flatten();
+        let whole = output.fragment.is_none().then(|| identify(graph, output.stage, output.ranges, &output.coverage)).flatten();
         let task = whole.or_else(|| identify_fragment(graph, output.attempt));
         if task.is_some_and(|task| graph.accepted(task) == Some((holder, output.attempt))) {
             return AdoptionDecision::Ignore;
@@ -110,6 +114,35 @@ impl Adoption {
 
     pub fn forget_holder(&mut self, holder: WorkerIdx) {
         self.candidates.values_mut().for_each(|runs| runs.retain(|run| run.holder != holder));
+        self.ongoing.retain(|&(worker, _)| worker != holder);
+    }
+
+    pub fn add_attempt(&mut self, worker: WorkerIdx, ongoing: OngoingAttempt) {
+        self.ongoing.push((worker, ongoing));
+    }
+
+    pub fn attempt_ended(&mut self, attempt: AttemptId) {
+        self.ongoing.retain(|(_, ongoing)| ongoing.attempt != attempt);
+    }
+
+    /// Continues each reported attempt that this leader could have started itself, and cancels the others.
+    pub fn resume_attempts(&mut self, execution: &mut Execution, now: Duration) {
+        for (worker, OngoingAttempt { attempt, stage, ranges, coverage, replica_targets }) in std::mem::take(&mut self.ongoing) {
+            let Execution { graph, workers, attempts, .. } = &*execution;
+            let are_usable = workers[worker].is_usable()
+                && replica_targets.iter().all(|&id| workers.find(id).is_some_and(|it| workers[it].is_usable()));
+            let can_run = |&task: &TaskId| {
+                matches!(graph.state(task), TaskState::Ready | TaskState::Running)
+                    && graph.has_inputs(task)
+                    && !attempts.is_running_on(task, worker)
+                    && graph.input_pass(task.stage).or(graph.output_pass(task.stage, &None)).is_none()
+                    && waves::next_wave(execution, task).is_none()
+            };
+            match identify(graph, stage, ranges, &coverage).filter(|task| are_usable && can_run(task)) {
+                Some(task) => execution.add_attempt(task, worker, attempt, replica_targets, false, now),
+                None => execution.decline_attempt(workers[worker].id, attempt),
+            }
+        }
     }
 
     /// Keeps a disjoint set of the candidates' batches, greedily, starting with those that have the most
@@ -173,19 +206,19 @@ fn keep_batch(
     }
 }
 
-/// Returns the task that produced this output, if the output matches one exactly.
-fn identify(graph: &TaskGraph, output: &TaskOutput) -> Option<TaskId> {
-    let number = usize::from(output.stage.0);
+/// Returns the task that matches this description exactly.
+fn identify(graph: &TaskGraph, stage: StageId, ranges: HashRanges, coverage: &Coverage) -> Option<TaskId> {
+    let number = usize::from(stage.0);
     let stage = graph.stages().get(number)?;
-    let part = stage.shape().part_with_ranges(output.ranges)?;
-    let piece = output.coverage.iter().next().filter(|&piece| piece < stage.node().pieces)?;
+    let part = stage.shape().part_with_ranges(ranges)?;
+    let piece = coverage.iter().next().filter(|&piece| piece < stage.node().pieces)?;
     let task = match stage.is_map() {
         true => TaskId::whole(number, piece),
         false if stage.is_merge() => task_with_piece(graph, number, part, piece)?,
         false => TaskId::whole(number, part),
     };
     let is_fixed = !stage.is_merge() || stage.batch_of(task.index).is_some_and(|batch| batch.closed);
-    (is_fixed && graph.coverage(task) == output.coverage).then_some(task)
+    (is_fixed && graph.coverage(task) == *coverage).then_some(task)
 }
 
 /// The task of a merge stage whose run holds one part of a piece, if the piece has been batched that far.

@@ -5,13 +5,16 @@
 //! keep only the records of some ranges, those ranges are reduced, and the runs are deleted. Lineage then has the producers run
 //! again, for the next ranges. Each pass is sized when it starts, and also takes the ranges whose output has been lost.
 //!
+//! Those sizes are sums over all disks, and come only from accepted runs. A single task may still need more than any one disk
+//! has. If one keeps meeting full disks, the pass that it writes or reads is halved.
+//!
 //! The sizes in the graph's metrics are always those of whole runs, as if there were no passes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, Exchange, Pass, PassId};
+use tidewater_types::{ByteCount, Exchange, Failure, FailureKind, Pass, PassId};
 
 use crate::execution::Execution;
 use crate::graph::{TaskGraph, TaskState};
@@ -30,6 +33,10 @@ const MIN_FILL_TO_PROJECT: f64 = 0.1;
 const MAX_WHOLE_SHARE: f64 = 0.7;
 /// A pass that is given up throws its runs away, so the next has at most this share of its ranges.
 const MAX_NARROWED_SHARE: f64 = 0.8;
+/// A task is taken to fit no disk once it has filled this many, or those of half of the workers.
+const MAX_DISKS_FILLED_BY_TASK: usize = 4;
+/// Later passes may be wider, so a job is given up only if its passes are projected to take this many times its bound.
+const MAX_PROJECTED_BOUNDS: f64 = 2.0;
 
 #[derive(Debug)]
 pub struct DiskSpace {
@@ -42,6 +49,13 @@ pub struct DiskSpace {
     trust: f64,
     /// The workers whose disks have been full since runs were last deleted.
     full: BTreeSet<WorkerIdx>,
+    /// The same workers for each task that has met them, once for each attempt.
+    full_by_task: BTreeMap<TaskId, Vec<WorkerIdx>>,
+    /// For each reduce stage in passes, when its present pass began, and the shortest time that a whole pass has taken.
+    pass_starts: BTreeMap<usize, Duration>,
+    shortest_passes: BTreeMap<usize, Duration>,
+    /// The share of its ranges that the present pass had room for. The last pass of a round may hold fewer.
+    pass_shares: BTreeMap<usize, f64>,
 }
 
 /// The bytes of the runs that lead to one reduce stage.
@@ -63,6 +77,10 @@ impl DiskSpace {
             counts_adopted_runs: false,
             trust: 1.0,
             full: BTreeSet::new(),
+            full_by_task: BTreeMap::new(),
+            pass_starts: BTreeMap::new(),
+            shortest_passes: BTreeMap::new(),
+            pass_shares: BTreeMap::new(),
         }
     }
 
@@ -70,8 +88,9 @@ impl DiskSpace {
         self.offered = self.offered.max(Some(space));
     }
 
-    pub fn disk_filled(&mut self, worker: WorkerIdx) {
+    pub fn disk_filled(&mut self, task: TaskId, worker: WorkerIdx) {
         self.full.insert(worker);
+        self.full_by_task.entry(task).or_default().push(worker);
     }
 
     /// Whether the job's runs seem to have filled the disks. If only a few are full, their workers are excluded instead.
@@ -82,6 +101,69 @@ impl DiskSpace {
 
     /// Starts the next pass or makes room, if either is due. Returns the stages whose runs it has deleted.
     pub fn review(&mut self, execution: &mut Execution, files: &ResultTracker, now: Duration) -> Vec<usize> {
+        let mut deleted = self.review_sizes(execution, files, now);
+        if deleted.is_empty()
+            && let Some((reducer, ranges)) = self.pass_to_halve(execution)
+        {
+            deleted = self.start_pass(execution, reducer, ranges / 2, now);
+        }
+        if !deleted.is_empty() {
+            self.full_by_task.clear();
+        }
+        deleted
+    }
+
+    /// Fails if the passes that are left cannot end within `bound`. Each pass of an exchange repeats all the passes of those
+    /// before it, so their numbers multiply.
+    pub fn check_time_of_passes(&self, graph: &TaskGraph, bound: Duration) -> Result<(), Failure> {
+        for (&reducer, time) in &self.shortest_passes {
+            let later = later_reducers(graph, reducer).filter(|&it| graph[it].pass.is_some() && is_wanted(graph, it));
+            let chain = Vec::from_iter([reducer].into_iter().chain(later));
+            let [.., _, last] = chain[..] else { continue };
+            let last = &graph[last];
+            // The last exchange's present pass may be nearly over.
+            let deferred = last.tasks().filter(|&task| last.is_deferred(task) && last.state(task).is_wanted());
+            let share_left = deferred.count() as f64 / f64::from(last.shape().ranges);
+            let passes = share_left / chain.iter().map(|it| self.pass_shares[it]).product::<f64>();
+            let seconds = passes * time.as_secs_f64();
+            if seconds > MAX_PROJECTED_BOUNDS * bound.as_secs_f64() {
+                let needed = ByteCount(ExchangeSize::all(graph).iter().map(|it| it.whole).sum::<f64>() as u64);
+                let message = format!(
+                    "the job cannot end within its bound of {} s: its shuffles take at least {needed}, and the workers have \
+                     room for {}, so it needs about {passes:.0} more passes and {seconds:.0} s. Add disk space or workers, or \
+                     raise --time-limit",
+                    bound.as_secs(),
+                    self.offered.unwrap_or_default(),
+                );
+                return Err(Failure::new(FailureKind::Faults, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// If a task fits no disk, returns the reduce stage whose pass is to blame, and the number of ranges in that pass.
+    fn pass_to_halve(&mut self, execution: &Execution) -> Option<(usize, u32)> {
+        let graph = &execution.graph;
+        self.full_by_task.retain(|&task, _| graph.state(task).is_wanted());
+        self.offered?;
+        let fits_no_disk = |full: &[WorkerIdx]| {
+            let workers = execution.workers.iter().filter(|it| it.state().serves_runs()).count();
+            full.len() > 1 && BTreeSet::from_iter(full).len() >= workers.div_ceil(2).min(MAX_DISKS_FILLED_BY_TASK)
+        };
+        let tasks = self.full_by_task.iter().filter(|(_, full)| fits_no_disk(full));
+        let reducers = tasks.flat_map(|(task, _)| {
+            let is_reduce = !graph[task.stage].is_map() && !graph[task.stage].is_merge();
+            graph.reducer_after(task.stage).into_iter().chain(is_reduce.then_some(task.stage))
+        });
+        let with_ranges = |reducer: usize| {
+            let stage = &graph[reducer];
+            let in_pass = stage.tasks().filter(|&task| !stage.is_deferred(task) && stage.state(task).is_wanted());
+            (reducer, in_pass.count() as u32)
+        };
+        reducers.map(with_ranges).filter(|&(_, ranges)| ranges > 1).max_by_key(|&(_, ranges)| ranges)
+    }
+
+    fn review_sizes(&mut self, execution: &mut Execution, files: &ResultTracker, now: Duration) -> Vec<usize> {
         let Some(offered) = &mut self.offered else { return Vec::new() };
         let graph = &execution.graph;
         let sizes = ExchangeSize::all(graph);
@@ -105,6 +187,10 @@ impl DiskSpace {
         let space = offered * self.trust;
         let is_short = expected > MAX_FILL * space && held >= MIN_FILL_TO_PROJECT * space;
         let ended = sizes.iter().find(|it| has_pass_ended(graph, it.reducer));
+        if let Some((reducer, began)) = ended.and_then(|it| self.pass_starts.remove_entry(&it.reducer)) {
+            let shortest = self.shortest_passes.entry(reducer).or_insert(Duration::MAX);
+            *shortest = now.saturating_sub(began).min(*shortest);
+        }
         let is_spent = |it: &&ExchangeSize| {
             it.held > 0.0
                 && !std::iter::successors(Some(it.reducer), |&level| graph.level_before(level))
@@ -179,6 +265,8 @@ impl DiskSpace {
         ranges.sort_unstable_by_key(|range| range.wrapping_mul(GOLDEN_RATIO));
         ranges.truncate(count as usize);
         self.last_pass.serial += 1;
+        self.pass_starts.insert(reducer, now);
+        self.pass_shares.insert(reducer, (f64::from(count) / f64::from(stage.shape().ranges)).min(1.0));
         self.full.clear();
         stage.pass = Some(Arc::new(Pass::new(self.last_pass, stage.shape().ranges, &ranges)));
         stage.metrics.record_pass();

@@ -156,8 +156,8 @@ fn is_available(execution: &Execution, worker: WorkerIdx) -> bool {
 }
 
 fn recompute_on(execution: &mut Execution, task: TaskId, target: WorkerIdx, now: Duration) {
-    // A copy has taken its place.
-    if execution.graph.state(task) == TaskState::Done {
+    // A copy has taken its place, or it waits for a file that it reads.
+    if execution.graph.state(task) != TaskState::Ready {
         return;
     }
     execution.graph.set_state(task, TaskState::Held);

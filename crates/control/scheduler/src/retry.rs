@@ -70,6 +70,8 @@ pub struct RetryTracker {
     lost_before: BTreeSet<WorkerIdx>,
     /// The tasks that have met a full disk since runs were last deleted.
     short_of_disk: BTreeSet<TaskId>,
+    /// When each task first failed in the present outage of its input.
+    outages: BTreeMap<TaskId, Duration>,
 }
 
 impl RetryTracker {
@@ -83,7 +85,18 @@ impl RetryTracker {
         self.failures(task).iter().any(agrees) || workers.usable().all(|worker| worker == reader)
     }
 
+    /// Records a failure that an outage explains, and returns how long that has lasted. The oldest such failures are
+    /// forgotten, so that they leave the task half of its retries.
+    pub fn record_outage(&mut self, task: TaskId, now: Duration) -> Duration {
+        if let Some(failures) = self.failures.get_mut(&task) {
+            let excess = failures.len().saturating_sub(MAX_TASK_FAILURES / 2);
+            failures.extract_if(.., |it| it.cause == FailureCause::InputUnavailable).take(excess).for_each(drop);
+        }
+        now.saturating_sub(*self.outages.entry(task).or_insert(now))
+    }
+
     pub fn forget_unreadable_input(&mut self, task: TaskId) {
+        self.outages.remove(&task);
         self.failures
             .entry(task)
             .and_modify(|all| all.retain(|it| it.cause != FailureCause::InputUnavailable));
@@ -233,6 +246,7 @@ impl RetryTracker {
     /// Forgets a task's failures to read its input, since its success shows that the outage is over.
     pub fn task_succeeded(&mut self, task: TaskId) {
         self.lost_inputs.remove(&task);
+        self.outages.remove(&task);
         if let Some(failures) = self.failures.get_mut(&task) {
             failures.retain(|failure| {
                 !matches!(failure.cause, FailureCause::InputUnavailable | FailureCause::Unsuitable(_))

@@ -382,6 +382,10 @@ impl Leader {
                     peers.into_iter().map(|peer| (peer, cx.worker(peer).map(|it| it.address.clone())));
                 self.sessions.send(worker, WorkerCommand::PeersFound(found.collect()));
             }
+            WorkerEvent::Continues(offer) => {
+                let (job, accepted, ongoing) = *offer;
+                self.jobs.resume(cx, &mut self.sessions, worker, (job, accepted), ongoing);
+            }
             WorkerEvent::Ready { stopping } => {
                 self.sessions.set_ready(worker, stopping);
                 self.jobs.offer(worker);

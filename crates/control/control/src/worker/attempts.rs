@@ -6,8 +6,9 @@ use std::mem;
 use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    AttemptId, JobId, JobPlan, Member, Redirect, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId,
+    AttemptId, JobId, JobPlan, Member, OngoingAttempt, Redirect, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId,
 };
 
 use crate::channel::Channel;
@@ -48,6 +49,23 @@ struct LocalAttempt {
     status: AttemptStatus,
     key: TaskKey,
     accepted: CatalogVersion,
+    /// Present if another leader could continue it.
+    ongoing: Option<OngoingAttempt>,
+    /// Whether it waits for a redirect that only its present leader knows it owes.
+    is_waiting: bool,
+}
+
+impl LocalAttempt {
+    fn follow(&mut self, redirect: &Redirect) {
+        match redirect {
+            Redirect::Wait(_) => self.is_waiting = true,
+            Redirect::Moved(_) => self.is_waiting = false,
+            Redirect::Skip(_) => self.ongoing = None,
+            Redirect::DropTarget(target) => {
+                self.ongoing.iter_mut().for_each(|it| it.replica_targets.retain(|other| other != target))
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,10 +100,9 @@ impl LocalAttempts {
         }
     }
 
-    /// Cancels every attempt of the earlier session, and reports the output that this worker holds.
+    /// Reports the output that this worker holds, and the attempts that a new leader may continue. It cancels the others.
     pub fn begin_session(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) {
         self.waiting.clear();
-        self.cancel_running(cx, |_| true);
         // The leader will announce the end only of the jobs that an elastic worker reports here.
         cx.job_copies.retain(|job| cx.me.is_elastic() && self.jobs.contains_key(&job));
         self.drop_ended_jobs(cx);
@@ -96,6 +113,19 @@ impl LocalAttempts {
             }
             events.push(WorkerEvent::History { job, counts: *counts, timeline: timeline.clone() });
         }
+        let mut offered = Vec::new();
+        for (&(job, attempt), running) in &self.running {
+            if let Some(ongoing) = &running.ongoing
+                && running.status == AttemptStatus::Active
+                && !running.is_waiting
+                && u64::from(attempt.term) < cx.term
+                && cx.catalog.members.cluster_version() >= FormatVersion(13)
+            {
+                events.push(WorkerEvent::Continues(Box::new((job, running.accepted, ongoing.clone()))));
+                offered.push((job, attempt));
+            }
+        }
+        self.cancel_running(cx, |key| !offered.contains(&key));
         events.push(WorkerEvent::Ready { stopping: self.running.keys().copied().collect() });
     }
 
@@ -164,7 +194,8 @@ impl LocalAttempts {
             };
             match plan {
                 Ok(plan) => {
-                    let attempt = LocalAttempt { status: AttemptStatus::Active, key: task.key(), accepted };
+                    let mut attempt = LocalAttempt { status: AttemptStatus::Active, key: task.key(), accepted, ongoing: OngoingAttempt::of(&task), is_waiting: false };
+ redirects.iter().for_each(|redirect| attempt.follow(redirect));
                     self.running.insert((task.job, task.attempt), attempt);
                     self.jobs
                         .entry(task.job)
@@ -261,6 +292,7 @@ impl LocalAttempts {
     }
 
     pub fn redirect(&mut self, cx: &mut ControlContext, job: JobId, attempt: AttemptId, redirect: Redirect) {
+        self.running.entry((job, attempt)).and_modify(|running| running.follow(&redirect));
         match self.waiting.iter_mut().find(|it| (it.task.job, it.task.attempt) == (job, attempt)) {
             Some(waiting) => waiting.redirects.push(redirect),
             None => cx.act(ControlAction::Redirect { job, attempt, redirect }),

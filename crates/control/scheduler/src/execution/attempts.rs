@@ -144,17 +144,21 @@ impl Attempts {
         }
     }
 
+    /// Counts a new attempt, and returns its id.
+    pub(super) fn next_id(&mut self, task: TaskId, worker: WorkerIdx) -> AttemptId {
+        self.started += 1;
+        self.ids.next(worker, task.stage)
+    }
+
     pub(super) fn start(
         &mut self,
-        task: TaskId,
-        worker: WorkerIdx,
+        (task, worker): (TaskId, WorkerIdx),
+        id: AttemptId,
         group: usize,
         replicas: Vec<WorkerId>,
         is_queued: bool,
         now: Duration,
-    ) -> AttemptId {
-        self.started += 1;
-        let id = self.ids.next(worker, task.stage);
+    ) {
         let attempt = RunningAttempt {
             id,
             sequence: self.started,
@@ -172,7 +176,6 @@ impl Attempts {
         assert!(earlier.is_none(), "a worker has at most one attempt at a task");
         self.by_worker.resize(self.by_worker.len().max(usize::from(worker) + 1), Vec::new());
         self.by_worker[usize::from(worker)].push((id, task));
-        id
     }
 
     pub(super) fn set_wave(&mut self, task: TaskId, worker: WorkerIdx, wave: Option<WaveAttempt>) {

@@ -158,16 +158,35 @@ impl Execution {
         is_queued: bool,
         now: Duration,
     ) -> AttemptId {
+        let id = self.attempts.next_id(task, worker);
+        self.add_attempt(task, worker, id, replicas, is_queued, now);
+        id
+    }
+
+    /// Records an attempt that this leader or an earlier one has started.
+    pub fn add_attempt(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        id: AttemptId,
+        replicas: Vec<WorkerId>,
+        is_queued: bool,
+        now: Duration,
+    ) {
         self.graph.set_state(task, TaskState::Running);
         if !is_queued {
             self.graph.mark_started(task);
         }
         let group = self.graph.group_of(task);
         self.graph[task.stage].groups[group].attempt_started();
-        let id = self.attempts.start(task, worker, group, replicas, is_queued, now);
+        self.attempts.start((task, worker), id, group, replicas, is_queued, now);
         let wave = waves::next_wave(self, task);
         self.attempts.set_wave(task, worker, wave);
-        id
+    }
+
+    /// Cancels an attempt of an earlier leader that has not been added.
+    pub fn decline_attempt(&mut self, worker: WorkerId, attempt: AttemptId) {
+        self.actions.push_back(SchedulerAction::Cancel(worker, attempt));
     }
 
     /// Forgets a running attempt. The caller must then update its task's state.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, Failure, TaskError, WorkerId};
+use tidewater_types::{AttemptId, Failure, FailureKind, TaskError, WorkerId};
 
 use super::{FailedAttempt, FaultTracker};
 use crate::exclusion::Symptom;
@@ -16,6 +16,10 @@ use crate::{lineage, speculation};
 const LONG_WAIT_FOR_INPUT: Duration = Duration::from_secs(10);
 
 const FAILURES_PER_LONG_WAIT: usize = 4;
+
+/// How long a task waits for an object store, and for a member that may hold its file, however many attempts that takes.
+const MAX_OBJECT_STORE_OUTAGE: Duration = Duration::from_secs(300);
+const MAX_HOLDER_OUTAGE: Duration = Duration::from_secs(180);
 
 /// An attempt finds only one lost run. Once a task has found them on this many live workers, the loss is probably
 /// widespread, and recomputing all of its inputs at once is faster than finding the rest one by one.
@@ -96,11 +100,26 @@ impl FaultTracker {
         &mut self,
         execution: &mut Execution,
         failed: &FailedAttempt,
-        error: &str,
+        error: &TaskError,
         now: Duration,
     ) -> Result<(), Failure> {
         let &FailedAttempt { task, worker, started } = failed;
         execution.workers[worker].back_off(now);
+        let is_member_away = || execution.workers.iter().any(|it| !it.id.is_elastic() && !it.state().serves_runs());
+        let max_outage = match error {
+            TaskError::ObjectStoreOutage(_) => Some(MAX_OBJECT_STORE_OUTAGE),
+            _ => is_member_away().then_some(MAX_HOLDER_OUTAGE),
+        };
+        let error = &error.to_string();
+        if let Some(max_outage) = max_outage {
+            let outage = self.retries.record_outage(task, now);
+            if outage < max_outage {
+                return self.retry(execution, task, worker, FailureCause::InputUnavailable, error, now);
+            }
+            let task = self.job.describe(&execution.graph, task);
+            let message = format!("{task} failed for {} s, last on {}: {error}", outage.as_secs(), execution.workers[worker].id);
+            return Err(Failure::new(FailureKind::Faults, message));
+        }
         let expected = speculation::expected_time(&self.job, &execution.graph, task);
         let has_waited = now >= started + expected + LONG_WAIT_FOR_INPUT;
         let failures = if has_waited { FAILURES_PER_LONG_WAIT } else { 1 };

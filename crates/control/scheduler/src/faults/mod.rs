@@ -154,7 +154,7 @@ impl FaultTracker {
                 self.handle_link_error(execution, failed, peer, Symptom::Timeout, message, now)
             }
             TaskError::FileUnreadable { .. } | TaskError::ObjectStoreOutage(_) => self
-                .handle_unavailable_input(execution, failed, &message, now)
+                .handle_unavailable_input(execution, failed, &error, now)
                 .map_err(|failure| failure.because(error.cause())),
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, RunConsumer, StageId, TaskDescription, TaskError, TaskOutput, TaskStats,
+    AttemptId, ByteCount, Failure, OngoingAttempt, RunConsumer, StageId, TaskDescription, TaskError, TaskOutput, TaskStats,
     WorkerId,
 };
 
@@ -22,6 +22,17 @@ impl JobScheduler {
     pub fn adopt(&mut self, worker: WorkerId, output: TaskOutput, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         self.consider_output(worker, output, true, now);
+    }
+
+    /// Continues an attempt that an earlier leader has started, or cancels it. Either way, report its end as usual.
+    pub fn resume(&mut self, worker: WorkerId, ongoing: OngoingAttempt, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else {
+            return self.execution.decline_attempt(worker, ongoing.attempt);
+        };
+        self.adoption.add_attempt(worker, ongoing);
+        if self.execution.has_started {
+            self.adoption.resume_attempts(&mut self.execution, now);
+        }
     }
 
     /// Returns the next task for a worker. `is_queued` says that all of the worker's slots are busy, so the
@@ -51,6 +62,7 @@ impl JobScheduler {
     /// cancelled or belongs to another term.
     pub fn attempt_succeeded(&mut self, worker: WorkerId, output: TaskOutput, now: Duration) {
         let Some(index) = self.find_if_running(worker) else { return };
+        self.adoption.attempt_ended(output.attempt);
         match self.execution.attempts.task_of(index, output.attempt) {
             Some(task) => self.complete_attempt(task, index, output, now),
             None => self.consider_output(index, output, false, now),
@@ -60,6 +72,7 @@ impl JobScheduler {
     /// Records a failed attempt. Report an attempt that never reached its worker as [`TaskError::Cancelled`].
     pub fn attempt_failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
+        self.adoption.attempt_ended(attempt);
         let Some(task) = self.execution.attempts.task_of(worker, attempt) else { return };
         let started = self.execution.end_attempt(task, worker, now).started;
         if let TaskError::InputTooLarge { bytes_by_holder, received } = &error
@@ -83,7 +96,7 @@ impl JobScheduler {
         if let Some(full) =
             error.full_disk(self.execution.workers[worker].id).and_then(|id| self.execution.workers.find(id))
         {
-            self.space.disk_filled(full);
+            self.space.disk_filled(task, full);
             self.execution.workers[full].has_filled_disk = true;
             self.faults.disk_filled(task);
         }
@@ -210,7 +223,10 @@ impl JobScheduler {
             );
             return self.fail(Failure::internal(message));
         }
-        let elapsed = now.saturating_sub(attempt.started);
+        let mut elapsed = now.saturating_sub(attempt.started);
+        if execution.graph.age_of(attempt.id) != Some(0) {
+            elapsed = elapsed.max(Duration::from_millis(output.stats.milliseconds.into()));
+        }
         let metrics = &mut execution.graph[task.stage].metrics;
         match task.is_fragment() {
             true => metrics.record_end(task.index, worker, elapsed, now),

@@ -310,6 +310,7 @@ impl JobScheduler {
         self.adoption.keep_disjoint_batches(execution, now);
         batching::start(execution, now);
         layout::distribute_splits(&self.job, execution);
+        self.adoption.resume_attempts(execution, now);
         self.assign_retries(now);
         self.finish_if_complete();
     }
@@ -320,6 +321,9 @@ impl JobScheduler {
         if !deleted.is_empty() {
             self.copier.runs_deleted(&deleted);
             self.faults.disks_freed(was_full, now);
+            if let Err(failure) = self.space.check_time_of_passes(&self.execution.graph, self.job.timeout) {
+                self.fail(failure);
+            }
         }
     }
 

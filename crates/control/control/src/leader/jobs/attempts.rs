@@ -2,12 +2,34 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_types::{AttemptId, FileId, JobId, TaskError, TaskOutput, WorkerId};
+use tidewater_types::{AttemptId, FileId, JobId, OngoingAttempt, TaskError, TaskOutput, WorkerId};
 
 use super::{JobManager, crowding};
 use crate::context::ControlContext;
+use crate::leader::sessions::Sessions;
+use crate::message::WorkerCommand;
+use crate::protocol::CatalogVersion;
 
 impl JobManager {
+    /// Takes over an attempt that an earlier leader started, or has it cancelled.
+    pub fn resume(
+        &mut self,
+        cx: &ControlContext,
+        sessions: &mut Sessions,
+        worker: WorkerId,
+        (id, accepted): (JobId, CatalogVersion),
+        ongoing: OngoingAttempt,
+    ) {
+        let open = cx.catalog.jobs.open(id).filter(|open| open.accepted == accepted && sessions.shares_build(worker));
+        let Some((open, session)) = open.zip(sessions.get_mut(worker)) else {
+            return sessions.send(worker, WorkerCommand::Cancel(id, ongoing.attempt));
+        };
+        session.attempts.insert((id, ongoing.attempt));
+        let job = self.start(cx, sessions, open);
+        job.attempts += 1;
+        job.schedule.resume(worker, ongoing, cx.uptime);
+    }
+
     pub fn attempt_ended(
         &mut self,
         cx: &ControlContext,

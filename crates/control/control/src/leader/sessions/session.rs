@@ -45,7 +45,7 @@ pub(in crate::leader) struct Session {
     pub stop_check: Option<u64>,
     pub resources: WorkerResources,
     pub(super) disk_reserve: DiskReserve,
-    /// The attempts that were started in this session and have not ended.
+    /// The attempts that were started or resumed in this session and have not ended.
     pub attempts: BTreeSet<(JobId, AttemptId)>,
     /// The cancelled attempts from an earlier session that still occupy slots.
     pub stopping: BTreeSet<(JobId, AttemptId)>,
