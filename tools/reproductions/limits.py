@@ -88,16 +88,11 @@ def consecutive_shuffles_in_passes_end_or_are_refused_within_minutes(folder):
         expect(done.returncode is not None, f"expected one row or a refusal, but after 180 s it still ran: {done.stderr.strip()[-150:]!r}")
 
 
-@racy_bug
+@case
 def a_long_task_ends_although_the_leader_keeps_changing(folder):
     """A task on a worker that never fails ends although each leader lasts for less time than the task needs.
 
     Bug: 833
-    Class: HANG
-    Promise: 4.1
-    Takes: a leader that is killed and restarted every few seconds, with a majority up throughout, and one long task on an elastic worker.
-    Cause: confirmed. A new leader adopts only finished runs (crates/control/scheduler/src/adoption.rs), and running attempts are cancelled.
-    Fix: let a worker report its running map attempts, whose tasks the plan fixes, and adopt them.
     """
     sh(f"gzip -1 -k {slow_input(folder / 't.csv', 1)}")
     with machines(folder, 4, security=("--open",)) as cluster:
@@ -126,20 +121,11 @@ def a_long_task_ends_although_the_leader_keeps_changing(folder):
                f"but the job had not ended after {seconds:.0f} s and {kills} changes of leader")
 
 
-@open_bug
+@case
 def a_hot_partition_does_not_make_a_wide_window_run_out_of_memory(folder):
     """Filling 120 columns forwards succeeds on workers of 64 MiB with a hot key, as it does if that partition is not divided.
 
     Bug: 834
-    Class: CRASH (the executors are killed, and the job fails)
-    Promise: 3.8, 13.16, B12
-    Takes: plain use. About 100 running `max` or `last_value(... IGNORE NULLS)`, or 30 over rows of 300 columns, in a partition
-        of 50,000 rows or more.
-    Cause: suspected, from the control, in which a `lag` of over 1,000 rows turns the division off. `CarryWriter::new` in
-        crates/data/window/src/segments/writer.rs starts one or two sorters of whole rows for each call. Each gets at least
-        16 KiB whatever the budget, and has buffers for every column, so memory grows with calls times columns.
-        `Segmentation::of` puts no limit on that.
-    Fix: count the picks' memory when planning, and leave the partition whole if it does not fit.
     """
     count = 60_000
     readings = querying.table(folder, "readings", n=range(count), depot=["hub"] * count, x=[n % 1000 if n % 3 else None for n in range(count)])
@@ -157,19 +143,11 @@ def a_hot_partition_does_not_make_a_wide_window_run_out_of_memory(folder):
     expect(got == wanted, f"expected {wanted[:30]}..., got {got}")
 
 
-@open_bug
+@case
 def many_window_calls_work_on_a_hot_partition(folder):
     """A window that fits a task's memory when its partitions are even also fits when one of them is hot.
 
     Bug: 834
-    Class: PROMISE
-    Promise: B12, B7, 3.8 (windows stay within the cap, and none is refused for its size)
-    Takes: plain use: filling the gaps of 150 columns with last_value IGNORE NULLS, in 150,000 rows of which 40% have one key.
-    Cause: confirmed by the failing stage. `CarryWriter::new` (crates/data/window/src/segments/writer.rs) makes one sorter of
-        whole rows for each call, so its memory grows with calls x columns, and `Workspace::with_memory` raises each share to a
-        minimum. `HotPartitions::new` (crates/query/planner/src/hot_partitions.rs) cuts the partition without counting that, and
-        both retries of the task use the same plan. With 100 calls of lag, the map task had not ended after 90 s.
-    Fix: count the picks' memory in the plan, and leave a partition uncut, in one task that spills, if they do not fit.
     """
     calls = 150
     columns = ", ".join(f"nullif(hash(i, {n}) % 4, 0)::BIGINT AS c{n}" for n in range(calls))
@@ -191,20 +169,11 @@ def many_window_calls_work_on_a_hot_partition(folder):
         expect(got == wanted, f"expected {wanted[0][0]} rows, as with an even key, but got: {got}")
 
 
-@open_bug
+@case
 def the_first_values_of_thirty_columns_fit_in_a_task(folder):
     """`SELECT id, first(a ORDER BY seen), first(b ORDER BY seen), ... GROUP BY id` works for 30 short strings.
 
     Bug: 835
-    Class: CRASH (of each task, which fails the job)
-    Promise: B7, 3.4 and 13.16: excess data spills, and a query that is too wide is refused before it runs.
-    Takes: plain use on workers of the default 64 MiB, from 20 such strings or 30 integers, with `last` and `array_agg` too.
-        With 1 GiB and 100 columns, it takes 20 times as long as `min_by`.
-    Cause: confirmed. `with_derived` in crates/data/aggregate/src/state_layout.rs copies the order for each call, for a
-        whole batch and outside any budget: `step_rows` counts 8 bytes for each. And `ordered_call` in
-        crates/query/sql/src/translate/ordered.rs puts the values of all the calls in each one's order, so a row grows with
-        the square of their number. Thirty `min_by` with one long order fail likewise.
-    Fix: size each step by the bytes of its derived columns, and let the calls with one order share one state.
     """
     count = 20_000
     columns = {f"c{n}": [f"value {n} of row {row:08}" for row in range(count)] for n in range(30)}
@@ -219,17 +188,11 @@ def the_first_values_of_thirty_columns_fit_in_a_task(folder):
     expect(done.stdout == wanted, f"expected {count // 2} rows, and got exit {done.returncode}: {done.stderr.strip()[-250:]}")
 
 
-@open_bug
+@case
 def from_json_with_a_wide_schema_fits_in_a_task(folder):
     """`from_json` reads rows of 20 small events into an array of structs that have 200 possible fields.
 
     Bug: 836
-    Class: CRASH (of each task, which fails the job)
-    Promise: B7 and 13.17. Each row's result takes 32 KiB, far below the limit of 1 MiB.
-    Takes: plain use on workers of the default 64 MiB, from about 100 fields.
-    Cause: confirmed. `JsonReader::structs` in crates/data/nested/src/json/read.rs allocates every field for every element,
-        and `max_result_bytes` in crates/data/expr/src/budget.rs takes the result for no larger than the text.
-    Fix: reserve each level's elements times its fields before they are allocated, so that the batch is sliced.
     """
     visits = table(folder, "visits", events=[json.dumps([{f"f{(row + n) % 20}": n} for n in range(20)]) for row in range(10_000)])
 
@@ -242,20 +205,11 @@ def from_json_with_a_wide_schema_fits_in_a_task(folder):
     expect(got == [(200_000,)], f"expected [(200000,)], and got {got}")
 
 
-@open_bug
+@case
 def a_broadcast_of_many_files_keeps_the_leader_within_its_cap(folder):
     """The leader stays within its cap while it hands out tasks that each read all the files of an earlier stage.
 
     Bug: 837
-    Class: PROMISE
-    Promise: B6, 3.1 ("No worker exceeds its cap ... even with --split-size")
-    Takes: plain use: one join on 40 workers of 64 MiB, with a small --split-size. No fault.
-    Cause: confirmed by reading. `ResultTracker::input_of` (crates/control/scheduler/src/result.rs) clones the whole list of a
-        broadcast's files into every `TaskDescription`, and `WorkerCommand::memory_size` (crates/control/control/src/message.rs)
-        counts only `task.sources`, so `has_room_for_tasks` never holds these back. The leader needs files x slots x 2 entries.
-        `Cutter::broadcast` (crates/query/planner/src/cut/join.rs) gathers by the scanned bytes, not by the number of tasks.
-    Fix: charge a command its real size, and send a stage's list of files once to each worker (or by reference, as long file
-        lists are). Gather a broadcast by its number of tasks, also if it was materialized for another reader.
     """
     (path := folder / "t.csv").write_text("id,h,v,pad\n" + "".join(f"{n},{n * 7919 % 200_000},{n % 10},{'x' * 60}\n" for n in range(200_000)))
     sql = "SELECT count(*) AS n FROM t x JOIN (SELECT * FROM t WHERE v = 0) y ON x.h = y.id"
@@ -281,17 +235,11 @@ def a_broadcast_of_many_files_keeps_the_leader_within_its_cap(folder):
         expect(peak <= 64, f"expected a peak of at most 64 MiB, as with the default splits ({usual:.0f} MiB), but a worker took {peak:.0f} MiB")
 
 
-@open_bug
+@case
 def many_clients_that_list_long_views_keep_the_leader_within_its_cap(folder):
     """A leader of 64 MiB stays within that while 64 clients run SHOW TABLES on a cluster whose views are within their limits.
 
     Bug: 838
-    Class: PROMISE
-    Promise: 3.1, 14.10, B6. Under the cgroup of 3.7 the kernel would kill the leader.
-    Takes: plain use: 60 views of 40 KiB, and many clients at once. Temporary tables, information_schema and CREATE VIEW list them too.
-    Cause: confirmed. `Listing::of` (crates/programs/client/src/names/listing.rs) fetches the text of every definition. `listed_items`
-        (crates/control/control/src/leader/waiting.rs) counts such a reply by its entries and not its bytes, so dozens are built at once.
-    Fix: budget replies by their encoded size, from when they are built until they are sent. A listing needs only names and kinds.
     """
 
     def peak_mib(name, view_bytes):
@@ -399,17 +347,11 @@ def an_answer_from_s3_that_is_cut_short_is_retried(folder):
         expect(not problems, f"expected exit 0, but a cut in {'; '.join(problems)}")
 
 
-@open_bug
+@case
 def a_job_with_idle_workers_outlasts_an_outage_of_s3(folder):
     """A running job outlasts 150 s without S3, on a large cluster as on a small one.
 
     Bug: 843
-    Class: PROMISE
-    Promise: 12.19 ("a running job outlasts an outage of several minutes")
-    Takes: an ordinary fault: S3 is down for two and a half minutes, while the job has more workers than unfinished map tasks.
-    Cause: confirmed by reading. Tasks that wait for S3 count as stragglers, so `speculate` (crates/control/scheduler/src/speculation.rs) runs
-        three attempts of each at once. `handle_unavailable_input` (faults/inputs.rs) charges every one 4 of the task's 24 failures.
-    Fix: limit the wait for an unavailable input by the time since it was first missed, and not by a count of attempts.
     """
 
     def run(workers):
@@ -428,19 +370,11 @@ def a_job_with_idle_workers_outlasts_an_outage_of_s3(folder):
     assert seconds > 150, "the job had read its input before the outage"
 
 
-@open_bug
+@case
 def a_job_runs_in_passes_although_no_whole_run_fits_a_disk(folder):
     """A shuffle of about twice the disks runs in passes, however its input is divided into files.
 
     Bug: 844
-    Class: PROMISE
-    Promise: 4.6 ("a job too big for the disks is queued, runs in passes, or is refused if one pass cannot fit"), and
-        docs/operations/sizing.md: the disks need hold only a thirty-second of the shuffle, one range, and the result.
-    Takes: plain use: count(DISTINCT) over three gzipped CSV files, on three disks of 64 MiB. No fault, and no flag.
-    Cause: confirmed by reading. `DiskSpace::review` (crates/control/scheduler/src/passes.rs) learns sizes only from accepted runs,
-        and ignores full disks while `held` is under `MIN_FILL_TO_PROJECT`. If each map task's run is larger than one disk, none is
-        ever accepted, so no pass starts, and the tasks use up their retries. The result here is one row, so it is not about replicas.
-    Fix: let a full disk by itself start or narrow a pass of the exchange that the failed attempt was writing.
     """
     rows = 9_000_000
     for files in (30, 3):
@@ -483,17 +417,11 @@ def a_median_runs_in_passes_on_small_disks(folder):
         expect(done.returncode in (0, 3), f"expected five rows or a refusal, got {said(done)}")
 
 
-@open_bug
+@case
 def a_save_whose_replicas_cannot_fit_is_refused_before_it_runs(folder):
     """A job whose result, with its replicas, is larger than the free disks is refused, and does not fill them first.
 
     Bug: 846
-    Class: PROMISE
-    Promise: 4.6 ("a job too big for the disks is queued, runs in passes, or is refused"), B9
-    Takes: plain use: a result of 69 MiB in three replicas, on four disks of 64 MiB.
-    Cause: confirmed by the message. Admission (crates/control/scheduler/src/passes.rs) does not count the result's replicas.
-    Fix: add a lower estimate of the result times its replicas to `min_disk`. Once result files are accepted, project their total, and end
-        the job at once with the sizes if it cannot fit. This case accepts either, by the exit code or by the word "replicas".
     """
     table = random_keys(folder)
     with small_disks(folder, 4, "64m") as cluster:
@@ -505,16 +433,11 @@ def a_save_whose_replicas_cannot_fit_is_refused_before_it_runs(folder):
         expect(done.returncode in (0, 3) or "replicas" in done.stderr, f"expected a refusal with exit 3, got {said(done)}")
 
 
-@open_bug
+@case
 def a_job_waits_for_holders_that_are_only_restarting(folder):
     """A query of a table ends well although three of seven members, which hold one of its files, are away for a minute.
 
     Bug: 847
-    Class: PROMISE
-    Promise: B9 ("may be delayed by recovery"). 4.1 excepts input that is not readable.
-    Takes: an ordinary fault: three workers of seven restart together, and take 60 s.
-    Cause: confirmed by the message. A task whose file has no live holder uses up its retries within about 20 s (crates/control/scheduler/src/).
-    Fix: hold such a task back, up to the job's time limit, while a holder is still a member.
     """
     with machines(folder, 7) as cluster:
         start(cluster)
@@ -567,17 +490,11 @@ def a_sort_that_is_too_wide_is_refused_before_it_runs(folder):
         expect(done.returncode == 0 or is_refused, f"expected the rows or a refusal, but got exit code {done.returncode}: {last_line(done)}")
 
 
-@open_bug
+@case
 def a_printed_result_is_removed_although_the_leader_restarted(folder):
     """The files of a result that has been printed whole are removed within seconds, even if the leader crashed meanwhile.
 
     Bug: 849
-    Class: PROMISE
-    Promise: 4.22 ("removed within seconds, after a crash too")
-    Takes: an ordinary fault: the leader is killed and restarted just before a client prints its last rows.
-    Cause: confirmed by reading. `Client::release` (crates/programs/client/src/client.rs) is sent once, as best effort. The client then
-        waits for the new leader to record the success, but that record frees nothing, so three replicas stay for ten minutes.
-    Fix: let the logged success of a statement without a request id release its result.
     """
     path = numbers(folder / "t.csv", 20_000)
     with machines(folder, 3) as cluster:
@@ -603,17 +520,11 @@ def a_printed_result_is_removed_although_the_leader_restarted(folder):
         expect(left == 0, f"expected no file 45 s after the client had exited with 0, but the workers have {left}")
 
 
-@open_bug
+@case
 def a_long_row_may_be_sorted_beside_a_large_broadcast(folder):
     """The limit on one row's strings does not fall because a broadcast in the same stage is large.
 
     Bug: 850
-    Class: REFUSAL
-    Promise: 3.8, B7, and docs/reference/sql.md: a row's strings "may take a sixteenth of a task's memory"
-    Takes: plain use: one string of 1.8 MB, ORDER BY, and a NOT IN with 150,000 values.
-    Cause: confirmed by reading. `TaskBudget::max_record` (crates/base/memory/src/task.rs) derives the limit from the budget that is left
-        after the planned broadcasts, so the planner's choice to broadcast decides whether a row fails the job.
-    Fix: derive every limit that fails a job from the task's whole memory, and let the broadcast spill instead.
     """
     duckdb.sql(f"""COPY (SELECT i AS id, if(i = 290000, repeat('x', 1800000), i::VARCHAR) AS s FROM range(300000) t(i))
                    TO '{folder}/t.parquet' (ROW_GROUP_SIZE 400000)""")

@@ -78,8 +78,8 @@ pub use statement::{
 };
 pub use table::{StoredFile, TableManifest};
 pub use task::{
-    MaterializedInput, OngoingAttempt, Redirect, RowTally, RunConsumer, RunRedirect, RunSource, RunTag, SourceList,
-    TaskDescription, TaskKey, TaskOutput, TaskStats,
+    MaterializedInput, OngoingAttempt, Redirect, RowTally, RunConsumer, RunRedirect, RunSource, RunTag,
+    SourceList, TaskDescription, TaskKey, TaskOutput, TaskStats,
 };
 pub use units::{ByteCount, HashRanges};
 pub use wave::{Wave, WavePlan};

@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_types::format::{self, Build, FormatError, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
-    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, OngoingAttempt, Redirect, ResourceProbe, Slowdown,
-    StoredFile, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId, WorkerLoad,
+    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, OngoingAttempt, Redirect,
+    ResourceProbe, Slowdown, StoredFile, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId,
+    WorkerLoad,
 };
 
 use crate::channel::Batch;
@@ -287,7 +288,8 @@ impl WorkerCommand {
         const FILE_BYTES: usize = 160;
         match self {
             Self::Run { task, .. } => {
-                let sources = task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes());
+                let sources =
+                    task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes());
                 sources.sum::<usize>() + FILE_BYTES * task.materialized.file_count()
             }
             Self::CheckFiles(check) => size_of_val(&check.files[..]),

@@ -58,7 +58,11 @@ impl Adoption {
     ) -> AdoptionDecision {
         let graph = &execution.graph;
         let stage = usize::from(output.stage.0);
-        let whole = output.fragment.is_none().then(|| identify(graph, output.stage, output.ranges, &output.coverage)).flatten();
+        let whole = output
+            .fragment
+            .is_none()
+            .then(|| identify(graph, output.stage, output.ranges, &output.coverage))
+            .flatten();
         let task = whole.or_else(|| identify_fragment(graph, output.attempt));
         if task.is_some_and(|task| graph.accepted(task) == Some((holder, output.attempt))) {
             return AdoptionDecision::Ignore;
@@ -127,10 +131,14 @@ impl Adoption {
 
     /// Continues each reported attempt that this leader could have started itself, and cancels the others.
     pub fn resume_attempts(&mut self, execution: &mut Execution, now: Duration) {
-        for (worker, OngoingAttempt { attempt, stage, ranges, coverage, replica_targets }) in std::mem::take(&mut self.ongoing) {
+        for (worker, OngoingAttempt { attempt, stage, ranges, coverage, replica_targets }) in
+            std::mem::take(&mut self.ongoing)
+        {
             let Execution { graph, workers, attempts, .. } = &*execution;
             let are_usable = workers[worker].is_usable()
-                && replica_targets.iter().all(|&id| workers.find(id).is_some_and(|it| workers[it].is_usable()));
+                && replica_targets
+                    .iter()
+                    .all(|&id| workers.find(id).is_some_and(|it| workers[it].is_usable()));
             let can_run = |&task: &TaskId| {
                 matches!(graph.state(task), TaskState::Ready | TaskState::Running)
                     && graph.has_inputs(task)

@@ -35,8 +35,8 @@ const MAX_WHOLE_SHARE: f64 = 0.7;
 const MAX_NARROWED_SHARE: f64 = 0.8;
 /// A task is taken to fit no disk once it has filled this many, or those of half of the workers.
 const MAX_DISKS_FILLED_BY_TASK: usize = 4;
-/// Later passes may be wider, so a job is given up only if its passes are projected to take this many times its bound.
-const MAX_PROJECTED_BOUNDS: f64 = 2.0;
+/// The time of a pass is projected from the median of at least this many, so that one fault does not decide it.
+const MIN_TIMED_PASSES: usize = 3;
 
 #[derive(Debug)]
 pub struct DiskSpace {
@@ -51,9 +51,9 @@ pub struct DiskSpace {
     full: BTreeSet<WorkerIdx>,
     /// The same workers for each task that has met them, once for each attempt.
     full_by_task: BTreeMap<TaskId, Vec<WorkerIdx>>,
-    /// For each reduce stage in passes, when its present pass began, and the shortest time that a whole pass has taken.
+    /// For each reduce stage in passes, when its present pass began, and how long its whole passes have taken, in ascending order.
     pass_starts: BTreeMap<usize, Duration>,
-    shortest_passes: BTreeMap<usize, Duration>,
+    pass_times: BTreeMap<usize, Vec<Duration>>,
     /// The share of its ranges that the present pass had room for. The last pass of a round may hold fewer.
     pass_shares: BTreeMap<usize, f64>,
 }
@@ -79,7 +79,7 @@ impl DiskSpace {
             full: BTreeSet::new(),
             full_by_task: BTreeMap::new(),
             pass_starts: BTreeMap::new(),
-            shortest_passes: BTreeMap::new(),
+            pass_times: BTreeMap::new(),
             pass_shares: BTreeMap::new(),
         }
     }
@@ -116,18 +116,21 @@ impl DiskSpace {
     /// Fails if the passes that are left cannot end within `bound`. Each pass of an exchange repeats all the passes of those
     /// before it, so their numbers multiply.
     pub fn check_time_of_passes(&self, graph: &TaskGraph, bound: Duration) -> Result<(), Failure> {
-        for (&reducer, time) in &self.shortest_passes {
-            let later = later_reducers(graph, reducer).filter(|&it| graph[it].pass.is_some() && is_wanted(graph, it));
+        for (&reducer, times) in self.pass_times.iter().filter(|(_, times)| times.len() >= MIN_TIMED_PASSES) {
+            let later =
+                later_reducers(graph, reducer).filter(|&it| graph[it].pass.is_some() && is_wanted(graph, it));
             let chain = Vec::from_iter([reducer].into_iter().chain(later));
             let [.., _, last] = chain[..] else { continue };
             let last = &graph[last];
             // The last exchange's present pass may be nearly over.
-            let deferred = last.tasks().filter(|&task| last.is_deferred(task) && last.state(task).is_wanted());
+            let deferred =
+                last.tasks().filter(|&task| last.is_deferred(task) && last.state(task).is_wanted());
             let share_left = deferred.count() as f64 / f64::from(last.shape().ranges);
             let passes = share_left / chain.iter().map(|it| self.pass_shares[it]).product::<f64>();
-            let seconds = passes * time.as_secs_f64();
-            if seconds > MAX_PROJECTED_BOUNDS * bound.as_secs_f64() {
-                let needed = ByteCount(ExchangeSize::all(graph).iter().map(|it| it.whole).sum::<f64>() as u64);
+            let seconds = passes * times[(times.len() - 1) / 2].as_secs_f64();
+            if seconds > bound.as_secs_f64() {
+                let needed =
+                    ByteCount(ExchangeSize::all(graph).iter().map(|it| it.whole).sum::<f64>() as u64);
                 let message = format!(
                     "the job cannot end within its bound of {} s: its shuffles take at least {needed}, and the workers have \
                      room for {}, so it needs about {passes:.0} more passes and {seconds:.0} s. Add disk space or workers, or \
@@ -141,29 +144,63 @@ impl DiskSpace {
         Ok(())
     }
 
-    /// If a task fits no disk, returns the reduce stage whose pass is to blame, and the number of ranges in that pass.
-    fn pass_to_halve(&mut self, execution: &Execution) -> Option<(usize, u32)> {
+    /// Fails if a stage's files have filled the disks, and the rest of them could not fit even without any runs.
+    pub fn check_room_for_files(&self, execution: &Execution, files: &ResultTracker) -> Result<(), Failure> {
+        let Some(offered) = self.offered else { return Ok(()) };
         let graph = &execution.graph;
-        self.full_by_task.retain(|&task, _| graph.state(task).is_wanted());
-        self.offered?;
+        let Some(task) = self.tasks_that_fit_no_disk(execution).find(|&task| graph.writes_files(task)) else {
+            return Ok(());
+        };
+        let stored = files.stored_bytes(0..graph.stage_count());
+        let stage = &graph[task.stage];
+        let left = f64::from(stage.tasks().end - stage.done()) / f64::from(stage.done().max(1));
+        let needed =
+            stored + ByteCount((files.stored_bytes(task.stage..task.stage + 1).0 as f64 * left) as u64);
+        // Later files may do with two replicas in place of three.
+        let least = stored.0 + (needed.0 - stored.0) / 3 * 2;
+        if 2 * stored.0 < offered.0 || (least as f64) < TARGET_FILL * offered.0 as f64 {
+            return Ok(());
+        }
+        let message = format!(
+            "the job's files need about {needed} with their replicas, and the workers had room for at most {offered}, so their \
+             disk is full: drop a table, or add disk space or workers"
+        );
+        Err(Failure::new(FailureKind::Faults, message))
+    }
+
+    fn tasks_that_fit_no_disk(&self, execution: &Execution) -> impl Iterator<Item = TaskId> {
         let fits_no_disk = |full: &[WorkerIdx]| {
             let workers = execution.workers.iter().filter(|it| it.state().serves_runs()).count();
-            full.len() > 1 && BTreeSet::from_iter(full).len() >= workers.div_ceil(2).min(MAX_DISKS_FILLED_BY_TASK)
+            full.len() > 1
+                && BTreeSet::from_iter(full).len() >= workers.div_ceil(2).min(MAX_DISKS_FILLED_BY_TASK)
         };
-        let tasks = self.full_by_task.iter().filter(|(_, full)| fits_no_disk(full));
-        let reducers = tasks.flat_map(|(task, _)| {
+        let wanted = self.full_by_task.iter().filter(|&(&task, _)| execution.graph.state(task).is_wanted());
+        wanted.filter(move |(_, full)| fits_no_disk(full)).map(|(&task, _)| task)
+    }
+
+    /// If a task fits no disk, returns the reduce stage whose pass is to blame, and the number of ranges in that pass.
+    fn pass_to_halve(&self, execution: &Execution) -> Option<(usize, u32)> {
+        let graph = &execution.graph;
+        self.offered?;
+        let reducers = self.tasks_that_fit_no_disk(execution).flat_map(|task| {
             let is_reduce = !graph[task.stage].is_map() && !graph[task.stage].is_merge();
             graph.reducer_after(task.stage).into_iter().chain(is_reduce.then_some(task.stage))
         });
         let with_ranges = |reducer: usize| {
             let stage = &graph[reducer];
-            let in_pass = stage.tasks().filter(|&task| !stage.is_deferred(task) && stage.state(task).is_wanted());
+            let in_pass =
+                stage.tasks().filter(|&task| !stage.is_deferred(task) && stage.state(task).is_wanted());
             (reducer, in_pass.count() as u32)
         };
         reducers.map(with_ranges).filter(|&(_, ranges)| ranges > 1).max_by_key(|&(_, ranges)| ranges)
     }
 
-    fn review_sizes(&mut self, execution: &mut Execution, files: &ResultTracker, now: Duration) -> Vec<usize> {
+    fn review_sizes(
+        &mut self,
+        execution: &mut Execution,
+        files: &ResultTracker,
+        now: Duration,
+    ) -> Vec<usize> {
         let Some(offered) = &mut self.offered else { return Vec::new() };
         let graph = &execution.graph;
         let sizes = ExchangeSize::all(graph);
@@ -188,8 +225,9 @@ impl DiskSpace {
         let is_short = expected > MAX_FILL * space && held >= MIN_FILL_TO_PROJECT * space;
         let ended = sizes.iter().find(|it| has_pass_ended(graph, it.reducer));
         if let Some((reducer, began)) = ended.and_then(|it| self.pass_starts.remove_entry(&it.reducer)) {
-            let shortest = self.shortest_passes.entry(reducer).or_insert(Duration::MAX);
-            *shortest = now.saturating_sub(began).min(*shortest);
+            let times = self.pass_times.entry(reducer).or_default();
+            let time = now.saturating_sub(began);
+            times.insert(times.partition_point(|&other| other < time), time);
         }
         let is_spent = |it: &&ExchangeSize| {
             it.held > 0.0

@@ -90,7 +90,10 @@ impl RetryTracker {
     pub fn record_outage(&mut self, task: TaskId, now: Duration) -> Duration {
         if let Some(failures) = self.failures.get_mut(&task) {
             let excess = failures.len().saturating_sub(MAX_TASK_FAILURES / 2);
-            failures.extract_if(.., |it| it.cause == FailureCause::InputUnavailable).take(excess).for_each(drop);
+            failures
+                .extract_if(.., |it| it.cause == FailureCause::InputUnavailable)
+                .take(excess)
+                .for_each(drop);
         }
         now.saturating_sub(*self.outages.entry(task).or_insert(now))
     }

@@ -389,9 +389,11 @@ impl<'a> InputEncoder<'a> {
         }
     }
 
-    /// How many rows to encode at a time. This allows for every state vector being used, although most stay zero.
-    pub fn step_rows(&self) -> usize {
-        (8 * BATCH_BYTES / (8 * self.grouping.states.ops.len())).max(16)
+    /// How many of these rows to encode at a time. This allows for every state vector being used, although most stay zero.
+    pub fn step_rows(&self, arguments: &[ArrayRef]) -> usize {
+        let states = &self.grouping.states;
+        let by_strings = 4 * BATCH_BYTES / states.derived_row_bytes(arguments).max(1);
+        (8 * BATCH_BYTES / (8 * states.ops.len())).max(16).min(by_strings.max(1))
     }
 
     pub fn encode(

@@ -153,3 +153,10 @@ pub fn from_strings<'a>(data_type: &DataType, strings: impl Iterator<Item = Opti
         }
     }
 }
+
+/// About the size of the longest value, in bytes.
+pub fn longest(array: &dyn Array) -> usize {
+    let values = array.as_any_dictionary_opt().map_or(array, |array| array.values());
+    let longest = || tidewater_nested::row_offsets(values).lengths().fold(0, usize::max);
+    values.data_type().primitive_width().unwrap_or_else(longest)
+}

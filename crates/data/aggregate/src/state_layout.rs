@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, new_null_array};
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field};
 use tidewater_types::Failure;
 
 use crate::extremes::StringExtremes;
@@ -15,7 +15,7 @@ use crate::function::registry::{AggregateExpr, AggregateFunctionRef};
 use crate::key::DictionaryRemap;
 use crate::merge::MergeOp;
 use crate::state::{Argument, Column, CompleteGroups, Input, State, StatePart, position_of};
-use crate::{ColumnVector, KeyDictionary};
+use crate::{ColumnVector, KeyDictionary, ordinal};
 
 /// How large a group's state can be.
 pub struct StateSize {
@@ -106,6 +106,16 @@ impl StateLayout {
             Some((derived, from)) => (derived.compute)(&Vec::from_iter(from.iter().map(argument))),
         };
         self.columns.iter().enumerate().map(array).collect()
+    }
+
+    /// About the most bytes that one of these rows has in its derived strings, each of which copies its arguments.
+    pub fn derived_row_bytes(&self, arguments: &[ArrayRef]) -> usize {
+        let derivations = self.columns.iter().filter_map(|column| column.derivation.as_ref());
+        let copied = derivations
+            .filter(|(derived, _)| derived.data_type == DataType::Binary)
+            .flat_map(|(_, from)| from);
+        let mut longest = vec![None; arguments.len()];
+        copied.map(|&at| *longest[at].get_or_insert_with(|| ordinal::longest(&arguments[at]))).sum()
     }
 
     /// Appends the measures of input rows, each row a group of its own. Each column has an array and a remap.

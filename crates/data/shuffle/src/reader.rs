@@ -73,7 +73,8 @@ impl AttemptReader {
         sources: SourceList,
         answers: &Arc<Mutex<SizeAnswers>>,
     ) -> Result<Option<SourceSizes>, TaskError> {
-        let unanswered = Vec::from_iter((0..sources.len()).filter(|&at| !answers.lock().has(sources.get(at))));
+        let unanswered =
+            Vec::from_iter((0..sources.len()).filter(|&at| !answers.lock().has(sources.get(at))));
         let requests = futures::stream::iter(unanswered).map({
             let reader = self.clone();
             let sources = sources.clone();
@@ -94,11 +95,7 @@ impl AttemptReader {
         answers.lock().take(self.target, sources).map(Some)
     }
 
-    async fn describe(
-        self,
-        source: RunSource,
-        answers: Arc<Mutex<SizeAnswers>>,
-    ) -> Result<(), TaskError> {
+    async fn describe(self, source: RunSource, answers: Arc<Mutex<SizeAnswers>>) -> Result<(), TaskError> {
         let buckets = answers.lock().buckets();
         let mut retry = self.new_retry();
         loop {

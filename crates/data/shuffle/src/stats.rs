@@ -118,7 +118,14 @@ impl SizeAnswers {
             responses.push((response, Arc::new(coverage)));
         }
         let coverage = target.join(responses.iter().map(|(_, coverage)| &**coverage))?;
-        Ok(SourceSizes { target, sources, buckets: self.buckets(), coverage, responses, totals: self.totals.take() })
+        Ok(SourceSizes {
+            target,
+            sources,
+            buckets: self.buckets(),
+            coverage,
+            responses,
+            totals: self.totals.take(),
+        })
     }
 }
 
@@ -135,7 +142,8 @@ impl SourceSizes {
     ) -> impl Iterator<Item = (&RunSource, Arc<Coverage>, Option<Vec<u64>>)> {
         let is_known = spans.iter().all(|span| self.has_sizes_of(span));
         self.sources.iter().enumerate().map(move |(position, source)| {
-            let sizes = is_known.then(|| spans.iter().map(|span| sum(self.of_source(position, span))).collect());
+            let sizes =
+                is_known.then(|| spans.iter().map(|span| sum(self.of_source(position, span))).collect());
             (source, self.responses[position].1.clone(), sizes)
         })
     }
@@ -157,7 +165,11 @@ impl SourceSizes {
     /// Returns sizes that add up to what a source holds of `span`, which must be all the buckets if only totals were kept.
     fn of_source(&self, source: usize, span: &Range<u32>) -> &[u64] {
         let sizes = &self.responses[source].0.sizes;
-        if *span == self.buckets { sizes } else { &sizes[(span.start - self.buckets.start) as usize..][..span.len()] }
+        if *span == self.buckets {
+            sizes
+        } else {
+            &sizes[(span.start - self.buckets.start) as usize..][..span.len()]
+        }
     }
 
     /// Fails with `InputTooLarge` if the sources hold more than `limit` of these buckets.

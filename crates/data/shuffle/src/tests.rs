@@ -311,7 +311,8 @@ fn a_task_is_handed_back_only_if_its_exact_size_is_over_its_limit() {
     for limit in [5199, 5200] {
         let task = TaskDescription { max_input_bytes: Some(ByteCount(limit)), ..cluster.task(3, 3000) };
         let attempt = AttemptHandle::default();
-        let with_sizes = cluster.workers[0].map_output_stats(&task, 0..1, BUCKETS, usize::MAX, &attempt).map(drop);
+        let with_sizes =
+            cluster.workers[0].map_output_stats(&task, 0..1, BUCKETS, usize::MAX, &attempt).map(drop);
         let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(60_000), &attempt);
         for outcome in [with_sizes, read_span(&mut fetcher, 0, &mut Contents::new())] {
             match outcome {

@@ -246,9 +246,10 @@ impl Client {
         }
     }
 
-    /// Deletes a job's unnamed result, which would otherwise stay until it expires. This is best effort.
+    /// Deletes a job's unnamed result, which would otherwise stay until it expires. This is best effort, but outlasts an election.
     pub async fn release(&self, id: JobId) {
-        self.leader.send_best_effort(&ClientRequest::Release(id)).await;
+        const RELEASE_TIMEOUT: Duration = Duration::from_secs(15);
+        let _ = tokio::time::timeout(RELEASE_TIMEOUT, self.release_and_wait(id)).await;
     }
 
     /// Like [`Client::release`], but waits for a leader.

@@ -93,7 +93,7 @@ impl<'a> Mapper<'a> {
 
     fn encode(&mut self, rows: &EvaluatedRows) -> Result<(), TaskError> {
         self.rows += rows.count as u64;
-        let step = self.encoder.step_rows();
+        let step = self.encoder.step_rows(&rows.arguments);
         for start in (0..rows.count).step_by(step) {
             let mut count = step.min(rows.count - start);
             let [mut keys, mut arguments] = [&rows.keys, &rows.arguments]

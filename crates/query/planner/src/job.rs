@@ -77,11 +77,19 @@ impl StagedJob {
             reads_object_store: resources.reads_object_store,
         };
         resources.set_overhead(physical.overhead())?;
+        let whole_memory = resources.task_memory(overrides);
         physical.broadcast_bytes =
             ByteCount(draft.broadcast_bytes as u64).min(resources.max_broadcast_bytes(overrides));
         resources.set_overhead(physical.overhead())?;
         let task_memory = resources.task_memory(overrides);
-        physical.budget = TaskBudget::from_bytes(task_memory)
+        draft
+            .scans
+            .iter()
+            .try_for_each(|scan| resources.check_scan(&scan.table, &scan.read.columns, open))?;
+        // The limit on a row must not depend on what is broadcast. But a wide scan takes all that its own limit allows.
+        let columns = draft.scans.iter().map(|scan| scan.read.columns.fields().len()).max().unwrap_or(0);
+        let is_wide = TaskBudget::sufficient_input(columns) > TaskBudget::from_bytes(task_memory).max_input();
+        physical.budget = TaskBudget::from_bytes(if is_wide { task_memory } else { whole_memory })
             .limited_to(resources.buffer_memory())
             .reserve_for_long_rows(draft.max_row_bytes);
         physical.aggregations.iter_mut().for_each(|plan| plan.budget = physical.budget);

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_consensus::ReadId;
-use tidewater_types::{FileId, JobId, StoredFile, WorkerId};
+use tidewater_types::{Definition, FileId, JobId, StoredFile, WorkerId};
 
 use super::requests::{RequestAction, RequestHandler, WaitFor, propose};
 use super::sessions::Sessions;
@@ -245,6 +245,17 @@ fn files_of(publish: &ClientRequest) -> &[StoredFile] {
     &manifest.files
 }
 
+/// A definition counts as many items as would take the same memory.
+fn definitions_as_items(definitions: &[(String, Definition)]) -> usize {
+    const ITEM_BYTES: usize = 128;
+    let text_bytes = |definition: &Definition| match definition {
+        Definition::View(text) | Definition::Location(text) => text.len(),
+        Definition::Macro { parameters, body } => parameters.iter().chain([body]).map(String::len).sum(),
+        Definition::Schema => 0,
+    };
+    definitions.iter().map(|(_, definition)| 1 + text_bytes(definition) / ITEM_BYTES).sum()
+}
+
 /// Returns the number of items that the leader visited to build a reply.
 fn listed_items(reply: &ClientReply) -> usize {
     match reply {
@@ -255,8 +266,8 @@ fn listed_items(reply: &ClientReply) -> usize {
         ClientReply::Tables(tables) => tables.iter().map(|table| 1 + table.files as usize).sum(),
         ClientReply::Opened { manifest, .. } | ClientReply::UnloggedResult(manifest) => manifest.files.len(),
         ClientReply::Copysets(copysets) => copysets.len(),
-        ClientReply::Definitions(definitions) => definitions.len(),
-        ClientReply::Resolved(excerpt) => excerpt.tables.len() + excerpt.definitions.len(),
+        ClientReply::Definitions(definitions) => definitions_as_items(definitions),
+        ClientReply::Resolved(excerpt) => excerpt.tables.len() + definitions_as_items(&excerpt.definitions),
         ClientReply::NotLeader { .. }
         | ClientReply::Refused(_)
         | ClientReply::NotFound

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    AttemptId, JobId, JobPlan, Member, OngoingAttempt, Redirect, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId,
+    AttemptId, JobId, JobPlan, Member, OngoingAttempt, Redirect, TaskDescription, TaskError, TaskKey,
+    TaskOutput, WorkerId,
 };
 
 use crate::channel::Channel;
@@ -194,8 +195,14 @@ impl LocalAttempts {
             };
             match plan {
                 Ok(plan) => {
-                    let mut attempt = LocalAttempt { status: AttemptStatus::Active, key: task.key(), accepted, ongoing: OngoingAttempt::of(&task), is_waiting: false };
- redirects.iter().for_each(|redirect| attempt.follow(redirect));
+                    let mut attempt = LocalAttempt {
+                        status: AttemptStatus::Active,
+                        key: task.key(),
+                        accepted,
+                        ongoing: OngoingAttempt::of(&task),
+                        is_waiting: false,
+                    };
+                    redirects.iter().for_each(|redirect| attempt.follow(redirect));
                     self.running.insert((task.job, task.attempt), attempt);
                     self.jobs
                         .entry(task.job)

@@ -105,7 +105,8 @@ impl FaultTracker {
     ) -> Result<(), Failure> {
         let &FailedAttempt { task, worker, started } = failed;
         execution.workers[worker].back_off(now);
-        let is_member_away = || execution.workers.iter().any(|it| !it.id.is_elastic() && !it.state().serves_runs());
+        let is_member_away =
+            || execution.workers.iter().any(|it| !it.id.is_elastic() && !it.state().serves_runs());
         let max_outage = match error {
             TaskError::ObjectStoreOutage(_) => Some(MAX_OBJECT_STORE_OUTAGE),
             _ => is_member_away().then_some(MAX_HOLDER_OUTAGE),
@@ -117,7 +118,11 @@ impl FaultTracker {
                 return self.retry(execution, task, worker, FailureCause::InputUnavailable, error, now);
             }
             let task = self.job.describe(&execution.graph, task);
-            let message = format!("{task} failed for {} s, last on {}: {error}", outage.as_secs(), execution.workers[worker].id);
+            let message = format!(
+                "{task} failed for {} s, last on {}: {error}",
+                outage.as_secs(),
+                execution.workers[worker].id
+            );
             return Err(Failure::new(FailureKind::Faults, message));
         }
         let expected = speculation::expected_time(&self.job, &execution.graph, task);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, OngoingAttempt, RunConsumer, StageId, TaskDescription, TaskError, TaskOutput, TaskStats,
-    WorkerId,
+    AttemptId, ByteCount, Failure, OngoingAttempt, RunConsumer, StageId, TaskDescription, TaskError,
+    TaskOutput, TaskStats, WorkerId,
 };
 
 use super::JobScheduler;

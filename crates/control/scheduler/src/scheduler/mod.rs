@@ -316,6 +316,9 @@ impl JobScheduler {
     }
 
     fn make_room(&mut self, now: Duration) {
+        if let Err(failure) = self.space.check_room_for_files(&self.execution, &self.result) {
+            return self.fail(failure);
+        }
         let was_full = self.space.is_full(&self.execution);
         let deleted = self.space.review(&mut self.execution, &self.result, now);
         if !deleted.is_empty() {

@@ -114,7 +114,7 @@ impl ColumnParser {
             .iter()
             .enumerate()
             .map(|(row, field)| field.map(serde_json::from_slice).transpose().map_err(|_| row));
-        let reader = JsonReader { leaf: &leaf, is_strict: true };
+        let reader = JsonReader { leaf: &leaf, is_strict: true, reserve: &|_| Ok(()) };
         reader.read(values.collect::<Result<_, _>>()?, self.field.data_type()).map_err(|Misfit(row)| row)
     }
 

@@ -1,6 +1,7 @@
 //! The kernels of JSON text. Spark's give NULL for a text that is not JSON, and DuckDB's fail.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, ListBuilder, StringArray, StringBuilder};
@@ -16,7 +17,7 @@ use tidewater_nested::list_of;
 use super::Kernel;
 use super::json_text::{canonical, with_quoted_nans};
 use super::operands::Texts;
-use crate::{Engine, casts};
+use crate::{Engine, budget, casts};
 
 /// These take a text and a [`Path`].
 pub const GET_OBJECT: Kernel = Kernel::of_rows(
@@ -223,8 +224,18 @@ fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
         }
         text => parse(text),
     };
-    let read = JsonReader { leaf: &leaf, is_strict: false }.read((0..rows).map(value).collect(), data_type);
-    read.map_err(|_| exec_datafusion_err!("JSON cannot be read as {data_type}"))
+    let exhausted = Cell::new(None);
+    let reserve = |bytes| {
+        budget::reserve(bytes).map_err(|error| {
+            exhausted.set(Some(error));
+            Misfit(0)
+        })
+    };
+    let reader = JsonReader { leaf: &leaf, is_strict: false, reserve: &reserve };
+    let read = reader.read((0..rows).map(value).collect(), data_type);
+    read.map_err(|_| {
+        exhausted.take().unwrap_or_else(|| exec_datafusion_err!("JSON cannot be read as {data_type}"))
+    })
 }
 
 fn to_json(operands: &[ArrayRef]) -> Result<ArrayRef> {

@@ -22,6 +22,8 @@ pub struct JsonReader<'a> {
     /// Whether nothing may be lost. A key must then be a field of its struct, in any case, and a value must be of its type's kind.
     /// Otherwise such a key is ignored, and such a value is NULL.
     pub is_strict: bool,
+    /// Is told of the bytes that absent fields will take, which the size of the text does not bound. It may refuse them.
+    pub reserve: &'a dyn Fn(usize) -> Result<(), Misfit>,
 }
 
 impl JsonReader<'_> {
@@ -37,7 +39,7 @@ impl JsonReader<'_> {
     }
 
     fn structs(&self, values: &Values, fields: &Fields) -> Result<ArrayRef, Misfit> {
-        let mut parts = vec![vec![None; values.len()]; fields.len()];
+        let mut parts = vec![Vec::new(); fields.len()];
         let mut are_valid = vec![false; values.len()];
         for (row, value) in values.iter().enumerate() {
             let Some(members) = value.and_then(members) else { continue };
@@ -50,13 +52,19 @@ impl JsonReader<'_> {
                     |name: &str| self.is_strict && name.eq_ignore_ascii_case(&key) && !has_key(name);
                 let in_any_case = || fields.iter().position(|it| is_respelled(it.name()));
                 match fields.iter().position(|field| *field.name() == key).or_else(in_any_case) {
-                    Some(field) => parts[field][row] = Some(value),
+                    Some(field) => parts[field].push((row, value)),
                     None if self.is_strict && value.get() != "null" => return Err(Misfit(row)),
                     None => {}
                 }
             }
         }
-        let parts = parts.into_iter().zip(fields).map(|(values, field)| self.read(values, field.data_type()));
+        let parts = parts.into_iter().zip(fields).map(|(present, field)| {
+            let width = field.data_type().primitive_width().unwrap_or(size_of::<i32>());
+            (self.reserve)(values.len().saturating_sub(present.len()) * width)?;
+            let mut part = vec![None; values.len()];
+            present.into_iter().for_each(|(row, value)| part[row] = Some(value));
+            self.read(part, field.data_type())
+        });
         Ok(Arc::new(StructArray::new(
             fields.clone(),
             parts.collect::<Result<_, _>>()?,

@@ -222,7 +222,10 @@ fn a_reader_keeps_the_sizes_that_it_has_across_a_redirect() {
     let attempt = AttemptHandle::default();
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            cluster.workers[0].map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt).map(drop).unwrap()
+            cluster.workers[0]
+                .map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt)
+                .map(drop)
+                .unwrap()
         });
         std::thread::sleep(Duration::from_secs(2));
         cluster.workers[0].runs().remove(JOB, |_| true);
@@ -247,7 +250,8 @@ fn a_reader_reads_the_other_sources_before_it_stalls_and_checks_the_replacement(
             assert_eq!(before_stall.load(Relaxed), 4 * 700);
             redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
         }));
-        let stats = || cluster.workers[0].map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt).unwrap();
+        let stats =
+            || cluster.workers[0].map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt).unwrap();
         let early = (!is_lost_at_start).then(stats);
         cluster.workers[1].runs().remove(JOB, |_| true);
         attempt.redirects.add(Redirect::Wait([SOURCE].into()));

@@ -70,11 +70,16 @@ impl Segmentation {
     pub fn of(spec: &WindowSpec, input: &Schema) -> Option<Self> {
         let spec = with_explicit_frames(spec);
         let order = RowOrder::new(input, &sort_keys(&spec)).without_first(spec.partition.len());
-        let mut picks = Vec::new();
+        let mut picks = Vec::<Pick>::new();
         for pick in spec.calls.iter().map(|call| picks_of(call, &order)).collect::<Option<Vec<_>>>()?.concat()
         {
-            if pick.count > 0 && !picks.contains(&pick) {
-                picks.push(pick);
+            match picks
+                .iter_mut()
+                .find(|it| (&it.order, &it.required, &it.sides) == (&pick.order, &pick.required, &pick.sides))
+            {
+                Some(alike) => alike.count = alike.count.max(pick.count),
+                None if pick.count > 0 => picks.push(pick),
+                None => {}
             }
         }
         let needs_peers = spec.calls.iter().any(needs_peers);
@@ -87,6 +92,14 @@ impl Segmentation {
 
     pub(crate) fn copies_peers(&self) -> bool {
         self.divides_peers && !self.picks.is_empty()
+    }
+
+    /// The least memory with which a producer can find its carries. It sorts whole rows for each pick.
+    pub fn min_memory(&self, columns: usize, row_bytes: usize) -> usize {
+        const SORTER_BYTES: usize = 16 << 10;
+        const SORTER_BYTES_PER_COLUMN: usize = 512;
+        const MIN_SORTED_ROWS: usize = 8;
+        self.picks.len() * (SORTER_BYTES + columns * SORTER_BYTES_PER_COLUMN + MIN_SORTED_ROWS * row_bytes)
     }
 
     /// The most rows that one producer sends to one segment as carries.

@@ -104,7 +104,11 @@ impl Layout {
 }
 
 /// The sizes of the build rows that have stayed in the partitions `own` of a second step.
-pub fn input_stats(attempt: &TaskContext, partitioning: Partitioning, own: &Range<u32>) -> Result<InputStats, TaskError> {
+pub fn input_stats(
+    attempt: &TaskContext,
+    partitioning: Partitioning,
+    own: &Range<u32>,
+) -> Result<InputStats, TaskError> {
     let span = Layout(partitioning.buckets).span(BUILD, own);
     attempt.services.input_stats(span.clone(), span.end)
 }

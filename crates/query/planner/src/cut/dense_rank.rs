@@ -20,6 +20,15 @@ use super::flow::Flow;
 const MIN_HOT_SLOTS: f64 = 2.0;
 
 impl Cutter<'_> {
+    /// Whether a window's hot partitions can be cut into segments, within the memory that producers have for their carries.
+    pub(super) fn can_cut(&self, flow: &Flow, spec: &WindowSpec, columns: &[ColumnDef]) -> bool {
+        const CARRIES_SHARE: usize = 16;
+        let memory = self.resources.task_memory(self.request.overrides).as_usize() / CARRIES_SHARE;
+        let row_bytes = flow.row_bytes() as usize;
+        Segmentation::of(spec, &schema_of(columns))
+            .is_some_and(|it| it.min_memory(columns.len(), row_bytes) <= memory)
+    }
+
     /// Returns the second window, if the rewrite is worthwhile. The marks are its input's last column.
     pub(super) fn counting_marks(
         &self,
@@ -43,7 +52,7 @@ impl Cutter<'_> {
         }
         let is_worthwhile = counting != *spec
             && hottest_share * f64::from(self.cluster.slots) >= MIN_HOT_SLOTS
-            && Segmentation::of(&counting, &schema_of(flow.columns.iter().chain([&mark_column()]))).is_some();
+            && self.can_cut(flow, &counting, &[&flow.columns[..], &[mark_column()]].concat());
         is_worthwhile.then_some(counting)
     }
 

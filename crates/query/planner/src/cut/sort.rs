@@ -57,7 +57,9 @@ impl Cutter<'_> {
             let source =
                 self.exchange("window", vec![(&mut flow, Routing::Hash(spec.partition.clone()))], None);
             flow = flow.read_from(source, Distribution::Partitioned(spec.partition.clone()));
-            if let Some(hot) = HotPartitions::new(spec, &flow.sample, &flow.columns, &hot) {
+            if self.can_cut(&flow, spec, &flow.columns)
+                && let Some(hot) = HotPartitions::new(spec, &flow.sample, &flow.columns, &hot)
+            {
                 let exchange = self.job.exchanges.last_mut().expect("it has just been added");
                 exchange.hot_partitions = Some(hot);
                 exchange.max_partitions = u32::MAX;

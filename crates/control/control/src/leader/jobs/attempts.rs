@@ -20,7 +20,11 @@ impl JobManager {
         (id, accepted): (JobId, CatalogVersion),
         ongoing: OngoingAttempt,
     ) {
-        let open = cx.catalog.jobs.open(id).filter(|open| open.accepted == accepted && sessions.shares_build(worker));
+        let open = cx
+            .catalog
+            .jobs
+            .open(id)
+            .filter(|open| open.accepted == accepted && sessions.shares_build(worker));
         let Some((open, session)) = open.zip(sessions.get_mut(worker)) else {
             return sessions.send(worker, WorkerCommand::Cancel(id, ongoing.attempt));
         };

@@ -240,7 +240,7 @@ impl Sessions {
     pub fn set_ready(&mut self, worker: WorkerId, stopping: Vec<(JobId, AttemptId)>) {
         if let Some(session) = self.sessions.get_mut(&worker).filter(|session| !session.is_ready()) {
             session.phase = SessionPhase::Ready;
-session.stopping = stopping.into_iter().filter(|it| !session.attempts.contains(it)).collect();
+            session.stopping = stopping.into_iter().filter(|it| !session.attempts.contains(it)).collect();
             self.ready += 1;
         }
     }

@@ -1,0 +1,13 @@
+# A long task never ended while leaders kept changing
+
+Bug 833, found by an independent model tester of the known issues.
+
+**How it showed.** With the leader killed every few seconds, one long task on an elastic worker started again for ever.
+
+**Cause.** A new session cancelled every running attempt.
+
+**Fix.** A worker offers its running attempts to a new leader, which [continues those that it could have started itself](../resuming-attempts.md).
+
+**Test.** `a_long_task_ends_although_the_leader_keeps_changing` in `tools/reproductions/limits.py`.
+
+**Cost.** One more event in format 13. Fragments, waves, passes, and reduce tasks whose input died with the leader still start again.
