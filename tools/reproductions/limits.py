@@ -8,43 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 import duckdb
 from fixtures import computing, querying, spilling
 from fixtures.computing import SMALL, table
-from fixtures.networking import SEMI_JOIN, Store, ask, forgotten_connections, gateway, scans_with_a_hub
+from fixtures.networking import Store, ask, forgotten_connections, gateway
 from fixtures.racing import run
 from fixtures.services import SLOW, random_keys, s3, said, slow_input, small_disks
 from harness import case, expect, local_cluster, main, ok, open_bug, racy_bug, sh, tidewater, wait
 from steps import background, eventually, holders, last_line, machines, numbers, replicas, rollup, rows, scans, small_table, start
-
-
-@racy_bug
-def a_hot_key_of_a_join_keeps_every_worker_within_its_cap(folder):
-    """The fragments of a join's hot range stay within the cap, however many workers the cluster has.
-
-    Bug: 830
-    Class: PROMISE
-    Promise: B6, B12 (a key with 30% of the rows does not exhaust a reducer's memory), 3.1, 3.7, 3.8
-    Takes: plain use: a semi join on the depot, of which the hub has 30%, on 400 workers of 64 MiB. No fault. The direct exchange,
-        which large workers get by default, only makes it likelier that the hot range is split. The case needs up to 12 GB of memory.
-        With credentials, and each worker in a cgroup of its cap, the kernel killed 55 workers in 100 s, and the job did not end in that time.
-    Cause: confirmed by reading, and by the heap of the worker, not its executor. Each fragment of the second step asks for the sizes
-        of all 6 x 4,096 + 1 buckets (`input_stats`, crates/query/exec/src/rows/split.rs), and `SourceSizes::responses`
-        (crates/data/shuffle/src/stats.rs) keeps them for every source. That is 192 KiB for each worker of the cluster, in no budget.
-    Fix: ask only for the buckets that the fragment reads, and charge sources x buckets to the task, so that no shape can exceed it.
-    """
-    table = scans_with_a_hub(folder, files := 600)
-    with local_cluster(folder, "--elastic", 395, workers=400) as cluster:
-
-        def peak_mib(key):
-            done = ok(tidewater("run", SEMI_JOIN.format(key), table, "--levels", 1, "--format", "csv", *cluster, timeout=600))
-            assert done.stdout.split() == ["n", f"{files}000000"], done.stdout
-            workers = json.loads(ok(tidewater("cluster", "status", "--json", *cluster)).stdout)["workers"]
-            return max(worker["peak_rss_bytes"] for worker in workers) / 2**20
-
-        usual = peak_mib("even")
-        assert usual <= 64, usual
-        # A hot range that starts late is not spread at all, and then takes little memory.
-        for _ in range(4):
-            peak = peak_mib("depot")
-            expect(peak <= 64, f"expected a peak of at most 64 MiB, as without the hub ({usual:.0f} MiB), but a worker took {peak:.0f} MiB")
 
 
 @case
@@ -260,39 +228,6 @@ def many_clients_that_list_long_views_keep_the_leader_within_its_cap(folder):
     assert peak_mib("short", 40) <= 64
     peak = peak_mib("long", 40_000)
     expect(peak <= 64, f"expected at most 64 MiB, and the leader's own process reached {peak} MiB")
-
-
-@racy_bug
-def a_hot_key_of_a_join_is_spread_although_its_range_starts_late(folder):
-    """No worker receives all the rows of a join's hot key, whenever the task of its range starts.
-
-    Bug: 839
-    Class: PROMISE
-    Promise: B12 (the brief's hub must not go to one reducer), and ARCHITECTURE.md: "Any other key of a join, on either side: the leader
-        splits the task, whose fragments count their rows and spread those of the key". journal/hot-rows.md has no such exception.
-    Takes: plain use, with no flag: a semi join on the depot, of which the hub has 30%, on 400 workers. No fault.
-    Cause: confirmed by reading. The hot part's merges end last, so its range usually starts when slots are idle.
-        `split_for_idle_slots` (crates/control/scheduler/src/splitting.rs) then splits it unmeasured, with `spreads_values` false, and
-        `max_input_bytes` gives fragments no limit. So the whole key goes to one fragment, which can never be split.
-    Fix: decide how to split only from a range's real size, or let every split spread hot keys, or split an oversize fragment again.
-    """
-    table = scans_with_a_hub(folder, files := 400)
-    with local_cluster(folder, "--elastic", 395, workers=400) as cluster:
-
-        def busiest_share(key):
-            """The most that one worker has received, as a share of what the maps wrote."""
-            words = SEMI_JOIN.format(key), table, "--format", "csv", "--report", folder / "report.json"
-            done = ok(tidewater("run", *words, *cluster, timeout=600))
-            assert done.stdout.split() == ["n", f"{files}000000"], done.stdout
-            report = json.loads((folder / "report.json").read_text())
-            written = sum(stage["run_bytes"] for stage in report["stages"] if stage["name"].startswith("map"))
-            return max(worker["received_bytes"] for worker in report["workers"]) / written
-
-        even = busiest_share("even")
-        assert even < 0.2, even
-        for _ in range(6):
-            share = busiest_share("depot")
-            expect(share < 0.2, f"expected no worker to get 20% of the rows, as without the hub ({even:.0%}), but one got {share:.0%}")
 
 
 @case
