@@ -8,7 +8,7 @@ Bug 887, found by an independent model tester of release 0.3.0.
 
 **Fix.** Fragments are listed. The page says that it lists ended tasks, and that the keys of joins and windows are not counted.
 
-**Test.** TEST887
+**Test.** `fragments_are_among_the_slowest_tasks` in `crates/control/scheduler/tests/faults/splitting.rs`. For a median over each depot of 12 million scans, the slowest task was given as 0.9 s of a stage of 22 s, and now as 30 s of 31.
 
 **Cost.** None.
 

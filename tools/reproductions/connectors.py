@@ -692,11 +692,13 @@ def a_killed_dbt_run_leaves_a_model_under_its_name(folder):
     package_variables(folder)
     (wrapper := folder / "bin/tidewater").unlink()
     wrapper.write_text(f"""#!{sys.executable}
-import subprocess, sys
+import os, subprocess, sys
 with subprocess.Popen(["{options.binary}", *sys.argv[1:]], stderr=subprocess.PIPE, close_fds=False) as child:
     for line in child.stderr:
         if b"Renamed" in line:
             child.kill()
+            os.kill(os.getppid(), 9)
+            break
         sys.stderr.buffer.write(line)
 sys.exit(child.returncode)
 """)

@@ -288,5 +288,18 @@ def the_month_to_date_script_follows_a_change_of_its_ids_type(folder):
             expect(done.stdout.split()[1:] == [counts], f"for the ids {ids}, expected {counts}, and got {done.stdout + done.stderr[-300:]}")
 
 
+@case
+def a_request_id_dismisses_the_alert_of_an_attempt_without_a_job(folder):
+    """`job dismiss --request-id` ends the alert of a request that failed before it had a job.
+
+    Bug: 1027
+    """
+    with local_cluster(folder) as cluster, gateway(folder, cluster) as fetch:
+        assert tidewater("run", "SELECT * FROM nothing", "--save", "totals", "--request-id", "night", *cluster).returncode == 2
+        assert unwritten(fetch) == ["totals"]
+        ok(tidewater("job", "dismiss", "--request-id", "night", *cluster))
+        expect((found := unwritten(fetch)) == [], f"the alerts {found} are left")
+
+
 if __name__ == "__main__":
     main()

@@ -76,3 +76,24 @@ fn a_fragment_that_reports_other_buckets_fails_the_job() {
     let failure = cluster.run().unwrap_err();
     assert!(failure.message.contains("was to cover"), "{failure}");
 }
+
+#[test]
+fn fragments_are_among_the_slowest_tasks() {
+    let mut checked_stages = 0;
+    for seed in 0..100 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut members = random_cluster(&mut random);
+        members.truncate(20);
+        let mut plan = random_plan(&mut random, &members);
+        plan.exchanges.iter_mut().for_each(|shape| shape.is_splittable = true);
+        let mut cluster = SimCluster::new(seed, &members, plan);
+        cluster.plan_fault(random.random_range(0..5_000), Fault::Suspicion(0, 2_000));
+        cluster.run().unwrap();
+        let stages = cluster.scheduler.report().stages;
+        for stage in stages.iter().filter(|stage| stage.split > 0 && stage.tasks <= 2) {
+            assert!(stage.slowest_tasks.len() as u32 > stage.tasks - stage.split, "seed {seed}: {stage:?}");
+            checked_stages += 1;
+        }
+    }
+    assert!(checked_stages > 0);
+}

@@ -34,7 +34,7 @@ pub async fn execute(command: JobCommand) -> Result<()> {
         }
         JobCommand::Wait { job, delivery } => wait(job, delivery).await,
         JobCommand::Cancel(JobArgs { job, target }) => cancel(id_of(job, &target).await?, &target).await,
-        JobCommand::Dismiss(JobArgs { job, target }) => dismiss(id_of(job, &target).await?, &target).await,
+        JobCommand::Dismiss(JobArgs { job, target }) => dismiss(job, &target).await,
     }
 }
 
@@ -55,11 +55,20 @@ async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
     print_if(target.json, &shown)
 }
 
-async fn dismiss(id: JobId, target: &ClusterArgs) -> Result<()> {
+async fn dismiss(job: JobSelector, target: &ClusterArgs) -> Result<()> {
     let client = connect(target)?;
-    let alerts = client.overview().await?.alerts;
-    let names = Vec::from_iter(alerts.iter().filter(|it| it.job == id).map(|it| it.destination.name()));
-    client.dismiss_alerts(id).await?;
+    // An attempt that had no job with the request's id is listed under an id of its own.
+    let attempts = match &job.request_id {
+        Some(request_id) => client.attempts(request_id).await?,
+        None => Vec::new(),
+    };
+    let id = id_of(job, target).await?;
+    let mut alerts = client.overview().await?.alerts;
+    alerts.retain(|alert| alert.job == id || attempts.iter().any(|it| it.listed_id() == alert.job));
+    let names = Vec::from_iter(alerts.iter().map(|it| it.destination.name()));
+    for job in alerts.iter().map(|alert| alert.job).filter(|&job| job != id).chain([id]) {
+        client.dismiss_alerts(job).await?;
+    }
     note(match names.is_empty() {
         true => format!("Job {id} has no alert."),
         false => format!("Dismissed the alert for {}.", names.join(" and ")),
