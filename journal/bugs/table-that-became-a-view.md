@@ -10,4 +10,4 @@ Bug 991, found by an independent model tester of recorded histories.
 
 **Test.** `a_request_id_notices_that_its_table_has_become_a_view` in `tools/reproductions/request_ids.py`.
 
-**Cost.** One byte for each remembered id.
+**Cost.** Up to six bytes for each remembered id.

@@ -646,5 +646,42 @@ def a_query_that_writes_to_its_own_input_keeps_times_without_an_offset(folder):
         assert spark(f"SELECT string(at) FROM delta.`{table}`") == [["2026-12-31 21:00:00"]]
 
 
+@case
+def a_delta_table_that_was_restored_from_its_shallow_clone_is_read(folder):
+    """A Delta table is readable after Spark has restored it from its own shallow clone, as it is in 0.3.0.
+
+    Bug: 1083
+    """
+    table, backup = folder / "t", folder / "backup"
+    with spark_session(folder) as spark:
+        spark(f"CREATE TABLE delta.`{table}` USING delta AS SELECT * FROM range(3)")
+        spark(f"CREATE TABLE delta.`{backup}` SHALLOW CLONE delta.`{table}`")
+        assert rows(table) == rows(backup) == ["0", "1", "2"]
+        spark(f"DELETE FROM delta.`{table}`")
+        spark(f"CREATE OR REPLACE TABLE delta.`{table}` SHALLOW CLONE delta.`{backup}`")
+        assert spark(f"SELECT * FROM delta.`{table}`") == [[0], [1], [2]] and list(table.glob("_delta_log/*2.checkpoint.parquet"))
+    done = run(table, "SELECT * FROM t ORDER BY id", "--format", "csv")
+    expect(done.stdout.split() == ["id", "0", "1", "2"], f"exit {done.returncode}: {done.stdout} {done.stderr[-250:]}")
+
+
+@case
+def a_null_struct_that_deltalake_wrote_does_not_stop_changes(folder):
+    """A row can be deleted from a table in which `deltalake` has stored a NULL in an optional struct with a required field.
+
+    Bug: 1084
+    """
+    from deltalake import DeltaTable, write_deltalake
+
+    def table(name, second):
+        address = pa.array([{"zip": 1}, second], pa.struct([pa.field("zip", pa.int64(), nullable=False)]))
+        write_deltalake(folder / name, pa.table({"id": [1, 2], "address": address}))
+        return folder / name
+
+    ok(run(table("full", {"zip": 2}), "DELETE FROM t WHERE id = 1"))
+    assert DeltaTable(table("theirs", None)).delete("id = 1")["num_deleted_rows"] == 1
+    done = run(table("ours", None), "DELETE FROM t WHERE id = 1")
+    expect(done.returncode == 0, f"exit {done.returncode}: {done.stderr[-160:]}")
+
+
 if __name__ == "__main__":
     main()

@@ -2,10 +2,11 @@
 
 import os
 import signal
+import subprocess
 
 from fixtures.changing import database, parquet, said
 from fixtures.racing import running_jobs, started
-from harness import case, expect, main, wait
+from harness import case, expect, main, released, wait
 
 ZERO = "(SELECT count(*) FROM range(9000000) AS r(i) WHERE md5(CAST(i AS STRING)) = '')"
 
@@ -67,6 +68,20 @@ def a_retry_whose_input_is_gone_does_not_exit_with_2_while_the_first_attempt_run
                 first.communicate()
             found[name] = retry.returncode, db.rows(f"SELECT n FROM {name}")
         expect(all(code in (0, 4) or n == ["0"] for code, n in found.values()), f"(the retry's exit code, n afterwards): {found}")
+
+
+@case
+def an_export_of_a_view_can_be_retried_after_the_upgrade(folder):
+    """An export that 0.3.0 made from a view without a job is recognized, and not written again.
+
+    Bug: 1082
+    """
+    with database(folder) as db:
+        db.run("CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT n FROM t")
+        request = "SELECT n FROM v", "--output", folder / "out", "--output-format", "delta", "--request-id", "night"
+        subprocess.run([released("0.3.0"), "run", *request, *db.flags], check=True)
+        codes = [db.attempt(*request).returncode for _ in range(2)]
+        expect((codes, db.rows("SELECT n FROM 'out'")) == ([0, 0], ["1"]), f"the retries exited with {codes}")
 
 
 if __name__ == "__main__":

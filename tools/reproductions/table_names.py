@@ -465,5 +465,17 @@ def old_tables_that_differ_only_in_case_stay_apart(folder):
         expect(found == ["0", "1"] and done.returncode == 2 and "could mean the table" in done.stderr, f"{found}, and {said(done)}")
 
 
+@case
+def restoring_two_spellings_of_a_name_replaces_no_table(folder):
+    """`table put` stores a table only under the name that it was given.
+
+    Bug: 1080
+    """
+    with database(folder) as db:
+        names = "public.totals", "Totals", "totals"
+        codes = [tidewater("table", "put", name, services.parquet(folder / f"{n}.parquet", n=[n]), *db.flags).returncode for n, name in enumerate(names)]
+        expect((codes, db.rows("SELECT n FROM totals")) == ([2, 0, 2], ["1"]), f"the puts exited with {codes}")
+
+
 if __name__ == "__main__":
     main()

@@ -41,9 +41,9 @@ pub struct InputDetails {
     /// destination are left out. The job may have made them, and its retry saves nothing whoever did.
     /// A digest of the columns that explicit lists of files declare is added to it.
     pub other_files: u32,
-    /// Release 0.3.0 left views and macros out of [`RequestFingerprint::options`].
+    /// The bits of [`RequestFingerprint::options`] that views and macros have flipped. Release 0.3.0 left those out.
     #[serde(with = "OptionalSince::<13>")]
-    pub covers_definitions: bool,
+    pub definitions: Option<u32>,
 }
 
 /// What the client found when it looked at the request's input.

@@ -98,7 +98,7 @@ pub(crate) fn fingerprint_statement(
         destination: destination_version,
         others: combine_inputs(others.iter().map(in_detail)),
         other_files: others.iter().map(|input| input.stored_files()).sum(),
-        covers_definitions: true,
+        definitions: Some(0),
     };
     let input = combine_inputs(inputs.iter().map(FoundInput::fingerprint));
     RequestFingerprint { details: Some(details), ..fingerprint(sql, paths, input, options) }
@@ -159,6 +159,12 @@ pub(crate) fn beside_empty_tables(fingerprint: RequestFingerprint) -> Option<Req
     let others = fingerprint.details.filter(|_| fingerprint.input == InputFingerprint::Absent)?.others;
     let input = if others == InputFingerprint::Absent { NO_FILES } else { others };
     Some(RequestFingerprint { input, ..fingerprint })
+}
+
+/// If the request uses views or macros, returns the fingerprint that release 0.3.0 gave it.
+pub(crate) fn without_definitions(fingerprint: RequestFingerprint) -> Option<RequestFingerprint> {
+    let definitions = fingerprint.details?.definitions.filter(|&digest| digest != 0)?;
+    Some(RequestFingerprint { options: fingerprint.options ^ definitions, ..fingerprint })
 }
 
 /// Returns two digests for the marker of an export. Attempts of one request agree on at least one of them, by

@@ -141,7 +141,7 @@ fn rollup(cluster: &mut TestCluster, day: u64) -> RequestFingerprint {
         destination: Some(version),
         others: InputFingerprint::Files { listed: day, read: day },
         other_files: 0,
-        covers_definitions: true,
+        definitions: Some(0),
     };
     let combined = version.0 << 8 | day;
     RequestFingerprint {
@@ -189,12 +189,7 @@ fn a_request_is_not_a_retry_after_an_insert_into_its_input() {
     let mut cluster = TestCluster::new(3);
     let table = InputFingerprint::Table(Default::default());
     let with_files = |other_files| RequestFingerprint {
-        details: Some(InputDetails {
-            destination: None,
-            others: table,
-            other_files,
-            covers_definitions: true,
-        }),
+        details: Some(InputDetails { destination: None, others: table, other_files, definitions: Some(0) }),
         ..with_input(table)
     };
     let first = submission(&mut cluster, with_files(2), "totals");

@@ -43,7 +43,8 @@ impl DeltaWriter {
                     self.refuse(&format!("has \"{name}\" as {wanted}, and the result has {found}. Cast it"))
                 );
             }
-            let column = with_required_parents(column);
+            let column =
+                if self.copies_rows { column.as_ref().clone() } else { with_required_parents(column) };
             let field = Field::new(column.name(), column.data_type().clone(), column.is_nullable());
             fields.push(match column.metadata().get(DECLARED_TYPE) {
                 None => field,

@@ -31,7 +31,8 @@ impl DeltaEngine {
         if spellings.is_empty() {
             return Ok(());
         }
-        for removed in self.removed_paths(snapshot).map_err(|error| self.failure(error))? {
+        let removed_paths = self.removed_paths(snapshot).map_err(|error| self.failure(error))?;
+        for removed in removed_paths.into_iter().filter(|path| is_absolute(path)) {
             let added = self.locate(&removed).ok().and_then(|location| spellings.get(&location));
             if let Some(added) = added.filter(|added| ***added != removed) {
                 return Err(Failure::invalid(format!(

@@ -17,6 +17,7 @@ impl SwapTarget for DeltaWriter {
     fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure> {
         use TableOperation::{AddColumns, Create, Insert};
         self.removes_files = !matches!(intent.operation, Create | Insert | AddColumns);
+        self.copies_rows = self.removes_files && intent.operation != TableOperation::Overwrite;
         self.table.allowed.check(&self.table.name)?;
         self.check_features()?;
         self.rehearse_removal()?;

@@ -90,6 +90,8 @@ pub struct DeltaWriter {
     pub(super) snapshot: Option<SnapshotRef>,
     /// An export then replaces the partitions that it has files for.
     pub(super) removes_files: bool,
+    /// Whether it rewrites rows that another engine has accepted, perhaps by laxer rules than Spark's.
+    pub(super) copies_rows: bool,
     /// Whether the table gains the columns that only a result has.
     pub adds_columns: bool,
 }
@@ -124,6 +126,7 @@ impl DeltaWriter {
             table: DeltaEngine::open(path, allowed)?,
             snapshot: None,
             removes_files: false,
+            copies_rows: false,
             adds_columns: false,
         }
         .reopened()

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_client::{OutputLocation, ReadTarget, TableSnapshot, TableSummary, upload_files};
-use tidewater_types::{ByteCount, TableManifest};
+use tidewater_types::{ByteCount, NameScope, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{ClusterArgs, TableCommand};
@@ -21,6 +21,9 @@ pub async fn execute(command: TableCommand) -> Result<()> {
                 bar.inc(size.0);
             };
             let destination = client.destination(&name, replicas.replicas).await?;
+            if let (NameScope::DefaultSchema, Some((prefix, _))) = (destination.scope, name.split_once('.')) {
+                note(format!("warning: there is no schema {prefix}, so the dot is part of a name in public"));
+            }
             let (manifest, risk) = upload_files(&client, destination, &path, stored).await?;
             drop(bar);
             warn_of_quorum_risk(risk);

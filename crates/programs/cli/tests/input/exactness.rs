@@ -124,10 +124,8 @@ fn a_table_name_means_exactly_one_table() {
             .ended_with(INVALID, "twice");
         cluster.run(&[&["serve"], &tables[..]].concat()).ended_with(INVALID, "is given twice");
     }
-    for name in ["Totals", "totals"] {
-        cluster.run(&["table", "put", name, &path]).succeeded();
-        cluster.run(&["run", &format!("SELECT count(*) FROM {name}")]).succeeded();
-    }
+    cluster.run(&["table", "put", "Totals", &path]).succeeded();
+    cluster.run(&["table", "put", "totals", &path]).ended_with(INVALID, "would be stored as");
     cluster.run(&["run", "DROP TABLE TOTALS"]).succeeded();
     for name in ["Totals", "totals"] {
         cluster.run(&["run", &format!("SELECT count(*) FROM {name}")]).ended_with(INVALID, "no table");

@@ -169,6 +169,12 @@ impl Client {
         let mut names = Resolver::default();
         names.learn(self, Resolver::readings_of(argument)).await?;
         let NewName { name, scope } = names.name_for_save(argument)?;
+        // An older cluster may have had a table of each spelling, and restoring one must not replace the other.
+        if name != argument && name != argument.replace('"', "") {
+            return Err(Failure::invalid(format!(
+                "{argument} would be stored as the table \"{name}\": give that name to create or replace it, or choose another"
+            )).into());
+        }
         Ok(OutputDestination { scope, ..OutputDestination::new(Some(name), replicas) })
     }
 

@@ -13,7 +13,7 @@ use tidewater_control::protocol::{InputFingerprint, RequestFingerprint};
 use tidewater_types::Failure;
 
 use super::order::{LateDelivery, RequestOrder};
-use crate::fingerprint::{beside_empty_tables, request_digests};
+use crate::fingerprint::{beside_empty_tables, request_digests, without_definitions};
 use crate::{Error, Result};
 
 pub(super) type Digests = [u64; 2];
@@ -109,6 +109,7 @@ impl Owner {
         };
         // Release 0.2.0 recorded nothing of the input if one table was empty, and such a record still counts.
         let forms = fingerprints.into_iter().flat_map(|it| beside_empty_tables(it).into_iter().chain([it]));
+        let forms = forms.flat_map(|it| [it].into_iter().chain(without_definitions(it)));
         self.digests = forms.map(request_digests).collect();
     }
 

@@ -81,7 +81,7 @@ impl CheckedQuery {
         let fingerprint = match self.first_try {
             Some(first)
                 if first.options == fingerprint.options
-                    && !first.details.is_some_and(|it| it.covers_definitions) =>
+                    && first.details.is_none_or(|it| it.definitions.is_none()) =>
             {
                 fingerprint
             }
@@ -95,7 +95,9 @@ impl CheckedQuery {
     /// Adds the views and macros as they are stored, which does not depend on how a release expands them.
     pub(super) fn with_definitions(&self, mut fingerprint: RequestFingerprint) -> RequestFingerprint {
         if !self.definitions.is_empty() {
-            fingerprint.options ^= xxh3_64(&encode_oldest(&self.definitions)) as u32;
+            let digest = xxh3_64(&encode_oldest(&self.definitions)) as u32;
+            fingerprint.options ^= digest;
+            fingerprint.details.iter_mut().for_each(|details| details.definitions = Some(digest));
         }
         fingerprint
     }
