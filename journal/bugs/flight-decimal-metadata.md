@@ -2,7 +2,7 @@
 
 Bug 893, found by an independent model tester of release 0.3.0.
 
-**How it showed.** The metadata of tables and results had neither.
+**How it showed.** The metadata of results and prepared statements gave 0 for both.
 
 **Cause.** The driver reads them from Flight SQL's column metadata, which the gateway did not set.
 

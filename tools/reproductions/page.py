@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import subprocess
 import sys
 import warnings
 from concurrent.futures import ThreadPoolExecutor
@@ -121,7 +120,7 @@ def the_page_warns_of_a_job_that_makes_no_progress(folder):
     with signed_in(folder) as (cluster, page):
         rows(cluster, SLOW_TABLES)
         sql = "SELECT count(*) FROM n a, n b, n c WHERE a.x + b.x = 7 + c.x OR a.x * b.x = c.x"
-        ok(tidewater("run", sql, "--deadline", "45s", "--detach", *cluster))
+        ok(tidewater("run", sql, "--deadline", "90s", "--detach", *cluster))
         shows(page, ".banner", "may miss its deadline")
 
 
