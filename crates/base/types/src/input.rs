@@ -112,12 +112,15 @@ pub struct FileStamp {
     pub changed_ns: i64,
     /// The low bits of its inode number.
     pub inode: u32,
-    /// A hash of its creation time, or zero if that is unknown. A new file may get a deleted one's inode number.
+    /// A hash of its creation time, or zero if that is unknown. Only workers of release 0.3 read this and the next two.
     pub created: u16,
     /// A hash of its mode and its number of hard links.
     pub mode_and_links: u16,
     /// A hash of its user and its group.
     pub owner: u16,
+    /// A hash of all its bytes, or zero. A file that still has these bytes is unchanged, whatever its change time.
+    #[serde(with = "Since::<13>")]
+    pub digest: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

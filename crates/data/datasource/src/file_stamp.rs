@@ -4,17 +4,30 @@
 //! that shares the client's mounts requires both. Any other may have its own copy, or see the file through a mount with
 //! other inode numbers. It requires that neither the file nor the way to it has changed since the listing.
 //!
-//! `chmod`, `chown` and `ln` set the change time too. So the same inode may have a new one if its mode, owner or number
-//! of links is new as well. journal/file-stamps.md says what that lets through.
+//! `chmod`, `chown` and `ln` set the change time too, and `stat` cannot tell them from `cp -p`. Only the file's bytes can,
+//! so a new change time fails the job unless the stamp has a digest of them. See journal/file-stamps.md.
 
+use std::collections::HashMap;
 use std::fs::{self, Metadata};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::time::UNIX_EPOCH;
 
-use tidewater_types::{Cause, Failure, FileStamp};
-use xxhash_rust::xxh3::xxh3_64;
+use tidewater_fileio::FileOpener;
+use tidewater_sys::{DirectFile, PageBuffer};
+use tidewater_types::{ByteCount, Cause, Failure, FileStamp, InputFile, TaskError};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::InputTable;
+use crate::parallel::parallel_map_with;
+use crate::read_files::retry_local;
+
+/// The client reads at most this much of a job's input for digests.
+const MAX_DIGESTED_BYTES: ByteCount = ByteCount::mib(1024);
+const MAX_DIGESTED_FILES: usize = 10_000;
+const DIGEST_READ_BYTES: u64 = 256 << 10;
 
 /// Identifies the kernel, the mount namespace and the root folder, which together decide what a path means.
 static MOUNTS: LazyLock<u32> = LazyLock::new(|| {
@@ -28,7 +41,7 @@ static MOUNTS: LazyLock<u32> = LazyLock::new(|| {
 #[derive(Debug, PartialEq)]
 pub(crate) enum Change {
     Replaced,
-    /// Only its change time differs. That may be a `chmod` to the same mode, or a write whose modification time was put back.
+    /// Only its change time differs. That may be a `chmod`, or a write whose modification time was put back.
     Touched,
 }
 
@@ -68,6 +81,7 @@ impl ListingTime {
             }),
             mode_and_links: short_hash([file.mode().into(), file.nlink()]),
             owner: short_hash([file.uid().into(), file.gid().into()]),
+            digest: 0,
         }
     }
 }
@@ -77,33 +91,47 @@ fn short_hash(values: [u64; 2]) -> u16 {
     xxh3_64(values.map(u64::to_le_bytes).as_flattened()) as u16 | 1 << 15
 }
 
-fn changed_ns(metadata: &Metadata) -> i64 {
+pub(crate) fn changed_ns(metadata: &Metadata) -> i64 {
     metadata.ctime().wrapping_mul(1_000_000_000).wrapping_add(metadata.ctime_nsec())
 }
 
-/// Whether both are stamps of one file, and differ in something that accounts for a new change time.
-fn has_new_attributes(before: &FileStamp, now: &FileStamp) -> bool {
-    let is_recreated = before.created != now.created && before.created != 0 && now.created != 0;
-    // A container or another machine may have other numbers for the same owner.
-    let has_new_owner = before.mounts == now.mounts && before.owner != now.owner;
-    before.inode == now.inode
-        && !is_recreated
-        && (before.mode_and_links != now.mode_and_links || has_new_owner)
-}
-
-/// Compares an open file with its stamp from the last check, and updates that. So a `chmod` excuses no later write.
-pub(crate) fn check_open(last: &mut FileStamp, file: &Metadata) -> Result<(), Change> {
-    if changed_ns(file) == last.changed_ns {
+/// Gives the local files of a job their digests, unless they are too large or too many.
+pub fn add_digests(tables: &mut [InputTable], open: &dyn FileOpener) -> Result<(), Failure> {
+    let is_stamped = |file: &InputFile| file.stamp != FileStamp::default();
+    let mut distinct = HashMap::new();
+    for file in tables.iter().flat_map(|table| &table.files).filter(|file| is_stamped(file)) {
+        distinct.insert((file.name(), file.stamp.changed_ns), file.clone());
+        if distinct.len() > MAX_DIGESTED_FILES {
+            return Ok(());
+        }
+    }
+    let (keys, files): (Vec<_>, Vec<_>) = distinct.into_iter().unzip();
+    if files.iter().map(|file| file.size).sum::<ByteCount>() > MAX_DIGESTED_BYTES {
         return Ok(());
     }
-    let now = ListingTime(last.listed_ns).stamp(file);
-    if file.nlink() == 0 {
-        return Err(Change::Replaced);
-    } else if !has_new_attributes(last, &now) {
-        return Err(Change::Touched);
+    let digest_of = |file: &InputFile, (): &mut ()| {
+        let attempt = || open.open(file).and_then(|it| digest(file.size.0, |bytes, to| it.read(bytes, to)));
+        retry_local(attempt).map_err(TaskError::into_client_failure)
+    };
+    let digests: HashMap<_, _> = keys.into_iter().zip(parallel_map_with(&files, || (), digest_of)?).collect();
+    for file in tables.iter_mut().flat_map(|table| &mut table.files).filter(|file| is_stamped(file)) {
+        file.stamp.digest = digests[&(file.name(), file.stamp.changed_ns)];
     }
-    *last = now;
     Ok(())
+}
+
+/// It is never zero.
+pub(crate) fn digest<E>(
+    size: u64,
+    read: impl Fn(Range<u64>, &mut [u8]) -> Result<Range<usize>, E>,
+) -> Result<u64, E> {
+    let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&(0..DIGEST_READ_BYTES)));
+    let mut hasher = Xxh3::new();
+    for start in (0..size).step_by(DIGEST_READ_BYTES as usize) {
+        let filled = read(start..size.min(start + DIGEST_READ_BYTES), &mut buffer)?;
+        hasher.update(&buffer[filled]);
+    }
+    Ok(hasher.digest().max(1))
 }
 
 /// Compares a file that has just been opened at `path` with its listing.
@@ -113,25 +141,28 @@ pub(crate) fn check(listed: &FileStamp, path: &Path, file: &Metadata) -> Result<
     let is_unchanged_copy = || {
         listed.mounts != *MOUNTS
             && (has_same_time || changed_ns(file) < listed.listed_ns)
-            && !is_redirected_since(path, listed.listed_ns)
+            && !is_redirected_since(path, listed.listed_ns, has_same_time)
     };
-    let is_explained = || has_new_attributes(listed, &ListingTime(listed.listed_ns).stamp(file));
-    if has_same_inode && has_same_time || is_explained() || is_unchanged_copy() {
+    if has_same_inode && has_same_time || is_unchanged_copy() {
         return Ok(());
     }
     Err(if has_same_inode { Change::Touched } else { Change::Replaced })
 }
 
 /// Whether a link in the path is new, or a folder in it may have been renamed. Either can bring an older file in.
-fn is_redirected_since(path: &Path, time_ns: i64) -> bool {
-    // Adding a file to a folder sets both of the folder's times, and renaming the folder only its change time.
-    let is_new = |step: Metadata| {
-        changed_ns(&step) >= time_ns
-            && (step.is_symlink() || step.is_dir() && changed_ns(&step) != crate::modified_ns(&step))
+///
+/// A rename sets the change times of the folder and of its parent. New entries in both do so too, and set their modification
+/// times. They may hide a rename, so they are an excuse only for a file that `has_listed_time`.
+fn is_redirected_since(path: &Path, time_ns: i64, has_listed_time: bool) -> bool {
+    let if_new = |step: Metadata| (changed_ns(&step) >= time_ns).then_some(step);
+    let is_redirected = |path: &Path| {
+        let Some(step) = path.symlink_metadata().ok().and_then(if_new) else { return false };
+        let is_excused = has_listed_time && changed_ns(&step) == crate::modified_ns(&step);
+        let parent = path.parent().and_then(|parent| parent.metadata().ok()).and_then(if_new);
+        step.is_symlink() || step.is_dir() && !is_excused && parent.is_some_and(|it| it.dev() == step.dev())
     };
     let real = path.canonicalize().unwrap_or_default();
-    let steps = path.ancestors().chain(real.ancestors()).filter(|step| step.parent().is_some());
-    steps.filter_map(|step| step.symlink_metadata().ok()).any(is_new)
+    path.ancestors().chain(real.ancestors()).any(is_redirected)
 }
 
 #[cfg(test)]
@@ -158,25 +189,6 @@ mod tests {
     }
 
     #[test]
-    fn a_new_link_excuses_neither_another_file_nor_a_later_write_to_an_open_one() {
-        let root = tempfile::tempdir().unwrap();
-        let [path, link] = ["a", "link"].map(|name| root.path().join(name));
-        let after = |change: &dyn Fn() -> std::io::Result<()>| {
-            std::thread::sleep(Duration::from_millis(30));
-            change().and_then(|()| path.metadata()).unwrap()
-        };
-        let mut stamp = ListingTime::default().stamp(&after(&|| fs::write(&path, "1")));
-        let linked = after(&|| fs::hard_link(&path, &link));
-        assert_eq!(check(&stamp, &path, &linked), Ok(()));
-        assert_eq!(check(&FileStamp { mounts: !stamp.mounts, ..stamp }, &path, &linked), Ok(()));
-        assert!(check(&FileStamp { inode: !stamp.inode, ..stamp }, &path, &linked).is_err());
-        let reused_inode = FileStamp { created: 2, mode_and_links: 0, ..stamp };
-        assert!(!has_new_attributes(&FileStamp { created: 1, ..stamp }, &reused_inode));
-        assert_eq!(check_open(&mut stamp, &linked), Ok(()));
-        assert_eq!(check_open(&mut stamp, &after(&|| fs::write(&path, "2"))), Err(Change::Touched));
-    }
-
-    #[test]
     fn a_copy_on_another_machine_must_be_older_than_the_listing() {
         assert_eq!(check_copy(|_| ()), Ok(()));
         assert_eq!(check_copy(|at| fs::write(at("copy/new"), "2").unwrap()), Ok(()));
@@ -186,6 +198,12 @@ mod tests {
             fs::rename(at("copy"), at("old")).unwrap();
             fs::rename(at("other"), at("copy")).unwrap();
         });
+        let swapped_and_marked = check_copy(|at| {
+            fs::rename(at("copy"), at("old")).unwrap();
+            fs::rename(at("other"), at("copy")).unwrap();
+            fs::write(at("copy/_SUCCESS"), "").unwrap();
+        });
+        assert!(swapped_and_marked.is_err());
         let relinked = check_copy(|at| {
             fs::remove_file(at("t")).unwrap();
             symlink("other", at("t")).unwrap();

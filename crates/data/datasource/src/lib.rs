@@ -39,6 +39,7 @@ mod text;
 
 pub use allowed_paths::AllowedPaths;
 pub use deletes::{EqualityDeletes, RowDeletes};
+pub use file_stamp::add_digests;
 pub use listing::{
     INTENT_RECORD, RECEIPT_PREFIX, STARTED_MARKER, SUCCESS_MARKER, is_catalog_data_file,
     is_exported_file_name, is_exported_path, recorded_paths, retain_committed_in, table_format_above,

@@ -13,7 +13,7 @@ use tidewater_s3::{S3Object, S3Url};
 use tidewater_sys::DirectFile;
 use tidewater_types::{Failure, FileLocation, FileStamp, InputFile, TaskError};
 
-use crate::file_stamp::{self, Change, ListingTime};
+use crate::file_stamp::{self, Change, changed_ns};
 
 /// Opens local paths and `s3://` locations, and refuses a file that has changed since it was listed.
 #[derive(Clone, Copy, Debug)]
@@ -63,17 +63,23 @@ pub(crate) fn open_unchanged(file: &InputFile, actual_path: &Path) -> Result<Arc
     let failed = |error| unreadable(path, &error);
     let direct = DirectFile::open(actual_path).map_err(failed)?;
     let cached = DirectFile::open_cached(actual_path).map_err(failed)?;
-    let mut stamp = None;
-    if file.stamp != FileStamp::default() {
-        let opened = direct.file().metadata().map_err(failed)?;
-        stamp = Some(Mutex::new(ListingTime::default().stamp(&opened)));
-        let outcome = check_content(&opened, file.size.0, *modified_ns)
-            .and_then(|()| file_stamp::check(&file.stamp, Path::new(path), &opened));
-        outcome.map_err(|change| TaskError::UnsuitableWorker(change.of(path)))?;
-    }
-    let local =
-        LocalFile { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns, stamp };
+    let opened = direct.file().metadata().map_err(failed)?;
+    let local = LocalFile {
+        direct,
+        cached,
+        path: path.clone(),
+        size: file.size.0,
+        modified_ns: *modified_ns,
+        inode: opened.ino(),
+        changed_ns: (file.stamp != FileStamp::default()).then(|| Mutex::new(changed_ns(&opened))),
+        digest: file.stamp.digest,
+    };
     local.check_unchanged()?;
+    if local.changed_ns.is_some()
+        && let Err(change) = file_stamp::check(&file.stamp, Path::new(path), &opened)
+    {
+        local.check_digest(&opened, change)?;
+    }
     Ok(Arc::new(local))
 }
 
@@ -84,8 +90,10 @@ struct LocalFile {
     path: String,
     size: u64,
     modified_ns: i64,
-    /// Its stamp at the last check, if it was listed with one.
-    stamp: Option<Mutex<FileStamp>>,
+    inode: u64,
+    /// Its change time at the last check, if it was listed with a stamp.
+    changed_ns: Option<Mutex<i64>>,
+    digest: u64,
 }
 
 fn check_content(now: &Metadata, size: u64, listed_modified_ns: i64) -> Result<(), Change> {
@@ -94,27 +102,57 @@ fn check_content(now: &Metadata, size: u64, listed_modified_ns: i64) -> Result<(
 }
 
 impl LocalFile {
-    fn check_unchanged(&self) -> Result<(), TaskError> {
-        let mut stamp = self.stamp.as_ref().map(Mutex::lock);
+    fn failure(&self, change: Change) -> TaskError {
+        TaskError::UnsuitableWorker(change.of(&self.path))
+    }
+
+    /// Returns the change time at which the file has the listed bytes.
+    fn check_unchanged(&self) -> Result<Option<i64>, TaskError> {
+        let mut last = self.changed_ns.as_ref().map(Mutex::lock);
         for file in [&self.direct, &self.cached] {
             let now = file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
-            let changed = |change: Change| TaskError::UnsuitableWorker(change.of(&self.path));
-            check_content(&now, self.size, self.modified_ns).map_err(changed)?;
-            if let Some(stamp) = &mut stamp {
-                file_stamp::check_open(stamp, &now).map_err(changed)?;
+            check_content(&now, self.size, self.modified_ns).map_err(|change| self.failure(change))?;
+            if let Some(last) = last.as_deref_mut().filter(|last| **last != changed_ns(&now)) {
+                if now.nlink() == 0 || now.ino() != self.inode {
+                    return Err(self.failure(Change::Replaced));
+                }
+                self.check_digest(&now, Change::Touched)?;
+                *last = changed_ns(&now);
             }
         }
+        Ok(last.as_deref().copied())
+    }
+
+    /// Fails with `change` unless the file is known to have the bytes that the client read.
+    fn check_digest(&self, now: &Metadata, change: Change) -> Result<(), TaskError> {
+        /// The last version that was hashed, so that a large file is not read again for each of its splits.
+        static VERIFIED: Mutex<Option<(u64, u64, i64, u64)>> = Mutex::new(None);
+        let version = Some((now.dev(), now.ino(), changed_ns(now), self.digest));
+        if *VERIFIED.lock() == version {
+            return Ok(());
+        }
+        let read = |bytes, buffer: &mut [u8]| self.direct.read(bytes, buffer);
+        if self.digest == 0 || file_stamp::digest(self.size, read).ok() != Some(self.digest) {
+            return Err(self.failure(change));
+        }
+        *VERIFIED.lock() = version;
         Ok(())
     }
 }
 
 impl ReadAt for LocalFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        const MAX_READS: usize = 4;
         let file = if self.cached.is_cached(&bytes) { &self.cached } else { &self.direct };
-        let read = file.read(bytes, buffer);
-        // The check follows each read, because a file may be rewritten in place while it is open.
-        self.check_unchanged()?;
-        read.map_err(|error| unreadable(&self.path, &error))
+        // A file may be rewritten in place while it is open, so a read counts only between two equal change times.
+        for _ in 0..MAX_READS {
+            let before = self.changed_ns.as_ref().map(|time| *time.lock());
+            let read = file.read(bytes.clone(), buffer);
+            if self.check_unchanged()? == before {
+                return read.map_err(|error| unreadable(&self.path, &error));
+            }
+        }
+        Err(self.failure(Change::Touched))
     }
 
     fn is_cached(&self, bytes: &Range<u64>) -> bool {

@@ -147,6 +147,8 @@ pub struct JobRequest {
     pub overrides: PlanOverrides,
     /// Whether even a tiny statement must be a job.
     pub needs_job: bool,
+    /// Whether the input files get [digests](tidewater_types::FileStamp::digest), since the statement may be unable to restart.
+    pub needs_digests: bool,
 }
 
 #[derive(Serialize, Deserialize)]

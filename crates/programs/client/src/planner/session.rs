@@ -349,7 +349,11 @@ impl PlannerSession {
     fn plan_next_job(&self, request: &JobRequest) -> Result<PlannedJob, Failure> {
         let mut request = request.clone();
         self.change.iter().for_each(|change| change.adjust(&mut request));
-        self.plan_job(&self.scanned_tables(self.next_plan()), &request)
+        let mut tables = self.scanned_tables(self.next_plan());
+        if request.needs_digests {
+            tidewater_datasource::add_digests(&mut tables, &*self.opener())?;
+        }
+        self.plan_job(&tables, &request)
     }
 
     fn plan_job(&self, tables: &[InputTable], request: &JobRequest) -> Result<PlannedJob, Failure> {

@@ -92,6 +92,7 @@ pub fn request(original: &JobRequest, memory: ByteCount) -> JobRequest {
         destination: original.destination.clone(),
         overrides: PlanOverrides { split_size: Some(MAX_FILE_SIZE), ..PlanOverrides::default() },
         needs_job: false,
+        needs_digests: false,
     }
 }
 

@@ -11,6 +11,7 @@ pub struct PlanningTarget {
     pub workers: Vec<Member>,
     pub io_limits: IoLimits,
     pub is_encrypted: bool,
+    pub knows_digests: bool,
     /// The catalog's version when the workers were listed.
     pub as_of: CatalogVersion,
 }
@@ -31,6 +32,7 @@ impl PlanningTarget {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let is_encrypted = client.leader.dialer.credentials().is_some_and(|it| it.encrypts());
-        Ok(Self { workers, io_limits, is_encrypted, as_of: cluster.as_of })
+        let knows_digests = cluster.cluster_version >= tidewater_types::format::FormatVersion(13);
+        Ok(Self { workers, io_limits, is_encrypted, knows_digests, as_of: cluster.as_of })
     }
 }

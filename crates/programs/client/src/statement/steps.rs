@@ -220,7 +220,7 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget { workers, io_limits, is_encrypted, .. } = target;
+        let PlanningTarget { workers, io_limits, is_encrypted, knows_digests, .. } = target;
         Ok(JobRequest {
             workers,
             io_limits,
@@ -228,6 +228,7 @@ impl CheckedQuery {
             destination: self.destination(options),
             overrides: options.overrides,
             needs_job: self.needs_job || options.overrides.input_size.is_some(),
+            needs_digests: knows_digests && (self.identity.repeatable || self.needs_job),
         })
     }
 

@@ -1,0 +1,17 @@
+# A `chmod` of the input failed a request for good
+
+Bug 797, found by an independent model tester of the known issues.
+
+**How it showed.** The job failed, and so did each retry with its request id.
+
+**Cause.** A new change time fails a job, and a request id keeps that outcome.
+
+**Fix.** In part. If the job reads at most 1 GiB in 10,000 local files, the client hashes them, and a worker accepts a touched file that has the same bytes.
+
+A larger job still fails, as does any before `cluster finalize`. Since [bug 789](cp-p-with-another-mode.md) it also does after a new mode or link.
+
+**Test.** `a_chmod_that_changes_nothing_does_not_spend_a_request_id` in `tools/reproductions/files.py`. `a_large_job_with_a_request_id_survives_a_new_mode_of_its_input` in `crates/programs/cli/tests/input/cases/files.py` is expected to fail.
+
+**Cost.** The client reads up to 1 GiB before such a job. A stamp has 8 more bytes, from format 13 on.
+
+**What was rejected.** Restarting under an id that is derived from the first. The catalog forgets a failed id sooner than a save, so a late retry would run again. What is left to try is to let the catalog free the id, which everything that is keyed by a job must then tolerate.
