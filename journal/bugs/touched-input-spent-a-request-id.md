@@ -10,7 +10,7 @@ Bug 797, found by an independent model tester of the known issues.
 
 A larger job still fails, as does any before `cluster finalize`. Since [bug 789](cp-p-with-another-mode.md) it also does after a new mode or link.
 
-**Test.** `a_chmod_that_changes_nothing_does_not_spend_a_request_id` in `tools/reproductions/files.py`. `a_large_job_with_a_request_id_survives_a_new_mode_of_its_input` in `crates/programs/cli/tests/input/cases/files.py` is expected to fail.
+**Test.** `a_chmod_that_changes_nothing_does_not_spend_a_request_id` in `tools/reproductions/files.py`. The next case there is expected to fail.
 
 **Cost.** The client reads up to 1 GiB before such a job. A stamp has 8 more bytes, from format 13 on.
 

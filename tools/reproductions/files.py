@@ -508,17 +508,11 @@ def lists_in_sparks_legacy_format_are_read_as_written(folder):
     expect(got in ([2, 1], [REFUSED, 1]), f"expected 2 elements that are not NULL, and 1 row of maps, got {got}")
 
 
-@open_bug
+@case
 def a_job_does_not_mix_two_versions_of_a_file_that_cp_p_overwrites(folder):
     """A job reads one version of a file that is overwritten in place with the same size and time, and another mode.
 
     Bug: 789
-    Class: WRONG
-    Promise: 12.4 ("A job never mixes two versions of a file"). 1.1 assumes it away.
-    Takes: `cp -p` of a file of the same size and modification time, and of another mode, over an input of a running job.
-    Cause: confirmed. `has_new_attributes` (crates/data/datasource/src/file_stamp.rs) takes any new mode as the whole reason for a new ctime.
-    Fix: excuse nothing. Restart the statement, also one with a request id, since its failed job has published nothing. Or let each task
-        report a digest of the bytes that it read, and read the finished splits of a touched file again before the job succeeds.
     """
     with local_cluster(folder, workers=1) as cluster:
         def total(name, mode):
@@ -553,17 +547,11 @@ def a_file_that_databricks_has_removed_is_not_read(folder):
     expect(found in (["1"], REFUSED), f"expected the sum 1 or a refusal, got {found}")
 
 
-@open_bug
+@case
 def a_uuid_inside_a_struct_is_written_as_a_uuid(folder):
     """An export of `SELECT *` keeps the Parquet type of a struct's field, as it keeps that of a column.
 
     Bug: 791
-    Class: PROMISE
-    Promise: 11.24. Nested JSON and durations lose their types too, and a duration's unit is then gone.
-    Takes: plain use
-    Cause: confirmed. `StoredAs` (parquet/src/stored_as.rs) is kept in the metadata of a top-level field only, and
-        `tidewater_nested::canonical` drops that of the others.
-    Fix: keep the stored type of every leaf by its path.
     """
 
     duckdb.sql(f"COPY (SELECT uuid() AS id, {{'id': uuid()}} AS sender) TO '{folder}/t.parquet'")
@@ -573,17 +561,11 @@ def a_uuid_inside_a_struct_is_written_as_a_uuid(folder):
     expect(field == "UUID", f"expected the field to be a UUID, got {field}")
 
 
-@open_bug
+@case
 def what_table_get_writes_is_one_dataset_to_arrow(folder):
     """pyarrow, and so pandas, can read the folder of a table that was put from a file with a category, and then grew.
 
     Bug: 792
-    Class: PROMISE
-    Promise: 2.7, and getting-started.md: `table get` exports a table as Parquet. Polars also refuses a named time zone so.
-    Takes: plain use
-    Cause: confirmed. `have_same_written_types` (datasource/src/read_files.rs) ignores the Arrow schema in a footer. So the
-        uploaded file, with its dictionary of 8 bits, is copied out beside files that have plain strings.
-    Fix: compare the recorded schemas too, or rewrite whenever uploaded files are mixed with others.
     """
     def rows_read_back(name, depots, cluster):
         ok(tidewater("table", "put", name, parquet(folder / f"{name}.parquet", depot=depots), *cluster))
@@ -600,17 +582,11 @@ def what_table_get_writes_is_one_dataset_to_arrow(folder):
     expect(got == 301, f"expected 301 rows, got: {got}")
 
 
-@open_bug
+@case
 def a_parquet_column_of_only_nulls_is_not_exported_as_an_integer(folder):
     """A night on which pandas wrote only None in a column does not keep the next night's text out of the folder.
 
     Bug: 793
-    Class: REFUSAL
-    Promise: 11.24, 11.11
-    Takes: plain use. A new Delta table, `--add-columns` and `table put` also make such a column an INT, in which a later INSERT
-        stores 2.75 as 2. In the other order, the night of only None is refused.
-    Cause: confirmed. crates/data/datasource/src/schema.rs:27 turns Parquet's null type into Int32, and the export stores that.
-    Fix: keep the null type. Write it to Parquet, convert it to a destination's type, and ask for a cast where a new column needs a type.
     """
     import pyarrow.parquet
 
@@ -624,17 +600,11 @@ def a_parquet_column_of_only_nulls_is_not_exported_as_an_integer(folder):
     expect(first.returncode == 2 or second.returncode == 0, f"expected exit 0, and got exit {second.returncode}: {last_line(second)}")
 
 
-@open_bug
+@case
 def a_table_with_only_empty_lists_can_be_changed(folder):
     """An UPDATE works on a table from `table put` in which a column has only empty lists, as pandas and pyarrow write them.
 
     Bug: 794
-    Class: REFUSAL
-    Promise: 7.1
-    Takes: plain use.
-    Cause: suspected. `without_null_types` (crates/data/datasource) leaves a nested null type in the stored schema. A query sees it as
-        INT, and cannot cast that back.
-    Fix: replace the null type at every depth when a table is stored or opened.
     """
     with database(folder) as db:
         def update(tags):
@@ -647,17 +617,11 @@ def a_table_with_only_empty_lists_can_be_changed(folder):
         expect(db.rows("SELECT id FROM t") == ["2"], f"expected the id 2; got {said(done)}")
 
 
-@open_bug
+@case
 def a_table_that_was_put_with_only_empty_lists_can_be_changed(folder):
     """A row can be deleted from a table whose file, as pandas and Polars write it, has a column of only empty lists.
 
     Bug: 794
-    Class: REFUSAL
-    Promise: 7.1, 14.2. Every INSERT, UPDATE and MERGE is refused too, although DESCRIBE shows ARRAY<INT>.
-    Takes: plain use
-    Cause: confirmed. `without_null_types` (datasource/src/schema.rs) replaces the null type only at the top level, so the
-        table is stored with a type to which nothing can be cast.
-    Fix: replace it in every leaf, also for tables that are already stored.
     """
     def delete(name, tags, cluster):
         ok(tidewater("table", "put", name, parquet(folder / f"{name}.parquet", id=[1, 2], tags=tags), *cluster))
@@ -685,17 +649,11 @@ def a_json_object_can_be_read_as_a_map(folder):
     expect(got == wanted, f"expected {wanted}, got {got}")
 
 
-@open_bug
+@case
 def a_wide_struct_can_be_put(folder):
     """`table put` stores 200 integers as the fields of one struct, as it stores them as columns.
 
     Bug: 796
-    Class: REFUSAL
-    Promise: 13.18. The message says to give the workers more memory, which changes nothing.
-    Takes: plain use
-    Cause: confirmed. `Uploader::check` (client/src/upload.rs) gives the reader memory for each top-level column, but it needs
-        some for each leaf. snapshot.rs and output/dispatch.rs seem to count alike.
-    Fix: count leaves wherever memory is given by the column.
     """
     draw = random.Random(1)
     numbers = pa.array([draw.getrandbits(60) for _ in range(12_000)])
@@ -708,16 +666,11 @@ def a_wide_struct_can_be_put(folder):
     expect(done.returncode == 0, f"expected exit code 0, got {done.returncode}: {done.stderr.strip()[-190:]}")
 
 
-@open_bug
+@case
 def a_chmod_that_changes_nothing_does_not_spend_a_request_id(folder):
     """A request whose input gets a `chmod` to the mode that it has succeeds, at the latest when it is repeated.
 
     Bug: 797
-    Class: REFUSAL
-    Promise: docs/guide/input.md ("`chmod` and `cp -al` may run beside a job"), against 12.5 (contradiction C8)
-    Takes: plain use: a periodic `chmod -R` beside a job with a request id.
-    Cause: confirmed. `check` (crates/data/datasource/src/file_stamp.rs) fails the job, and a request id keeps a failed job.
-    Fix: let a job that failed for a touched file give up its request id, as one that lost a race does, and restart the statement.
     """
     with local_cluster(folder, workers=1) as cluster:
         def total(name, mode):
@@ -729,6 +682,99 @@ def a_chmod_that_changes_nothing_does_not_spend_a_request_id(folder):
         assert total("other", 0o664) == str(SLOW_ROWS)
         found = total("same", 0o644)
         expect(found == str(SLOW_ROWS), f"expected the retry to give {SLOW_ROWS}, got {found}")
+
+
+@open_bug
+def a_chmod_of_a_large_input_does_not_spend_a_request_id(folder):
+    """A statement with a request id succeeds beside `chmod`, although it has too many files for digests.
+
+    Bug: 797
+    Class: REFUSAL
+    Promise: 12.5
+    Takes: `chmod` or `cp -al` beside a job of over 1 GiB or 10,000 local files.
+    Cause: only a file's bytes tell `chmod` from `cp -p`, and a request id keeps the outcome of its failed job.
+    Fix: let such a job give up its id. See journal/bugs/touched-input-spent-a-request-id.md.
+    """
+    (folder / "t").mkdir()
+    path = slow_input(folder / "t/slow.csv", 1)
+    header = path.read_text().partition("\n")[0]
+    for number in range(10_000):
+        (folder / f"t/a{number}.csv").write_text(header + "\n")
+    with local_cluster(folder, workers=1) as cluster:
+        done = beside_slow_job(cluster, folder / "t", lambda: path.chmod(0o664), "--request-id", "night")
+    expect(done.returncode == 0, f"expected exit 0, got {services.said(done)}")
+
+
+@case
+def the_parts_of_nested_columns_keep_their_parquet_types(folder):
+    """An export, a saved table and its backup keep the types inside arrays and maps, and an INSERT is checked against them.
+
+    Bug: 791
+    """
+    def column(values):
+        return pa.ListArray.from_arrays([0, 1], values)
+
+    source = parquet(folder / "t.parquet", n=[1], doc=column(pa.array(["{}"], pa.json_())), wait=column(pa.array([90], pa.duration("ms"))),
+                     half=column(pa.array([1.5], pa.float32()).cast(pa.float16())), at=column(pa.array([5], pa.time32("ms"))),
+                     ids=pa.MapArray.from_arrays([0, 1], ["a"], pa.array([bytes(16)], pa.uuid())))
+
+    def types(path):
+        return [getattr(kind, "item_type", None) or kind.value_type for kind in pq.read_table(path).schema.types[1:]]
+
+    with local_cluster(folder) as cluster:
+        ok(tidewater("run", f"SELECT * FROM '{source}'", "--output", folder / "out", *cluster))
+        ok(tidewater("run", f"SELECT * FROM '{source}'", "--save", "t", "--request-id", "a", *cluster))
+        ok(tidewater("run", "INSERT INTO t SELECT * FROM t", *cluster))
+        ok(tidewater("run", "UPDATE t SET n = 2", *cluster))
+        ok(tidewater("table", "get", "t", folder / "backup", *cluster))
+        for copy in "out", "backup":
+            expect(types(folder / copy) == types(source), f"{copy} has {types(folder / copy)}")
+            assert value("SELECT max(array_max(wait)) FROM t", t=folder / copy) == 90
+        for name, bad in ("doc", "'{'"), ("half", "1.0001"), ("at", "TIME '10:00:00.0001'"):
+            done = tidewater("run", f'INSERT INTO t ("{name}") VALUES ([{bad}])', *cluster)
+            expect("rounded" in done.stderr or "valid JSON" in done.stderr, f"{bad} in {name}: {done}")
+
+
+@case
+def a_nested_duration_survives_a_small_save_and_a_restore(folder):
+    """A duration in a struct or an array is still one after a small CREATE TABLE AS, and after `table get` and `table put`.
+
+    Bug: 960
+    """
+    nights = "DATE '2027-01-03' - DATE '2027-01-01'"
+    with local_cluster(folder) as cluster:
+        ok(tidewater("run", f"CREATE TABLE small AS SELECT struct({nights} AS nights) AS stay, [{nights}] AS stays", *cluster))
+        ok(tidewater("run", "INSERT INTO small SELECT * FROM small", "--request-id", "a", *cluster))
+        ok(tidewater("table", "get", "small", folder / "backup", *cluster))
+        ok(tidewater("table", "put", "restored", folder / "backup", *cluster))
+        for name in "small", "restored":
+            got = services.rows(f"SELECT DISTINCT stay.nights, array_max(stays) FROM {name}", *cluster)
+            expect(got == ["PT172800S,PT172800S"], f"{name} has {got}")
+
+
+@case
+def a_column_without_values_fits_any_destination(folder):
+    """Nights with and without values go to one folder in any order, and to a Delta table. A saved table of one takes inserts.
+
+    Bug: 793
+    """
+    empty, full = {"note": [None], "tags": [[]], "to": [None]}, {"note": ["wet"], "tags": [["a"]], "to": [{"day": datetime.date.min}]}
+    with local_cluster(folder) as cluster:
+        def write(day, columns, *flags):
+            done = tidewater("run", f"SELECT * FROM '{parquet(folder / 'day.parquet', day=[day], id=[1], **columns)}'", *flags, *cluster)
+            expect(done.returncode == 0, f"day {day} with {flags}: {done.stderr}")
+
+        for name in "tiny", "job":
+            for day, columns in enumerate([empty, empty, full, empty]):
+                write(day, columns, "--output", folder / name, *BY_DAY, *(["--request-id", day] if name == "job" else []))
+            got = records("SELECT count(*) AS n, max(note) AS note, max(array_max(tags)) AS tag FROM t", t=folder / name)
+            expect(got == [{"n": 4, "note": "wet", "tag": "a"}], f"the folder has {got}")
+        for day, columns in enumerate([full, empty]):
+            write(day, columns, "--output", folder / "delta", "--output-format", "delta", *BY_DAY)
+        write(0, empty, "--save", "t", "--request-id", "save")
+        ok(tidewater("run", "INSERT INTO t (note, tags) VALUES (5, [6])", *cluster))
+        ok(tidewater("run", "INSERT INTO t SELECT * FROM t", "--request-id", "insert", *cluster))
+        assert value("SELECT sum(note) FROM t", *cluster) == 10
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import case, expect, local_cluster, main, ok, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 REFUSED = "refused"
 
@@ -215,6 +215,86 @@ def margins_and_underlines_are_not_rows(folder):
     expect(got[1] in (["2"], REFUSED), f"expected 2 rows or a refusal, got {got[1]}")
     assert rows("SELECT sum(n) FROM t WHERE depot <> 'All'", text(folder, "t.csv", margins, "#totals=keep")) == ["3"]
     assert rows("SELECT sum(n) FROM t", text(folder, "t.csv", dashes, "#skip=2&columns=depot,n")) == ["3"]
+
+
+@case
+def a_doubtful_value_after_the_sample_fails_as_it_does_in_it(folder):
+    """The last row of a large file is not read in a way that its first rows would not have been.
+
+    Bug: 957
+    """
+    for usual, late, options, sql, advice, count in [
+        ("950", "1.200", "#types=v:DOUBLE", "min(v)", "decimal=", 1_500_000),
+        ("2027-01-31 16:00:00+01:00", "2027-01-31 16:00-20:00", "", "max(v)", "period", 400_000),
+        ("2027-01-31", "6.1.7601", "", "max(v)", "unlikely year", 700_000),
+        ("2027-01-31", "28.02.2027", "", "max(left(v, 2))", "as text", 700_000),
+        ("1.1", "1.10", "", "count(DISTINCT v)", "types=", 60_000),
+        ("pending", "9\n1;100", "", "min(v)", "null=pending", 60_000),
+    ]:
+        plain, doubtful = (
+            tidewater("run", f"SELECT {sql} FROM t", "--workers", 1, text(folder, "t.csv", "n;v\n" + f"1;{usual}\n" * count + f"1;{last}\n", options))
+            for last in (usual, late))
+        ok(plain)
+        expect(doubtful.returncode in (1, 2) and advice in doubtful.stderr, f"with {late} after {usual}: {doubtful}")
+
+
+@open_bug
+def a_late_version_in_a_large_file_is_not_another(folder):
+    """The version 1.10 is kept apart from 1.1, or refused, although it first comes after the sample of a file of over 8 MiB.
+
+    Bug: 957
+    Class: WRONG
+    Promise: 12.13
+    Takes: a column of versions without `types`.
+    Cause: only inference compares the spellings of fractions (datasource/src/text/spellings.rs).
+    Fix: put a column's few fractions into the plan.
+    """
+    t = text(folder, "t.csv", "n,v\n" + "1,1.1\n" * 1_500_000 + "1,1.10\n")
+    got = rows("SELECT count(DISTINCT v) FROM t", t, "--workers", 1)
+    expect(got != ["1"], "two versions count as one")
+
+
+@case
+def text_functions_see_standard_values_as_they_are_written(folder):
+    """LIKE, `split_part` and `length` get the file's `1.10`, `TRUE` and `2027-01-31T10:00:00`, or are refused.
+
+    Bug: 958
+    """
+    t = text(folder, "t.csv", "v,iso,plain,b\n1.10,2027-01-31T10:00:00,2027-01-31 10:00:00,TRUE\n")
+    for sql, wanted in [
+        ("SELECT split_part(v, '.', 2), length(v), iso LIKE '%T10%', b LIKE 'T%' FROM t", ["10,4,true,true"]),
+        ("SELECT hour(strptime(iso, '%Y-%m-%dT%H:%M:%S')) FROM t", ["10"]),
+        ("SELECT hour(iso) FROM t WHERE iso LIKE '%T10%'", REFUSED),
+        ("SELECT hour(plain), CAST(v AS VARCHAR) FROM t WHERE plain LIKE '% 10%'", ["10,1.1"]),
+    ]:
+        got = rows(sql, t)
+        expect(got == wanted, f"{sql} gave {got}, and should give {wanted}")
+
+
+@case
+def long_ids_inside_arrays_match_only_themselves(folder):
+    """An array or a struct of 22-digit numbers does not equal one that has a neighbouring id as text.
+
+    Bug: 959
+    """
+    t = table(folder, "t", id=[Decimal(9400111899223344556607)], s=["9400111899223344556608"], small=pa.array([7], pa.decimal128(22)))
+    assert rows("SELECT [small] = ['7'] FROM t", t) == ["true"]
+    for test in "[id] = [s]", "{'a': 1, 'b': id} = {'a': 1, 'b': s}":
+        got = rows(f"SELECT {test} AS same FROM t", t)
+        expect(got == ["false"] or "different ids" in got, f"{test} gave {got}")
+
+
+@case
+def a_filter_may_leave_out_the_null_marker(folder):
+    """`kg <> 'NA'` works on a CSV column of numbers with `NA`, which stays a column of numbers.
+
+    Bug: 892
+    """
+    t = text(folder, "t.csv", "depot,kg\na,9.5\nb,NA\nc,100\nd,1\n")
+    for test in "kg <> 'NA' AND kg > 1.5", "kg > 1.5 AND 'NA' != kg", "kg NOT IN ('NA', 1)", "nullif(kg, 'NA') > 1.5":
+        got = rows(f"SELECT depot FROM t WHERE {test} ORDER BY kg", t)
+        expect(got == ["a", "c"], f"{test} gave {got}")
+    expect("IS NULL" in tidewater("run", "SELECT * FROM t WHERE kg = 'NA'", t).stderr, "the refusal gives no advice")
 
 
 if __name__ == "__main__":

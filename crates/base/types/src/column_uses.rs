@@ -10,6 +10,8 @@ pub enum ColumnUse {
     Cast,
     /// It is given to a function that takes text apart, such as `replace` or `strptime`.
     Parsed,
+    /// Its characters are searched, cut or counted, as by LIKE or `substr`.
+    Inspected,
     /// It is compared with a string such as `'0123'`, which a BIGINT would not keep.
     ComparedWithCode,
     /// It is an operand of arithmetic, a sum or an average.

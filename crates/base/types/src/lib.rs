@@ -63,7 +63,8 @@ pub use plan::{
 pub use priority::Priority;
 pub use quorum::QuorumRisk;
 pub use read_options::{
-    AllowedColumns, ColumnMapping, CsvOptions, Notation, ReadOptions, RowPolicy, ValueOptions,
+    AllowedColumns, Assumption, ColumnMapping, CsvOptions, NULL_MARKERS, Notation, ReadOptions, RowPolicy,
+    ValueOptions,
 };
 pub use report::{
     CoverageReport, ExchangeCoverageReport, ExcludedWorkerReport, HotKey, InputReport, JobMetadata,

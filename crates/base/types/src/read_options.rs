@@ -88,7 +88,22 @@ pub struct ValueOptions {
     pub time_zone: Option<String>,
     /// The columns whose notation is not the standard one.
     pub notations: Vec<(String, Notation)>,
+    /// What the sample showed of some columns, and the answer depends on. A scan fails at a value that contradicts it.
+    #[serde(with = "OptionalSince::<13>")]
+    pub assumptions: Vec<(String, Assumption)>,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Assumption {
+    /// It has no number like `1.200`, whose meaning nothing in the table settles.
+    NoAmbiguousPoint,
+    /// No value has to be rewritten, as `31.01.2027` has. The statement uses it as text.
+    NotRewritten,
+}
+
+/// What programs write for a missing value. Among numbers, dates or booleans, it can be nothing else.
+pub const NULL_MARKERS: [&str; 10] =
+    ["NULL", "null", "NA", "N/A", "n/a", "#N/A", "<NA>", "NaT", "None", "\\N"];
 
 /// How a column writes its numbers or its dates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

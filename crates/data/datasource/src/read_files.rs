@@ -111,7 +111,13 @@ pub fn have_same_written_types(files: &[InputFile], open: &dyn FileOpener) -> Re
     let types = |file: &InputFile, (pool, budget): &mut (ReadPool, ScanMemory)| {
         let footer = Footer::read(&mut OpenFile::new(file, open, pool)?, budget);
         let footer = footer.map_err(|error| error.in_file(&file.name()))?;
-        Ok::<_, TaskError>(Vec::from_iter(footer.columns.iter().map(|it| (it.written.clone(), it.stored_as))))
+        let columns = footer.columns.clone();
+        let columns = columns.iter().filter(|it| !it.is_field);
+        let written = Vec::from_iter(columns.clone().map(|it| it.written.clone()));
+        let stored_as = Vec::from_iter(columns.flat_map(|it| it.leaves()).map(|it| it.stored_as));
+        let (_, annotations) =
+            footer.into_column_types(budget).map_err(|error| error.in_file(&file.name()))?;
+        Ok::<_, TaskError>((annotations.arrow_types.unwrap_or_else(|| written.clone()), written, stored_as))
     };
     let expected = types(first, &mut state())?;
     let agree = parallel_map_with(others, state, |file, state| types(file, state).map(|it| it == expected))?;

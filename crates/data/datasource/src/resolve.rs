@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
-use tidewater_parquet::parts::{inner_parts, is_within, replace_parts};
+use tidewater_parquet::parts::{inner_parts, is_within, parts, replace_parts};
 use tidewater_parquet::{Annotations, Footer, StoredAs, ambiguous_name, digits_of};
 use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
@@ -387,28 +387,28 @@ fn merge_footers(
     Ok(inferred)
 }
 
-/// For each name in lower case, how all the files that have values for it store them.
+/// For each leaf's path in lower case, how all the files that have values for it store them.
 #[derive(Default)]
 struct StoredTypes(HashMap<String, Option<StoredAs>>);
 
 impl StoredTypes {
     fn add(&mut self, columns: &FooterColumns) {
-        for ((name, _), &own) in
-            columns.types.iter().zip(&columns.stored_as).filter(|(it, _)| !it.1.is_null())
-        {
+        for &(ref name, own) in &columns.stored_as {
             let common = self.0.entry(name.to_lowercase()).or_insert(own);
             common.take_if(|common| Some(*common) != own);
         }
     }
 
     fn mark(&self, field: Field) -> Field {
-        let stored_as = self.0.get(&field.name().to_lowercase()).copied().flatten();
-        StoredAs::mark(field, stored_as)
+        StoredAs::mark_leaves(&field, |path| {
+            *self.0.get(&format!("{}{path}", field.name()).to_lowercase())?
+        })
     }
 }
 
 struct FooterColumns {
-    stored_as: Vec<Option<StoredAs>>,
+    /// By the path of each leaf that has a type.
+    stored_as: Vec<(String, Option<StoredAs>)>,
     types: Vec<(String, DataType)>,
     /// For each column, whether it is a field of a struct.
     is_field: Vec<bool>,
@@ -456,12 +456,16 @@ fn footer_columns(
         let message = format!("it has two columns named \"{}\": rename one of them", repeated.name);
         return Err(ScanError::WrongFormat(message));
     }
-    let mut stored_as = Vec::from_iter(footer.columns.iter().map(|column| column.stored_as));
+    let leaves = footer.columns.iter().filter(|column| !column.is_field).flat_map(|column| column.leaves());
+    let mut stored_as =
+        Vec::from_iter(leaves.filter(|it| !it.logical.is_null()).map(|it| (it.name.clone(), it.stored_as)));
     let is_field = footer.columns.iter().map(|column| column.is_field).collect();
     let (mut types, annotations) = footer.into_column_types(budget)?;
     for (name, unit) in &annotations.durations {
-        if let Some(at) = types.iter().position(|it| it.0 == *name && it.1 == DataType::Int64) {
-            stored_as[at] = Some(StoredAs::Duration(*unit));
+        let mut around = types.iter().filter(|it| is_within(name, &it.0)).flat_map(|it| parts(&it.0, &it.1));
+        let is_number = around.any(|it| it.0 == *name && *it.1 == DataType::Int64);
+        if let Some(leaf) = stored_as.iter_mut().find(|it| is_number && it.0 == *name) {
+            leaf.1 = Some(StoredAs::Duration(*unit));
         }
     }
     if !disputed.is_empty() {

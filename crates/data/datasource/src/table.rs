@@ -8,10 +8,11 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use tidewater_fileio::{FileOpener, PruningFn};
 use tidewater_nested::{canonical, is_field, top_level};
+use tidewater_parquet::StoredAs;
 use tidewater_parquet::parts::{inner_parts, is_within};
 use tidewater_types::{
-    ByteCount, CharColumn, ColumnUses, Failure, InputFile, InputFormat, JobInput, PartitionColumns,
-    ReadOptions,
+    Assumption, ByteCount, CharColumn, ColumnUse, ColumnUses, Failure, InputFile, InputFormat, JobInput,
+    PartitionColumns, ReadOptions,
 };
 
 use crate::read_files::{find_in_footers, read_all};
@@ -101,8 +102,14 @@ pub fn is_utc(zone: &str) -> bool {
 
 impl InputTable {
     pub fn new(format: InputFormat, files: Vec<InputFile>, schema: SchemaRef) -> Self {
-        let canonical =
-            |field: &FieldRef| field.as_ref().clone().with_data_type(canonical(field.data_type()));
+        let canonical = |field: &FieldRef| {
+            if !field.data_type().is_nested() {
+                return field.as_ref().clone();
+            }
+            let mut leaves = StoredAs::of_leaves(field).into_iter();
+            StoredAs::mark_leaves(field, |_| leaves.next()?.1.filter(|it| *it != StoredAs::Null))
+                .with_data_type(canonical(field.data_type()))
+        };
         let fields = Vec::from_iter(schema.fields().iter().map(canonical));
         let schema = Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()));
         Self {
@@ -181,6 +188,12 @@ impl InputTable {
     /// Drops the doubts about columns that do not matter for these uses.
     pub fn settle_doubts(&mut self, uses: &ColumnUses) {
         Arc::make_mut(&mut self.checks).text.settle(uses);
+        for field in self.schema.fields().iter().filter(|_| self.format != InputFormat::Parquet) {
+            let name = field.name();
+            if uses.of(name).contains(&ColumnUse::Printed) && !self.options.stated_columns.contains(name) {
+                self.options.values.assumptions.push((name.clone(), Assumption::NotRewritten));
+            }
+        }
     }
 
     /// Fails if the names of the columns may be a row of a CSV file.

@@ -135,6 +135,8 @@ fn cast_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef, String> {
         return Err("it has a NULL, and the table's column is NOT NULL or has a field that is".into());
     } else if column.data_type() == field.data_type() {
         return Ok(column.clone());
+    } else if column.logical_null_count() == column.len() {
+        return Ok(arrow::array::new_null_array(field.data_type(), column.len()));
     } else if column.data_type().is_nested() {
         let leaf = |values: &ArrayRef, to: &DataType| match values.data_type().is_nested() {
             true => Err(ArrowError::CastError("it has another shape".into())),

@@ -99,6 +99,16 @@ pub fn fields_of(structs: &StructArray) -> Result<Vec<ArrayRef>> {
     structs.columns().iter().map(|field| nullif(field, &is_missing)).collect()
 }
 
+/// The values of each leaf, in order. Those of a slice of lists may include values of the rows around it.
+pub fn leaf_arrays(array: &ArrayRef) -> Vec<ArrayRef> {
+    match array.data_type() {
+        DataType::List(_) => leaf_arrays(array.as_list::<i32>().values()),
+        DataType::Map(..) => array.as_map().entries().columns().iter().flat_map(leaf_arrays).collect(),
+        DataType::Struct(_) => array.as_struct().columns().iter().flat_map(leaf_arrays).collect(),
+        _ => vec![array.clone()],
+    }
+}
+
 /// Converts an array to a type of the same shape. `leaf` converts each leaf whose type differs. Fields match by position.
 pub fn convert(
     array: &ArrayRef,

@@ -13,7 +13,7 @@ mod packing;
 mod sizes;
 mod types;
 
-pub use arrays::{Lists, convert, fields_of, with_canonical_floats};
+pub use arrays::{Lists, convert, fields_of, leaf_arrays, with_canonical_floats};
 pub use packing::{pack, unpack};
 pub use sizes::{bytes_of, row_offsets};
 pub use types::{

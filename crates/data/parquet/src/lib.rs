@@ -14,6 +14,7 @@
 
 pub mod parts;
 mod reader;
+mod statistics_checksum;
 mod stored_as;
 mod types;
 mod widening;

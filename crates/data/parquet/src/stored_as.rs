@@ -1,6 +1,7 @@
 //! The Parquet types that a query sees as plainer ones, such as a UUID as BINARY.
 //!
 //! A field's metadata remembers the original type, so that a column which is only passed on is written as it was read.
+//! A query drops the metadata inside a nested type, so such a column has an entry for each leaf, under that leaf's path.
 
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use parquet::errors::Result;
 use parquet::schema::types::{BasicTypeInfo, Type, TypePtr};
 
 use crate::digits_of;
+use crate::parts::child_paths;
 
 const KEY: &str = "tidewater.stored_as";
 const UUID_BYTES: i32 = 16;
@@ -27,6 +29,8 @@ pub enum StoredAs {
     /// A duration that a query sees as a number of its units.
     Duration(TimeUnit),
     TimeMillis,
+    /// The type of a column without values, which a result has as INT.
+    Null,
 }
 
 impl StoredAs {
@@ -44,12 +48,15 @@ impl StoredAs {
 
     /// A field that has been given another type since has none.
     pub fn of(field: &Field) -> Option<Self> {
-        if *field.data_type() == Self::TimeMillis.array_type() {
-            return Some(Self::TimeMillis);
+        if let Some(own) =
+            [Self::TimeMillis, Self::Null].into_iter().find(|it| *field.data_type() == it.array_type())
+        {
+            return Some(own);
         }
         let name = field.metadata().get(KEY)?;
         let length = name.strip_prefix("BINARY(").and_then(|rest| rest.strip_suffix(')')?.parse().ok());
-        let named = [Self::Uuid, Self::Json, Self::Bson, Self::Enum, Self::HalfFloat, Self::TimeMillis];
+        let named =
+            [Self::Uuid, Self::Json, Self::Bson, Self::Enum, Self::HalfFloat, Self::TimeMillis, Self::Null];
         let named = named.into_iter().chain(UNITS.map(Self::Duration));
         let found = named.chain(length.map(Self::FixedBinary)).find(|it| it.name() == *name)?;
         (found.query_type() == *field.data_type()).then_some(found)
@@ -62,6 +69,60 @@ impl StoredAs {
             None => _ = field.metadata_mut().remove(KEY),
         }
         field
+    }
+
+    /// Like [`Self::of`], for each leaf of a column in order. A path starts after the column's name, as `.element.id` does.
+    pub fn of_leaves(column: &Field) -> Vec<(String, Option<Self>)> {
+        let mut found = Vec::new();
+        map_leaf_fields(&Self::with_marked_leaves(column), "", &mut |path, leaf| {
+            found.push((path.into(), Self::of(&leaf)));
+            leaf
+        });
+        found
+    }
+
+    /// Like [`Self::mark`], with what `of_path` gives for each of the paths of [`Self::of_leaves`], in order.
+    pub fn mark_leaves(column: &Field, mut of_path: impl FnMut(&str) -> Option<Self>) -> Field {
+        let mut marked = column.clone();
+        for key in column.metadata().keys().filter(|key| key.starts_with(KEY)) {
+            marked.metadata_mut().remove(key);
+        }
+        map_leaf_fields(column, "", &mut |path, leaf| {
+            if let Some(stored_as) = of_path(path) {
+                marked.metadata_mut().insert(format!("{KEY}{path}"), stored_as.name());
+            }
+            leaf
+        });
+        marked
+    }
+
+    /// Copies what [`Self::mark_leaves`] has recorded to the leaves themselves.
+    pub(crate) fn with_marked_leaves(column: &Field) -> Field {
+        map_leaf_fields(column, "", &mut |path, mut leaf| {
+            if let Some(name) = column.metadata().get(&format!("{KEY}{path}")) {
+                leaf.metadata_mut().insert(KEY, name);
+            }
+            leaf
+        })
+    }
+
+    /// A column's type, with the null type wherever it is stored so. Such a part fits any type of a destination.
+    pub fn with_null_types(column: &Field) -> DataType {
+        let restore = &mut |_: &str, leaf: Field| match Self::of(&leaf) {
+            Some(Self::Null) => Self::mark(leaf, None).with_data_type(DataType::Null),
+            _ => Self::mark(leaf, None),
+        };
+        map_leaf_fields(&Self::with_marked_leaves(column), "", restore).data_type().clone()
+    }
+
+    /// Returns two units that differ, if these columns have durations in the same place. A cast would not convert them.
+    pub fn conflicting_units(one: &Field, other: &Field) -> Option<(TimeUnit, TimeUnit)> {
+        Self::of_leaves(one).into_iter().zip(Self::of_leaves(other)).find_map(|pair| match pair {
+            ((_, Some(Self::Duration(one))), (_, Some(Self::Duration(other)))) if one != other => {
+                Some((one, other))
+            }
+            _ => None,
+        })
     }
 
     /// Whether a field of a file's Arrow schema was written from a plainer type.
@@ -79,6 +140,7 @@ impl StoredAs {
             Self::FixedBinary(length) => format!("BINARY({length})"),
             Self::Duration(unit) => format!("DURATION({})", digits_of(unit)),
             Self::TimeMillis => "TIME(3)".into(),
+            Self::Null => "NULL".into(),
         }
     }
 
@@ -89,6 +151,7 @@ impl StoredAs {
             Self::HalfFloat => DataType::Float32,
             Self::Duration(_) => DataType::Int64,
             Self::TimeMillis => DataType::Time64(TimeUnit::Microsecond),
+            Self::Null => DataType::Int32,
         }
     }
 
@@ -100,6 +163,7 @@ impl StoredAs {
             Self::HalfFloat => DataType::Float16,
             Self::Duration(unit) => DataType::Duration(unit),
             Self::TimeMillis => DataType::Time32(TimeUnit::Millisecond),
+            Self::Null => DataType::Null,
             other => other.query_type(),
         }
     }
@@ -111,7 +175,7 @@ impl StoredAs {
             Self::Json => (LogicalType::Json, -1),
             Self::Bson => (LogicalType::Bson, -1),
             Self::Enum => (LogicalType::Enum, -1),
-            Self::HalfFloat | Self::FixedBinary(_) | Self::Duration(_) | Self::TimeMillis => {
+            Self::HalfFloat | Self::FixedBinary(_) | Self::Duration(_) | Self::TimeMillis | Self::Null => {
                 return Ok(column.clone());
             }
         };
@@ -120,4 +184,19 @@ impl StoredAs {
         let id = Some(column.get_basic_info()).filter(|info| info.has_id()).map(BasicTypeInfo::id);
         builder.with_id(id).with_logical_type(Some(logical)).build().map(Arc::new)
     }
+}
+
+/// Keeps the names and the metadata of the fields around the leaves.
+fn map_leaf_fields(field: &Field, path: &str, leaf: &mut dyn FnMut(&str, Field) -> Field) -> Field {
+    let children = child_paths(path, field.data_type());
+    let mut children = Vec::from_iter(children.map(|(path, child)| map_leaf_fields(child, &path, leaf)));
+    field.clone().with_data_type(match field.data_type() {
+        DataType::List(_) => DataType::List(children.remove(0).into()),
+        DataType::Map(entries, is_sorted) => {
+            let entries = entries.as_ref().clone().with_data_type(DataType::Struct(children.into()));
+            DataType::Map(entries.into(), *is_sorted)
+        }
+        DataType::Struct(_) => DataType::Struct(children.into()),
+        _ => return leaf(path, field.clone()),
+    })
 }

@@ -1,48 +1,52 @@
 //! Conversions between a column's logical type, its type in Parquet files, and the physical type that a scan returns.
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef, TimeUnit};
+use arrow::error::ArrowError;
 use serde::de::IgnoredAny;
-use tidewater_nested::{convert, row_offsets};
+use tidewater_nested::{convert, leaf_arrays, row_offsets};
 use tidewater_types::Failure;
 
 use crate::StoredAs;
 
 /// Casts a scan's dictionaries and narrow decimals to the schema's logical types.
 pub fn cast_to_schema(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
-    let strict = CastOptions { safe: false, ..CastOptions::default() };
     let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
-        let refuse = |why: String| Failure::data(format!("column \"{}\": {why}", field.name()));
-        let cast = |array: &ArrayRef, to: &DataType| {
-            convert(array, to, &|leaf, to| cast_with_options(leaf, to, &strict))
-                .map_err(|error| refuse(error.to_string()))
-        };
-        let converted = cast(column, field.data_type())?;
-        // A query sees a FLOAT16 as a FLOAT, so it can put any FLOAT into such a column.
-        if *field.data_type() == DataType::Float16
-            && *cast(&converted, &DataType::Float32)? != *cast(column, &DataType::Float32)?
-        {
-            return Err(refuse("it is stored as FLOAT16, in which a value would be rounded".into()));
-        }
-        if matches!((column.data_type(), field.data_type()), (DataType::Time64(_), DataType::Time32(_)))
-            && *cast(&converted, column.data_type())? != **column
-        {
-            return Err(refuse("it is stored in milliseconds, in which a value would be rounded".into()));
-        }
-        Ok(converted)
+        convert(column, field.data_type(), &cast_leaf)
+            .map_err(|error| Failure::data(format!("column \"{}\": {error}", field.name())))
     });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)
         .map_err(|error| Failure::internal(format!("rows do not fit their schema: {error}")))
 }
 
+/// A query sees a FLOAT16 as a FLOAT, so it can put any FLOAT into such a column. The same goes for other [`StoredAs`].
+fn cast_leaf(values: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
+    if to.is_null() && values.logical_null_count() == values.len() {
+        return Ok(new_null_array(to, values.len()));
+    }
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    let converted = cast_with_options(values, to, &strict)?;
+    let (seen, stored) = match (values.data_type(), to) {
+        (_, DataType::Float16) => (&DataType::Float32, "as FLOAT16"),
+        (seen @ DataType::Time64(_), DataType::Time32(_)) => (seen, "in milliseconds"),
+        _ => return Ok(converted),
+    };
+    if *cast(&converted, seen)? != *cast(values, seen)? {
+        return Err(ArrowError::CastError(format!(
+            "it is stored {stored}, in which a value would be rounded"
+        )));
+    }
+    Ok(converted)
+}
+
 /// Text that is stored as JSON must be valid, or other readers would fail on the whole file.
-pub(crate) fn check_json(batch: &RecordBatch, column: usize) -> Result<(), Failure> {
+pub(crate) fn check_json(batch: &RecordBatch, column: usize, leaf: usize) -> Result<(), Failure> {
     let name = batch.schema_ref().field(column).name();
     let refuse = |why: String| Failure::data(format!("column \"{name}\": {why}"));
-    let texts = cast(batch.column(column), &DataType::Utf8).map_err(|error| refuse(error.to_string()))?;
-    for text in texts.as_string::<i32>().iter().flatten() {
+    let texts = cast(&leaf_arrays(batch.column(column))[leaf], &DataType::Utf8);
+    for text in texts.map_err(|error| refuse(error.to_string()))?.as_string::<i32>().iter().flatten() {
         serde_json::from_str::<IgnoredAny>(text)
             .map_err(|error| refuse(format!("it holds JSON, and a value is not valid JSON ({error})")))?;
     }

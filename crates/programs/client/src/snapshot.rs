@@ -98,8 +98,7 @@ impl TableSnapshot {
         };
         let mut schema = decode_schema(&manifest.schema)?.as_ref().clone();
         let direct = DirectOutput::remove_from(&mut schema)?.filter(|_| name.is_none());
-        // Release 0.2.0 stored the null type, and then inserted files that have an INT in its place.
-        let schema = without_null_types(&schema);
+        let schema = if name.is_some() { without_null_types(&schema) } else { schema.into() };
         let is_from_a_query = name.is_none();
         Ok(Some(Self {
             client: client.clone(),
@@ -185,7 +184,7 @@ pub(crate) fn read(
 }
 
 fn reader_memory(schema: &SchemaRef) -> usize {
-    READER_MEMORY.max(READER_MEMORY_PER_COLUMN * schema.fields().len())
+    READER_MEMORY.max(READER_MEMORY_PER_COLUMN * tidewater_datasource::leaf_count(schema))
 }
 
 fn logical_batches(

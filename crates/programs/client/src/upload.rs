@@ -218,7 +218,8 @@ impl Uploader {
                 .filter(|file| slice.bytes == (0..file.size.0) && !file.is_object_store()),
             _ => None,
         };
-        let memory = READER_OR_WRITER_MEMORY.max(READER_MEMORY_PER_COLUMN * self.schema.fields().len());
+        let memory = READER_OR_WRITER_MEMORY
+            .max(READER_MEMORY_PER_COLUMN * tidewater_datasource::leaf_count(&self.schema));
         let mut rows = 0;
         let mut batches = scan(&self.input, split, self.schema.clone(), memory, Arc::new(PathOpener))
             .with_spill_dir(&temp_dir())

@@ -8,15 +8,28 @@ use tidewater_types::Failure;
 /// The result's columns, each of which is to be stored as its values were in the tables.
 pub(crate) fn result_schema(plan: &StatementPlan, catalog: &PlanningCatalog) -> SchemaRef {
     let schema = plan.declared_schema();
-    if catalog.tables.iter().flat_map(|table| table.schema.fields()).all(|it| StoredAs::of(it).is_none()) {
+    let columns = catalog.tables.iter().flat_map(|table| table.schema.fields());
+    if columns.flat_map(|it| StoredAs::of_leaves(it)).all(|(_, stored)| stored.is_none()) {
         return schema;
     }
     let mark = |(field, origins): (&FieldRef, ColumnOrigins)| {
-        let stored = origins.iter().flatten().map(|origin| StoredAs::of(origin));
-        let common = stored.reduce(|one, other| one.filter(|_| one == other)).flatten();
-        StoredAs::mark(field.as_ref().clone(), common)
+        let origins =
+            origins.iter().flatten().filter(|it| it.data_type().is_nested() == field.data_type().is_nested());
+        let mut origins = Vec::from_iter(origins.map(|origin| StoredAs::of_leaves(origin).into_iter()));
+        // Structs are combined by position, so a leaf of another name may have any values.
+        StoredAs::mark_leaves(field, |path| {
+            let stored = origins.iter_mut().map(|leaves| leaves.next().filter(|it| it.0 == path)?.1);
+            stored.reduce(common).flatten()
+        })
     };
     Schema::new(Vec::from_iter(schema.fields().iter().zip(plan.result_origins()).map(mark))).into()
+}
+
+fn common(one: Option<StoredAs>, other: Option<StoredAs>) -> Option<StoredAs> {
+    match (one, other) {
+        (Some(StoredAs::Null), other) | (other, Some(StoredAs::Null)) => other,
+        _ => one.filter(|_| one == other),
+    }
 }
 
 /// Refuses a table with a column that is named like a field of its struct, since its files could not be read by their path.

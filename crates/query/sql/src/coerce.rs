@@ -276,6 +276,7 @@ fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
         true => values.into_iter().map(as_duration).collect::<Result<_>>()?,
         false => values.into_iter().map(TypedExpr::days_as_number).collect(),
     };
+    let values = check_leaves_beside_text(values)?;
     let nominal = widest(values.iter().map(|value| value.nominal.clone()))?;
     let storage = storage_type(&nominal, &values)?;
     let has_text = values.iter().any(|it| it.storage.is_string());
@@ -318,7 +319,37 @@ fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
 
 /// Whether it is a whole number of more digits than a double keeps. Spark rounds it to one beside a string.
 fn is_long_id(value: &TypedExpr) -> bool {
-    matches!(value.nominal, DataType::Decimal128(digits, 0) if u32::from(digits) > f64::DIGITS)
+    is_long_whole(&value.nominal)
+}
+
+fn is_long_whole(data_type: &DataType) -> bool {
+    matches!(*data_type, DataType::Decimal128(digits, 0) if u32::from(digits) > f64::DIGITS)
+}
+
+/// The long ids inside nested values get the check that plain ones get beside text.
+fn check_leaves_beside_text(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    let positions = |value: &TypedExpr, is_wanted: fn(&DataType) -> bool| {
+        let leaves = tidewater_nested::leaves(&value.nominal).into_iter().enumerate();
+        Vec::from_iter(leaves.filter(|it| value.storage.is_nested() && is_wanted(it.1)).map(|it| it.0 as i64))
+    };
+    let texts = Vec::from_iter(values.iter().flat_map(|it| positions(it, DataType::is_string)));
+    let checked = |value: TypedExpr| {
+        let at_risk = positions(&value, is_long_whole);
+        at_risk.into_iter().filter(|it| texts.contains(it)).try_fold(value, |value, position| {
+            let operands = vec![value.clone(), TypedExpr::constant(position)?];
+            Ok(TypedExpr::call(kernels::REJECT_ROUNDED_LEAF.name(), operands)?.with_nominal_of(&value))
+        })
+    };
+    values.into_iter().map(checked).collect()
+}
+
+/// Whether `word` is what a text file has for NULL, such as `'NA'`, and so differs from every value of this type.
+pub fn is_null_marker(word: &TypedExpr, value: &TypedExpr) -> bool {
+    let is_typed =
+        value.storage.is_numeric() || value.storage.is_temporal() || value.storage == DataType::Boolean;
+    is_typed
+        && value.value().is_none()
+        && word.text().is_some_and(|it| tidewater_types::NULL_MARKERS.contains(&it.as_str()))
 }
 
 pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {

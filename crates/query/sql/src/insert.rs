@@ -76,7 +76,8 @@ pub fn conform(
     let schema = Arc::new(DFSchema::try_from(table.clone())?);
     let plan = LogicalPlan::Projection(Projection::try_new_with_schema(exprs, query.into(), schema)?);
     let mut refusal = None;
-    if table.fields().iter().any(|column| matches!(StoredAs::of(column), Some(StoredAs::Duration(_)))) {
+    let mut leaves = table.fields().iter().flat_map(|column| StoredAs::of_leaves(column));
+    if leaves.any(|(_, stored)| matches!(stored, Some(StoredAs::Duration(_)))) {
         origins::trace(context, &plan, &mut |target, origin| {
             refusal = refusal.take().or(check_unit(origin, target).err())
         });
@@ -86,8 +87,8 @@ pub fn conform(
 
 /// A query sees some durations as plain numbers, so a cast would not convert their unit.
 fn check_unit(origin: &Field, target: &Field) -> Result<()> {
-    match (StoredAs::of(origin), StoredAs::of(target)) {
-        (Some(StoredAs::Duration(found)), Some(StoredAs::Duration(wanted))) if found != wanted => plan_err!(
+    match StoredAs::conflicting_units(origin, target) {
+        Some((found, wanted)) => plan_err!(
             "the table has \"{}\" with the unit {wanted:?}, and \"{}\" has {found:?}. Multiply or divide it",
             column_of(target).unwrap_or_default(),
             origin.name()

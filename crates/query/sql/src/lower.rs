@@ -82,7 +82,12 @@ impl<'a> ExprLowerer<'a> {
                 binary(is_above, Operator::And, is_below)?.negated_if(*negated)
             }
             Expr::InList(InList { expr, list, negated }) => {
-                let operands = self.lower_all([&**expr].into_iter().chain(list))?;
+                let mut operands = self.lower_all([&**expr].into_iter().chain(list))?;
+                let value = operands[0].clone();
+                operands.retain(|it| !(*negated && coerce::is_null_marker(it, &value)));
+                if operands.len() == 1 && !list.is_empty() {
+                    return binary(value.clone(), Operator::Eq, value);
+                }
                 TypedExpr::apply(Operation::In, coerce::unify_compared(operands)?)?.negated_if(*negated)
             }
             Expr::Like(like) => self.like(like),

@@ -29,6 +29,14 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
     let left = narrow_literal(left, &right)?;
     let right = narrow_literal(right, &left)?;
     match operator {
+        NotEq if coerce::is_null_marker(&right, &left) => binary(left.clone(), Eq, left),
+        Eq | NotEq if coerce::is_null_marker(&left, &right) => binary(right, operator, left),
+        Eq if coerce::is_null_marker(&right, &left) => plan_err!(
+            "'{}' is no {}. A text file's column of that type has NULL for it, so write IS NULL, or give \
+             PATH#types=COLUMN:VARCHAR",
+            right.text().unwrap_or_default(),
+            left.nominal
+        ),
         Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
             let mut operands = coerce::unify_compared(vec![left, right])?;
             operands.remove(0).binary(operator, operands.remove(0))

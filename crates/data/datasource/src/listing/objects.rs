@@ -137,7 +137,11 @@ fn listed_object(
     let path = object.url.to_string();
     let format = format_of(&path, object.size, stated, || {
         let mut start = vec![0; object.size.min(MAGIC.len() as u64) as usize];
-        object.read(0, &mut start).map(|()| start).map_err(tidewater_s3::S3Error::into_client_failure)
+        match object.read(0, &mut start) {
+            // An archived object fails only the queries that do not prune it.
+            Err(error) if error.kind == S3ErrorKind::Rejected && otherwise.is_none() => Ok(MAGIC.to_vec()),
+            read => read.map(|()| start).map_err(tidewater_s3::S3Error::into_client_failure),
+        }
     })?;
     let Some(format) = format.or(otherwise) else {
         return check_skippable(&path, object.size).map(|()| None);

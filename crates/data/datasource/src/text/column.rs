@@ -8,17 +8,18 @@ use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use tidewater_fileio::{Result, ScanError};
 use tidewater_nested::json::{JsonReader, Misfit, RawValue, text_of};
 use tidewater_parquet::parts::parts;
-use tidewater_types::{Notation, ReadOptions, ValueOptions};
+use tidewater_types::{Assumption, Notation, ReadOptions, ValueOptions};
 
 use super::evidence::abbreviated;
-use super::notation::{is_missing, standardize};
-use super::types;
+use super::notation::{is_missing, number, standardize};
+use super::{spellings, types, values};
 
 pub(super) struct ColumnParser {
     pub field: FieldRef,
     is_stated: bool,
     is_lenient: bool,
     notation: Notation,
+    assumptions: Vec<Assumption>,
     zone: Option<Tz>,
     /// One for each leaf of a nested column, in their order.
     leaves: Vec<Self>,
@@ -43,6 +44,13 @@ impl ColumnParser {
             is_stated,
             is_lenient: options.lenient_columns.contains(field.name()),
             notation: notation.map_or(Notation::Standard, |position| notations[position].1),
+            assumptions: options
+                .values
+                .assumptions
+                .iter()
+                .filter(|it| it.0 == *field.name())
+                .map(|it| it.1)
+                .collect(),
             leaves: leaves.map(leaf).collect::<Result<_>>()?,
             zone: options.values.time_zone.as_ref().filter(|_| is_instant).map(parse).transpose()?,
         })
@@ -67,6 +75,12 @@ impl ColumnParser {
         if self.field.data_type().is_nested() {
             return self.parse_nested(fields, options);
         }
+        if self.doubts_standard_forms()
+            && let Some(row) =
+                fields.iter().position(|it| it.is_some_and(|it| self.doubt_about_form(it).is_some()))
+        {
+            return Err(row);
+        }
         // These give another meaning to some standard forms, as to `1.200`, to `2027-01-02` under `%Y-%d-%m`, or to ` -999`.
         let must_rewrite = self.notation == Notation::European
             || (options.date_format.is_some() && self.field.data_type().is_temporal())
@@ -83,11 +97,49 @@ impl ColumnParser {
             if is_missing(text, options) {
                 standard.append_null();
             } else {
-                let text = standardize(text, self.notation, options.date_format.as_deref()).ok_or(row)?;
-                standard.append_value(text.as_bytes());
+                let rewritten = standardize(text, self.notation, options.date_format.as_deref());
+                let rewritten =
+                    rewritten.filter(|it| self.doubt_about_rewriting(text, it, options).is_none());
+                standard.append_value(rewritten.ok_or(row)?.as_bytes());
             }
         }
         self.parse_standard(standard.finish())
+    }
+
+    fn doubts_standard_forms(&self) -> bool {
+        self.assumptions.contains(&Assumption::NoAmbiguousPoint)
+            || !self.is_stated && matches!(self.field.data_type(), DataType::Timestamp(_, Some(_)))
+    }
+
+    /// What is wrong with a field that fits the type, but that inference would not have accepted in the sample.
+    fn doubt_about_form(&self, field: &[u8]) -> Option<&'static str> {
+        let text = str::from_utf8(field).ok().filter(|_| self.doubts_standard_forms())?.trim_ascii();
+        if self.field.data_type().is_temporal() {
+            return values::may_be_period(text)
+                .then_some("may be a period, and not an instant. Give the option types");
+        }
+        (text.contains('.') && number(text, Notation::European).is_some()).then_some(
+            "has a point that may mark thousands or a fraction. Give PATH#decimal=, or PATH#decimal=.",
+        )
+    }
+
+    /// Like [`Self::doubt_about_form`], for a field that is not in the standard form.
+    fn doubt_about_rewriting(
+        &self,
+        text: &str,
+        rewritten: &str,
+        options: &ValueOptions,
+    ) -> Option<&'static str> {
+        if text == rewritten || self.is_stated {
+            None
+        } else if self.assumptions.contains(&Assumption::NotRewritten) {
+            Some(
+                "is written otherwise than the first rows, and the query uses it as text. Give the option types",
+            )
+        } else {
+            (options.date_format.is_none() && spellings::is_unlikely(rewritten))
+                .then_some("has an unlikely year for a date. Give the option types or date_format")
+        }
     }
 
     fn parse_standard(&self, fields: BinaryArray) -> Result<ArrayRef, usize> {
@@ -119,15 +171,19 @@ impl ColumnParser {
     }
 
     /// Says why this field does not parse, and what to do.
-    pub fn refuse(&self, field: &[u8]) -> ScanError {
+    pub fn refuse(&self, field: &[u8], options: &ValueOptions) -> ScanError {
         let name = self.field.name();
         let data_type = self.field.data_type();
         let text = String::from_utf8_lossy(field);
         let standard = standardize(text.trim_ascii(), self.notation, None).unwrap_or_default();
         let fits_in_utc =
             || types::parse(BinaryArray::from_iter_values([&*standard]), data_type, None).is_ok();
+        let rewritten = standardize(text.trim_ascii(), self.notation, options.date_format.as_deref());
+        let doubt = rewritten.and_then(|it| self.doubt_about_rewriting(text.trim_ascii(), &it, options));
+        let doubt = doubt.or(self.doubt_about_form(field));
         let problem = match (types::lossless_type(standard.as_bytes()), self.zone) {
             _ if *data_type == DataType::Utf8 => "is not text in UTF-8".into(),
+            _ if let Some(doubt) = doubt => doubt.into(),
             _ if data_type.is_nested() && !self.is_stated => format!(
                 "does not fit the type {data_type}, which the first rows gave the column. Give PATH#sample_rows=all to infer \
                  the types from every row, or PATH#types={name}:VARCHAR to read it as JSON text"

@@ -4,7 +4,8 @@
 use std::collections::{BTreeSet, HashSet};
 
 use tidewater_types::ColumnUse::{
-    self, BesideText, Cast, ComparedWithCode, Converted, MatchedAsFloat, Parsed, Printed, Returned, Summed,
+    self, BesideText, Cast, ComparedWithCode, Converted, Inspected, MatchedAsFloat, Parsed, Printed,
+    Returned, Summed,
 };
 use tidewater_types::{ColumnUses, Failure};
 
@@ -35,6 +36,8 @@ pub(super) enum DoubtKind {
     Misleading,
     /// Numbers or dates that would print otherwise than the files have them.
     Rewritten,
+    /// As `Rewritten`, but in the standard notation, as `1.50` is. A cast to text may be meant to format them.
+    Reprinted,
     /// Numbers that JSON has as strings.
     Quoted,
     /// Whole numbers that are too long for a BIGINT, as tracking numbers are.
@@ -59,6 +62,7 @@ impl DoubtKind {
             Self::Nested => has_other(&[Parsed, Cast, Returned]),
             Self::Misleading => has(&[Converted]),
             Self::Rewritten => has(&[Printed, Parsed]),
+            Self::Reprinted => has(&[Inspected, Parsed]),
             Self::Quoted => has(&[ComparedWithCode, BesideText]),
             Self::Long => has(&[ComparedWithCode, BesideText, MatchedAsFloat]),
             Self::Respelled => has_other(&[Summed]),
@@ -94,13 +98,20 @@ impl DoubtfulHeader {
 impl TextDoubts {
     /// Returns the typed columns that must be read as text, because the statement parses them and needs no other type.
     pub fn take_parsed(&mut self, uses: &ColumnUses) -> Vec<String> {
-        let is_parsed = |name: &String| {
+        let needs_text = |name: &String, kind: DoubtKind| {
             // The type of a struct does not follow that of a field.
             let is_alone = name.rsplit_once('.').is_none_or(|(parent, _)| uses.of(parent).is_empty());
-            is_alone && uses.of(name).contains(&Parsed) && !DoubtKind::Nonstandard.matters_for(&uses.of(name))
+            let uses = uses.of(name);
+            let is_parsed = uses.contains(&Parsed) && !DoubtKind::Nonstandard.matters_for(&uses);
+            let is_only_text = !uses.is_empty() && uses.is_subset(&[Inspected, Parsed].into());
+            is_alone
+                && match kind {
+                    DoubtKind::Rewritten => is_parsed,
+                    DoubtKind::Reprinted | DoubtKind::Respelled => is_parsed || is_only_text,
+                    _ => false,
+                }
         };
-        let has_text = |doubt: &Doubt| matches!(doubt.kind, DoubtKind::Rewritten | DoubtKind::Respelled);
-        let parsed = self.columns.iter_mut().filter(|(name, doubt)| has_text(doubt) && is_parsed(name));
+        let parsed = self.columns.iter_mut().filter(|(name, doubt)| needs_text(name, doubt.kind));
         let take = |(name, doubt): &mut (String, Doubt)| {
             doubt.kind = DoubtKind::Misleading;
             name.clone()

@@ -1,10 +1,10 @@
 //! What the sampled values of a column show: which types hold them in each notation, and what they look like.
 
 use arrow::datatypes::DataType;
-use tidewater_types::{Notation, ValueOptions};
+use tidewater_types::{NULL_MARKERS, Notation, ValueOptions};
 
 use super::json::nested::NestedEvidence;
-use super::notation::{NULL_MARKERS, is_missing, standardize};
+use super::notation::{is_missing, standardize};
 use super::shape::Shape;
 use super::spellings::{Fractions, Spellings};
 use super::types::TypeEvidence;
@@ -79,6 +79,8 @@ pub(super) struct ColumnEvidence {
     pub has_bare_values: bool,
     /// Whether even the standard notation has to rewrite a value, as it does `31.01.2027`.
     pub has_rewritten_dates: bool,
+    /// Whether a Boolean, a time or a timestamp would be printed otherwise, as `TRUE` and `2027-01-31T09:30Z` would.
+    has_unusual_form: bool,
     pub spellings: Spellings,
     pub fractions: Fractions,
     /// What its JSON arrays and objects hold.
@@ -115,6 +117,7 @@ impl ColumnEvidence {
         {
             return self.containers.get_or_insert_default().observe(value, 0, row, sampling);
         }
+        self.fractions.observe(text);
         let is_another_integer =
             || self.count(Shape::Digits) >= MIN_ROWS_PER_FILE && values::integer(text).is_some();
         if row >= *rows && (!self.may_change() || is_another_integer()) {
@@ -124,9 +127,7 @@ impl ColumnEvidence {
         let shape = Shape::of(text);
         self.shapes[shape as usize] += 1;
         self.spellings.observe(text, shape, options.date_format.as_deref());
-        if shape == Shape::Fraction && !text.contains(['e', 'E']) {
-            self.fractions.observe(text);
-        }
+        self.has_unusual_form |= !has_usual_form(text);
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
         self.has_whole_numbers |= shape == Shape::Digits && text != "0";
         self.triples += usize::from(
@@ -147,7 +148,12 @@ impl ColumnEvidence {
 
     /// Whether later rows are likely to give it another type, or to settle its notation.
     fn may_change(&self) -> bool {
-        self.first_misfit.is_none() && self.common.may_be_bigint() || self.values() < MIN_ROWS_PER_FILE
+        match self.first_misfit {
+            _ if self.values() < MIN_ROWS_PER_FILE => true,
+            None => self.common.may_be_bigint(),
+            // One word may stand for the numbers that are missing so far.
+            Some(_) => !self.has_several_words,
+        }
     }
 
     fn observe_readings(&mut self, text: &str, shape: Shape, row: usize, date_format: Option<&str>) {
@@ -213,6 +219,7 @@ impl ColumnEvidence {
         self.fractions.add(&other.fractions);
         self.has_padded_fractions |= other.has_padded_fractions;
         self.has_whole_numbers |= other.has_whole_numbers;
+        self.has_unusual_form |= other.has_unusual_form;
         self.triples += other.triples;
         self.spellings.add(other.spellings);
         self.has_fields |= other.has_fields;
@@ -277,6 +284,16 @@ impl ColumnEvidence {
         self.has_padded_fractions && self.has_whole_numbers
     }
 
+    /// Whether values of this type may print otherwise than they are written, although their notation is the standard one.
+    pub fn prints_otherwise(&self, data_type: &DataType) -> bool {
+        match data_type {
+            DataType::Float64 => self.has_padded_fractions || self.count(Shape::Digits) > 0,
+            DataType::Decimal128(_, scale) => *scale > 0,
+            DataType::Boolean | DataType::Time64(_) | DataType::Timestamp(..) => self.has_unusual_form,
+            _ => false,
+        }
+    }
+
     /// Whether every value may be a list of codes of three digits, such as `101,102`.
     pub fn may_be_of_lists(&self) -> bool {
         self.triples == self.values() && self.count(Shape::Digits) < self.values()
@@ -287,6 +304,11 @@ impl ColumnEvidence {
         let codes = [Shape::QuantityOrCode, Shape::DottedCode, Shape::Code].map(|shape| self.count(shape));
         codes[0] > 0 && codes.iter().sum::<usize>() == self.values()
     }
+}
+
+fn has_usual_form(text: &str) -> bool {
+    let time = text.split_once(' ').map_or(text, |(_, time)| time);
+    matches!(text, "true" | "false") || time.len() == "09:30:00".len()
 }
 
 impl ColumnType for ColumnEvidence {

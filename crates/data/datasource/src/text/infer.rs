@@ -8,7 +8,7 @@ use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::ambiguous_name;
 use tidewater_parquet::parts::{inner_parts, is_within};
 use tidewater_types::{
-    CsvOptions, Failure, InputFile, InputFormat, Notation, ReadOptions, RowPolicy, ValueOptions,
+    Assumption, CsvOptions, Failure, InputFile, InputFormat, Notation, ReadOptions, RowPolicy, ValueOptions,
 };
 
 use super::csv::{self, CsvRows, FirstLine, StatedOptions};
@@ -139,11 +139,11 @@ impl TextInference {
             conventions.learn_from(&column.column_type);
         }
         let listed = columns.iter().map(|it| it.name.to_lowercase()).collect();
-        let mut typer = Typer { conventions, stated_types, listed, checks, notations: Vec::new() };
+        let mut typer = Typer { conventions, stated_types, listed, checks, values: options.values };
         let field =
             |it: &MergedColumn<_>| Field::new(&it.name, typer.type_of(&it.name, &it.column_type), true);
         let fields = columns.iter().map(field).collect();
-        options.values.notations = typer.notations;
+        options.values = typer.values;
         Ok((fields, options, typer.checks))
     }
 
@@ -212,7 +212,7 @@ struct Typer {
     /// The names of the table's columns, in lower case.
     listed: HashSet<String>,
     checks: DeferredChecks,
-    notations: Vec<(String, Notation)>,
+    values: ValueOptions,
 }
 
 impl Typer {
@@ -239,7 +239,14 @@ impl Typer {
             (DataType::Utf8, Notation::Standard)
         });
         self.checks.text.columns.extend(doubts.into_iter().map(|doubt| (path.into(), doubt)));
-        self.notations.extend((notation != Notation::Standard).then(|| (path.into(), notation)));
+        if notation != Notation::Standard {
+            self.values.notations.push((path.into(), notation));
+        } else if data_type.is_numeric()
+            && self.stated_types.contains_key(path)
+            && self.conventions.leaves_point_open(evidence)
+        {
+            self.values.assumptions.push((path.into(), Assumption::NoAmbiguousPoint));
+        }
         data_type
     }
 

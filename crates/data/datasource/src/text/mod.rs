@@ -123,7 +123,9 @@ impl TextSlice {
     fn parse(&self, column: usize, text: BinaryArray, row_starts: &[u64]) -> Result<ArrayRef> {
         let parser = &self.parsers[column];
         parser.parse(&text, &self.options).map_err(|row| {
-            self.rows.stream().with_line_number(row_starts[row], parser.refuse(text.value(row)))
+            self.rows
+                .stream()
+                .with_line_number(row_starts[row], parser.refuse(text.value(row), &self.options))
         })
     }
 }

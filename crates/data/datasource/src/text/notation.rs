@@ -6,13 +6,10 @@
 use std::borrow::Cow;
 
 use chrono::{Datelike, Month, NaiveDate};
-use tidewater_types::{Notation, ValueOptions};
+use tidewater_types::{NULL_MARKERS, Notation, ValueOptions};
 
 use super::values::split_digits;
 
-/// What programs write for a missing value. Among numbers, dates or booleans, it can be nothing else.
-pub(super) const NULL_MARKERS: [&str; 10] =
-    ["NULL", "null", "NA", "N/A", "n/a", "#N/A", "<NA>", "NaT", "None", "\\N"];
 /// These stand between thousands beside either decimal mark.
 const SPACES_AND_APOSTROPHES: [char; 5] = [' ', '\u{A0}', '\u{202F}', '\'', '\u{2019}'];
 

@@ -40,10 +40,8 @@ impl Spellings {
             } else if let Some(standard) = date_and_time(text, notation, date_format)
                 && let Some(date) = standard.split(' ').next().filter(|date| !text.starts_with(date))
             {
-                let is_likely =
-                    date_format.is_some() || LIKELY_YEARS.contains(&&date[..4]) || END_DATES.contains(&date);
                 self.has_local_dates = true;
-                self.has_unlikely_years |= !is_likely;
+                self.has_unlikely_years |= date_format.is_none() && is_unlikely(date);
             }
         }
     }
@@ -56,6 +54,14 @@ impl Spellings {
     }
 }
 
+/// Whether a value in the standard form starts with a date of an unlikely year.
+pub(super) fn is_unlikely(value: &str) -> bool {
+    let date = value
+        .get(..END_DATES[0].len())
+        .filter(|date| date.as_bytes()[4] == b'-' && date.as_bytes()[7] == b'-');
+    date.is_some_and(|date| !LIKELY_YEARS.contains(&&date[..4]) && !END_DATES.contains(&date))
+}
+
 /// The distinct fractions of a column that has few, as a column of versions has. Each is kept without its trailing zeros,
 /// with the least and the greatest length at which it was written.
 #[derive(Clone, Default)]
@@ -65,6 +71,11 @@ impl Fractions {
     const MAX_COUNT: usize = 256;
 
     pub fn observe(&mut self, text: &str) {
+        let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+        let parts = text.trim_start_matches('-').split_once('.');
+        if !parts.is_some_and(|(whole, fraction)| is_digits(whole) && is_digits(fraction)) {
+            return;
+        }
         self.note(
             xxhash_rust::xxh3::xxh3_64(text.trim_end_matches('0').as_bytes()),
             (text.len(), text.len()),

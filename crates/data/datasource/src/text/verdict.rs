@@ -4,11 +4,11 @@
 //! Anything else is a *doubt*, which fails only the statements that read the column.
 
 use arrow::datatypes::DataType;
+use tidewater_types::NULL_MARKERS;
 use tidewater_types::Notation::{self, American, European, Standard};
 
 use super::doubts::{Doubt, DoubtKind};
 use super::evidence::ColumnEvidence;
-use super::notation::NULL_MARKERS;
 use super::shape::Shape;
 use super::spellings::Spellings;
 
@@ -110,6 +110,11 @@ impl Conventions {
                 "has numbers or dates, but the query uses it as text",
             ),
             (
+                !is_rewritten && column.prints_otherwise(data_type) && !name.contains(".element"),
+                DoubtKind::Reprinted,
+                "has values that print otherwise than the file has them, but the query also uses it as text",
+            ),
+            (
                 data_type.is_numeric() && !column.has_bare_values,
                 DoubtKind::Quoted,
                 "has numbers in quotes, but the query matches it with strings, and different strings can be one number",
@@ -151,6 +156,14 @@ impl Conventions {
                 Err(Doubt { kind: DoubtKind::Ambiguous, message: format!("column \"{name}\" {problem}") })
             }
         }
+    }
+
+    /// Whether a `1.200` after the sample would be ambiguous in this column of numbers.
+    pub fn leaves_point_open(&self, column: &ColumnEvidence) -> bool {
+        self.delimiter == Some(b';')
+            && self.stated_numbers.is_none()
+            && self.numbers != [American]
+            && column.count(Shape::Fraction) == 0
     }
 
     /// Whether some values may mean something else than a cast would make of their text.

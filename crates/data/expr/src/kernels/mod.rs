@@ -72,6 +72,8 @@ pub const UNPACK_INTERVAL: Kernel = Kernel::of_arrays(
     tuple::unpack_interval,
 );
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
+pub const REJECT_ROUNDED_LEAF: Kernel =
+    Kernel::of_arrays("reject_rounded_leaf", 2, |types| types[0].clone(), text::reject_rounded_leaf);
 pub const REJECT_ROUNDED: Kernel =
     Kernel::of_arrays("reject_rounded", 1, |_| DataType::Float64, text::reject_rounded);
 const ASSERT_TRUE: Kernel = Kernel::of_arrays("assert_true", 2, |_| DataType::Boolean, text::assert_true);
@@ -129,6 +131,7 @@ const ALL: &[Kernel] = &[
     UNPACK_INTERVAL,
     REJECT_UUID,
     REJECT_ROUNDED,
+    REJECT_ROUNDED_LEAF,
     DECIMAL_ADD,
     DECIMAL_SUBTRACT,
     DECIMAL_MULTIPLY,

@@ -39,6 +39,17 @@ pub fn reject_rounded(operands: &[ArrayRef]) -> Result<ArrayRef> {
     }
 }
 
+/// Passes on nested values, and applies [`reject_rounded`] to the leaf whose position follows them.
+pub fn reject_rounded_leaf(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let position =
+        convert(&operands[1], &DataType::Int64)?.as_primitive::<Int64Type>().iter().next().flatten();
+    let leaves = tidewater_nested::leaf_arrays(&operands[0]);
+    if let Some(leaf) = position.and_then(|it| leaves.get(it as usize)) {
+        reject_rounded(std::slice::from_ref(leaf))?;
+    }
+    Ok(operands[0].clone())
+}
+
 /// Takes the text, the delimiter and a position. The text is always split from its start, even for a negative position.
 pub fn split_part(operands: &[ArrayRef]) -> Result<ArrayRef> {
     cut_each(operands, |text, delimiter, position| {

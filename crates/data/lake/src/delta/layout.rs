@@ -35,7 +35,7 @@ impl DeltaWriter {
                 fields.push(added.schema.field(0).clone());
                 continue;
             };
-            if !is_convertible(field.data_type(), column.data_type()) {
+            if !is_convertible(&StoredAs::with_null_types(field), column.data_type()) {
                 let name = column.name();
                 let wanted = column.data_type();
                 let found = field.data_type();

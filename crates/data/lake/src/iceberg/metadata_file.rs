@@ -96,6 +96,14 @@ fn parse_leniently(json: &[u8]) -> serde_json::Result<TableMetadata> {
     replace_void_sources(&mut metadata);
     replace_unknown_transforms(&mut metadata);
     metadata.get_mut("schemas").into_iter().for_each(replace_unknown_types);
+    // PyIceberg writes defaults in version 2, where the library refuses them.
+    if metadata["format-version"] == 2 && metadata["schemas"].to_string().contains("\"initial-default\":") {
+        return serde_json::from_value(metadata.clone()).or_else(|_| {
+            metadata["format-version"] = 3.into();
+            metadata["next-row-id"] = 0.into();
+            serde_json::from_value(metadata)
+        });
+    }
     serde_json::from_value(metadata)
 }
 

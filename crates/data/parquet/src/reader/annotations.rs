@@ -28,6 +28,8 @@ pub struct Annotations {
     pub(super) is_from_arrow_rs: bool,
     /// Those that it has written from numbers.
     pub(super) numeric_durations: Vec<String>,
+    /// The types that Arrow has recorded for the top-level columns, if it has.
+    pub arrow_types: Option<Vec<DataType>>,
     /// Spark's schema in JSON, or nothing.
     pub spark_schema: Vec<u8>,
 }
@@ -88,6 +90,7 @@ impl Annotations {
         // An Arrow schema that does not fit the file is ignored, as most readers ignore any.
         if let Ok(arrow) = parquet_to_arrow_schema(&schema, Some(&vec![entry])) {
             arrow.fields().iter().for_each(|field| self.add_durations(field.name().clone(), field));
+            self.arrow_types = Some(arrow.fields().iter().map(|it| it.data_type().clone()).collect());
         }
         Ok(())
     }

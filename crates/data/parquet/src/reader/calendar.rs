@@ -16,9 +16,7 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::{cast, min};
 use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
 use parquet::basic::Type;
-use tidewater_fileio::{RangeReader, Result, ScanError, corrupt};
-
-use super::thrift::{FieldType, ThriftReader, short_bytes};
+use tidewater_fileio::{Result, ScanError, corrupt};
 
 /// 1582-10-15, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;
@@ -41,23 +39,8 @@ pub(super) struct Calendar {
 }
 
 impl Calendar {
-    /// Reads the footer's `key_value_metadata`.
-    pub fn read(reader: &mut RangeReader) -> Result<Self> {
-        let mut calendar = Self::default();
-        for _ in 0..reader.list()?.0 {
-            let mut key = None;
-            let mut value = None;
-            reader.fields(|reader, id, kind| match (id, kind) {
-                (1, FieldType::BINARY) => short_bytes(reader).map(|bytes| key = bytes),
-                (2, FieldType::BINARY) => short_bytes(reader).map(|bytes| value = bytes),
-                _ => reader.skip_value(kind),
-            })?;
-            calendar.add(&key.unwrap_or_default(), &String::from_utf8_lossy(&value.unwrap_or_default()));
-        }
-        Ok(calendar)
-    }
-
-    fn add(&mut self, key: &[u8], value: &str) {
+    /// Takes an entry of the footer's `key_value_metadata`.
+    pub fn add(&mut self, key: &[u8], value: &str) {
         match key.strip_prefix(b"org.apache.spark.").unwrap_or_default() {
             b"legacyDateTime" => self.has_legacy_dates = true,
             b"legacyINT96" => self.has_legacy_int96 = true,

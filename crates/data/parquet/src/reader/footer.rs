@@ -18,7 +18,9 @@ use super::codec::Codec;
 use super::created_by::CreatedBy;
 use super::schema::{FileColumn, LeafColumn, decode_schema_cached, skip_schema};
 use super::statistics::{Statistics, read_created_by, read_known_orders};
-use super::thrift::{FieldType, ThriftReader, required};
+use super::thrift::{FieldType, ThriftReader, required, short_bytes};
+use crate::parts::replace_parts;
+use crate::statistics_checksum::{self, StatisticsChecksum};
 
 pub const MAGIC: &[u8; 4] = b"PAR1";
 /// About what the library allocates for each element of a schema.
@@ -55,6 +57,7 @@ pub(super) struct RowGroupSelection {
     pub wanted_bytes: u64,
     pub created_by: CreatedBy,
     pub calendar: Calendar,
+    pub statistics_checksum: Option<String>,
     /// The indices of the wanted leaves whose statistics must not be used.
     pub unreliable_leaves: Vec<usize>,
 }
@@ -120,12 +123,12 @@ impl Footer {
     pub fn into_column_types(self, budget: &ScanMemory) -> Result<(Vec<(String, DataType)>, Annotations)> {
         let columns = self.columns.clone();
         let annotations = self.into_annotations(budget)?;
-        let typed = |column: &FileColumn| {
-            let unit = annotations.unit_of(&column.name).filter(|_| {
-                annotations.is_from_arrow_rs && !annotations.numeric_durations.contains(&column.name)
-            });
-            (column.name.clone(), unit.map_or_else(|| column.logical.clone(), DataType::Duration))
+        let duration = |path: &str| {
+            let is_number =
+                !annotations.is_from_arrow_rs || annotations.numeric_durations.iter().any(|it| it == path);
+            annotations.unit_of(path).filter(|_| !is_number).map(DataType::Duration)
         };
+        let typed = |it: &FileColumn| (it.name.clone(), replace_parts(&it.name, &it.logical, &duration));
         Ok((columns.iter().map(typed).collect(), annotations))
     }
 
@@ -142,6 +145,18 @@ impl Footer {
             self.select_row_groups(&leaves, &(0..u64::MAX), Some(&observe), budget)?.unreliable_leaves;
         let reliable = columns.into_inner().into_iter().filter(|(_, leaf)| !unreliable.contains(&leaf.index));
         Ok(reliable.map(|(name, _)| name).collect())
+    }
+
+    pub(super) fn into_statistics_checksum(self, budget: &ScanMemory) -> Result<String> {
+        let leaves = self.columns.iter().filter(|it| !it.is_field).flat_map(FileColumn::leaves);
+        let leaves = Vec::from_iter(leaves.filter_map(|it| it.leaf));
+        let checksum = std::cell::RefCell::new(StatisticsChecksum::default());
+        let observe = |statistics: &[Statistics], _| {
+            statistics.iter().for_each(|it| it.add_to(&mut checksum.borrow_mut()));
+            false
+        };
+        self.select_row_groups(&leaves, &(0..u64::MAX), Some(&observe), budget)?;
+        Ok(checksum.into_inner().finish())
     }
 
     /// Returns Spark's schema in JSON, or nothing.
@@ -176,7 +191,7 @@ impl Footer {
                     has_row_groups = true;
                     self.read_row_groups(wanted, slice, is_needed, budget, &mut selection)?;
                 }
-                (5, FieldType::LIST) => selection.calendar = Calendar::read(&mut self.reader)?,
+                (5, FieldType::LIST) => selection.read_keys(&mut self.reader)?,
                 (6, FieldType::BINARY) => selection.created_by = read_created_by(&mut self.reader)?,
                 (7, FieldType::LIST) if is_needed.is_some() => {
                     known_orders = read_known_orders(&mut self.reader, wanted)?
@@ -285,6 +300,27 @@ impl Footer {
 }
 
 impl RowGroupSelection {
+    /// Reads the footer's `key_value_metadata`.
+    fn read_keys(&mut self, reader: &mut RangeReader) -> Result<()> {
+        for _ in 0..reader.list()?.0 {
+            let mut key = None;
+            let mut value = None;
+            reader.fields(|reader, id, kind| match (id, kind) {
+                (1, FieldType::BINARY) => short_bytes(reader).map(|bytes| key = bytes),
+                (2, FieldType::BINARY) => short_bytes(reader).map(|bytes| value = bytes),
+                _ => reader.skip_value(kind),
+            })?;
+            let value = String::from_utf8_lossy(value.as_deref().unwrap_or_default());
+            match key.unwrap_or_default() {
+                key if key == statistics_checksum::KEY.as_bytes() => {
+                    self.statistics_checksum = Some(value.into())
+                }
+                key => self.calendar.add(&key, &value),
+            }
+        }
+        Ok(())
+    }
+
     fn add(
         &mut self,
         wanted: &[LeafColumn],

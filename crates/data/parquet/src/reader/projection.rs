@@ -106,6 +106,14 @@ pub(super) fn project(
         column.leaf.rebase = selection.calendar.rebase_for(column.leaf.physical, &column.decoded);
     }
     let is_rebased = columns.iter().flat_map(|it| &it.leaves).any(|column| column.leaf.rebase.is_some());
+    // The replicas of a cluster table have checksums of their own.
+    if let Some(recorded) = &selection.statistics_checksum
+        && selection.pruned_row_groups > 0
+        && !options.has_exact_columns()
+        && Footer::read(file, budget)?.into_statistics_checksum(budget)? != *recorded
+    {
+        selection.unreliable_leaves = leaves.iter().map(|leaf| leaf.index).collect();
+    }
     // The writer's name comes last in the footer, so only now is it known whether the statistics are reliable.
     if selection.pruned_row_groups > 0 && (is_rebased || !selection.unreliable_leaves.is_empty()) {
         selection = select(Footer::read(file, budget)?, &columns, &selection.unreliable_leaves)?;

@@ -192,6 +192,15 @@ impl SchemaWalk<'_> {
 }
 
 impl FileColumn {
+    /// The column itself, unless it is nested.
+    pub fn leaves(&self) -> Vec<&Self> {
+        if self.children.is_empty() {
+            vec![self]
+        } else {
+            self.children.iter().flat_map(Self::leaves).collect()
+        }
+    }
+
     /// Lists the column, and then the fields of a struct.
     fn list_with_fields(&self, columns: &mut Vec<Self>) {
         columns.push(self.clone());

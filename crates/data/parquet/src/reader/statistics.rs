@@ -30,6 +30,7 @@ use super::convert::decimal_from_bytes;
 use super::created_by::CreatedBy;
 use super::schema::LeafColumn;
 use super::thrift::{FieldType, ThriftReader, short_bytes};
+use crate::statistics_checksum::StatisticsChecksum;
 use crate::types::stored_type;
 
 // The fields of Thrift's `ColumnOrder`.
@@ -67,6 +68,11 @@ impl Statistics {
         read.differs_from_old_bounds = (old_max.is_some() && old_max != read.max_value)
             || (old_min.is_some() && old_min != read.min_value);
         Ok(read)
+    }
+
+    pub fn add_to(&self, checksum: &mut StatisticsChecksum) {
+        checksum
+            .add([self.min_value.as_deref(), self.max_value.as_deref()], self.null_count.map(|it| it as u64));
     }
 
     pub fn has_only_nulls(&self, leaf: &LeafColumn, rows: u64) -> bool {

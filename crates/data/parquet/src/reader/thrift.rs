@@ -21,7 +21,7 @@ impl FieldType {
 }
 
 /// A longer string or bound is ignored, so that a footer cannot increase a scan's memory.
-const MAX_BINARY_BYTES: usize = 128;
+const MAX_BINARY_BYTES: usize = crate::statistics_checksum::MAX_BOUND_BYTES;
 /// Parquet's own structures are no more than six deep.
 const MAX_DEPTH: u32 = 16;
 

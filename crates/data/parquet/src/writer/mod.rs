@@ -32,6 +32,7 @@ use tidewater_types::{ByteCount, Failure, TaskError};
 use self::buffer::{ColumnBuffer, value_bytes};
 use self::encoder::{ColumnEncoder, Encoders, idle_bytes, may_pack};
 use crate::StoredAs;
+use crate::statistics_checksum::{self, StatisticsChecksum};
 use crate::types::{cast_to_schema, encoded_type, kept_mark, max_value_len};
 
 /// What a writer needs for each column beyond its `memory`, not counting the column's name: the schema in
@@ -45,7 +46,7 @@ const MAX_ROW_GROUP_ROWS: usize = 1 << 20;
 pub struct ResultWriter<W: Write + Send> {
     file: SerializedFileWriter<W>,
     stored: SchemaRef,
-    json_columns: Vec<usize>,
+    json_leaves: Vec<(usize, usize)>,
     encoders: Encoders,
     budget: WriterBudget,
     row_group: RowGroup,
@@ -76,6 +77,8 @@ impl RowGroup {
 
 impl<W: Write + Send> ResultWriter<W> {
     pub fn new(out: W, schema: SchemaRef, memory: usize) -> Result<Self, TaskError> {
+        let schema =
+            Schema::new(Vec::from_iter(schema.fields().iter().map(|it| StoredAs::with_marked_leaves(it))));
         let store = |field: &FieldRef| {
             let mut stored = Field::new(field.name(), encoded_type(field), true);
             if let Some(id) = field.metadata().get(PARQUET_FIELD_ID_META_KEY) {
@@ -100,15 +103,16 @@ impl<W: Write + Send> ResultWriter<W> {
             RowGroup::buffered(&stored)
         };
         let encoders = Encoders::new(stored.clone(), root, budget.pages);
-        let is_json = |&column: &usize| StoredAs::of(schema.field(column)) == Some(StoredAs::Json);
-        let json_columns = (0..schema.fields().len()).filter(is_json).collect();
-        Ok(Self { file, stored, json_columns, encoders, budget, row_group, rows: 0, metadata_bytes })
+        let json_leaves = json_leaves(&schema);
+        Ok(Self { file, stored, json_leaves, encoders, budget, row_group, rows: 0, metadata_bytes })
     }
 
     /// Writes a batch that has the schema's types, or the physical types that a scan returns for them.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<(), TaskError> {
         let batch = cast_to_schema(batch, &self.stored)?;
-        self.json_columns.iter().try_for_each(|&column| crate::types::check_json(&batch, column))?;
+        self.json_leaves
+            .iter()
+            .try_for_each(|&(column, leaf)| crate::types::check_json(&batch, column, leaf))?;
         self.write_stored(&batch).map_err(failed)
     }
 
@@ -202,8 +206,24 @@ impl<W: Write + Send> ResultWriter<W> {
     /// Writes the footer, and returns the underlying writer.
     pub fn finish(mut self) -> Result<W, TaskError> {
         self.end_row_group().map_err(failed)?;
+        let mut checksum = StatisticsChecksum::default();
+        for chunk in self.file.flushed_row_groups().iter().flat_map(|row_group| row_group.columns()) {
+            let bounds = chunk.statistics().map_or([None; 2], |it| [it.min_bytes_opt(), it.max_bytes_opt()]);
+            checksum.add(bounds, chunk.statistics().and_then(|it| it.null_count_opt()));
+        }
+        self.file
+            .append_key_value_metadata(KeyValue::new(statistics_checksum::KEY.into(), checksum.finish()));
         self.file.into_inner().map_err(failed)
     }
+}
+
+/// Each is the position of a column, and that of the leaf in it.
+fn json_leaves(schema: &Schema) -> Vec<(usize, usize)> {
+    let of_column = |(column, field): (usize, &FieldRef)| {
+        let leaves = StoredAs::of_leaves(field).into_iter().enumerate();
+        leaves.filter(|(_, it)| it.1 == Some(StoredAs::Json)).map(move |(leaf, _)| (column, leaf))
+    };
+    schema.fields().iter().enumerate().flat_map(of_column).collect()
 }
 
 /// Spark takes the dates and times of a file for Gregorian only if it names a Spark from 3.1 on. Otherwise its settings decide.

@@ -104,6 +104,7 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         (days, "SELECT lpad(d, 3, ' ') FROM (SELECT day AS d FROM t GROUP BY day)", "uses it as text"),
         (local_cell, "SELECT sum(TRY_CAST(kg AS DOUBLE)) FROM t", "#REF!"),
         (bad_cell, "SELECT count(*) FROM (SELECT kg FROM t INTERSECT SELECT '9')", "#REF!"),
+        (bad_cell, "SELECT count(*) FROM (SELECT kg FROM t INTERSECT ALL SELECT '9')", "#REF!"),
         (bad_cell, "SELECT '9' IN (SELECT kg FROM t)", "#REF!"),
         (bad_cell, "SELECT '9' > ALL (SELECT kg FROM t)", "#REF!"),
         (bad_cell, "SELECT count(*) FROM t JOIN t AS u USING (kg)", "#REF!"),

@@ -2,6 +2,7 @@
 //!
 //! Readers take a column that a file lacks for NULL, so a partition with other columns would give wrong totals.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -44,30 +45,32 @@ pub(super) fn conform(
             .or_else(|| columns.iter().position(|it| has_same_name(it, field)))
             .ok_or_else(|| refuse(format!("has no column \"{}\"", field.name())))?;
         let column = columns.remove(position);
-        if let (Some(StoredAs::Duration(found)), Some(StoredAs::Duration(wanted))) =
-            (StoredAs::of(field), StoredAs::of(&column))
-            && found != wanted
-        {
+        if let Some((found, wanted)) = StoredAs::conflicting_units(field, &column) {
             let name = column.name();
             return Err(refuse(format!(
                 "has \"{name}\" with the unit {wanted:?}, and the result has {found:?}"
             )));
         }
-        *field = match (field.data_type(), column.data_type()) {
-            (found, DataType::Null) => column.with_data_type(found.clone()).into(),
-            (found, wanted) if is_convertible(found, wanted) => column.into(),
-            (found, wanted) => {
-                return Err(refuse(format!(
-                    "has \"{}\" as {wanted}, and the result has {found}",
-                    column.name()
-                )));
-            }
-        };
+        let found = StoredAs::with_null_types(field);
+        let wanted = with_types_for_nulls(column.data_type(), field.data_type());
+        if !is_convertible(&found, &wanted) {
+            return Err(refuse(format!("has \"{}\" as {wanted}, and the result has {found}", column.name())));
+        }
+        let [own, result] = [&column, &**field].map(|it| HashMap::<_, _>::from_iter(StoredAs::of_leaves(it)));
+        let stored_as =
+            |path: &str| *own.get(path).filter(|it| **it != Some(StoredAs::Null)).or(result.get(path))?;
+        *field = StoredAs::mark_leaves(&column.with_data_type(wanted), stored_as).into();
     }
     match columns.first() {
         Some(column) => Err(refuse(format!("has the column \"{}\", which the result lacks", column.name()))),
         None => Ok(OutputLayout { schema: Schema::new(fields), ..result }),
     }
+}
+
+/// A part of the folder's column that has had no values takes the result's type.
+fn with_types_for_nulls(column: &DataType, result: &DataType) -> DataType {
+    let leaf = |own: &DataType, other: &DataType| Some(if own.is_null() { other } else { own }.clone());
+    tidewater_nested::combine(column, result, &leaf).unwrap_or_else(|| column.clone())
 }
 
 fn has_same_name(one: &Field, other: &Field) -> bool {

@@ -343,7 +343,8 @@ impl<'a> ExportDispatcher<'a> {
                 (2 * (task.size().0 >> 20)).clamp(COPY_MEMORY_MIB.0.into(), COPY_MEMORY_MIB.1.into()) as u32
             }
             Some(rewrite) => {
-                let columns = tidewater_datasource::decode_schema(&rewrite.result_schema)?.fields().len();
+                let schema = tidewater_datasource::decode_schema(&rewrite.result_schema)?;
+                let columns = tidewater_datasource::leaf_count(&schema);
                 REWRITE_MEMORY_MIB.max(((columns * REWRITE_MEMORY_PER_COLUMN) >> 20) as u32)
             }
         };

@@ -33,8 +33,7 @@ pub(super) struct OutputLayout {
 impl OutputLayout {
     /// Whether a column's metadata asks for its values to be converted or checked, or for a field id.
     fn has_column_options(&self) -> bool {
-        let mut unmarked =
-            self.schema.fields().iter().map(|field| StoredAs::mark(field.as_ref().clone(), None));
+        let mut unmarked = self.schema.fields().iter().map(|field| StoredAs::mark_leaves(field, |_| None));
         unmarked.any(|field| {
             field.metadata().keys().any(|key| key.starts_with("tidewater.") || key == "PARQUET:field_id")
         })
@@ -44,7 +43,7 @@ impl OutputLayout {
     pub fn has_same_columns(&self, rows: &Schema) -> bool {
         let is_unchanged = |(from, to): (&FieldRef, &FieldRef)| {
             (from.name(), from.data_type()) == (to.name(), to.data_type())
-                && StoredAs::of(from) == StoredAs::of(to)
+                && StoredAs::of_leaves(from) == StoredAs::of_leaves(to)
                 && (to.is_nullable() || !from.is_nullable())
         };
         rows.fields().iter().zip(self.schema.fields()).all(is_unchanged)
@@ -87,7 +86,7 @@ struct ExportSource {
 
 impl ExportSources {
     pub async fn of_snapshot(snapshot: &TableSnapshot) -> Result<Self> {
-        // An upload stores a file as it is, with types such as INT96 or the null type, which Tidewater never writes.
+        // An upload stores a file as it is, with types such as INT96, which Tidewater never writes.
         let has_mixed_types = !snapshot.is_from_a_query
             && snapshot.manifest().files.len() > 1
             && !inspect(snapshot, |files, open| have_same_written_types(files, &*open)).await?;

@@ -25,10 +25,10 @@ pub(super) fn plan_over(
     let named = tidewater_sql::column_names(sql)?;
     let mut uses = vec![ColumnUses { named, ..ColumnUses::default() }; inputs.len()];
     inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.settle_headers(uses));
-    let planned = tidewater_sql::add_written_uses(sql, catalog.clone(), &mut uses).and_then(|()| {
-        inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.read_parsed_columns_as_text(uses));
-        Trial::best(sql, catalog, inputs, &uses)
-    });
+    tidewater_sql::add_written_uses(sql, catalog.clone(), &mut uses)
+        .map_err(|failure| with_likely_cause(failure, inputs, &uses))?;
+    inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.read_parsed_columns_as_text(uses));
+    let planned = Trial::best(sql, catalog, inputs, &uses);
     let all_uses = planned.as_ref().map_or(&uses, |trial| &trial.uses);
     inputs.iter_mut().zip(all_uses).for_each(|(input, uses)| input.table.settle_doubts(uses));
     planned.map(|trial| trial.plan).map_err(|failure| with_likely_cause(failure, inputs, &uses))

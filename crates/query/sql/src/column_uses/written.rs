@@ -3,7 +3,9 @@
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Column, Result};
 use datafusion_expr::{Distinct, Expr, LogicalPlan};
-use tidewater_types::ColumnUse::{self, Cast, ComparedWithCode, Computed, Parsed, Returned, Summed};
+use tidewater_types::ColumnUse::{
+    self, Cast, ComparedWithCode, Computed, Inspected, Parsed, Returned, Summed,
+};
 use tidewater_types::ColumnUses;
 
 use super::{Flow, SUMS};
@@ -19,6 +21,13 @@ const PARSERS: [&str; 8] = [
     "to_date",
     "to_timestamp",
     "translate",
+];
+
+#[rustfmt::skip]
+const INSPECTORS: [&str; 20] = [
+    "char_length", "character_length", "contains", "ends_with", "endswith", "instr", "left", "len", "length",
+    "regexp_like", "regexp_matches", "right", "rlike", "split", "starts_with", "startswith", "string_split",
+    "strpos", "substr", "substring",
 ];
 
 pub fn add_uses(context: &Context, plan: &LogicalPlan, tables: &mut [ColumnUses]) -> Result<()> {
@@ -91,6 +100,11 @@ impl Flow<Column> {
             Expr::ScalarFunction(call) if PARSERS.contains(&call.name().trim_start_matches("try_")) => {
                 (if operands.len() > 1 { Parsed } else { Cast }, Computed)
             }
+            Expr::ScalarFunction(call) if ["locate", "position"].contains(&call.name()) => {
+                (Inspected, Inspected)
+            }
+            Expr::ScalarFunction(call) if INSPECTORS.contains(&call.name()) => (Inspected, Computed),
+            Expr::Like(_) | Expr::SimilarTo(_) => (Inspected, Computed),
             Expr::BinaryExpr(binary) if binary.op.is_numerical_operators() => (Summed, Summed),
             Expr::AggregateFunction(call) if SUMS.contains(&call.func.name()) => (Summed, Computed),
             _ => (Computed, Computed),

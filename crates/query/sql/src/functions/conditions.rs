@@ -36,6 +36,9 @@ pub(super) fn listed_value(call: Call) -> Result<TypedExpr> {
 
 pub(super) fn nullif(call: Call) -> Result<TypedExpr> {
     let [value, other] = &call.args[..] else { return call.mismatch() };
+    if coerce::is_null_marker(other, value) {
+        return Ok(value.clone());
+    }
     let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;
     let operands = vec![is_equal, TypedExpr::null(&value.storage)?, value.clone()];
     Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal_of(value))

@@ -7,7 +7,7 @@ import threading
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from reading import case, control, expect, expect_none, main, open_bug, problem, run, write
+from reading import case, control, expect, expect_none, main, ok, open_bug, problem, run, tidewater, write
 
 
 def expect_replacement_to_fail(folder, padding):
@@ -194,6 +194,18 @@ def a_damaged_bound_in_a_parquet_footer_loses_no_rows(folder):
     start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
     path.write_bytes(content[:start] + content[start:].replace((5000).to_bytes(8, "little"), (904).to_bytes(8, "little")))
     expect_none(problem(query, path, [(1,)], may_refuse=True))
+
+
+@case
+def a_damaged_bound_in_an_export_loses_no_rows(folder):
+    """A filter finds its rows in a file that Tidewater wrote, although the footer's only copy of a maximum is damaged."""
+    source = write(folder / "a.parquet", {"city": ["Alta", "Oslo"]})
+    ok(tidewater("run", f"SELECT * FROM '{source}'", "--output", folder / "out"))
+    path = next((folder / "out").glob("*.parquet"))
+    content = path.read_bytes()
+    start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    path.write_bytes(content[:start] + content[start:].replace(b"Oslo", b"Nslo"))
+    expect_none(problem("SELECT count(*) FROM t WHERE city = 'Oslo'", path, [(1,)]))
 
 
 @case

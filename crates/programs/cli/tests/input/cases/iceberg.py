@@ -244,5 +244,16 @@ def an_iceberg_manifest_that_is_cut_short_is_refused(folder):
     expect_none(problem("SELECT count(*) FROM t", folder / "db/t", None))
 
 
+@case
+def a_default_from_pyiceberg_fails_only_the_queries_of_its_column(folder):
+    """PyIceberg gives a column a default in format version 2, which the specification allows only from version 3."""
+    table = iceberg_table(iceberg_catalog(folder), "t", pa.schema({"id": pa.int64()}))
+    table.append(pa.table({"id": [1, 2]}))
+    with table.update_schema() as schema:
+        schema.add_column("kg", LongType(), default_value=7)
+    path = table.metadata_location
+    expect_none(problem("SELECT sum(id) FROM t", path, [(3,)]), problem("SELECT sum(kg) FROM t", path, [(14,)], may_refuse=True))
+
+
 if __name__ == "__main__":
     main()

@@ -215,5 +215,17 @@ def a_delta_log_in_s3_survives_broken_connections(folder):
     expect_none(first, problem("SELECT count(*) FROM t", "s3://lake/t", None, env=bucket.env))
 
 
+@case
+def an_archived_object_without_a_suffix_can_be_pruned(folder):
+    """Hive and Athena name their Parquet files without a suffix. An archived one fails only the queries that need it."""
+    for year in 1, 2:
+        write(folder / f"t/year={year}/a.parquet", {"n": [year]}).rename(folder / f"t/year={year}/000000_0")
+    bucket = Bucket(folder)
+    archived = 403, b"<Error><Code>InvalidObjectState</Code></Error>", {}
+    bucket.fault = lambda query, key, response: archived if "year=1" in key else response
+    expect_none(problem("SELECT sum(n) FROM t WHERE year = 2", "s3://lake/t", [(2,)], env=bucket.env),
+                problem("SELECT sum(n) FROM t", "s3://lake/t", None, env=bucket.env))
+
+
 if __name__ == "__main__":
     main()
