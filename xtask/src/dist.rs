@@ -38,7 +38,7 @@ pub fn python_jobs() -> Result<Vec<Job>, String> {
         job(
             format!("python {file}"),
             ".",
-            &[&[PYTHON], &PYTEST[..], &[&format!("python/tests/{file}")]].concat(),
+            &[&[PYTHON], &PYTEST[..], &[&format!("python/tests/{file}"), &crate::own_basetemp()]].concat(),
         )
     };
     Ok(pytest_files("python/tests")?.into_iter().map(job_of).collect())

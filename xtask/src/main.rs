@@ -15,6 +15,7 @@ mod tiers;
 
 use std::path::Path;
 use std::process::{Command, ExitCode, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 use std::{env, fs, thread};
 
@@ -149,6 +150,12 @@ fn pytest_files(folder: &str) -> Result<Vec<String>, String> {
     let entries = fs::read_dir(folder).map_err(|error| format!("{folder}: {error}"))?;
     let names = entries.flatten().filter_map(|entry| entry.file_name().into_string().ok());
     Ok(names.filter(|name| name.starts_with("test_") && name.ends_with(".py")).collect())
+}
+
+/// Gives a run of pytest its own temporary folder. Runs that share one race to clean it up.
+fn own_basetemp() -> String {
+    static RUNS: AtomicU32 = AtomicU32::new(0);
+    format!("--basetemp=target/tmp/pytest-{}", RUNS.fetch_add(1, Ordering::Relaxed))
 }
 
 fn enter(folder: &Path) -> TaskResult {

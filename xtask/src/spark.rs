@@ -48,7 +48,11 @@ pub fn jobs() -> Result<Vec<Job>, String> {
         VERSIONS.map(|(version, venv)| {
             let (python, path) = (format!("{venv}/bin/python"), format!("spark/tests/{file}"));
             let jar = format!("--jar={}", jar(version));
-            job(format!("spark-{version} {file}"), ".", &[&python, "-B", "-m", "pytest", "-q", &path, &jar])
+            job(
+                format!("spark-{version} {file}"),
+                ".",
+                &[&python, "-B", "-m", "pytest", "-q", &path, &jar, &crate::own_basetemp()],
+            )
         })
     };
     Ok(pytest_files("spark/tests")?.into_iter().flat_map(jobs_of).collect())
