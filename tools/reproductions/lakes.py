@@ -5,13 +5,14 @@ import os
 import time
 import uuid
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 from fixtures import computing, filling, retrying
 from fixtures.retrying import last_line
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, said, spark
 from fixtures.sharing import file_of_ids, is_refused, rest_catalog, rows, run, spark_session
-from harness import case, expect, local_cluster, main, ok, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 
 @case
@@ -681,6 +682,30 @@ def a_null_struct_that_deltalake_wrote_does_not_stop_changes(folder):
     assert DeltaTable(table("theirs", None)).delete("id = 1")["num_deleted_rows"] == 1
     done = run(table("ours", None), "DELETE FROM t WHERE id = 1")
     expect(done.returncode == 0, f"exit {done.returncode}: {done.stderr[-160:]}")
+
+
+@open_bug
+def equality_deletes_in_parts_leave_room_for_both_files(folder):
+    """A zstd file with 60,000 equality deletes is read on a worker of 64 MiB.
+
+    Bug: 1086
+    Class: PROMISE
+    Promise: B7
+    Takes: keys that outgrow one set, in files with pages of a few MiB. Millions of keys also take a task over its limit of processor time.
+    Cause: `KeySet::load` (crates/data/datasource/src/deletes.rs) passes over the data file for each set, while the file of deletes is open,
+        and reports no progress.
+    Fix: sort the keys and the split's rows on disk, reading one file at a time.
+    """
+    with rest_catalog(folder) as (url, _):
+        with spark_session(folder, url) as spark:
+            data, deletes = f"{folder}/rows.parquet", f"{folder}/deleted.parquet"
+            for path, numbers in (data, "range(1000000)"), (deletes, "range(0, 120000, 2)"):
+                duckdb.sql(f"SET threads = 1; COPY (SELECT md5(i::VARCHAR) AS id FROM {numbers} t(i)) TO '{path}' (FIELD_IDS {{id: 1}}, COMPRESSION zstd)")
+            spark("CREATE TABLE rest.db.t (id STRING) USING iceberg")
+            spark(["append_manifest", "rest.db.t", 2, [[data, 1_000_000]]])
+            spark(["add_equality_deletes", "rest.db.t", deletes, 60_000])
+        done = tidewater("run", f"SELECT count(*) AS n FROM 'db.t#catalog={url}'", "--format", "csv", "--workers", 1, "--cores", 1, "--memory", "64MiB")
+    expect(done.stdout.split() == ["n", "940000"], said(done))
 
 
 if __name__ == "__main__":

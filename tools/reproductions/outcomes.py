@@ -793,5 +793,28 @@ def a_paused_attempt_does_not_commit_after_its_retry_has_failed(folder):
         expect((1, "1") not in zip(retries, values, strict=True), f"the retries exited with {retries}, and the tables have {values}: {said}")
 
 
+@case
+def a_full_disk_is_no_bad_argument_at_any_step_of_a_replacement(folder):
+    """`--replace-partitions`, or `--report`, on a disk that runs out of inodes does not exit with 2, as bad SQL does.
+
+    Bug: 1085
+    """
+    (disk := folder / "disk").mkdir()
+    sh(f"mount -t tmpfs -o size=20m,nr_inodes=1000 tmpfs {disk}")
+    try:
+        with database(folder) as db:
+            export, found = ("SELECT * FROM (VALUES (7, 1), (8, 2)) v(n, day)", "--output", disk / "t", "--partition-by", "day"), {}
+            for spare, flags in [(0, ("--report", disk / "report")), *((n, ()) for n in range(25))]:
+                sh(f"mount -o remount,nr_inodes=1000 {disk}; rm -rf {disk}/* {disk}/.[a-z]*")
+                db.run(f"{export[0]} WHERE day = 1", *export[1:])
+                state = os.statvfs(disk)
+                sh(f"mount -o remount,nr_inodes={state.f_files - state.f_ffree + spare} {disk}")
+                if (done := db.attempt(*export, "--replace-partitions", *flags)).returncode == 2:
+                    found[spare] = said(done)
+            expect(not found, f"by the number of free inodes: {found}")
+    finally:
+        sh(f"umount -l {disk}")
+
+
 if __name__ == "__main__":
     main()

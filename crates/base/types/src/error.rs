@@ -1,5 +1,7 @@
 //! Errors that are sent between processes. Each variant says whether a retry can help.
 
+use std::io::{self, ErrorKind};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{AttemptId, ByteCount, Cause, FileId, WorkerId};
@@ -45,6 +47,12 @@ impl Failure {
 
     pub fn invalid(message: impl Into<String>) -> Self {
         Self::new(FailureKind::Invalid, message)
+    }
+
+    /// A path that the user gave cannot be used. That is a bad argument, unless its disk is full.
+    pub fn unusable_path(error: &io::Error, message: impl Into<String>) -> Self {
+        let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        Self::new(if is_full { FailureKind::Refused } else { FailureKind::Invalid }, message)
     }
 
     pub fn data(message: impl Into<String>) -> Self {

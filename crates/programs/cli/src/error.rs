@@ -102,5 +102,5 @@ pub fn kind_after_job(cause: FailureKind) -> FailureKind {
 
 /// Returns a function for `map_err` that turns an error on a path from the user into a bad argument.
 pub fn invalid_path(path: &std::path::Path) -> impl Fn(io::Error) -> Failure {
-    move |error| Failure::invalid(format!("{}: {error}", path.display()))
+    move |error| Failure::unusable_path(&error, format!("{}: {error}", path.display()))
 }

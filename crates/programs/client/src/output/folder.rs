@@ -13,7 +13,7 @@ use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::INTENT_RECORD;
 use tidewater_export::StagedFile;
 use tidewater_sys::sync_folder;
-use tidewater_types::{Cause, Failure, FailureKind};
+use tidewater_types::{Cause, Failure};
 
 use super::owner::{OutputRequest, Owner};
 use super::partitions::{self, Partitions};
@@ -39,11 +39,8 @@ impl LocalFolder {
     /// This also finishes a replacement that was interrupted there.
     pub fn check(given: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
         let refuse = |why: &str| Failure::invalid(format!("the output folder {} {why}", given.display()));
-        let is_full =
-            |error: &io::Error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
         let unusable = |error: io::Error| {
-            let kind = if is_full(&error) { FailureKind::Refused } else { FailureKind::Invalid };
-            Failure { kind, ..refuse(&format!("cannot be used: {error}")) }
+            Failure::unusable_path(&error, refuse(&format!("cannot be used: {error}")).message)
         };
         // A rename would replace a symbolic link instead of the folder that it points to.
         let path = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
@@ -71,11 +68,11 @@ impl LocalFolder {
             return Err(refuse("is a mount point, which cannot be replaced at once: name a folder in it"));
         }
         if replaces_partitions && let Err(error) = partitions::probe_exchange(parent) {
-            if is_full(&error) {
-                return Err(unusable(error));
-            }
-            let why = format!("its file system cannot exchange two folders ({error})");
-            return Err(partitions::not_atomic(&given.display(), &why));
+            return Err(partitions::failed_probe(
+                given,
+                "its file system cannot exchange two folders",
+                &error,
+            ));
         }
         Ok(Self { path, owner, replaces_partitions, receipts })
     }

@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, Field};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tidewater_datasource::{is_catalog_data_file, parse_partition_folder, table_format_at};
 use tidewater_export::{STAGING_PREFIX, has_offset_in_names, with_offset_in_names};
-use tidewater_types::Failure;
+use tidewater_types::{Failure, FailureKind};
 
 use super::columns;
 use super::partition_key::PartitionKey;
@@ -24,6 +24,16 @@ pub(super) fn not_atomic(output: &dyn Display, why: &str) -> Failure {
         "the partitions of {output} cannot be replaced, because {why}, so a reader could see one half replaced. \
          Write a Delta table instead, with --output-format delta"
     ))
+}
+
+/// On a full disk a probe fails whatever the file system can do.
+pub(super) fn failed_probe(output: &Path, conclusion: &str, error: &io::Error) -> Failure {
+    match unusable(output, error) {
+        Failure { kind: FailureKind::Invalid, .. } => {
+            not_atomic(&output.display(), &format!("{conclusion} ({error})"))
+        }
+        full => full,
+    }
 }
 
 /// Checks that the file system of `parent` can exchange folders. NFS and most FUSE file systems cannot.
@@ -217,7 +227,7 @@ pub(super) fn check_replaceable(partition: &Path, replacement: &Path) -> Result<
         )));
     }
     check_movable(partition, replacement)
-        .map_err(|error| not_atomic(&partition.display(), &format!("that folder cannot be moved ({error})")))
+        .map_err(|error| failed_probe(partition, "that folder cannot be moved", &error))
 }
 
 /// Tries a rename that cannot succeed, because its target is a folder with files. The kernel first checks all else that
@@ -264,7 +274,7 @@ pub(super) fn belongs_to_table(path: &dyn Display, format: &str) -> Failure {
 }
 
 fn unusable(path: &Path, error: &io::Error) -> Failure {
-    Failure::invalid(format!("{} cannot be used: {error}", path.display()))
+    Failure::unusable_path(error, format!("{} cannot be used: {error}", path.display()))
 }
 
 pub(super) fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
