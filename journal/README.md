@@ -311,4 +311,12 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 
 ## Bugs
 
-The notes on single bugs are in [bugs/](bugs/README.md).
+The notes on single bugs are in [bugs/](bugs/README.md). These decisions each removed a family of the bugs of 0.3.0:
+
+- [How dbt publishes without transactions](dbt-publication.md)
+- [Keeping a value's type](keeping-types.md)
+- [The outcome of a lake commit, and what it checks](lake-commits.md)
+- [One outcome for a statement](one-outcome.md)
+- [The order of requests](order-of-requests.md)
+- [Resolving columns](resolving-columns.md)
+- [Finding a text column's uses in the bound plan](uses-of-text-columns.md)

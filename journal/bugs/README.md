@@ -474,3 +474,154 @@ See also [format version 11](../format-version-11.md), [the checks of the promis
 | 480 | [The drain of one of two workers did not end under steady load](drain-under-steady-load.md) |
 | 481 | [A drain ended while the holder that stays was still replacing its damaged replica](drain-during-a-fetch.md) |
 |  | [A common code was written as its rank](rank-in-place-of-a-code.md) |
+
+## The bugs of 0.3.0
+
+Numbers from 900 were found while the others were being fixed. Those still open are in [the known issues](../../README.md#known-issues).
+
+| Bug | What was wrong |
+|---|---|
+| 618 | [A struct's field in a subquery came from the enclosing query](field-of-the-enclosing-query.md) |
+| 619 | [`public.orders.id` was a column of `staging.orders`](column-of-another-schema.md) |
+| 620 | [A view read the columns of the statement that used it](view-read-the-enclosing-query.md) |
+| 621 | [Which row won a tie depended on the columns that were read](ties-after-pruning.md) |
+| 622 | [A subquery in VALUES truncated the other rows](subquery-in-values.md) |
+| 623 | [`text "Message"` was a literal](column-named-like-a-type.md) |
+| 624 | [`new.address.*` had the fields of `old.address`](star-of-another-struct.md) |
+| 625 | [Two EXCEPTs of VALUES shared their rows](two-excepts-of-values.md) |
+| 626 | [A joined UNNEST read the enclosing query's array](joined-unnest-of-the-enclosing-query.md) |
+| 627 | [PIVOT dropped a column that was named like a unit](pivot-and-a-unit.md) |
+| 628 | [PIVOT after a join pivoted only the last table](pivot-after-a-join.md) |
+| 629 | [`INSERT INTO t (address.city)` set the column `city`](insert-into-a-field.md) |
+| 630 | [A macro was a position or an alias in a key](macro-as-a-position.md) |
+| 631 | [A macro ignored its parameter `current_date`](macro-parameter-named-like-a-function.md) |
+| 632 | [The month-to-date example could not count by `version`](month-to-date-key-named-version.md) |
+| 633 | [`struct` did not name a field after the field that it reads](names-of-struct-fields.md) |
+| 634 | [`readings ->> n - 1` subtracted from the element](arithmetic-after-an-arrow.md) |
+| 635 | [Two equal generators were one](two-equal-generators.md) |
+| 636 | [A column and its alias were one key of a ROLLUP](key-beside-its-alias.md) |
+| 637 | [`staging.orders.id` was an unknown column](column-with-a-schema.md) |
+| 638 | [Views could be nested only 23 deep](depth-of-views.md) |
+| 639 | [INSERT OVERWRITE took no columns after PARTITION](columns-after-partition.md) |
+| 640 | [QUALIFY needed a window in its own condition](qualify-without-a-window.md) |
+| 641 | [Two FILTERs that differed only in a subquery were refused](filters-with-subqueries.md) |
+| 642 | [A MERGE's stored source lost its types](types-of-a-stored-source.md) |
+| 643 | [MERGE changed a duration's length](unit-of-a-merged-duration.md) |
+| 644 | [MERGE stored one field as another](merged-fields-by-position.md) |
+| 645 | [INSERT OVERWRITE kept the NULL partition's rows](overwriting-a-typed-null.md) |
+| 646 | [A CHAR column became a padded STRING in a cluster table](char-in-a-cluster-table.md) |
+| 647 | [A sum inside a struct rounded the decimals beside it](sum-inside-a-struct.md) |
+| 648 | [AT TIME ZONE converted in either direction](direction-of-at-time-zone.md) |
+| 649 | [`timestampdiff` dropped the offsets of strings](offsets-in-timestampdiff.md) |
+| 650 | [A TIMESTAMP column stored each client's local time](declared-timestamp-in-another-zone.md) |
+| 651 | [A column declared as UUID held text](column-declared-as-uuid.md) |
+| 652 | [A sum of days rounded the number beside it](sum-of-days.md) |
+| 653 | [A rounded multiple of days was a duration](rounded-days.md) |
+| 654 | [A nested default of `lag` changed the other rows](nested-default-of-lag.md) |
+| 655 | [`OVER ()` lost its subquery's order beside another window](empty-over-beside-another-window.md) |
+| 656 | [`unnest` in a select list lost its subquery's order](order-through-unnest.md) |
+| 657 | [`string_agg(DISTINCT …)` was ordered as text](order-of-a-distinct-list.md) |
+| 658 | [A correlated bitmap of no rows was NULL](correlated-bitmap-of-no-rows.md) |
+| 659 | [An array of percentiles of no values was not NULL](percentiles-of-no-values.md) |
+| 660 | [`percentile_disc(5 / 6)` took the sixth of six rows](rounded-fraction-of-a-percentile.md) |
+| 661 | [PIVOT missed the values of a FLOAT column](pivot-of-a-float.md) |
+| 662 | [A filter above EXCEPT added a row](filter-above-except.md) |
+| 663 | [`ntile` of a NULL subquery was 1](ntile-of-null.md) |
+| 664 | [Weekly bins started on Thursdays](default-origin-of-date-bin.md) |
+| 665 | [The session's zone moved the bins of local times](bins-of-local-times-as-instants.md) |
+| 666 | [`sequence` took 24 hours for elapsed time](sequence-of-24-hours.md) |
+| 667 | [`from_unixtime` ignored its zone](zone-of-from-unixtime.md) |
+| 668 | [A NaN made every field of a JSON text NULL](nan-in-json.md) |
+| 669 | [`from_json` gave NULL where Spark converts](conversions-of-from-json.md) |
+| 670 | [Equal JSON values were extracted as different texts](spelling-of-extracted-json.md) |
+| 671 | [An arrow cut a nested time to milliseconds](arrow-on-a-nested-time.md) |
+| 672 | [A cast of `doc -> key` saw its quotes](cast-of-extracted-json.md) |
+| 673 | [Rounding a double added digits](rounding-added-digits.md) |
+| 674 | [`trunc` made a FLOAT greater](trunc-of-a-float.md) |
+| 675 | [`concat` of a NULL array was NULL](concat-of-a-null-array.md) |
+| 676 | [`initcap` had no final sigma](final-sigma-in-initcap.md) |
+| 677 | [Structs with other names met in a CASE](structs-with-other-names.md) |
+| 678 | [A cast that rounds up ran before its guard](rounding-cast-before-its-guard.md) |
+| 679 | [A request id lost the declared types of a new table](declared-types-with-a-request-id.md) |
+| 687 | [A replacement discarded its own intent record, and exited with 0](replacement-discards-its-own-intent.md) |
+| 688 | [Outside UTC, a replacement erased the partition of another hour](partition-of-the-wrong-hour.md) |
+| 689 | [The retry of a killed export replaced a later correction](retry-of-a-killed-export-replaces-a-correction.md) |
+| 690 | [A late retry replaced newer rows after the output had been removed](late-retry-after-the-output-was-removed.md) |
+| 691 | [A redirected Iceberg commit was taken for a success](redirected-iceberg-commit.md) |
+| 692 | [A commit named its files under a folder that they were not written to](iceberg-data-path-set-meanwhile.md) |
+| 693 | [An INSERT committed to the table that had taken its name](iceberg-table-swapped-by-renames.md) |
+| 694 | [A change was checked against the reads of a plan that never ran](reads-of-a-stand-in-plan.md) |
+| 695 | [A lake table that was read under a second name was not checked](second-name-of-a-lake-table.md) |
+| 696 | [An Iceberg INSERT was applied twice after a lost reply](iceberg-commit-sent-twice.md) |
+| 697 | [Following a refusal's advice erased a Delta table's other days](advice-that-erases-a-delta-table.md) |
+| 698 | [An INSERT was applied twice after a redirect and a long silence](insert-doubled-after-a-forgotten-redirect.md) |
+| 699 | [An UPDATE started again after it had committed](delta-update-restarted-after-its-commit.md) |
+| 700 | [`job wait` appended what its statement was to replace](job-wait-appends-a-replacement.md) |
+| 702 | [`partitions(t)` did not count as a read of the table](partitions-was-no-read.md) |
+| 703 | [`table get` to S3 passed off an older copy as the present one](table-get-keeps-deleted-rows.md) |
+| 704 | [An export that read its Delta table was logged as a blind append](export-was-a-blind-append.md) |
+| 705 | [A list of files read a half-replaced folder](list-of-files-reads-a-half-replaced-folder.md) |
+| 707 | [An empty export in S3 was read with a stalled export's file](empty-export-gains-a-stalled-file.md) |
+| 709 | [`job wait` confirmed a change that never committed](job-wait-confirms-an-uncommitted-change.md) |
+| 711 | [An interrupted retry denied its request's lake commit](interrupted-retry-denies-a-lake-commit.md) |
+| 712 | [A failed attempt missed another that was between two jobs](failed-attempt-misses-one-between-jobs.md) |
+| 713 | [An unknown outcome was shown as a failure](unknown-outcome-shown-as-failed.md) |
+| 714 | [A paused client denied the folder that `job wait` had published](paused-client-denies-a-published-folder.md) |
+| 715 | [A retry whose input was gone denied its export](retry-without-input-denies-its-export.md) |
+| 716 | [A refusal called an unwritten export published](unwritten-export-called-published.md) |
+| 717 | [`job wait --request-id` did not find a lake change](job-wait-misses-a-lake-change.md) |
+| 718 | [The cluster did not know the request id of a tiny export](tiny-export-unknown-to-the-cluster.md) |
+| 721 | [The retry of an INSERT whose input was gone tried to print rows](unplanned-retry-prints-an-insert.md) |
+| 722 | [A paused UPDATE was refused as malformed](swap-of-a-purged-version-called-malformed.md) |
+| 724 | [An UPDATE that lost its leader and a race exited with 4](lost-race-after-a-lost-leader.md) |
+| 725 | [A Delta commit that could not be written had an unknown outcome](full-disk-at-a-delta-commit.md) |
+| 726 | [A result that nobody received was shown as succeeded](closed-pipe-shown-as-succeeded.md) |
+| 728 | [The retry of an export whose result was gone failed for good, without advice](no-advice-for-a-result-that-is-gone.md) |
+| 733 | [Spark could not read an imported Iceberg table after a change](rewritten-manifest-of-version-1.md) |
+| 734 | [An equality delete applied to rows that were imported later](equality-delete-of-later-imports.md) |
+| 735 | [A rewrite moved the times of Delta partitions that have no offset](rewrite-moved-local-partition-times.md) |
+| 736 | [A checkpoint dropped removals that the table had to keep](checkpoint-ignored-the-retention.md) |
+| 737 | [Files of release 0.2 stayed in danger of VACUUM](old-paths-were-left-to-vacuum.md) |
+| 738 | [Rows came back after `deltalake` had changed a partition such as Tromsø](partition-values-in-delta-paths.md) |
+| 739 | [A renamed Iceberg column got a dropped column's values](two-columns-for-one-mapped-field.md) |
+| 740 | [An added Iceberg column was NULL in files that were imported later](added-column-without-name-mapping.md) |
+| 742 | [Spark's dynamic overwrite kept Tidewater's rows of a TIMESTAMP partition](spelling-of-partition-times.md) |
+| 743 | [A checkpoint turned the bound 9999 into 1816](checkpoint-wrapped-remote-bounds.md) |
+| 746 | [An INSERT stored NULL for an Iceberg column with a default](iceberg-write-default.md) |
+| 747 | [Cut string bounds were recorded as full ones](cut-bounds-in-full-metrics.md) |
+| 752 | [A Delta writer feature was accepted and not honoured](unknown-delta-writer-features.md) |
+| 753 | [A change feed under its older name was overlooked](older-name-of-the-change-feed.md) |
+| 757 | [A Delta table with a widened partition column could not be changed](widened-partition-column.md) |
+| 759 | [A Delta partition column could not start with an underscore](delta-partition-with-an-underscore.md) |
+| 761 | [A DELETE by long ids in JSON strings removed their neighbours](long-ids-compared-as-doubles.md) |
+| 762 | [A CSV file with only a header rounded the numbers beside it](empty-column-rounds-its-neighbours.md) |
+| 763 | [A JSON key outside the sample was taken from the enclosing query](late-key-bound-to-the-outer-table.md) |
+| 764 | [A `replace` on another table's column changed a sum](type-from-the-words-of-the-query.md) |
+| 765 | [Most text functions saw `31.01.2027` as `2027-01-31`](text-functions-of-rewritten-dates.md) |
+| 766 | [Versions and shelf codes became dates](versions-read-as-dates.md) |
+| 767 | [A stated DECIMAL settled what `1.200` means](stated-type-guessed-the-decimal-mark.md) |
+| 768 | [One bad cell made TRY_CAST misread the others](try-cast-ignored-the-notation.md) |
+| 851 | [The shell dropped lines that were typed during a statement](shell-type-ahead.md) |
+| 852 | [A failed dbt model lost its table](dbt-dropped-before-building.md) |
+| 853 | [A failed seed left part of its rows](dbt-partial-seed.md) |
+| 854 | [The gateway served its local cluster's key](gateway-serves-local-key.md) |
+| 855 | [The gateway sent its catalog token to any address](catalog-token-sent-anywhere.md) |
+| 856 | [A gateway followed links out of a table's folder](links-out-of-a-served-table.md) |
+| 858 | [The gateway listed S3 outside its allowed paths](s3-listed-before-the-check.md) |
+| 859 | [Other users could read a result that Spark staged](spark-staged-result-readable.md) |
+| 860 | [An edited seed was rounded to its old type](dbt-edited-seed.md) |
+| 861 | [A model's `predicates` were ignored](dbt-predicates.md) |
+| 862 | [A seed's local times moved](dbt-seed-local-times.md) |
+| 863 | [`dbt.datediff` counted whole units](dbt-datediff.md) |
+| 864 | [`to_pandas` rounded nested integers](pandas-nested-integers.md) |
+| 865 | [The shell changed the strings of a piped script](shell-edited-a-pipe.md) |
+| 866 | [Python called an unknown write retryable without a request id](python-unknown-retryable.md) |
+| 867 | [The shell exited with 1 although its statement had written](shell-exit-code.md) |
+| 868 | [A value that did not fit its export was reported as a fault](export-error-kind.md) |
+| 880 | [The Spark plug-in sent keys over an open RPC](spark-keys-over-open-rpc.md) |
+| 881 | [JSON keys in another case gave a row of NULLs](json-keys-in-two-cases.md) |
+| 882 | [Iceberg's default isolation was taken for snapshot isolation](iceberg-is-serializable-by-default.md) |
+| 900 | [The shell went on after Ctrl-C](shell-lost-ctrl-c.md) |
+| 901 | [A new seed was rounded](dbt-seed-digits.md) |
+| 903 | [Python called a statement retryable that had saved its table](python-saved-retryable.md) |
+| 904 | [A seed's hook outside the transaction failed](dbt-seed-hook.md) |
