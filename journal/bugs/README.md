@@ -481,6 +481,20 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 
 | Bug | What was wrong |
 |---|---|
+| 601 | [A DELETE judged new rows by an older state of another table](tables-opened-in-turn.md) |
+| 602 | [Another client's name hid a temporary table](temporary-table-hidden.md) |
+| 603 | [`'scans'` hid the table `scans`](path-hid-a-table.md) |
+| 604 | [DROP SCHEMA dropped a table of `public`](schema-adopted-a-table.md) |
+| 605 | [The name of an expired temporary table meant a lasting one](expired-temporary-schema.md) |
+| 607 | [A table of 0.2 was dropped as temporary](old-table-taken-for-temporary.md) |
+| 608 | [`--save` made a second table](save-made-a-second-table.md) |
+| 609 | [`partitions(t)` and a scan of `t` saw different inserts](partitions-before-an-insert.md) |
+| 610 | [`information_schema` hid a table of 0.2](table-hidden-by-information-schema.md) |
+| 611 | [A client could change another's temporary table](temporary-table-of-another-client.md) |
+| 612 | [Two racing CREATE TABLEs made `Totals` and `totals`](two-spellings-created.md) |
+| 613 | [A table outlived its schema](table-in-a-dropped-schema.md) |
+| 614 | [RENAME reached a table that `--table` hides](rename-behind-a-flag.md) |
+| 615 | [`LOCATION` mangled `@list.json`](location-of-a-list.md) |
 | 618 | [A struct's field in a subquery came from the enclosing query](field-of-the-enclosing-query.md) |
 | 619 | [`public.orders.id` was a column of `staging.orders`](column-of-another-schema.md) |
 | 620 | [A view read the columns of the statement that used it](view-read-the-enclosing-query.md) |
@@ -557,12 +571,16 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 698 | [An INSERT was applied twice after a redirect and a long silence](insert-doubled-after-a-forgotten-redirect.md) |
 | 699 | [An UPDATE started again after it had committed](delta-update-restarted-after-its-commit.md) |
 | 700 | [`job wait` appended what its statement was to replace](job-wait-appends-a-replacement.md) |
+| 701 | [A request id ignored a corrected view](request-id-after-a-view-changed.md) |
 | 702 | [`partitions(t)` did not count as a read of the table](partitions-was-no-read.md) |
 | 703 | [`table get` to S3 passed off an older copy as the present one](table-get-keeps-deleted-rows.md) |
 | 704 | [An export that read its Delta table was logged as a blind append](export-was-a-blind-append.md) |
 | 705 | [A list of files read a half-replaced folder](list-of-files-reads-a-half-replaced-folder.md) |
+| 706 | [Another engine can miss a partition that is swapped while it lists it](other-reader-misses-a-swapped-partition.md) |
 | 707 | [An empty export in S3 was read with a stalled export's file](empty-export-gains-a-stalled-file.md) |
+| 708 | [A CHAR partition of 0.2 got a second folder](char-partition-doubled-after-upgrade.md) |
 | 709 | [`job wait` confirmed a change that never committed](job-wait-confirms-an-uncommitted-change.md) |
+| 710 | [A lake INSERT with other input passed for a retry](lake-retry-with-other-input.md) |
 | 711 | [An interrupted retry denied its request's lake commit](interrupted-retry-denies-a-lake-commit.md) |
 | 712 | [A failed attempt missed another that was between two jobs](failed-attempt-misses-one-between-jobs.md) |
 | 713 | [An unknown outcome was shown as a failure](unknown-outcome-shown-as-failed.md) |
@@ -571,12 +589,18 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 716 | [A refusal called an unwritten export published](unwritten-export-called-published.md) |
 | 717 | [`job wait --request-id` did not find a lake change](job-wait-misses-a-lake-change.md) |
 | 718 | [The cluster did not know the request id of a tiny export](tiny-export-unknown-to-the-cluster.md) |
+| 719 | [The retry of a MERGE was refused after its source gained a pruned partition](merge-retry-after-a-pruned-partition.md) |
+| 720 | [The retry of an INSERT was refused after its table had been replaced](retry-after-its-table-was-replaced.md) |
 | 721 | [The retry of an INSERT whose input was gone tried to print rows](unplanned-retry-prints-an-insert.md) |
 | 722 | [A paused UPDATE was refused as malformed](swap-of-a-purged-version-called-malformed.md) |
+| 723 | [An INSERT that was paused failed if its table was updated meanwhile](paused-insert-beside-an-update.md) |
 | 724 | [An UPDATE that lost its leader and a race exited with 4](lost-race-after-a-lost-leader.md) |
 | 725 | [A Delta commit that could not be written had an unknown outcome](full-disk-at-a-delta-commit.md) |
 | 726 | [A result that nobody received was shown as succeeded](closed-pipe-shown-as-succeeded.md) |
+| 727 | [The request id of a lake change could be used for another request](id-of-a-lake-change-reused.md) |
 | 728 | [The retry of an export whose result was gone failed for good, without advice](no-advice-for-a-result-that-is-gone.md) |
+| 730 | [After a conflict, an UPDATE waited for every INSERT into its table](update-waited-for-an-insert.md) |
+| 732 | [Iceberg's CREATE TABLE IF NOT EXISTS failed in a race](race-to-stage-an-iceberg-table.md) |
 | 733 | [Spark could not read an imported Iceberg table after a change](rewritten-manifest-of-version-1.md) |
 | 734 | [An equality delete applied to rows that were imported later](equality-delete-of-later-imports.md) |
 | 735 | [A rewrite moved the times of Delta partitions that have no offset](rewrite-moved-local-partition-times.md) |
@@ -585,14 +609,26 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 738 | [Rows came back after `deltalake` had changed a partition such as Tromsø](partition-values-in-delta-paths.md) |
 | 739 | [A renamed Iceberg column got a dropped column's values](two-columns-for-one-mapped-field.md) |
 | 740 | [An added Iceberg column was NULL in files that were imported later](added-column-without-name-mapping.md) |
+| 741 | [A file that Spark had removed was still read](removal-under-another-spelling.md) |
 | 742 | [Spark's dynamic overwrite kept Tidewater's rows of a TIMESTAMP partition](spelling-of-partition-times.md) |
 | 743 | [A checkpoint turned the bound 9999 into 1816](checkpoint-wrapped-remote-bounds.md) |
+| 744 | [An export converted a time in a struct as if the session were in UTC](nested-times-exported-in-utc.md) |
+| 745 | [A UUID in a struct was rewritten as plain bytes](nested-uuid-written-as-bytes.md) |
 | 746 | [An INSERT stored NULL for an Iceberg column with a default](iceberg-write-default.md) |
 | 747 | [Cut string bounds were recorded as full ones](cut-bounds-in-full-metrics.md) |
+| 748 | [Spark's legacy mode moved the early dates that Tidewater had rewritten](early-dates-under-legacy-rebase.md) |
+| 749 | [A commit that had lost its last lines was read as whole](delta-commit-cut-at-a-line.md) |
+| 750 | [A truncated decimal below its type aborted the client](truncated-partition-value-out-of-range.md) |
+| 751 | [A NULL struct passed the NOT NULL of its field](null-struct-with-a-required-field.md) |
 | 752 | [A Delta writer feature was accepted and not honoured](unknown-delta-writer-features.md) |
 | 753 | [A change feed under its older name was overlooked](older-name-of-the-change-feed.md) |
+| 754 | [A partition's version missed a new field in an array](version-ignored-fields-in-arrays.md) |
+| 755 | [OPTIMIZE did not compact a table partitioned by day(at)](optimize-mixed-hidden-partitions.md) |
+| 756 | [A million equality deletes failed the job](equality-deletes-outgrew-a-task.md) |
 | 757 | [A Delta table with a widened partition column could not be changed](widened-partition-column.md) |
+| 758 | [A dropped partition column made INSERT fail if the first column was a struct](void-partition-of-a-struct.md) |
 | 759 | [A Delta partition column could not start with an underscore](delta-partition-with-an-underscore.md) |
+| 760 | [Adding a column of local times failed with no remedy](local-times-added-to-a-delta-table.md) |
 | 761 | [A DELETE by long ids in JSON strings removed their neighbours](long-ids-compared-as-doubles.md) |
 | 762 | [A CSV file with only a header rounded the numbers beside it](empty-column-rounds-its-neighbours.md) |
 | 763 | [A JSON key outside the sample was taken from the enclosing query](late-key-bound-to-the-outer-table.md) |
@@ -601,12 +637,67 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 766 | [Versions and shelf codes became dates](versions-read-as-dates.md) |
 | 767 | [A stated DECIMAL settled what `1.200` means](stated-type-guessed-the-decimal-mark.md) |
 | 768 | [One bad cell made TRY_CAST misread the others](try-cast-ignored-the-notation.md) |
+| 769 | [A JSON field had another type inside its struct](json-field-with-two-types.md) |
+| 770 | [Numbers in an array that the sample saw empty were text](late-numbers-in-an-array.md) |
+| 771 | [`NULL` after the sample was missing in one column and a word in the next](late-null-marker.md) |
+| 772 | [A field was NULL where its object was an array of objects](field-of-a-late-array.md) |
+| 773 | [`event.*` left out a field after the sample](star-of-a-struct-lost-a-late-field.md) |
+| 774 | [`SELECT *` dropped a late key `"log.level"`](late-key-with-a-dot.md) |
+| 775 | [`SELECT *` dropped `"log.Level"` beside the field `log.level`](key-spelled-like-a-field.md) |
+| 776 | [A map kept both values of a repeated JSON key](repeated-key-of-a-json-map.md) |
+| 777 | [With `null=-999`, ` -999` was a number in some batches](padded-null-marker.md) |
+| 778 | [`2027-01-31 16:00-20:00` became an instant](periods-read-as-offsets.md) |
+| 779 | [A repeated local time was the later instant in a file, and the earlier in SQL](repeated-local-time-in-a-file.md) |
+| 780 | [`1,5;2,5` without a header was split at its commas](decimal-comma-as-delimiter.md) |
+| 781 | [One very long row made a column of numbers text](long-row-made-numbers-text.md) |
+| 782 | [Totals in the first row, in the middle or after an index were data](totals-in-other-places.md) |
+| 783 | [A first row with a word for a number was dropped as a header](word-for-a-number-in-the-first-row.md) |
+| 784 | [The versions 1.1 and 1.10 were one number](two-versions-as-one-number.md) |
+| 785 | [Durations in arrays were mixed across units](nested-durations-in-two-units.md) |
+| 786 | [A collation inside an array or a map was ignored](collation-inside-an-array.md) |
+| 787 | [A collation in an unsampled file was ignored](collation-outside-the-sample.md) |
+| 788 | [Spark's legacy lists of arrays and of maps were misread](legacy-lists-of-lists.md) |
+| 790 | [A file that Databricks had removed was read](databricks-removal-without-its-files.md) |
+| 795 | [A JSON object that was stated as a map kept a column for each key](stated-map-kept-its-fields.md) |
+| 798 | [An upload was confirmed with no replica of a file](upload-confirmed-on-restored-disks.md) |
+| 799 | [A new leader counted replicas that a restored disk had lost](new-leader-counted-lost-replicas.md) |
+| 800 | [An empty folder vouched for an old disk](empty-folder-vouched-for-an-old-disk.md) |
+| 801 | [A log that was cut at its damage was trusted at the next start](cut-log-trusted-at-the-next-start.md) |
+| 802 | [An old folder voted after its copy had been trusted](trusted-copy-began-no-epoch.md) |
+| 803 | [`cluster init` founded a second cluster while members were off](init-beside-silent-members.md) |
+| 804 | [A rehearsal's logs vouched for a later recovery](rehearsal-vouched-for-a-recovery.md) |
+| 805 | [`recover` vouched for an old backup](recover-vouched-for-a-backup.md) |
+| 806 | [A backup of a sole member of 0.2 led alone](backup-of-a-sole-member-led-after-a-wait.md) |
+| 807 | [A drained worker deleted a log whose vote was still needed](drained-worker-left-with-a-needed-vote.md) |
+| 808 | [The advice to start an empty worker did not end the wait](advice-that-did-not-end-the-wait.md) |
+| 812 | [A removed worker could not restart after its program was replaced](removed-worker-lost-its-program.md) |
+| 820 | [`recover` brought back a dropped table](dropped-table-was-recovered.md) |
+| 830 | [A hot key took workers over their cap](sizes-of-every-source.md) |
+| 831 | [A dead connection delayed a statement by five minutes](waiting-on-a-forgotten-connection.md) |
+| 832 | [Consecutive shuffles in passes ran for half an hour](passes-that-multiply.md) |
+| 833 | [A long task never ended while leaders kept changing](attempts-under-a-new-leader.md) |
+| 834 | [Many window calls on a hot partition ran out of memory](carries-of-many-calls.md) |
+| 835 | [Thirty ordered aggregates ran out of memory](derived-strings-of-a-step.md) |
+| 836 | [`from_json` with a wide schema ran out of memory](absent-json-fields.md) |
+| 837 | [Lists of broadcast files took the leader over its cap](file-lists-in-commands.md) |
+| 838 | [Listing long views took the leader over its cap](replies-with-long-views.md) |
+| 839 | [A hot range that started late went to one worker](hot-range-split-unmeasured.md) |
+| 840 | [Dead idle connections made a client report that there was no leader](idle-connections-used-up-the-leader-timeout.md) |
+| 841 | [One unanswered write to S3 failed a statement](silent-s3-write-not-repeated.md) |
+| 842 | [An answer from S3 that was cut short failed a statement](cut-s3-answer-not-retried.md) |
+| 843 | [A large cluster gave up on S3 sooner than a small one](outage-counted-by-attempts.md) |
+| 844 | [No pass started if no whole run fitted a disk](run-larger-than-a-disk.md) |
+| 846 | [A result that could not fit failed late and without its size](result-larger-than-the-disks.md) |
+| 847 | [A job failed while the holders of a file restarted](holders-that-restart.md) |
+| 849 | [A printed result stayed for ten minutes after an election](release-during-an-election.md) |
+| 850 | [A large broadcast lowered the limit on a row](row-limit-beside-a-broadcast.md) |
 | 851 | [The shell dropped lines that were typed during a statement](shell-type-ahead.md) |
 | 852 | [A failed dbt model lost its table](dbt-dropped-before-building.md) |
 | 853 | [A failed seed left part of its rows](dbt-partial-seed.md) |
 | 854 | [The gateway served its local cluster's key](gateway-serves-local-key.md) |
 | 855 | [The gateway sent its catalog token to any address](catalog-token-sent-anywhere.md) |
 | 856 | [A gateway followed links out of a table's folder](links-out-of-a-served-table.md) |
+| 857 | [A gateway's user could remember a path that was spelled like a table](location-spelled-like-a-table.md) |
 | 858 | [The gateway listed S3 outside its allowed paths](s3-listed-before-the-check.md) |
 | 859 | [Other users could read a result that Spark staged](spark-staged-result-readable.md) |
 | 860 | [An edited seed was rounded to its old type](dbt-edited-seed.md) |
@@ -618,10 +709,78 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 866 | [Python called an unknown write retryable without a request id](python-unknown-retryable.md) |
 | 867 | [The shell exited with 1 although its statement had written](shell-exit-code.md) |
 | 868 | [A value that did not fit its export was reported as a fault](export-error-kind.md) |
+| 870 | [A repeated request ended another's alert](alert-ended-by-a-repeat.md) |
+| 871 | [A script's alert outlasted its successful second run](alert-for-a-temporary-table.md) |
+| 872 | [The gateway reported no leader beside many running jobs](gateway-stale-beside-many-jobs.md) |
+| 873 | [No example alert fired for members that died for good](alerts-missed-removed-members.md) |
+| 874 | [The pipeline's night could not be finished after its input had changed](night-could-not-be-finished.md) |
+| 875 | [`nightly.sh` failed for good for a day that the cluster had forgotten](nightly-forgotten-try.md) |
+| 876 | [The changelog lacked some changed date patterns](changelog-date-patterns.md) |
+| 877 | [A stopping gateway failed queries that ended in time](gateway-stop-lost-rows.md) |
+| 878 | [A closed cursor counted towards `--max-queries`](closed-cursor-kept-its-turn.md) |
+| 879 | [The gateway could not return a small table's UUIDs](flight-small-uuids.md) |
 | 880 | [The Spark plug-in sent keys over an open RPC](spark-keys-over-open-rpc.md) |
 | 881 | [JSON keys in another case gave a row of NULLs](json-keys-in-two-cases.md) |
 | 882 | [Iceberg's default isolation was taken for snapshot isolation](iceberg-is-serializable-by-default.md) |
+| 885 | [The page showed one job of a statement as the statement](page-showed-one-job.md) |
+| 886 | [Two kinds of failed write had no alert](alerts-that-were-missing.md) |
+| 887 | [The page hid a hot window's slow task](page-hid-a-slow-fragment.md) |
+| 888 | [The page's search, columns and forecasts said untrue things](page-untrue-details.md) |
+| 893 | [JDBC knew no decimal's precision or scale](flight-decimal-metadata.md) |
 | 900 | [The shell went on after Ctrl-C](shell-lost-ctrl-c.md) |
 | 901 | [A new seed was rounded](dbt-seed-digits.md) |
+| 902 | [The gateway listed a committed lake change as failed](gateway-listed-a-commit-as-failed.md) |
 | 903 | [Python called a statement retryable that had saved its table](python-saved-retryable.md) |
 | 904 | [A seed's hook outside the transaction failed](dbt-seed-hook.md) |
+| 905 | [A DELETE dropped a column that was named like a field](column-named-like-a-field.md) |
+| 912 | [A temporary table that was renamed into `public` stayed temporary](temporary-table-renamed-into-public.md) |
+| 914 | [CREATE TABLE IF NOT EXISTS recorded no request id if it found its table](request-that-found-its-table.md) |
+| 915 | [A full disk was reported as a bad argument](full-disk-as-a-bad-argument.md) |
+| 916 | [`to_date` ignored its pattern beside `*`](to-date-ignored-its-pattern.md) |
+| 917 | [A copy of a TIMESTAMP column had local times](copy-of-a-declared-timestamp.md) |
+| 918 | [`AT TIME ZONE` moved a declared TIMESTAMP twice](zone-of-a-declared-timestamp.md) |
+| 919 | [Dates of unlikely years sorted as text](unlikely-years-sorted-as-text.md) |
+| 920 | [A late row with both `t` and `T` gave one for the other](late-row-with-both-cases-of-a-key.md) |
+| 921 | [A window failed for a column that the query never named](ties-that-failed.md) |
+| 922 | [`*` beside `strptime` or TRY_CAST was refused](star-beside-a-parsed-column.md) |
+| 923 | [A field with a dot in its name could not be reached by its path](dots-in-a-fields-name.md) |
+| 924 | [Long ids were rounded after `max`, a window or CREATE TABLE AS](long-ids-rounded-after-an-aggregate.md) |
+| 925 | [The rows of a LIMIT after a join depended on the columns that were read](limit-after-a-join.md) |
+| 926 | [A JSON object outside the sample was taken for the enclosing table](late-object-bound-to-the-outer-table.md) |
+| 928 | [An empty CSV column rounded a union through `-`, `abs` or `max`](empty-column-rounds-through-a-function.md) |
+| 929 | [TRY_CAST ignored `decimal=,` in a column of mostly words](try-cast-among-words.md) |
+| 930 | [A job that wrote straight to its output lost its place in the order](direct-output-lost-its-order.md) |
+| 931 | [A tiny save with an export was taken for a late delivery](tiny-save-taken-as-late.md) |
+| 932 | [A late result was dropped for a rewrite of older rows](late-result-dropped-for-a-rewrite.md) |
+| 933 | [A late result undid a later DELETE](late-result-undid-a-delete.md) |
+| 934 | [A late job from a client of 0.3.0 replaced newer rows](late-job-of-an-older-client.md) |
+| 935 | [A refill of an emptied output ended with older rows](two-orders-of-a-refill.md) |
+| 936 | [A Delta export through a moved link damaged its table](export-through-a-moved-link.md) |
+| 937 | [A partition given as text was added beside the one that it meant](text-partition-beside-its-value.md) |
+| 938 | [A script's own DELETE counted as another writer's](own-delete-taken-for-a-rival.md) |
+| 939 | [A query into its own table moved partition times that have no offset](copies-moved-local-times.md) |
+| 955 | [`types=s.x:DOUBLE` was ignored through `SELECT *`](stated-field-ignored-in-its-struct.md) |
+| 956 | [pandas' `All` and sqlcmd's dashes were rows](margins-and-underlines.md) |
+| 985 | [The shell ignored Ctrl-C behind a long paste](shell-ctrl-c-behind-paste.md) |
+| 986 | [The shell ignored corrections on a dumb terminal](shell-dumb-terminal.md) |
+| 987 | [`to_pandas(self_destruct=True)` crashed Python](pandas-self-destruct.md) |
+| 988 | [`dbt.datediff` counted whole weeks for 'weeks'](dbt-datediff-weeks.md) |
+| 989 | [A seed into a Delta table, or with a dot in its alias, was refused](dbt-seed-targets.md) |
+| 990 | [A seed with long rows was refused](dbt-seed-long-rows.md) |
+| 991 | [A request id overlooked that its table had become a view](table-that-became-a-view.md) |
+| 992 | [A request id overlooked a new partition that `partitions(t)` reads](partition-that-only-the-listing-reads.md) |
+| 993 | [`partitions(public.t)` and `OPTIMIZE public.t` reached a temporary table](partitions-of-a-hidden-table.md) |
+| 994 | [A retry that could not be planned exited with 2 while the first attempt went on](unplanned-retry-beside-a-running-attempt.md) |
+| 1020 | [The shell ran a line that a dumb terminal had cut](shell-cut-line.md) |
+| 1021 | [Alerts for lake tables were missing or misnamed](alerts-of-lake-tables.md) |
+| 1022 | [`dbt.type_float()` had 32 bits](dbt-type-float.md) |
+| 1023 | [Several of dbt's own macros and flags failed](dbt-adapter-suite.md) |
+| 1024 | [A gateway whose port was busy stayed down](gateway-busy-port.md) |
+| 1025 | [The month-to-date script failed once its ids became text](month-to-date-id-type.md) |
+| 1027 | [`job dismiss --request-id` missed an attempt without a job](dismiss-by-request-id.md) |
+| 1080 | [Restoring `Totals` and `totals` left one table](two-spellings-restored-as-one.md) |
+| 1082 | [The retry of 0.3.0's export of a view was told to use a new id](older-export-of-a-view.md) |
+| 1083 | [A Delta table that was restored from its shallow clone was refused](restored-shallow-clone.md) |
+| 1084 | [A NULL struct that `deltalake` had written stopped every change](null-struct-of-deltalake.md) |
+| 1085 | [A disk that filled during a replacement counted as a bad argument](full-disk-during-a-replacement.md) |
+|  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |
