@@ -6,7 +6,7 @@ Bug 756, found by an independent model tester of the known issues.
 
 **Cause.** All of a file's keys had to be in memory at once.
 
-**Fix.** Keys get a quarter of the scan's memory. Each time that is full, one pass over the data file's key columns turns them into deleted positions.
+**Fix.** Keys get a quarter of the scan's memory. Each time that is full, one pass over the data file's key columns turns them into deleted positions. [A sort](equality-deletes-in-passes.md) has since replaced those passes.
 
 **Test.** `equality_deletes_that_outgrow_a_task_are_applied` in `tools/reproductions/lakes.py`.
 

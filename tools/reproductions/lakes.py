@@ -12,7 +12,7 @@ from fixtures import computing, filling, retrying
 from fixtures.retrying import last_line
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, said, spark
 from fixtures.sharing import file_of_ids, is_refused, rest_catalog, rows, run, spark_session
-from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 
 @case
@@ -684,17 +684,11 @@ def a_null_struct_that_deltalake_wrote_does_not_stop_changes(folder):
     expect(done.returncode == 0, f"exit {done.returncode}: {done.stderr[-160:]}")
 
 
-@open_bug
+@case
 def equality_deletes_in_parts_leave_room_for_both_files(folder):
     """A zstd file with 60,000 equality deletes is read on a worker of 64 MiB.
 
     Bug: 1086
-    Class: PROMISE
-    Promise: B7
-    Takes: keys that outgrow one set, in files with pages of a few MiB. Millions of keys also take a task over its limit of processor time.
-    Cause: `KeySet::load` (crates/data/datasource/src/deletes.rs) passes over the data file for each set, while the file of deletes is open,
-        and reports no progress.
-    Fix: sort the keys and the split's rows on disk, reading one file at a time.
     """
     with rest_catalog(folder) as (url, _):
         with spark_session(folder, url) as spark:

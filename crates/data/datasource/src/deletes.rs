@@ -2,12 +2,12 @@
 //!
 //! The client resolves Delta's deletion vectors and Iceberg's position deletes to one Roaring bitmap of row positions
 //! for each file, so a worker knows neither format. Iceberg's equality deletes depend on the rows' values, so a worker
-//! loads their keys into a hash set. Keys that outgrow it are turned into positions, by one pass over the file for each set.
+//! loads their keys into a hash set. Keys that outgrow it are turned into positions, by a sort on disk together with the rows' keys.
 
 use std::collections::{HashSet, VecDeque};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
-use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder};
+use arrow::array::{ArrayRef, BinaryArray, BooleanArray, BooleanBufferBuilder};
 use arrow::compute::{FilterBuilder, cast};
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use arrow::row::{RowConverter, Rows, SortField};
@@ -20,13 +20,14 @@ use tidewater_fileio::{
 };
 use tidewater_memory::MemoryReservation;
 use tidewater_parquet::ParquetSlice;
+use tidewater_sort::ExternalSorter;
 use tidewater_types::format;
 use tidewater_types::{InputFile, PartitionColumns, ReadOptions};
 
 use crate::partition_columns;
 use crate::schema::decode_schema;
 
-/// The keys of equality deletes get a scan's memory divided by this. The rest is for reading their file and the data file at once.
+/// The keys of equality deletes get a scan's memory divided by this. The rest is for reading files.
 const MEMORY_SHARES: usize = 4;
 
 /// The decoded form of [`InputFile::deletes`].
@@ -75,9 +76,10 @@ pub(crate) struct DeleteFilter {
 }
 
 impl DeleteFilter {
-    /// Returns `None` if the file has no deletes.
+    /// Returns `None` if the file has no deletes. The filter is right only for the slice with these `bytes`.
     pub fn load(
         file: &InputFile,
+        bytes: &Range<u64>,
         partitions: &PartitionColumns,
         options: &ReadOptions,
         open: &dyn FileOpener,
@@ -97,12 +99,16 @@ impl DeleteFilter {
         let mut key_sets = Vec::new();
         for deletes in &equality {
             let mut set = KeySet::new(deletes, file, partitions)?;
-            set.load(deletes, budget.total() / MEMORY_SHARES / equality.len(), &source, |full| {
-                full.add_matches(file, &source, &mut positions)?;
+            let memory = budget.total() / MEMORY_SHARES / equality.len();
+            if set.load(deletes, memory, &source)?.is_continue() {
+                key_sets.push(set);
+            } else if budget.reads_to_end {
+                set.add_positions(deletes, file, bytes, memory, &source, &mut positions)?;
+                drop(reserved);
                 reserved = reserve(positions.serialized_size())?;
-                Ok(())
-            })?;
-            key_sets.push(set);
+            } else {
+                return Err(budget.too_large(memory, KeySet::WHAT));
+            }
         }
         Ok(Some(Self { positions, key_sets, _reserved: reserved }))
     }
@@ -138,13 +144,12 @@ struct Source<'a> {
 }
 
 impl Source<'_> {
-    fn read(&self, file: &InputFile, columns: &SchemaRef) -> Result<ParquetSlice> {
+    fn read(&self, file: &InputFile, bytes: &Range<u64>, columns: &SchemaRef) -> Result<ParquetSlice> {
         let file = OpenFile::new(file, self.open, &ReadPool::default())?;
-        let whole = 0..file.size;
-        // Two files may be read at once, so each reads only as far ahead as a sample does.
+        // The keys need the room, so this reads only as far ahead as a sample does.
         let mut budget = self.budget.clone();
         budget.reads_to_end = false;
-        ParquetSlice::open(file, &whole, columns, self.options, None, &budget)
+        ParquetSlice::open(file, bytes, columns, self.options, None, &budget)
     }
 }
 
@@ -161,6 +166,7 @@ struct KeySet {
 impl KeySet {
     /// What a key takes beyond its bytes: its allocation, and its entries while the table doubles.
     const BYTES_PER_KEY: usize = 80;
+    const WHAT: &str = "a set of equality deletes";
 
     fn new(deletes: &EqualityDeletes, file: &InputFile, partitions: &PartitionColumns) -> Result<Self> {
         let schema = decode_schema(&deletes.key_schema).map_err(invalid)?;
@@ -171,65 +177,110 @@ impl KeySet {
         Ok(Self { schema, partition_values, converter, keys: HashSet::new(), reserved: Vec::new() })
     }
 
-    /// Each time the set would outgrow `max_bytes`, it is passed to `apply` and emptied.
+    /// Breaks off, and leaves the set empty, if it would outgrow `max_bytes`.
     fn load(
         &mut self,
         deletes: &EqualityDeletes,
         max_bytes: usize,
         source: &Source,
-        mut apply: impl FnMut(&Self) -> Result<()>,
-    ) -> Result<()> {
-        const WHAT: &str = "a set of equality deletes";
-        let mut held_bytes = 0;
+    ) -> Result<ControlFlow<()>> {
+        let (mut keys, mut reserved, mut held_bytes) = (HashSet::new(), Vec::new(), 0);
+        let flow = self.visit_keys(deletes, source, |rows| {
+            let bytes: usize = rows.iter().map(|row| row.data().len() + Self::BYTES_PER_KEY).sum();
+            held_bytes += bytes;
+            if held_bytes > max_bytes && !keys.is_empty() {
+                return Ok(ControlFlow::Break(()));
+            }
+            reserved.push(source.budget.reserve(bytes, Self::WHAT)?);
+            keys.extend(rows.iter().map(|row| row.data().into()));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if flow.is_continue() {
+            (self.keys, self.reserved) = (keys, reserved);
+        }
+        Ok(flow)
+    }
+
+    fn visit_keys(
+        &self,
+        deletes: &EqualityDeletes,
+        source: &Source,
+        mut visit: impl FnMut(Rows) -> Result<ControlFlow<()>>,
+    ) -> Result<ControlFlow<()>> {
         for file in &deletes.files {
             // A sample must be able to recognize the limit on memory.
             let locate = |error: ScanError| {
                 if error.is_too_large() { error } else { error.in_file(&file.name()).into() }
             };
-            let mut slice = source.read(file, &self.schema).map_err(locate)?;
+            let mut slice = source.read(file, &(0..file.size.0), &self.schema).map_err(locate)?;
             while let Some(batch) = slice.next(None).map_err(locate)? {
-                let rows = self.encode(batch.unfiltered().arrays.iter()).map_err(locate)?;
-                let bytes: usize = rows.iter().map(|row| row.data().len() + Self::BYTES_PER_KEY).sum();
-                held_bytes += bytes;
-                if held_bytes > max_bytes && !self.keys.is_empty() {
-                    if !source.budget.reads_to_end {
-                        return Err(source.budget.too_large(held_bytes, WHAT));
-                    }
-                    apply(self)?;
-                    (self.keys, self.reserved, held_bytes) = (HashSet::new(), Vec::new(), bytes);
+                if visit(self.encode(batch.unfiltered().arrays.iter()).map_err(locate)?)?.is_break() {
+                    return Ok(ControlFlow::Break(()));
                 }
-                self.reserved.push(source.budget.reserve(bytes, WHAT)?);
-                self.keys.extend(rows.iter().map(|row| row.data().into()));
             }
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
     fn columns_in_file(&self) -> impl Iterator<Item = &FieldRef> {
         self.schema.fields().iter().zip(&self.partition_values).filter(|it| it.1.is_none()).map(|it| it.0)
     }
 
-    /// Adds the positions of the file's rows that the set deletes.
-    fn add_matches(&self, file: &InputFile, source: &Source, positions: &mut RoaringTreemap) -> Result<()> {
+    /// Adds the positions of a slice's deleted rows. A row's key is sorted with its position, and so follows an equal
+    /// key of a delete, which has none.
+    fn add_positions(
+        &self,
+        deletes: &EqualityDeletes,
+        file: &InputFile,
+        bytes: &Range<u64>,
+        memory: usize,
+        source: &Source,
+        positions: &mut RoaringTreemap,
+    ) -> Result<()> {
+        let _reserved = source.budget.reserve(memory, Self::WHAT)?;
+        let mut sorter = ExternalSorter::new(None, memory, &source.budget.spill_dir, || {});
+        _ = self.visit_keys(deletes, source, |keys| {
+            let nothing = BinaryArray::from_iter_values(keys.iter().map(|_| []));
+            sorter.push(&keys.try_into_binary().map_err(invalid)?, &nothing)?;
+            Ok(ControlFlow::Continue(()))
+        })?;
         let columns = Schema::new(Vec::from_iter(self.columns_in_file().cloned())).into();
-        let mut slice = source.read(file, &columns)?;
-        let mut first_row = 0;
+        let mut slice = source.read(file, bytes, &columns)?;
+        let mut unread = std::mem::take(&mut slice.row_ranges).into_iter().flatten();
         while let Some(batch) = slice.next(None)? {
             let batch = batch.unfiltered();
-            positions.extend(self.matches(&columns, &batch)?.into_iter().map(|row| first_row + row as u64));
-            first_row += batch.rows as u64;
+            let keys = self.keys_of(&columns, &batch)?.try_into_binary().map_err(invalid)?;
+            let places = Vec::from_iter(unread.by_ref().take(batch.rows).map(u64::to_be_bytes));
+            sorter.push(&keys, &BinaryArray::from_iter_values(places))?;
+        }
+        drop(slice);
+        let mut deleted_key = None;
+        for batch in sorter.finish()? {
+            let (keys, payloads) = batch?;
+            for (key, payload) in keys.iter().flatten().zip(payloads.iter().flatten()) {
+                match payload.try_into().map(u64::from_be_bytes) {
+                    Ok(position) if deleted_key.as_deref() == Some(key) => _ = positions.insert(position),
+                    Ok(_) => {}
+                    Err(_) => deleted_key = Some(key.to_vec()),
+                }
+            }
         }
         Ok(())
     }
 
-    /// The rows of a batch that the set deletes. `columns` are the batch's, and include [`Self::columns_in_file`].
+    /// The rows of a batch that the set deletes.
     fn matches(&self, columns: &Schema, batch: &DecodedColumns) -> Result<Vec<usize>> {
+        let keys = self.keys_of(columns, batch)?;
+        Ok((0..batch.rows).filter(|&row| self.keys.contains(keys.row(row).data())).collect())
+    }
+
+    /// `columns` are the batch's, and include [`Self::columns_in_file`].
+    fn keys_of(&self, columns: &Schema, batch: &DecodedColumns) -> Result<Rows> {
         let key = self.schema.fields().iter().zip(&self.partition_values).map(|(field, value)| match value {
             Some(value) => partition_columns::repeat(value, batch.rows),
             None => batch.arrays[columns.index_of(field.name()).expect("every other key is read")].clone(),
         });
-        let keys = self.encode(Vec::from_iter(key).iter())?;
-        Ok((0..batch.rows).filter(|&row| self.keys.contains(keys.row(row).data())).collect())
+        self.encode(Vec::from_iter(key).iter())
     }
 
     fn encode<'a>(&self, arrays: impl Iterator<Item = &'a ArrayRef>) -> Result<Rows> {

@@ -308,7 +308,7 @@ impl SliceSequence {
     ) -> Result<Box<dyn SliceReader>> {
         let texts = partition_columns::texts(file, &self.logical, &self.partitions)?;
         self.partition_values = partition_columns::parse(&texts, &self.logical)?;
-        let deletes = DeleteFilter::load(file, &self.partitions, &self.options, open, &self.budget)?;
+        let deletes = DeleteFilter::load(file, bytes, &self.partitions, &self.options, open, &self.budget)?;
         let mut opened = self.open_file(file, bytes, open)?;
         if self.format != InputFormat::Parquet {
             let in_file = self.columns_in_file();
