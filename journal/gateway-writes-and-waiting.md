@@ -24,6 +24,8 @@ for 19.0. The driver calls a statement an update if its prepared schema has no c
 | And describing a column | 4 | 4 |
 
 `PreparedStatement.executeUpdate` stays refused, and `Statement.executeUpdate` returns -1 where it gave the count. Both releases are in the tests, since they differ.
+That is bug 869, which stays open. Through a proxy, 19.0 sent the same calls, with messages of the same sizes, for one `Statement.executeUpdate` and for a prepared batch of three.
+So the gateway could give the count only by running such a batch once.
 
 ## Overload
 
