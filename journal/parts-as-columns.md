@@ -15,4 +15,4 @@ collations and the search for late values each knew only whole columns (770, 785
 under a path: evidence, doubts, notations, units, conflicts and stated types. A leaf is parsed by the parser of columns. Last, each struct takes the types of its listed fields.
 
 **A wrong guess.** Doubts inside arrays seemed to need no rule of their own. But a use of an array does not say which fields of its elements it needs, so one quoted price
-would have failed every query of an order's items. Such a doubt applies only if the statement names the field, and never fails a plain copy.
+would have failed every query of an order's items. Such a doubt applies only if the plan takes the field out (we first [searched the syntax](bugs/doubtful-field-by-another-spelling.md)), and never fails a plain copy.

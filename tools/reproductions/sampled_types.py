@@ -297,5 +297,113 @@ def a_filter_may_leave_out_the_null_marker(folder):
     expect("IS NULL" in tidewater("run", "SELECT * FROM t WHERE kg = 'NA'", t).stderr, "the refusal gives no advice")
 
 
+def expect_rows(table, *cases):
+    for sql, wanted in cases:
+        got = rows(sql, table, "--workers", 1)
+        expect(got == wanted, f"{sql} gave {got}, and should give {wanted}")
+
+
+@case
+def a_doubtful_field_is_refused_however_it_is_reached(folder):
+    """Quoted prices in an array's objects, or in a field that is named like `element`, are never compared as text.
+
+    Bug: 961
+    """
+    lines = [{"page": {"element_kg": kg, "element": {"kg": kg}}, "items": [{"sku": "a", "price": kg}]} for kg in ("9.5", "100.5")]
+    expect_rows(
+        text(folder, "t.json", "\n".join(map(json.dumps, lines))),
+        *((f"SELECT max({value}) FROM t", REFUSED)
+          for value in ("page.element_kg", "items[0]['price']", "array_max(transform(items, it -> it['price']))")),
+        ("SELECT page.element_kg FROM t", REFUSED),
+        ("SELECT page.element FROM t", REFUSED),
+        ("SELECT max(p) FROM t LATERAL VIEW inline(items) u AS s, p", REFUSED),
+        ("SELECT sum(CAST(i.price AS DECIMAL(9, 1))), max(i.sku) FROM t LATERAL VIEW explode(items) u AS i", ["110.0,a"]),
+        ("SELECT max(array_max(transform(items, it -> it.price::DOUBLE))) FROM t", ["100.5"]))
+
+
+@case
+def an_empty_column_changes_no_other_expression(folder):
+    """The number type that spares a union from rounding does not change `coalesce` of the same empty column.
+
+    Bug: 962
+    """
+    union = "FROM t UNION ALL SELECT 1234567890123456.78, NULL ORDER BY 1 NULLS FIRST"
+    expect_rows(text(folder, "t.csv", "n,e\n1,\n"),
+                (f"SELECT -e, coalesce(e, 7) / 3 {union}", [",2.3333333333333335", "1234567890123456.78,"]),
+                (f"SELECT -e, coalesce(e, '007') {union}", REFUSED))
+
+
+@case
+def ordinary_prices_and_gaps_are_not_refused(folder):
+    """Prices such as 12.5 and 12.50 are numbers, and a word in an array's or an object's place fails no query.
+
+    Bug: 963
+    """
+    expect_rows(text(folder, "t.csv", "n,p\n1,12.5\n2,12.50\n"), ("SELECT count(p), max(p::DECIMAL(4, 2)) FROM t WHERE p > 3", ["2,12.50"]))
+    expect_rows(text(folder, "t.csv", "n,p\n1,12.5\n2,12.50\n3,3.00\n"), ("SELECT max(p) FROM t", ["12.5"]))
+    gaps = [{"tags": [1], "o": {"to": {"n": 2}}, "m": {"a": 1}}, {"tags": "", "o": {"to": "N/A"}, "m": "{x} hi"}]
+    expect_rows(text(folder, "t.json", "\n".join(map(json.dumps, gaps))),
+                ("SELECT count(tags), count(o.to), count(o), sum(m.a) FROM t", ["1,1,2,1"]))
+    expect_rows(text(folder, "t.json", '{"m": {"NA": 1, "NO": "NA"}}', "#null=NA&types=m:MAP<STRING,INT>"), ("SELECT m['NA'], m['NO'] FROM t", ["1,"]))
+
+
+@case
+def strings_in_arrays_are_not_silently_changed(folder):
+    """Quoted ids and local dates in arrays are neither matched with other strings, nor printed as other text.
+
+    Bug: 964
+    """
+    row = {"id": "123", "ids": ["123", "45"], "stops": [{"n": 1, "zip": "123", "day": "31.01.2027"}], "codes": ["101", "NA"]}
+    expect_rows(
+        text(folder, "t.json", json.dumps(row)),
+        ("SELECT array_contains(ids, '123'), concat(stops[0].n, '00') FROM t", ["true,100"]),
+        *((f"SELECT {value} FROM t", REFUSED) for value in (
+            "array_contains(ids, '0123')", "exists(ids, x -> x = '0123')", "array_union(ids, ['007'])", "max(id) = '0123'",
+            "CAST(stops AS ARRAY<STRUCT<n INT, zip STRING, day STRING>>)", "CAST(codes AS ARRAY<STRING>)",
+            "to_date(stops[0].day, 'MM.dd.yyyy')")),
+        ("SELECT count(*) FROM t LATERAL VIEW explode(ids) e AS x WHERE x = '0123'", REFUSED),
+        ("SELECT count(*) FROM (SELECT explode(stops) s FROM t) WHERE s.zip = '0123'", REFUSED))
+
+
+@case
+def skipping_totals_keeps_a_numbered_row_of_pandas(folder):
+    """With `totals=skip`, the row `1,Total,30` of a fuel station is not dropped.
+
+    Bug: 965
+    """
+    got = rows("SELECT sum(l) FROM t", text(folder, "t.csv", ",station,l\n0,Shell,40\n1,Total,30\n2,Esso,20\nTotal,,90\n", "#totals=skip"))
+    expect(got in (["90"], REFUSED) or "totals=keep" in got, f"expected 90 or a refusal, got {got}")
+
+
+@case
+def the_search_after_the_sample_neither_stops_early_nor_fails(folder):
+    """Late arrays are typed from more than their first value, and a half-written file that is pruned fails no subquery.
+
+    Bug: 966
+    """
+    early = (json.dumps({"id": 0, "pad": "x" * 100, "v": None}) + "\n") * 120_000
+    expect_rows(text(folder, "t.json", early + '{"v": [1]}\n{"v": [2.5]}'), ("SELECT max(array_max(v)) FROM t", ["2.5"]))
+    for day, content in (1, '{"id": 1}'), (2, early + '{"id":'):
+        (folder / f"u/day={day}").mkdir(parents=True)
+        (folder / f"u/day={day}/a.json").write_text(content.replace(', "v": null', ""))
+    expect_rows(f"--table=u={folder}/u", ("SELECT id FROM (VALUES (1)) x(id) WHERE EXISTS (SELECT 1 FROM u WHERE u.id = x.id AND day = 1)", ["1"]))
+
+
+@open_bug
+def a_doubt_about_one_field_spares_the_others(folder):
+    """A field that `s.*` passes on, and that nothing then uses, fails no statement.
+
+    Bug: 967
+    Class: REFUSAL
+    Promise: 12.15
+    Takes: `s.*` of a JSON object with a doubtful field. `types` for that field avoids it.
+    Cause: since the fix of bug 773, `read_structs_whole` makes `s.*` a use of every field.
+    Fix: keep the fields listed, and let the scan check the object's keys.
+    """
+    t = text(folder, "t.json", '{"s": {"n": 1, "price": "1.50"}}')
+    assert rows("SELECT sum(s.n) FROM t", t, "--workers", 1) == ["1"]
+    expect_rows(t, ("SELECT sum(n) FROM (SELECT s.* FROM t)", ["1"]))
+
+
 if __name__ == "__main__":
     main()

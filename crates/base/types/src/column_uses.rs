@@ -14,12 +14,16 @@ pub enum ColumnUse {
     Inspected,
     /// It is compared with a string such as `'0123'`, which a BIGINT would not keep.
     ComparedWithCode,
-    /// It is an operand of arithmetic, a sum or an average.
+    /// It is an operand of arithmetic, a sum, an average or a plain count, or is compared with a number.
     Summed,
     /// The statement names it for anything else, such as a group or an order.
     Computed,
     /// Its values become text, with or without a cast in the statement.
     Printed,
+    /// It, or what is computed from it, is read by a pattern of dates.
+    ReadAsDate,
+    /// A cast of a whole nested value turns some of its parts into text.
+    PartsPrinted,
     /// Its values are given another type than text.
     Converted,
     /// Floating-point numbers are made of its values.
@@ -42,13 +46,15 @@ pub struct ColumnUses {
     /// The names, in lower case, by which the statement refers to the columns of any table.
     pub named: HashSet<String>,
     pub by_column: HashMap<String, BTreeSet<ColumnUse>>,
+    /// The uses of the fields that it takes out of any struct value, by their names in lower case.
+    pub by_field: HashMap<String, BTreeSet<ColumnUse>>,
 }
 
 impl ColumnUses {
     /// Those of a plain copy of these columns.
     pub fn of_copy<'a>(columns: impl IntoIterator<Item = &'a String>) -> Self {
         let returned = |name: &String| (name.clone(), BTreeSet::from([ColumnUse::Returned]));
-        Self { named: HashSet::new(), by_column: columns.into_iter().map(returned).collect() }
+        Self { by_column: columns.into_iter().map(returned).collect(), ..Self::default() }
     }
 
     /// A use of a struct is a use of each of its fields.

@@ -1,6 +1,6 @@
 //! A table that has been listed, and its conversion to a job's input. This runs in the client.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -237,8 +237,13 @@ impl InputTable {
     }
 
     /// Fails if a file has a column of one of these names, although the table's schema lacks it. It reads every footer, or every
-    /// text file to its end.
-    pub fn check_absent(&self, names: &[String], open: &dyn FileOpener) -> Result<(), Failure> {
+    /// text file to its end. `scanned` has the names of the files that pruning leaves.
+    pub fn check_absent(
+        &self,
+        names: &[String],
+        scanned: &HashSet<String>,
+        open: &dyn FileOpener,
+    ) -> Result<(), Failure> {
         let is_absent =
             |name: &&String| self.schema.fields().iter().all(|it| it.name().to_lowercase() != **name);
         let absent = Vec::from_iter(names.iter().filter(is_absent).cloned());
@@ -246,7 +251,20 @@ impl InputTable {
             _ if absent.is_empty() => None,
             InputFormat::Parquet => find_in_footers(&self.files, &absent, open)?,
             InputFormat::Csv if !self.options.csv.has_header => None,
-            _ => text::find_key(&self.files, self.format, &self.options, &absent, open)?,
+            _ => {
+                let find = |are_pruned| {
+                    let files = self.files.iter().filter(|file| scanned.contains(&file.name()) != are_pruned);
+                    text::find_key(
+                        &Vec::from_iter(files.cloned()),
+                        self.format,
+                        &self.options,
+                        &absent,
+                        are_pruned,
+                        open,
+                    )
+                };
+                find(false)?.or(find(true)?)
+            }
         };
         let Some(name) = found else { return Ok(()) };
         let option = match self.format {

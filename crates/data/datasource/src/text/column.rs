@@ -17,6 +17,8 @@ use super::{spellings, types, values};
 pub(super) struct ColumnParser {
     pub field: FieldRef,
     is_stated: bool,
+    /// Whether it is the key of a map, which is never NULL.
+    is_key: bool,
     is_lenient: bool,
     notation: Notation,
     assumptions: Vec<Assumption>,
@@ -31,17 +33,21 @@ impl ColumnParser {
         let notation = options.find_column(notations.iter().map(|it| it.0.as_str()), field.name());
         let is_instant = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));
         let is_stated = options.stated_columns.contains(field.name());
+        let all_parts = parts(field.name(), field.data_type());
         let leaf = |(path, data_type): (String, &DataType)| {
+            let is_map =
+                |parent| all_parts.iter().any(|it| it.0 == parent && matches!(it.1, DataType::Map(..)));
+            let is_key = path.strip_suffix(".key").is_some_and(is_map);
             let leaf = Self::new(&Field::new(path, data_type.clone(), true).into(), options)?;
-            Ok(Self { is_stated: is_stated || leaf.is_stated, ..leaf })
+            Ok(Self { is_stated: is_stated || leaf.is_stated, is_key, ..leaf })
         };
-        let leaves =
-            parts(field.name(), field.data_type()).into_iter().skip(1).filter(|it| !it.1.is_nested());
+        let leaves = all_parts.clone().into_iter().skip(1).filter(|it| !it.1.is_nested());
         let parse =
             |zone: &String| zone.parse().map_err(|_| ScanError::Unsupported(format!("the time zone {zone}")));
         Ok(Self {
             field: field.clone(),
             is_stated,
+            is_key: false,
             is_lenient: options.lenient_columns.contains(field.name()),
             notation: notation.map_or(Notation::Standard, |position| notations[position].1),
             assumptions: options
@@ -154,19 +160,23 @@ impl ColumnParser {
     fn parse_nested(&self, fields: &BinaryArray, options: &ValueOptions) -> Result<ArrayRef, usize> {
         let parsers = RefCell::new(self.leaves.iter());
         let leaf = |values: &[Option<&RawValue>], _: &DataType| {
+            let parser = parsers.borrow_mut().next().expect("each leaf is read once");
+            let null = options.null.as_deref().filter(|_| !parser.is_key);
             let mut texts = BinaryBuilder::with_capacity(values.len(), 0);
             for (row, value) in values.iter().enumerate() {
                 let text = value.map_or(Ok(None), text_of).map_err(|_| Misfit(row))?;
-                texts.append_option(text.as_deref().filter(|text| options.null.as_deref() != Some(text)));
+                texts.append_option(text.as_deref().filter(|text| null != Some(text)));
             }
-            let parser = parsers.borrow_mut().next().expect("each leaf is read once");
             parser.parse(&texts.finish(), options).map_err(Misfit)
         };
+        let means_null = |text: &str| is_missing(text.trim_ascii(), options);
         let values = fields
             .iter()
+            .map(|field| field.filter(|it| !str::from_utf8(it).is_ok_and(means_null)))
             .enumerate()
             .map(|(row, field)| field.map(serde_json::from_slice).transpose().map_err(|_| row));
-        let reader = JsonReader { leaf: &leaf, is_strict: true, reserve: &|_| Ok(()) };
+        let reader =
+            JsonReader { leaf: &leaf, is_strict: true, means_null: &means_null, reserve: &|_| Ok(()) };
         reader.read(values.collect::<Result<_, _>>()?, self.field.data_type()).map_err(|Misfit(row)| row)
     }
 

@@ -1,7 +1,7 @@
 //! What inference has left open about a text table. Each doubt fails only the statements that depend on it, and what a
 //! statement says may settle it.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tidewater_types::ColumnUse::{
     self, BesideText, Cast, ComparedWithCode, Converted, Inspected, MatchedAsFloat, Parsed, Printed,
@@ -13,7 +13,16 @@ use tidewater_types::{ColumnUses, Failure};
 pub(crate) struct TextDoubts {
     /// Each is under the path of a column, or of a part of one.
     pub(super) columns: Vec<(String, Doubt)>,
+    /// The places of those parts that are inside arrays.
+    pub(super) places: HashMap<String, PlaceInArray>,
     pub(super) headers: Vec<DoubtfulHeader>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum PlaceInArray {
+    Element,
+    /// It is, or is within, the field of this name in lower case.
+    Field(String),
 }
 
 #[derive(Clone, Debug)]
@@ -61,11 +70,11 @@ impl DoubtKind {
             Self::Ambiguous => has_other(&[]),
             Self::Nested => has_other(&[Parsed, Cast, Returned]),
             Self::Misleading => has(&[Converted]),
-            Self::Rewritten => has(&[Printed, Parsed]),
+            Self::Rewritten => has(&[Printed, Parsed, ColumnUse::ReadAsDate]),
             Self::Reprinted => has(&[Inspected, Parsed]),
             Self::Quoted => has(&[ComparedWithCode, BesideText]),
             Self::Long => has(&[ComparedWithCode, BesideText, MatchedAsFloat]),
-            Self::Respelled => has_other(&[Summed]),
+            Self::Respelled => has_other(&[Summed, Cast]) || has(&[Printed]),
         }
     }
 }
@@ -120,13 +129,24 @@ impl TextDoubts {
     }
 
     pub fn settle(&mut self, uses: &ColumnUses) {
-        // A use of an array does not say which fields of its elements it needs.
-        let is_unnamed_field = |name: &str| {
-            let field = name.rsplit_once(".element.").and_then(|(_, field)| field.rsplit('.').next());
-            field.is_some_and(|it| it != "element" && !uses.named.contains(&it.to_lowercase()))
-        };
-        self.columns
-            .retain(|(name, doubt)| doubt.kind.matters_for(&uses.of(name)) && !is_unnamed_field(name));
+        self.columns.retain(|(name, doubt)| {
+            let mut own = uses.of(name);
+            match self.places.get(name) {
+                None => {}
+                // A copy of an array is worth more than the types of its elements.
+                Some(PlaceInArray::Element) => _ = own.remove(&Returned),
+                // A use of an array does not say which fields of its elements it needs.
+                Some(PlaceInArray::Field(field)) => {
+                    let Some(of_field) = uses.by_field.get(field) else {
+                        return own.contains(&ColumnUse::PartsPrinted)
+                            && doubt.kind.matters_for(&[Printed].into());
+                    };
+                    own.retain(|it| !it.is_written() || *it == ComparedWithCode);
+                    own.extend(of_field);
+                }
+            }
+            doubt.kind.matters_for(&own)
+        });
     }
 
     pub fn settle_named_headers(&mut self, uses: &ColumnUses) {

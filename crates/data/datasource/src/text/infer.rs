@@ -12,7 +12,7 @@ use tidewater_types::{
 };
 
 use super::csv::{self, CsvRows, FirstLine, StatedOptions};
-use super::doubts::{DoubtKind, DoubtfulHeader, TextDoubts};
+use super::doubts::{DoubtKind, DoubtfulHeader, PlaceInArray, TextDoubts};
 use super::evidence::{ColumnEvidence, MIN_ROWS_PER_FILE, Sampling};
 use super::json::{self, JsonRows};
 use super::notation::is_date_format;
@@ -128,7 +128,7 @@ impl TextInference {
         };
         let untyped = Vec::from_iter(columns.iter_mut().filter(is_untyped));
         let searched = Vec::from_iter(untyped.iter().map(|column| column.name.clone()));
-        let found = find_values(files, self.format, &options, &searched, MAX_SEARCHED_BYTES, open)?;
+        let found = find_values(files, self.format, &options, &searched, Extent::Start, open)?;
         untyped.into_iter().zip(found).for_each(|(column, evidence)| column.column_type.add(&evidence));
 
         let mut conventions = Conventions::default();
@@ -141,7 +141,7 @@ impl TextInference {
         let listed = columns.iter().map(|it| it.name.to_lowercase()).collect();
         let mut typer = Typer { conventions, stated_types, listed, checks, values: options.values };
         let field =
-            |it: &MergedColumn<_>| Field::new(&it.name, typer.type_of(&it.name, &it.column_type), true);
+            |it: &MergedColumn<_>| Field::new(&it.name, typer.type_of(&it.name, &it.column_type, None), true);
         let fields = columns.iter().map(field).collect();
         options.values = typer.values;
         Ok((fields, options, typer.checks))
@@ -216,28 +216,29 @@ struct Typer {
 }
 
 impl Typer {
-    fn type_of(&mut self, path: &str, evidence: &ColumnEvidence) -> DataType {
+    fn type_of(&mut self, path: &str, evidence: &ColumnEvidence, place: Option<PlaceInArray>) -> DataType {
         if evidence.has_several_depths() {
             self.checks.conflicts.push((path.into(), Failure::data(ambiguous_name(path))));
         }
         let mut doubts = Vec::new();
         let reading = if let Some(stated) = self.stated_types.get(path) {
             self.conventions.notation_for(path, evidence, stated).map(|it| (stated.clone(), it))
-        } else if let Some(nested) = self.nested_type(path, evidence) {
+        } else if let Some(nested) = self.nested_type(path, evidence, &place) {
             return nested;
         } else {
             self.checks.untyped_columns.extend(evidence.is_empty().then(|| path.into()));
             let inferred = self.conventions.infer(path, evidence);
             inferred.inspect(|(data_type, _)| doubts = self.conventions.limits(path, evidence, data_type))
         };
-        let (data_type, notation) = reading.unwrap_or_else(|mut doubt| {
-            // A copy of an array is worth more than the types of its elements.
-            if path.contains(".element") {
-                doubt.kind = DoubtKind::Nested;
-            }
+        let (data_type, notation) = reading.unwrap_or_else(|doubt| {
             doubts.push(doubt);
             (DataType::Utf8, Notation::Standard)
         });
+        if let Some(place) = place {
+            // `length` and `contains` of an array say nothing about its elements.
+            doubts.retain(|doubt| doubt.kind != DoubtKind::Reprinted);
+            self.checks.text.places.insert(path.into(), place);
+        }
         self.checks.text.columns.extend(doubts.into_iter().map(|doubt| (path.into(), doubt)));
         if notation != Notation::Standard {
             self.values.notations.push((path.into(), notation));
@@ -251,13 +252,23 @@ impl Typer {
     }
 
     /// A field that the table lists as a column is typed as that column, whose type later replaces the one here.
-    fn nested_type(&mut self, path: &str, evidence: &ColumnEvidence) -> Option<DataType> {
-        evidence.containers.as_ref().filter(|_| evidence.values() == 0)?.data_type(|step, part| {
+    fn nested_type(
+        &mut self,
+        path: &str,
+        evidence: &ColumnEvidence,
+        place: &Option<PlaceInArray>,
+    ) -> Option<DataType> {
+        let nested = evidence.containers.as_ref().filter(|_| evidence.values() == 0)?;
+        nested.data_type(|step, part| {
+            let place = match nested.is_array() {
+                true => place.clone().or(Some(PlaceInArray::Element)),
+                false => place.as_ref().map(|_| PlaceInArray::Field(step.to_lowercase())),
+            };
             let path = format!("{path}.{step}");
             if self.listed.contains(&path.to_lowercase()) {
                 DataType::Null
             } else {
-                self.type_of(&path, part)
+                self.type_of(&path, part, place)
             }
         })
     }
@@ -294,7 +305,7 @@ pub(crate) fn check_untyped(
     let columns =
         Vec::from_iter(used.fields().iter().filter(|it| paths.iter().any(|path| is_within(path, it.name()))));
     let names = Vec::from_iter(columns.iter().map(|field| field.name().clone()));
-    let found = find_values(files, format, options, &names, u64::MAX, open)?;
+    let found = find_values(files, format, options, &names, Extent::Whole, open)?;
     let mut pending = Vec::from_iter(names.into_iter().zip(&found));
     while let Some((name, evidence)) = pending.pop() {
         let parts = evidence.containers.iter().flat_map(|nested| nested.parts());
@@ -319,17 +330,19 @@ pub(crate) fn find_key(
     format: InputFormat,
     options: &ReadOptions,
     names: &[String],
+    are_pruned: bool,
     open: &dyn FileOpener,
 ) -> Result<Option<String>, Failure> {
     let options = ReadOptions { ignores_case: true, ..options.clone() };
-    let found = find_values(files, format, &options, names, u64::MAX, open)?;
+    let extent = if are_pruned { Extent::UntilDamage } else { Extent::Whole };
+    let found = find_values(files, format, &options, names, extent, open)?;
     Ok(names.iter().zip(found).find(|(_, evidence)| evidence.has_fields).map(|(name, _)| name.clone()))
 }
 
 /// Whether more values could change what a column, or one of its parts, is taken for.
 fn needs_more(evidence: &ColumnEvidence, wanted: usize) -> bool {
     match &evidence.containers {
-        Some(nested) => nested.parts().any(|(_, part)| needs_more(part, 1)),
+        Some(nested) => nested.parts().any(|(_, part)| needs_more(part, wanted)),
         None => {
             evidence.values()
                 < if evidence.first_misfit.is_some() { wanted.min(MIN_ROWS_PER_FILE) } else { wanted }
@@ -337,20 +350,30 @@ fn needs_more(evidence: &ColumnEvidence, wanted: usize) -> bool {
     }
 }
 
-/// Observes columns whose first rows are all NULL. It reads each file until it has seen enough values, or has read that
-/// file's share of `max_bytes`.
+#[derive(Clone, Copy, PartialEq)]
+enum Extent {
+    /// Each file's share of [`MAX_SEARCHED_BYTES`].
+    Start,
+    Whole,
+    /// A file that no scan reads may be half written.
+    UntilDamage,
+}
+
+/// Observes columns whose first rows are all NULL. It reads each file until it has seen enough values, or as far as
+/// `extent` allows.
 fn find_values(
     files: &[InputFile],
     format: InputFormat,
     options: &ReadOptions,
     columns: &[String],
-    max_bytes: u64,
+    extent: Extent,
     open: &dyn FileOpener,
 ) -> Result<Vec<ColumnEvidence>, Failure> {
     let mut total = vec![ColumnEvidence::default(); columns.len()];
     if columns.is_empty() {
         return Ok(total);
     }
+    let max_bytes = if extent == Extent::Start { MAX_SEARCHED_BYTES } else { u64::MAX };
     let sampling = Sampling { rows: usize::MAX, bytes: 0, options: options.values.clone() };
     let needs_more = |evidence: &ColumnEvidence| needs_more(evidence, rows_per_file(files));
     let search = |file: OpenFile, budget: &ScanMemory| {
@@ -369,6 +392,7 @@ fn find_values(
                     columns[0]
                 )))
             }
+            Err(ScanError::OnLine(..) | ScanError::Corrupt(_)) if extent == Extent::UntilDamage => Ok(false),
             advanced => unless_too_large(advanced),
         };
         while found.iter().any(needs_more)

@@ -65,7 +65,11 @@ pub(super) fn is_unlikely(value: &str) -> bool {
 /// The distinct fractions of a column that has few, as a column of versions has. Each is kept without its trailing zeros,
 /// with the least and the greatest length at which it was written.
 #[derive(Clone, Default)]
-pub(super) struct Fractions(HashMap<u64, (usize, usize)>);
+pub(super) struct Fractions {
+    lengths: HashMap<u64, (usize, usize)>,
+    /// Whether one is like `-1.5` or `3.00`, as no version is.
+    has_amounts: bool,
+}
 
 impl Fractions {
     const MAX_COUNT: usize = 256;
@@ -76,6 +80,7 @@ impl Fractions {
         if !parts.is_some_and(|(whole, fraction)| is_digits(whole) && is_digits(fraction)) {
             return;
         }
+        self.has_amounts |= text.starts_with('-') || text.ends_with(".00");
         self.note(
             xxhash_rust::xxh3::xxh3_64(text.trim_end_matches('0').as_bytes()),
             (text.len(), text.len()),
@@ -83,17 +88,20 @@ impl Fractions {
     }
 
     pub fn add(&mut self, other: &Self) {
-        other.0.iter().for_each(|(&number, &lengths)| self.note(number, lengths));
+        self.has_amounts |= other.has_amounts;
+        other.lengths.iter().for_each(|(&number, &lengths)| self.note(number, lengths));
     }
 
     fn note(&mut self, number: u64, (least, greatest): (usize, usize)) {
-        if self.0.len() <= Self::MAX_COUNT {
-            let known = self.0.entry(number).or_insert((least, greatest));
+        if self.lengths.len() <= Self::MAX_COUNT {
+            let known = self.lengths.entry(number).or_insert((least, greatest));
             *known = (known.0.min(least), known.1.max(greatest));
         }
     }
 
     pub fn has_two_spellings(&self) -> bool {
-        self.0.len() <= Self::MAX_COUNT && self.0.values().any(|(least, greatest)| least != greatest)
+        !self.has_amounts
+            && self.lengths.len() <= Self::MAX_COUNT
+            && self.lengths.values().any(|(least, greatest)| least != greatest)
     }
 }

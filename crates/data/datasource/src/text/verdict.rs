@@ -94,7 +94,10 @@ impl Conventions {
     /// Returns what a statement must not do with a column that [`Self::infer`] has given this type.
     pub fn limits(&self, name: &str, column: &ColumnEvidence, data_type: &DataType) -> Vec<Doubt> {
         let is_text = *data_type == DataType::Utf8;
-        let is_rewritten = column.has_rewritten_dates || column.type_in(Standard).as_ref() != Some(data_type);
+        let has_quoted_markers = !column.has_bare_values && column.null_markers != 0;
+        let is_rewritten = column.has_rewritten_dates
+            || has_quoted_markers
+            || column.type_in(Standard).as_ref() != Some(data_type);
         let has_stated_notation = self.stated_numbers.is_some() || self.has_date_format;
         let limits = [
             (
@@ -110,7 +113,7 @@ impl Conventions {
                 "has numbers or dates, but the query uses it as text",
             ),
             (
-                !is_rewritten && column.prints_otherwise(data_type) && !name.contains(".element"),
+                !is_rewritten && column.prints_otherwise(data_type),
                 DoubtKind::Reprinted,
                 "has values that print otherwise than the file has them, but the query also uses it as text",
             ),

@@ -231,7 +231,7 @@ fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
             Misfit(0)
         })
     };
-    let reader = JsonReader { leaf: &leaf, is_strict: false, reserve: &reserve };
+    let reader = JsonReader { leaf: &leaf, is_strict: false, means_null: &|_| true, reserve: &reserve };
     let read = reader.read((0..rows).map(value).collect(), data_type);
     read.map_err(|_| {
         exhausted.take().unwrap_or_else(|| exec_datafusion_err!("JSON cannot be read as {data_type}"))

@@ -22,6 +22,8 @@ pub struct JsonReader<'a> {
     /// Whether nothing may be lost. A key must then be a field of its struct, in any case, and a value must be of its type's kind.
     /// Otherwise such a key is ignored, and such a value is NULL.
     pub is_strict: bool,
+    /// Whether a string in the place of an array or an object stands for NULL, so that nothing is lost.
+    pub means_null: &'a dyn Fn(&str) -> bool,
     /// Is told of the bytes that absent fields will take, which the size of the text does not bound. It may refuse them.
     pub reserve: &'a dyn Fn(usize) -> Result<(), Misfit>,
 }
@@ -34,7 +36,9 @@ impl JsonReader<'_> {
             DataType::List(_) | DataType::Map(..) => self.lists(&values, data_type)?,
             leaf => return (self.leaf)(&values, leaf),
         };
-        let is_lost = |&row: &usize| self.is_strict && values[row].is_some() && array.is_null(row);
+        let is_missing = |value| text_of(value).ok().flatten().is_some_and(|it| (self.means_null)(&it));
+        let is_lost =
+            |&row: &usize| self.is_strict && array.is_null(row) && !values[row].is_none_or(is_missing);
         (0..values.len()).find(is_lost).map_or(Ok(array.clone()), |row| Err(Misfit(row)))
     }
 

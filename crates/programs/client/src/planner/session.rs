@@ -128,8 +128,24 @@ impl PlannerSession {
         let sampled: Vec<_> =
             (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
         let (names, searched) = tidewater_sql::names_assumed_absent(&sql, &plan, &catalog, &sampled);
-        for BoundTable { table, opener, .. } in searched.into_iter().map(|table| &inputs[table]) {
-            table.check_absent(&names, &**opener)?;
+        for position in searched {
+            let BoundTable { table, opener, .. } = &inputs[position];
+            let left_by = |read: &TableRead| {
+                let mut pruned = table.clone();
+                prune(&mut pruned, read);
+                pruned.files
+            };
+            let scanned: Vec<_> = match plan.prerequisite() {
+                Some(_) => table.files.clone(),
+                None => plan
+                    .plan()
+                    .table_reads()
+                    .iter()
+                    .filter(|it| it.table == position)
+                    .flat_map(left_by)
+                    .collect(),
+            };
+            table.check_absent(&names, &scanned.iter().map(|file| file.name()).collect(), &**opener)?;
         }
         for table in tidewater_sql::tables_read_whole(&sql, &catalog, sampled)? {
             inputs[table].table.refuse_other_columns();

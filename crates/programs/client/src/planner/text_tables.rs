@@ -6,8 +6,8 @@ use tidewater_types::{ColumnUse, ColumnUses, Failure, InputFormat};
 
 use super::session::BoundTable;
 
-/// No other number is widened beside it.
-const NARROWEST_NUMBER: DataType = DataType::Decimal128(1, 0);
+/// A decimal would be narrower, but would make each division beside it one of decimals.
+const NARROWEST_NUMBER: DataType = DataType::Int8;
 
 pub(super) fn plan_over(
     sql: &str,
@@ -71,17 +71,23 @@ impl Trial {
         while retype(inputs, &trial.uses, Some(ColumnUse::Converted), DataType::Utf8, DataType::Null) {
             trial = try_now(inputs)?;
         }
-        if trial.roundings > 0
-            && retype(inputs, &trial.uses, Some(ColumnUse::Floated), DataType::Null, NARROWEST_NUMBER)
+        if trial.roundings == 0
+            || !retype(inputs, &trial.uses, Some(ColumnUse::Floated), DataType::Null, NARROWEST_NUMBER)
         {
-            let exact = try_now(inputs);
-            if exact.as_ref().is_ok_and(|it| it.roundings < trial.roundings) {
-                return exact;
-            }
+            return Ok(trial);
+        }
+        let Some(exact) = try_now(inputs).ok().filter(|it| it.roundings < trial.roundings) else {
             retype(inputs, written, None, NARROWEST_NUMBER, DataType::Null);
             return try_now(inputs);
+        };
+        let mut has_use = |kind| retype(inputs, &exact.uses, Some(kind), NARROWEST_NUMBER, DataType::Null);
+        if has_use(ColumnUse::BesideText) || has_use(ColumnUse::ComparedWithCode) {
+            return Err(Failure::invalid(
+                "a column has no values, and the query uses it both as a number and as text. State its type, as in \
+                 PATH#types=COLUMN:VARCHAR",
+            ));
         }
-        Ok(trial)
+        Ok(exact)
     }
 }
 

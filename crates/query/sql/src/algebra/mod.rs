@@ -6,7 +6,7 @@
 //! *free*, and belongs to an enclosing query. Unnesting removes all free columns.
 
 mod copy;
-mod failures;
+pub mod failures;
 mod plan;
 pub mod scalars;
 

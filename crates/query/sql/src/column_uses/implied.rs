@@ -9,7 +9,9 @@ use arrow::datatypes::DataType;
 use tidewater_expr::relation::WindowFunction;
 use tidewater_expr::{Operation, ScalarExpr};
 use tidewater_nested::leaves;
-use tidewater_types::ColumnUse::{self, BesideText, Converted, Floated, MatchedAsFloat, Printed};
+use tidewater_types::ColumnUse::{
+    self, BesideText, Converted, Floated, MatchedAsFloat, PartsPrinted, Printed,
+};
 use tidewater_types::ColumnUses;
 
 use super::{Flow, SUMS};
@@ -33,6 +35,11 @@ pub fn add_uses(context: &Context, plan: &Plan, root: &Rel, tables: &mut [Column
     finder.coerced_text = finder.flow.with_copies(coerced);
     operators.iter().for_each(|operator| finder.add_uses(operator));
     finder.flow.add_to(tables);
+    let mut fields = super::fields::FieldUses::default();
+    for scalar in operators.iter().flat_map(|operator| operator.scalars()) {
+        fields.add(scalar, ColumnUse::Computed, &|it| finder.type_of(it));
+    }
+    tables.iter_mut().for_each(|table| table.by_field.clone_from(&fields.0));
     finder.roundings
 }
 
@@ -113,6 +120,11 @@ impl Finder<'_> {
         let (combined, is_equality) = match operation {
             Operation::Cast(to) | Operation::TryCast(to) => {
                 self.roundings += usize::from(has_floats(&to.0) && is_long(&self.type_of(&operands[0])));
+                let from = if to.0.is_nested() { self.type_of(&operands[0]) } else { DataType::Null };
+                let is_printed = |(from, to): (&DataType, &DataType)| to.is_string() && !from.is_string();
+                if from.is_nested() && leaves(&from).into_iter().zip(leaves(&to.0)).any(is_printed) {
+                    self.add_uses_of(operands, &[Printed, PartsPrinted]);
+                }
                 return self.add_uses_of(operands, uses_of_cast(&to.0));
             }
             // A lambda has columns of its own, which stand for any of the operands.

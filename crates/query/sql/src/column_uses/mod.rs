@@ -3,6 +3,7 @@
 //! The untyped plan shows the uses that are [`written`] in the statement. The typed one shows the conversions that are
 //! [`implied`] by the columns' types.
 
+mod fields;
 pub(crate) mod implied;
 mod names;
 pub(crate) mod written;

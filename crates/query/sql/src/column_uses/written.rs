@@ -4,12 +4,12 @@ use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Column, Result};
 use datafusion_expr::{Distinct, Expr, LogicalPlan};
 use tidewater_types::ColumnUse::{
-    self, Cast, ComparedWithCode, Computed, Inspected, Parsed, Returned, Summed,
+    self, Cast, ComparedWithCode, Computed, Inspected, Parsed, ReadAsDate, Returned, Summed,
 };
 use tidewater_types::ColumnUses;
 
 use super::{Flow, SUMS};
-use crate::context::Context;
+use crate::context::{Context, GENERATOR};
 
 /// Whoever passes a column to one of these with a pattern, or to its `try_` form, knows what its text holds.
 const PARSERS: [&str; 8] = [
@@ -30,10 +30,23 @@ const INSPECTORS: [&str; 20] = [
     "strpos", "substr", "substring",
 ];
 
+/// These ignore their pattern if they get a date.
+const DATE_READERS: [&str; 5] =
+    ["to_date", "to_timestamp", "to_timestamp_ntz", "to_unix_timestamp", "unix_timestamp"];
+/// These neither compare nor combine their arguments' types.
+const BUILDERS: [&str; 7] = ["concat", "concat_ws", "lpad", "rpad", "replace", "struct", "named_struct"];
+
 pub fn add_uses(context: &Context, plan: &LogicalPlan, tables: &mut [ColumnUses]) -> Result<()> {
     let mut flow = Flow::new();
     flow.add(plan.schema().columns(), Returned);
     plan.apply_with_subqueries(|node| flow.add_node(context, node).map(|()| TreeNodeRecursion::Continue))?;
+    flow.add_to(tables);
+    // A code or a pattern also applies to what is computed from a column, such as its maximum or its elements.
+    flow.uses.values_mut().for_each(|uses| uses.retain(|it| matches!(it, ComparedWithCode | ReadAsDate)));
+    plan.apply_with_subqueries(|node| {
+        flow.add_computed_columns(node);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
     flow.add_to(tables);
     Ok(())
 }
@@ -69,6 +82,27 @@ impl Flow<Column> {
         Ok(())
     }
 
+    fn add_computed_columns(&mut self, node: &LogicalPlan) {
+        let exprs = match node {
+            LogicalPlan::Projection(projection) => &projection.expr,
+            LogicalPlan::Aggregate(aggregate) => &aggregate.aggr_expr,
+            LogicalPlan::Window(window) => &window.window_expr,
+            LogicalPlan::Join(join)
+                if let Some(source @ Expr::ScalarFunction(call)) = &join.filter
+                    && call.name() == GENERATOR =>
+            {
+                for output in join.right.schema().columns() {
+                    columns_in(source).into_iter().for_each(|column| self.copy(column, output.clone()));
+                }
+                return;
+            }
+            _ => return,
+        };
+        for (expr, output) in exprs.iter().rev().zip(node.schema().columns().into_iter().rev()) {
+            columns_in(expr).into_iter().for_each(|column| self.copy(column, output.clone()));
+        }
+    }
+
     /// `kind` is the use that is made of the expression's value.
     fn add_expr(&mut self, expr: &Expr, kind: ColumnUse) -> Result<()> {
         if let Some(column) = as_column(expr) {
@@ -92,8 +126,14 @@ impl Flow<Column> {
             Expr::Case(case) => case.expr.is_some(),
             _ => matches!(expr, Expr::InList(_) | Expr::Between(_)),
         };
-        if is_comparison && operands.iter().any(|it| is_code(it)) {
-            self.add(operands.iter().flat_map(|it| it.column_refs()).cloned(), ComparedWithCode);
+        let is_call = matches!(expr, Expr::ScalarFunction(call) if !BUILDERS.contains(&call.name()));
+        if (is_comparison || is_call) && operands.iter().any(|it| is_constant_with_code(it)) {
+            self.add(columns_in(expr), ComparedWithCode);
+        }
+        if let (Expr::ScalarFunction(call), [value, _pattern, ..]) = (expr, &operands[..])
+            && DATE_READERS.contains(&call.name().trim_start_matches("try_"))
+        {
+            self.add(columns_in(value), ReadAsDate);
         }
         let (of_first, of_others) = match expr {
             Expr::Cast(_) | Expr::TryCast(_) => (Cast, Computed),
@@ -107,6 +147,15 @@ impl Flow<Column> {
             Expr::Like(_) | Expr::SimilarTo(_) => (Inspected, Computed),
             Expr::BinaryExpr(binary) if binary.op.is_numerical_operators() => (Summed, Summed),
             Expr::AggregateFunction(call) if SUMS.contains(&call.func.name()) => (Summed, Computed),
+            Expr::AggregateFunction(call) if call.func.name() == "count" && !call.params.distinct => {
+                (Summed, Computed)
+            }
+            Expr::BinaryExpr(_) | Expr::Between(_)
+                if is_comparison && operands[1..].iter().all(|it| is_number(it)) =>
+            {
+                (Summed, Computed)
+            }
+            Expr::WindowFunction(call) if SUMS.contains(&call.fun.name()) => (Summed, Computed),
             _ => (Computed, Computed),
         };
         let kinds = [of_first].into_iter().chain(std::iter::repeat(of_others));
@@ -120,6 +169,25 @@ fn as_column(expr: &Expr) -> Option<Column> {
         Expr::Alias(alias) => as_column(&alias.expr),
         _ => None,
     }
+}
+
+fn columns_in(expr: &Expr) -> Vec<Column> {
+    let mut columns = Vec::new();
+    let _ = expr.apply(|node| {
+        columns.extend(as_column(node));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    columns
+}
+
+/// It may also be an array or a lambda that has one.
+fn is_constant_with_code(expr: &Expr) -> bool {
+    let has = |is_wanted: fn(&Expr) -> bool| expr.exists(|node| Ok(is_wanted(node))).unwrap_or_default();
+    !has(|node| as_column(node).is_some()) && has(is_code)
+}
+
+fn is_number(expr: &Expr) -> bool {
+    expr.as_literal().is_some_and(|value| value.data_type().is_numeric())
 }
 
 /// Whether it is a string that converts to a number, but is not how a BIGINT is printed.

@@ -225,13 +225,15 @@ impl CsvRows {
     fn label(&self) -> Option<Label> {
         let mut fields =
             (0..self.records.fields).map(|index| self.records.field(index).trim_ascii()).peekable();
-        fields.next_if(|index| {
+        let index = fields.next_if(|index| {
             self.header.first().is_some_and(Vec::is_empty) && index.iter().all(u8::is_ascii_digit)
         });
         let first = fields.find(|field| !field.is_empty())?;
         // Most rows start with an id or a date, and need no closer look.
         let is_numeric = first[0].is_ascii_digit() && first[first.len() - 1].is_ascii_digit();
-        if is_numeric { None } else { Label::of(first) }
+        let label = if is_numeric { None } else { Label::of(first) };
+        // Behind an index it may well be data, so it never lets a row be skipped.
+        label.map(|it| if index.is_some() && self.totals == RowPolicy::Skip { Label::Qualified } else { it })
     }
 }
 

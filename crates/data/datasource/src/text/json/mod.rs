@@ -300,9 +300,12 @@ fn fold_case(name: &str) -> Cow<'_, str> {
 
 /// Whether it is an array of objects, or JSON in a string.
 fn hides_objects(value: &RawValue) -> bool {
-    let text = value.get();
-    text.strip_prefix('"').map_or(text.starts_with('['), |it| it.trim_start().starts_with(['{', '[']))
-        && text.contains('{')
+    let is_json = |text: Cow<str>| {
+        text.trim_start().starts_with(['{', '[']) && serde_json::from_str::<&RawValue>(&text).is_ok()
+    };
+    !value.get().starts_with('{')
+        && value.get().contains('{')
+        && text_of(value).ok().flatten().is_some_and(is_json)
 }
 
 fn syntax_of(value: &RawValue) -> Syntax {

@@ -64,6 +64,10 @@ impl NestedEvidence {
         self.elements.iter_mut().chain(fields).for_each(|part| part.set_file(file));
     }
 
+    pub fn is_array(&self) -> bool {
+        self.elements.is_some()
+    }
+
     /// Each part, with the last step of its path.
     pub fn parts(&self) -> impl Iterator<Item = (&str, &ColumnEvidence)> {
         let fields = self.fields.iter().flatten().map(|(name, field)| (name.as_str(), field));
