@@ -11,7 +11,7 @@ from fixtures.computing import SMALL, table
 from fixtures.networking import Store, ask, forgotten_connections, gateway
 from fixtures.racing import run
 from fixtures.services import SLOW, random_keys, s3, said, slow_input, small_disks
-from harness import case, expect, local_cluster, main, ok, open_bug, racy_bug, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, sh, tidewater, wait
 from steps import background, eventually, holders, last_line, machines, numbers, replicas, rollup, rows, scans, small_table, start
 
 
