@@ -10,4 +10,4 @@ Bug 672, found by an independent model tester of values and functions.
 
 **Test.** `meanings` in `crates/programs/cli/tests/slt`.
 
-**Cost.** The mark passes through select lists, but not through CASE or an aggregate.
+**Cost.** None. At first the mark was lost in a CASE, an aggregate or a union, which now pass it on.

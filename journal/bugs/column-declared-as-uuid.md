@@ -10,4 +10,4 @@ Bug 651, found by an independent model tester of changes to tables.
 
 **Test.** `meanings` in `crates/programs/cli/tests/slt`.
 
-**Cost.** CREATE TABLE still reads `CHAR(n)` and `VARCHAR(n)` as STRING.
+**Cost.** None. [Lengths](declared-lengths-dropped.md) were fixed later.

@@ -10,4 +10,4 @@ Bug 669, found by an independent model tester of values and functions.
 
 **Test.** `meanings` in `crates/programs/cli/tests/slt`.
 
-**Cost.** An element that does not fit is still NULL by itself, where Spark drops its whole array.
+**Cost.** As in Spark, an element that does not fit makes its whole array or map NULL.

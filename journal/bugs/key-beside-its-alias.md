@@ -10,4 +10,4 @@ Bug 636, found by an independent model tester of earlier leads.
 
 **Test.** `meanings` in `crates/programs/cli/tests/slt`.
 
-**Cost.** An expression beside its alias is still one key.
+**Cost.** An expression beside its alias is one key, as in Spark.

@@ -6,8 +6,8 @@ Bug 668, found by an independent model tester of values and functions.
 
 **Cause.** `serde_json` refuses it.
 
-**Fix.** A bare NaN or infinity is quoted before the text is parsed.
+**Fix.** A text that is not JSON is rewritten from the dialect of the function's reference engine, and parsed again.
 
 **Test.** `meanings` in `crates/programs/cli/tests/slt`.
 
-**Cost.** Each text is searched for two words. `->` gives such a number in quotes, and a raw tab in a string is still not JSON.
+**Cost.** Such a text is parsed twice.

@@ -171,6 +171,23 @@ def a_window_does_not_fail_for_a_column_that_the_query_never_names(folder):
 
 
 @case
+def the_same_row_wins_a_tie_whether_or_not_a_column_is_parsed(folder):
+    """A window or a limit keeps the same row of a CSV or JSON file, whether or not the query also has `to_date(day, …)`.
+
+    Bug: 927
+    """
+    (folder / "t.csv").write_text("ts;day;id\n0;01.02.2027;1\n0;31.01.2027;2\n")
+    (folder / "t.json").write_text('{"ts": 0, "day": "01.02.2027", "id": 1}\n{"ts": 0, "day": "31.01.2027", "id": 2}\n')
+    for path in "t.csv", "t.json":
+        for source in "t", "(SELECT * FROM t UNION ALL SELECT * FROM t)":
+            for choice in "QUALIFY row_number() OVER (ORDER BY ts) = 1", "ORDER BY ts LIMIT 1":
+                for more in "", ", to_date(day, 'dd.MM.yyyy')":
+                    sql = f"SELECT id{more} FROM (SELECT * FROM {source} {choice})"
+                    got = rows(sql, f"--table=t={folder / path}")
+                    expect(got[0][0] == 2, f"expected the row of January from {sql} over {path}, and got {got}")
+
+
+@case
 def a_delete_keeps_a_column_that_is_named_like_a_field(folder):
     """A column "address.zip" that 0.3.0 saved beside a struct `address` is in `SELECT *`, and keeps its values through a DELETE.
 

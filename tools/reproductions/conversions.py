@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from fixtures import services, sharing
 from fixtures.changing import database, parquet, said
-from fixtures.filling import answer, text
+from fixtures.filling import answer
 from fixtures.querying import table
 from fixtures.reading import lines, records, value
 from fixtures.services import ONE_WORKER, numbers_as_text
@@ -102,6 +102,10 @@ def a_char_column_matches_the_same_rows_after_table_put(folder):
         if tidewater("table", "put", "t", path, *cluster).returncode != 2:
             found = answer(sql, None, *cluster)
             expect(found == ["1"], f"expected 1 row, as in the file, and got {found}")
+            ok(tidewater("table", "get", "t", folder / "backup", *cluster))
+            ok(tidewater("table", "put", "t", folder / "backup", *cluster))
+            found = answer(sql, None, *cluster)
+            expect(found == ["1"], f"expected 1 row after a restoration too, and got {found}")
 
 
 @case
@@ -196,24 +200,36 @@ def a_row_beyond_the_limit_does_not_fail_the_query(folder):
     expect(done.stdout.split()[1:] == ["1,1", "2,2", "3,3"], f"expected three rows, got {services.said(done)}")
 
 
-@open_bug
-def a_subquery_may_add_an_outer_interval_of_months(folder):
-    """A correlated subquery may add the enclosing query's column of month intervals to a date, as it may one of days.
+@case
+def a_restored_table_keeps_its_declared_types(folder):
+    """After `table get` and `table put`, a TIMESTAMP has the same instants, a CHAR the same matches, and a sum the same type.
 
-    Bug: 682
-    Class: REFUSAL
-    Promise: sql.md: subqueries "may be correlated", and intervals of months can be used "in arithmetic"
-    Takes: plain use. The error is "the plan is malformed: a value has an unsupported type".
-    Cause: suspected. Decorrelation (crates/query/sql/src/unnest) groups by the outer columns as they are, and `AggregateQuery::check`
-        (crates/data/expr/src/validate.rs) rejects an interval of months as a key. A written GROUP BY of one works.
-    Fix: encode the keys of the aggregations that decorrelation makes as those of GROUP BY are.
+    Bug: 910
     """
-    sql = ("SELECT n, (SELECT count(*) FROM t WHERE day < DATE '2027-01-01' + term) "
-           "FROM (VALUES (1, INTERVAL {}), (2, INTERVAL {})) terms(n, term) ORDER BY n")
-    path = text(folder / "t.csv", "id,day\n1,2027-01-15\n2,2027-02-15\n3,2027-05-01\n")
-    assert answer(sql.format("31 DAY", "59 DAY"), path) == ["1,1", "2,2"]
-    found = answer(sql.format("1 MONTH", "2 MONTH"), path)
-    expect(found == ["1,1", "2,2"], f"expected 1,1 and 2,2, and got {found or 'a refusal'}")
+    with database(folder) as db:
+        db.run("CREATE TABLE visits (seen TIMESTAMP, code CHAR(3)); INSERT INTO visits VALUES ('2027-01-01 12:00:00', 'a'); "
+               "CREATE TABLE totals AS SELECT sum(3) AS n FROM visits")
+        for name in "visits", "totals":
+            ok(tidewater("table", "get", name, folder / name, "--cluster", folder / "cluster"))
+            db.run(f"DROP TABLE {name}")
+            ok(tidewater("table", "put", name, folder / name, "--cluster", folder / "cluster"))
+        done = db.attempt("INSERT INTO visits VALUES ('2027-01-01 14:00:00+02:00', 'a')")
+        found = db.rows("SET TIME ZONE 'Europe/Oslo'; SELECT hour(seen), code = 'a', n > 2.6 FROM visits, totals")
+        expect(found == ["13,true,true"] * 2, f"after {said(done)}, expected 13, true and true twice, and got {found}")
+
+
+@case
+def a_new_delta_table_keeps_its_declared_lengths(folder):
+    """CREATE TABLE records CHAR(n) and VARCHAR(n) in a Delta table, as Spark does.
+
+    Bug: 651
+    """
+    with database(folder) as db:
+        db = db.having(t="t#format=delta")
+        db.run("CREATE TABLE t (code CHAR(3), label VARCHAR(3)); INSERT INTO t VALUES ('a', 'b')")
+        done = db.attempt("INSERT INTO t VALUES ('a', 'long')")
+        found = db.rows("SELECT length(code), code = 'a', label FROM t")
+        expect(found == ["3,true,b"], f"after {said(done)}, expected only the first row, padded, and got {found}")
 
 
 if __name__ == "__main__":

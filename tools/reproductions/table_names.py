@@ -379,17 +379,11 @@ def information_schema_lists_as_many_views_as_a_cluster_may_have(folder):
         expect(done.stdout.split()[1:] == ["v0"], f"expected the view v0, and got {done.stderr.strip()!r}")
 
 
-@open_bug
+@case
 def one_unreadable_table_does_not_hide_the_columns_of_the_others(folder):
     """`information_schema.columns` must work at a gateway although a remembered table lies outside its `--allow-path`.
 
     Bug: 617
-    Class: REFUSAL
-    Promise: 21.9 (a user "sees only remembered tables under its --allow-path"), guide/tables.md
-    Takes: plain use: any client remembers a path that this gateway does not allow
-    Cause: crates/programs/client/src/names/information_schema.rs, `information_view`, skips a table only for a failure of the
-        kind Invalid, and a refused path or a damaged file has the kind Data. Flight's own list skips them all. Confirmed.
-    Fix: skip every table whose own files fail, and leave tables outside the allowed paths out of `Listing`.
     """
     (folder / "open").mkdir()
     (folder / "closed.csv").write_text("b\n1\n")

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{OptionalSince, Since};
 
+/// A scan of text takes a name with this prefix for the column without it. So it can read one column in two types.
+pub const SECOND_READ_PREFIX: &str = "tidewater second read of ";
+
 /// The default suits a cluster table, whose files all have exactly the table's columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadOptions {

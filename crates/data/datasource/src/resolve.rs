@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::parts::{inner_parts, is_within, parts, replace_parts};
-use tidewater_parquet::{Annotations, Footer, StoredAs, ambiguous_name, digits_of};
+use tidewater_parquet::{Annotations, DECLARED_TYPE_KEY, Footer, StoredAs, ambiguous_name, digits_of};
 use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
 use crate::listing::{self, Listing};
@@ -333,6 +333,7 @@ fn merge_footers(
     let mut schema_changes = 0;
     let mut dotted_names = DottedNames::default();
     let mut durations = HashSet::new();
+    let mut declared_types = DeclaredTypes::default();
     let mut collations = BTreeMap::new();
     let mut last_spark_schema = Vec::new();
     for batch in files.chunks(FILES_PER_BATCH) {
@@ -341,6 +342,7 @@ fn merge_footers(
         for (file, outcome) in batch.iter().zip(outcomes) {
             if let Ok(FooterColumns { annotations, .. }) = &outcome {
                 durations.extend(annotations.durations.iter().cloned());
+                declared_types.add(&annotations.declared_types);
                 if previous.is_none() {
                     inferred.spark_types = spark_schema::declared_types(&annotations.spark_schema);
                 }
@@ -384,6 +386,14 @@ fn merge_footers(
         schema_changes == 0 && disputed.is_empty() && inferred.checks.conflicts.is_empty();
     inferred.set_duration_units(&durations);
     inferred.fields = inferred.fields.into_iter().map(|field| stored_types.mark(field)).collect();
+    for field in &mut inferred.fields {
+        if let Some(declared) = declared_types.common(field.name()) {
+            inferred.spark_types.extend(
+                declared.starts_with("CHAR(").then(|| (field.name().clone(), declared.to_lowercase())),
+            );
+            field.metadata_mut().insert(DECLARED_TYPE_KEY, declared);
+        }
+    }
     Ok(inferred)
 }
 
@@ -403,6 +413,29 @@ impl StoredTypes {
         StoredAs::mark_leaves(&field, |path| {
             *self.0.get(&format!("{}{path}", field.name()).to_lowercase())?
         })
+    }
+}
+
+/// What the files declare under [`DECLARED_TYPE_KEY`].
+#[derive(Default)]
+struct DeclaredTypes {
+    files: usize,
+    /// For each column, the number of files with each declaration.
+    counts: HashMap<String, BTreeMap<String, usize>>,
+}
+
+impl DeclaredTypes {
+    fn add(&mut self, of_file: &[(String, String)]) {
+        self.files += 1;
+        for (column, declared) in of_file {
+            *self.counts.entry(column.clone()).or_default().entry(declared.clone()).or_default() += 1;
+        }
+    }
+
+    /// Tables of 0.3.0 declare timestamps although their files do not, so for those, one file is enough.
+    fn common(&self, column: &str) -> Option<String> {
+        let (declared, &files) = self.counts.get(column).filter(|it| it.len() == 1)?.first_key_value()?;
+        (files == self.files || declared.starts_with("TIMESTAMP")).then(|| declared.clone())
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, UInt32Array, new_empty_array};
-use arrow::compute::take;
+use arrow::array::{Int64Array, RecordBatch, UInt32Array, new_empty_array};
+use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion_common::{Result, internal_err};
 use datafusion_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
@@ -13,6 +13,9 @@ use crate::budget;
 use crate::compile::compile;
 use crate::kernels::for_rows;
 use crate::scalar::ScalarExpr;
+
+/// Each element gets a copy of what the lambda reads of its row. So the elements are taken in slices with this much of copies.
+const MAX_COPIED_BYTES: usize = 64 << 10;
 
 /// The function of an [`Operation::Transform`](crate::Operation::Transform) whose operands have these types.
 pub(crate) fn transform(lambda: &ScalarExpr, operands: Vec<DataType>) -> Result<Arc<ScalarUDF>> {
@@ -34,23 +37,31 @@ pub(crate) fn transform(lambda: &ScalarExpr, operands: Vec<DataType>) -> Result<
         }
         let mut positions = Vec::with_capacity(count);
         lists.offsets.lengths().for_each(|length| positions.extend(0..length as i64));
-        let mut columns = vec![lists.elements.clone(), Arc::new(Int64Array::from(positions))];
-        for operand in &operands[1..] {
-            columns.push(for_each_element(&operand.to_array(rows)?, &lists)?);
+        let positions = Int64Array::from(positions);
+        let owners =
+            (0..).zip(lists.offsets.lengths()).flat_map(|(row, length)| std::iter::repeat_n(row, length));
+        let owners = UInt32Array::from_iter_values(owners);
+        let captured = operands[1..].iter().map(|it| it.to_array(rows)).collect::<Result<Vec<_>>>()?;
+        let longest: usize = captured.iter().filter_map(|it| row_offsets(it).lengths().max()).sum();
+        let step = (MAX_COPIED_BYTES / longest.max(1)).max(1);
+        let mut pieces = Vec::new();
+        for start in (0..count).step_by(step) {
+            let length = step.min(count - start);
+            let values = budget::scoped(|| {
+                budget::reserve(longest * length)?;
+                let mut columns =
+                    vec![lists.elements.slice(start, length), Arc::new(positions.slice(start, length))];
+                for values in &captured {
+                    columns.push(take(values, &owners.slice(start, length), None)?);
+                }
+                lambda.evaluate(&RecordBatch::try_new(schema.clone(), columns)?)
+            })?;
+            budget::reserve(budget::bytes_for(length, &values)?)?;
+            pieces.push(values.into_array(length)?);
         }
-        let values = lambda.evaluate(&RecordBatch::try_new(schema.clone(), columns)?)?;
-        budget::reserve(budget::bytes_for(count, &values)?)?;
-        Ok(Lists { elements: values.into_array(count)?, ..lists }.into_list()?)
+        let elements = concat(&Vec::from_iter(pieces.iter().map(AsRef::as_ref)))?;
+        Ok(Lists { elements, ..lists }.into_list()?)
     };
     let body = Arc::new(move |operands: &[ColumnarValue]| for_rows(operands, |rows| compute(operands, rows)));
     Ok(Arc::new(create_udf("transform", operands, list_type, Volatility::Immutable, body)))
-}
-
-fn for_each_element(values: &ArrayRef, lists: &Lists) -> Result<ArrayRef> {
-    let sizes = row_offsets(values);
-    budget::reserve(
-        sizes.lengths().zip(lists.offsets.lengths()).map(|(bytes, copies)| bytes * copies).sum(),
-    )?;
-    let rows = (0..).zip(lists.offsets.lengths()).flat_map(|(row, copies)| std::iter::repeat_n(row, copies));
-    Ok(take(values, &UInt32Array::from_iter_values(rows), None)?)
 }

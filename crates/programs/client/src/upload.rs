@@ -9,16 +9,16 @@ use std::env::temp_dir;
 use std::fs::{File, Permissions};
 use std::io;
 use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Component, Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
-    AllowedPaths, FileOpener, PathOpener, ResultWriter, build_input, encode_schema, pad_chars, scan,
-    without_null_types,
+    AllowedPaths, FileOpener, PathOpener, ResultWriter, build_input, encode_schema, is_exported_file_name,
+    pad_chars, scan, without_null_types,
 };
 use tidewater_sql::{declare_char, declare_like};
 use tidewater_sys::{CancellationToken, ScratchFile};
@@ -36,6 +36,8 @@ const FILE_SIZE: ByteCount = ByteCount::mib(128);
 /// Each split holds a reader and a writer, so this and the next constant bound the client's memory.
 const MAX_CONCURRENT_SPLITS: usize = 6;
 const READER_OR_WRITER_MEMORY: usize = 12 << 20;
+/// One split at a time may be read again with this much.
+const LARGE_READER_MEMORY: usize = 512 << 20;
 /// An upload reads every column, and each needs buffers of its own.
 pub(crate) const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
 /// An upload starts again if a file loses its holders before the commit, up to this many times in all.
@@ -49,6 +51,7 @@ struct Uploader {
     /// Whether a whole local file can be stored as it is.
     copies_files: bool,
     char_columns: Vec<CharColumn>,
+    large_reader: Mutex<()>,
     cancel: CancellationToken,
 }
 
@@ -111,8 +114,15 @@ async fn upload_declared(
     let (input, schema, copies_files, char_columns) = run_blocking(move || {
         let mut table =
             tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
-        let schema = tidewater_nested::top_level(&table.schema);
         table.char_columns.retain(|column| !column.is_field);
+        let mut columns = tidewater_nested::top_level(&table.schema).fields().to_vec();
+        if is_backup(&path, &table.files) {
+            columns.retain(|column| !table.partition_columns.names.contains(column.name()));
+        }
+        let schema = with_chars(
+            &Schema::new_with_metadata(columns, table.schema.metadata().clone()),
+            &table.char_columns,
+        );
         let copies_files = table.has_self_contained_files();
         table.refuse_other_columns();
         table.settle_doubts(&tidewater_types::ColumnUses::of_copy(
@@ -129,9 +139,10 @@ async fn upload_declared(
             upload: OpenUpload::begin(client, input.size(), replicas).await?,
             input: input.clone(),
             schema: schema.clone(),
-            stored_schema: stored_schema(&schema, declared, &char_columns),
+            stored_schema: stored_schema(&schema, declared),
             copies_files,
             char_columns: char_columns.clone(),
+            large_reader: Mutex::default(),
             cancel: stop.0.clone(),
         });
         let mut stored = Vec::new();
@@ -152,17 +163,35 @@ async fn upload_declared(
     }
 }
 
-fn stored_schema(schema: &Schema, declared: &Schema, chars: &[CharColumn]) -> Bytes {
+/// Whether `path` is the folder of an export without partitions. A folder above it, such as `day=2027-01-09`, is then no part of the table.
+fn is_backup(path: &str, files: &[InputFile]) -> bool {
+    let given =
+        PathBuf::from_iter(Path::new(path).components().filter(|it| matches!(it, Component::Normal(_))));
+    let is_part = |file: &InputFile| {
+        file.name()
+            .rsplit_once('/')
+            .is_some_and(|(folder, name)| Path::new(folder).ends_with(&given) && is_exported_file_name(name))
+    };
+    given.file_name().is_some_and(|name| !name.to_string_lossy().contains('=')) && files.iter().all(is_part)
+}
+
+fn stored_schema(schema: &Schema, declared: &Schema) -> Bytes {
     let mut fields = without_null_types(schema).fields().to_vec();
     for (field, declared) in fields.iter_mut().zip(declared.fields()) {
         declare_like(Arc::make_mut(field), declared);
     }
+    encode_schema(&Schema::new(fields))
+}
+
+/// The files record each `CHAR` too, so that a backup of them keeps it.
+fn with_chars(schema: &Schema, chars: &[CharColumn]) -> SchemaRef {
+    let mut fields = schema.fields().to_vec();
     for field in &mut fields {
         if let Some(column) = chars.iter().find(|it| it.name == *field.name()) {
             declare_char(Arc::make_mut(field), column.length);
         }
     }
-    encode_schema(&Schema::new(fields))
+    Schema::new_with_metadata(fields, schema.metadata().clone()).into()
 }
 
 /// Stores rows as a table, as [`upload_files`] stores files. They pass through the temporary folder.
@@ -212,14 +241,24 @@ impl Uploader {
         Ok(TableManifest { schema: self.stored_schema.clone(), files })
     }
 
+    /// A table may have longer values than a reader's usual memory holds, and its backup must be restored all the same.
     fn check(&self, split: Split) -> Result<ValidatedFile> {
+        match self.check_within(split.clone(), READER_OR_WRITER_MEMORY) {
+            Err(Error::Failed(Failure { kind: FailureKind::Data | FailureKind::Refused, .. })) => {
+                let _alone = self.large_reader.lock().expect("no reader panics");
+                self.check_within(split, LARGE_READER_MEMORY)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn check_within(&self, split: Split, memory: usize) -> Result<ValidatedFile> {
         let whole = match &split[..] {
             [slice] if self.copies_files => Some(self.input.files.get(slice.file))
                 .filter(|file| slice.bytes == (0..file.size.0) && !file.is_object_store()),
             _ => None,
         };
-        let memory = READER_OR_WRITER_MEMORY
-            .max(READER_MEMORY_PER_COLUMN * tidewater_datasource::leaf_count(&self.schema));
+        let memory = memory.max(READER_MEMORY_PER_COLUMN * tidewater_datasource::leaf_count(&self.schema));
         let mut rows = 0;
         let mut batches = scan(&self.input, split, self.schema.clone(), memory, Arc::new(PathOpener))
             .with_spill_dir(&temp_dir())

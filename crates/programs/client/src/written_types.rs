@@ -1,8 +1,8 @@
 //! Keeps a write from changing the type or the shape of a column that the statement only passes on.
 
-use arrow::datatypes::{FieldRef, Schema, SchemaRef};
-use tidewater_datasource::{StoredAs, ambiguous_name};
-use tidewater_sql::{ColumnOrigins, PlanningCatalog, StatementPlan};
+use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
+use tidewater_datasource::{StoredAs, StringLength, ambiguous_name};
+use tidewater_sql::{ColumnOrigins, DeclaredType, PlanningCatalog, StatementPlan};
 use tidewater_types::Failure;
 
 /// The result's columns, each of which is to be stored as its values were in the tables.
@@ -37,4 +37,21 @@ pub(crate) fn check_saved_names(result: &Schema) -> Result<(), Failure> {
     let mut names = result.fields().iter().map(|column| column.name());
     let clash = names.find(|name| tidewater_nested::is_field(result, name));
     clash.map_or(Ok(()), |name| Err(Failure::invalid(ambiguous_name(name))))
+}
+
+/// A result's column, with its declared type as a lake table records that.
+pub(crate) fn as_in_lake(column: &FieldRef) -> Field {
+    let plain = column.as_ref().clone();
+    match DeclaredType::of(column) {
+        Some(declared @ (DeclaredType::Char(characters) | DeclaredType::Varchar(characters))) => {
+            StringLength { characters, is_padded: matches!(declared, DeclaredType::Char(_)) }.apply_to(plain)
+        }
+        _ => with_declared_zone(column),
+    }
+}
+
+/// In UTC a query gives a TIMESTAMP no zone, and a lake has a type for each kind.
+pub(crate) fn with_declared_zone(column: &FieldRef) -> Field {
+    DeclaredType::instant_of(column)
+        .map_or_else(|| column.as_ref().clone(), |instant| Field::new(column.name(), instant, true))
 }

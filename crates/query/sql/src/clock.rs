@@ -47,6 +47,11 @@ impl Clock {
             .unwrap_or(Self::Local)
     }
 
+    /// The clock of an instant to which these operands are converted.
+    pub fn of_conversion(operands: &[TypedExpr]) -> Self {
+        if Self::of_all(operands) == Self::Declared { Self::Declared } else { Self::Instant }
+    }
+
     /// Records this as the clock of a result that has times.
     pub fn given_to(self, result: TypedExpr) -> TypedExpr {
         let has_times =

@@ -1,5 +1,7 @@
 //! Casts, and the implicit casts that bring operands to one type by the [`rules`].
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
@@ -386,13 +388,18 @@ pub fn reject_uuids_beside_text(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>
             let digits = text.replace(['-', '{', '}'], "");
             digits.len() == UUID_DIGITS && digits.bytes().all(|digit| digit.is_ascii_hexdigit())
         }
-        Some(_) => false,
-        None => value.storage.is_string(),
+        Some(_) => value.storage.is_nested(),
+        None => true,
     };
-    let is_binary = |value: &TypedExpr| value.storage == DataType::Binary;
-    if !values.iter().any(is_binary) || !values.iter().any(may_be_uuid_text) {
-        return Ok(values);
-    }
+    let leaves_of_type = |value: &TypedExpr, wanted: DataType| {
+        let leaves = tidewater_nested::leaves(&value.storage).into_iter().enumerate();
+        Vec::from_iter(leaves.filter(|(_, leaf)| **leaf == wanted).map(|(position, _)| position))
+    };
+    let texts =
+        values.iter().filter(|it| may_be_uuid_text(it)).flat_map(|it| leaves_of_type(it, DataType::Utf8));
+    let texts = BTreeSet::from_iter(texts);
+    let is_binary =
+        |value: &TypedExpr| leaves_of_type(value, DataType::Binary).iter().any(|it| texts.contains(it));
     let check = |value: TypedExpr| match is_binary(&value) && value.value().is_none() {
         true => value.through(kernels::REJECT_UUID),
         false => Ok(value),

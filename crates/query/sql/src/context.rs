@@ -161,6 +161,7 @@ impl Context {
             rows: None,
             char_columns: Vec::new(),
             refused_columns: Vec::new(),
+            retyped_columns: Vec::new(),
         });
     }
 

@@ -101,6 +101,54 @@ pub(crate) fn take_view_marker(query: &mut ast::Query) -> bool {
     true
 }
 
+/// An expression's text without the markers of its views.
+pub(crate) fn unmarked_text(expr: &ast::Expr) -> String {
+    struct Unmarker;
+    impl ast::VisitorMut for Unmarker {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+            take_view_marker(query);
+            ControlFlow::Continue(())
+        }
+    }
+    let mut expr = expr.clone();
+    let _ = ast::VisitMut::visit(&mut expr, &mut Unmarker);
+    expr.to_string()
+}
+
+/// Replaces each path that a query reads.
+pub fn replace_paths(
+    query: &str,
+    replace: impl Fn(&str) -> Result<String, Failure>,
+) -> Result<String, Failure> {
+    let failed = |error| crate::statement_plan::planning_failure(&error);
+    let offsets = Offsets::of(query);
+    let mut strings = Vec::new();
+    for TokenWithSpan { token, span } in
+        crate::tokens::tokenize(query).map_err(crate::parse::syntax_error).map_err(failed)?
+    {
+        if let Token::SingleQuotedString(text) = token {
+            strings.push((offsets.range(span).map_err(failed)?, text));
+        }
+    }
+    let paths_in = |query: &str| {
+        let references = TableFinder::search(&parse_query(query)?)?.references;
+        Ok(Vec::from_iter(references.iter().filter_map(|(name, _)| as_path(name).cloned())))
+    };
+    let paths = paths_in(query).map_err(failed)?;
+    strings.retain(|(_, text)| paths.contains(text));
+    // The parser does not record where a path is, and a literal may have the same text. So the candidates are numbered.
+    let numbers =
+        strings.iter().enumerate().map(|(number, (range, _))| (range.clone(), format!("'{number}'")));
+    let numbers = apply(query, numbers.collect()).and_then(|it| paths_in(&it)).map_err(failed)?;
+    let mut edits = Vec::new();
+    for (range, path) in numbers.iter().filter_map(|number| strings.get(number.parse::<usize>().ok()?)) {
+        edits.push((range.clone(), format!("'{}'", replace(path)?.replace('\'', "''"))));
+    }
+    apply(query, edits).map_err(failed)
+}
+
 /// How deep the parser may recurse. Each view adds to that, so that a chain of views does not use up its user's share.
 pub(crate) fn recursion_limit(tokens: &[TokenWithSpan]) -> usize {
     const OF_STATEMENT: usize = 50;

@@ -6,11 +6,12 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion_common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion_expr::{Case, Cast, Expr, LogicalPlan, Operator, Projection, Values, lit};
 use tidewater_expr::Operation;
+use tidewater_expr::kernels::ASSERT_TRUE;
 use tidewater_parquet::StoredAs;
 
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
-use crate::declared::DeclaredTimestamp;
+use crate::declared::DeclaredType;
 use crate::names::column;
 use crate::rules::renamed_field;
 use crate::typed::TypedExpr;
@@ -64,7 +65,7 @@ pub fn conform(
     let cast = |(value, column): (Option<Expr>, &FieldRef)| {
         let value = cast_to_column(value.unwrap_or(lit(ScalarValue::Null)), column);
         // An instant loses its zone only here, since a later cast would take it for a local time.
-        match DeclaredTimestamp::instant_of(column) {
+        match DeclaredType::instant_of(column) {
             Some(_) => {
                 let stored = Field::new(WITHOUT_ZONE, column.data_type().clone(), true);
                 Expr::Cast(Cast::new_from_field(value.into(), stored.into()))
@@ -138,7 +139,7 @@ fn cast_to_column(value: Expr, column: &Field) -> Expr {
 
 /// The target of a cast to a column. DataFusion may rename it, so its metadata has all that the conversion needs.
 pub fn cast_target(column: &Field, matching: Matching) -> FieldRef {
-    let data_type = DeclaredTimestamp::instant_of(column).unwrap_or(column.data_type().clone());
+    let data_type = DeclaredType::instant_of(column).unwrap_or(column.data_type().clone());
     let mut target = column.clone().with_data_type(data_type).with_nullable(true);
     target.metadata_mut().insert(COLUMN_KEY, column.name());
     if matching == Matching::ByName {
@@ -162,15 +163,31 @@ pub fn lower_cast(value: TypedExpr, target: &Field, to: &DataType) -> Result<Typ
             column_of(target).unwrap_or_default()
         );
     }
-    match DeclaredTimestamp::of(target) {
-        Some(DeclaredTimestamp::Instant) if value.nominal.is_numeric() => {
+    match DeclaredType::of(target) {
+        Some(DeclaredType::Instant) if value.nominal.is_numeric() => {
             plan_err!(
                 "a number cannot be stored as a TIMESTAMP: for seconds since 1970, write to_timestamp(x)"
             )
         }
+        Some(declared @ (DeclaredType::Char(length) | DeclaredType::Varchar(length))) => {
+            let problem =
+                format!(" is too long for {}, which is {declared}", column_of(target).unwrap_or_default());
+            within_length(coerce::cast_exactly(value, to, OnFailure::Error)?, length, problem)
+        }
         Some(_) => coerce::cast_exactly(value, to, OnFailure::Error),
         None => to_undeclared(value, to),
     }
+}
+
+/// As in Spark, a string may lose trailing spaces in order to fit, and nothing else.
+fn within_length(text: TypedExpr, length: usize, problem: String) -> Result<TypedExpr> {
+    let length = TypedExpr::constant(i64::try_from(length).unwrap_or(i64::MAX))?;
+    let needed = TypedExpr::call("character_length", vec![TypedExpr::call("rtrim", vec![text.clone()])?])?;
+    let is_too_long = needed.cast(&DataType::Int64)?.binary(Operator::Gt, length.clone())?;
+    let message = text.clone().binary(Operator::StringConcat, TypedExpr::constant(problem)?)?;
+    let failure = TypedExpr::call(ASSERT_TRUE.name(), vec![TypedExpr::constant(false)?, message])?;
+    let kept = TypedExpr::call("left", vec![text, length])?;
+    TypedExpr::case(vec![is_too_long, failure.cast(&DataType::Utf8)?, kept.cast(&DataType::Utf8)?])
 }
 
 /// A timestamp without a zone may have been declared as TIMESTAMP, which applies a string's offset from UTC, or as

@@ -34,6 +34,7 @@ mod optimize;
 mod origins;
 mod parse;
 mod partitions;
+mod parts;
 mod precedence;
 mod rules;
 mod statement;
@@ -56,9 +57,9 @@ use tidewater_expr::relation::{Node, Relation, RelationalPlan};
 use tidewater_types::{ByteCount, Failure};
 
 pub use self::column_uses::column_names;
-pub use self::declared::{DeclaredTimestamp, char_length, declare_char, declare_like};
+pub use self::declared::{DeclaredType, char_length, declare_char, declare_like};
 pub use self::define::{INFORMATION_SCHEMA, creates_temporary, defines_names};
-pub use self::expand::expand;
+pub use self::expand::{expand, replace_paths};
 pub use self::functions::ScalarFunction;
 pub use self::names::sql_type_name;
 pub use self::origins::ColumnOrigins;
@@ -98,6 +99,7 @@ pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
             rows: None,
             char_columns: Vec::new(),
             refused_columns: Vec::new(),
+            retyped_columns: Vec::new(),
         };
         let catalog =
             PlanningCatalog { tables: tables.into_iter().map(table).collect(), ..PlanningCatalog::default() };

@@ -21,6 +21,7 @@ use crate::context::{Context, WITHOUT_ZONE};
 use crate::functions::lambdas;
 use crate::names::display_name;
 use crate::operators::{self, binary, negative};
+use crate::parts::{nominal_of_durations, with_durations_of};
 use crate::typed::{MAX_NODES, TypedExpr};
 use crate::{functions, insert};
 
@@ -57,7 +58,8 @@ impl<'a> ExprLowerer<'a> {
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 let left = self.lower(left)?;
                 let right = self.lower(right)?;
-                Ok(Clock::of_all([&left, &right]).given_to(binary(left, *op, right)?))
+                let result = binary(left.clone(), *op, right.clone())?;
+                Ok(Clock::of_all([&left, &right]).given_to(with_durations_of(&[left, right], result)))
             }
             Expr::Not(value) => coerce::condition(self.lower(value)?)?.negated_if(true),
             Expr::IsNull(value) | Expr::IsUnknown(value) => is_null(value),
@@ -112,6 +114,7 @@ impl<'a> ExprLowerer<'a> {
         let thens = case.when_then_expr.iter().map(|(_, then)| &**then);
         let branches = self.lower_all(thens.chain(case.else_expr.as_deref()))?;
         let clock = Clock::of_all(&branches);
+        let nominal_of_parts = nominal_of_durations(&branches);
         let mut branches = coerce::unify(branches)?.into_iter();
         let mut operands = Vec::new();
         for (when, _) in &case.when_then_expr {
@@ -128,7 +131,7 @@ impl<'a> ExprLowerer<'a> {
             operands.extend(branches.next());
         }
         operands.extend(branches);
-        Ok(clock.given_to(TypedExpr::case(operands)?))
+        Ok(clock.given_to(TypedExpr { nominal_of_parts, ..TypedExpr::case(operands)? }))
     }
 
     /// Whether an argument comes from constant subqueries, and the call may depend on its being a literal. The statement is
@@ -267,8 +270,9 @@ fn cast(mut operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<
         (Some(Clock::Declared), Some(Clock::Local)) => Some(Clock::Declared),
         (_, of_target) => of_target,
     };
+    let nominal_of_parts = operand.nominal_of_parts.clone();
     let result = cast(coerce::round_for_cast(operand, to.data_type(), cast)?, to.data_type())?;
-    Ok(clock.unwrap_or(Clock::Instant).given_to(result))
+    Ok(clock.unwrap_or(Clock::Instant).given_to(TypedExpr { is_json: false, nominal_of_parts, ..result }))
 }
 
 /// Returns the value of a constant as a BIGINT. It refuses a fraction.

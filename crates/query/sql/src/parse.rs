@@ -11,7 +11,7 @@ use datafusion_sql::sqlparser::tokenizer::Token;
 use tidewater_expr::parse_interval;
 
 use crate::change::{self, Change};
-use crate::declared::DeclaredTimestamp;
+use crate::declared::DeclaredType;
 use crate::define::{self, Defining};
 use crate::statement::{ExplainMode, IfExists, StatementKind, StatementSummary};
 use crate::table_ref::{TableName, TableRef};
@@ -55,10 +55,10 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         ast::Statement::OptimizeTable { name, .. } => named_in_public(std::slice::from_ref(name), &statement),
         _ => named_in_public(&[], &statement),
     };
-    let declared_timestamps = match &statement {
-        ast::Statement::CreateTable(create) => create.columns.iter().map(declared_timestamp).collect(),
+    let declared_types = match &statement {
+        ast::Statement::CreateTable(create) => create.columns.iter().map(DeclaredType::of_column).collect(),
         ast::Statement::AlterTable(alter) => {
-            added_columns(alter).iter().flatten().map(declared_timestamp).collect()
+            added_columns(alter).iter().flatten().map(DeclaredType::of_column).collect()
         }
         _ => Vec::new(),
     };
@@ -80,14 +80,8 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         return not_impl_err!("EXPLAIN of a statement that runs no query");
     }
     let summary = summarize(kind, &query)?;
-    let summary = StatementSummary {
-        explain,
-        named_in_public,
-        declared_timestamps,
-        partition_by,
-        is_temporary,
-        ..summary
-    };
+    let summary =
+        StatementSummary { explain, named_in_public, declared_types, partition_by, is_temporary, ..summary };
     Ok(ParsedStatement { summary, query, change })
 }
 
@@ -111,7 +105,7 @@ fn summarize(kind: StatementKind, query: &Option<ast::Query>) -> Result<Statemen
         named_in_public: Vec::new(),
         calls: crate::expand::calls(query).into_iter().map(|(name, _)| name).collect(),
         is_temporary: false,
-        declared_timestamps: Vec::new(),
+        declared_types: Vec::new(),
         partition_by: Vec::new(),
     })
 }
@@ -151,22 +145,31 @@ fn explain_mode(analyze: bool, options: Option<&[ast::UtilityOption]>) -> Result
     }
 }
 
-fn declared_timestamp(column: &ast::ColumnDef) -> Option<DeclaredTimestamp> {
-    use ast::DataType::{Datetime, Timestamp, TimestampNtz};
-    match column.data_type {
-        Timestamp(_, ast::TimezoneInfo::WithoutTimeZone) | TimestampNtz(_) => {
-            Some(DeclaredTimestamp::WithoutZone)
-        }
-        Timestamp(_, ast::TimezoneInfo::None) | Datetime(_) => Some(DeclaredTimestamp::Instant),
-        _ => None,
-    }
-}
-
 fn check_length(sql: &str) -> Result<()> {
     if sql.len() > MAX_SQL_BYTES {
         return plan_err!("the query is longer than {MAX_SQL_BYTES} bytes");
     }
     Ok(())
+}
+
+/// The parser has nodes of their own for these calls.
+fn as_plain_call(expr: &mut ast::Expr) {
+    use ast::CeilFloorKind::Scale;
+
+    use crate::bind::call_of;
+    *expr = match &*expr {
+        ast::Expr::RLike { negated, expr: text, pattern, .. } => {
+            let call = call_of("rlike", [&**text, &**pattern]);
+            if *negated { call_of("not", [&call]) } else { call }
+        }
+        ast::Expr::Floor { expr, field: Scale(places) } => {
+            call_of("floor", [&**expr, &ast::Expr::value(places.clone())])
+        }
+        ast::Expr::Ceil { expr, field: Scale(places) } => {
+            call_of("ceil", [&**expr, &ast::Expr::value(places.clone())])
+        }
+        _ => return,
+    };
 }
 
 pub fn syntax_error(error: ParserError) -> datafusion_common::DataFusionError {
@@ -200,6 +203,8 @@ pub fn parse_one(sql: &str) -> Result<ast::Statement> {
         precedence::regroup(expr);
         precedence::lift_not(expr);
         precedence::attach_minus(expr);
+        precedence::mark_bound_before_comparison(expr);
+        as_plain_call(expr);
         ControlFlow::<()>::Continue(())
     });
     count_nodes(&statements)?;

@@ -73,6 +73,19 @@ pub fn lift_not(expr: &mut Expr) {
     *expr = Expr::UnaryOp { op: UnaryOperator::Not, expr: test.into() };
 }
 
+/// A comparison after BETWEEN compares its outcome here and in DuckDB, but is a part of its upper bound in Spark. Both can make
+/// sense only for Booleans, which this function of the bound refuses.
+pub const BOUND_BEFORE_COMPARISON: &str = "bound_before_comparison";
+
+pub fn mark_bound_before_comparison(expr: &mut Expr) {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
+    if let Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship, .. } = expr
+        && let Expr::Between { high, .. } = &mut **left
+    {
+        **high = crate::bind::call_of(BOUND_BEFORE_COMPARISON, [&**high]);
+    }
+}
+
 /// In Spark a minus is part of the number after it, so `-1::string` casts -1.
 pub fn attach_minus(expr: &mut Expr) {
     let Expr::UnaryOp { op: UnaryOperator::Minus, expr: casts } = expr else { return };

@@ -1,11 +1,11 @@
 //! What a statement does, and the tables that it is planned against.
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, SchemaRef};
 use serde::{Deserialize, Serialize};
 use tidewater_types::{ByteCount, CharColumn, NameChange, TableOperation};
 
 use crate::change::{ChangeStep, PartitionField};
-use crate::declared::DeclaredTimestamp;
+use crate::declared::DeclaredType;
 
 /// What can be known about a statement without looking at any table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub struct StatementSummary {
     /// Whether it creates a temporary table or view.
     pub is_temporary: bool,
     /// For each column that a CREATE TABLE declares, what its stored type may fail to say.
-    pub declared_timestamps: Vec<Option<DeclaredTimestamp>>,
+    pub declared_types: Vec<Option<DeclaredType>>,
     /// The PARTITIONED BY of a CREATE TABLE.
     pub partition_by: Vec<PartitionField>,
 }
@@ -137,4 +137,6 @@ pub struct TableInfo {
     pub char_columns: Vec<CharColumn>,
     /// The columns that fail every statement which reads them, as when their types conflict between files.
     pub refused_columns: Vec<String>,
+    /// The columns that are text only because the statement parses them, each with its usual type.
+    pub retyped_columns: Vec<FieldRef>,
 }

@@ -11,7 +11,7 @@ use crate::algebra::{Columns, Plan};
 use crate::change::{AFFECTED_FILES, ChangeStep};
 use crate::column_uses::{implied, written};
 use crate::context::Context;
-use crate::declared::{self, DeclaredTimestamp, declare_like};
+use crate::declared::{self, DeclaredType, declare_like};
 use crate::emit::emit;
 use crate::names::sql_type_name;
 use crate::optimize::{Estimator, TableColumns, optimize, read_only_for_ties};
@@ -30,8 +30,8 @@ pub struct StatementPlan {
 #[derive(Default)]
 struct EmittedPlan {
     plan: RelationalPlan,
-    /// See [`Output::declared_timestamps`].
-    declared_timestamps: Vec<Option<DeclaredTimestamp>>,
+    /// See [`Output::declared_types`].
+    declared_types: Vec<Option<DeclaredType>>,
     read_only_for_ties: TableColumns,
 }
 
@@ -43,7 +43,7 @@ struct UntypedStatement {
     is_stored_source: bool,
     /// These two have an entry for each column of the result, or none.
     char_lengths: Vec<Option<usize>>,
-    declared_timestamps: Vec<Option<DeclaredTimestamp>>,
+    declared_types: Vec<Option<DeclaredType>>,
     /// The subqueries that have been computed as prerequisites.
     known_values: Vec<(Subquery, ScalarValue)>,
 }
@@ -91,13 +91,13 @@ impl StatementPlan {
 
     /// The [result's schema](Self::result_schema), with the types that a table of it must record.
     pub fn declared_schema(&self) -> SchemaRef {
-        let UntypedStatement { char_lengths, declared_timestamps, inserted_into, .. } = &self.statement;
+        let UntypedStatement { char_lengths, declared_types, inserted_into, .. } = &self.statement;
         let mut fields = Vec::from_iter(self.result_schema().fields().iter().map(|it| it.as_ref().clone()));
         if let Some(table) = inserted_into {
             fields.iter_mut().zip(table.fields()).for_each(|(field, column)| declare_like(field, column));
             return Schema::new(fields).into();
         }
-        for declarations in [&self.main.declared_timestamps, declared_timestamps] {
+        for declarations in [&self.main.declared_types, declared_types] {
             for (field, declared) in fields.iter_mut().zip(declarations) {
                 declared.inspect(|it| it.record_in(field));
             }
@@ -207,7 +207,7 @@ impl UntypedStatement {
             inserted_into,
             is_stored_source: catalog.step == ChangeStep::Source,
             char_lengths,
-            declared_timestamps: summary.declared_timestamps,
+            declared_types: summary.declared_types,
             known_values: Vec::new(),
         };
         if summary.kind != StatementKind::Describe {
@@ -238,7 +238,7 @@ impl UntypedStatement {
             inserted_into: None,
             is_stored_source: false,
             char_lengths: Vec::new(),
-            declared_timestamps: Vec::new(),
+            declared_types: Vec::new(),
             known_values: Vec::new(),
         })
     }
@@ -257,10 +257,10 @@ impl UntypedStatement {
         );
         optimize(&mut plan, &estimator, &mut output.rel, &returned);
         let read_only_for_ties = read_only_for_ties(&plan, &output.rel, &returned);
-        let declared_timestamps = output.declared_timestamps.clone();
+        let declared_types = output.declared_types.clone();
         let emitted = emit(&mut plan, self.context.tables(), &Estimator::new(self.context.tables()), output)?;
         emitted.check().map_err(|failure| DataFusionError::Internal(failure.to_string()))?;
-        Ok((EmittedPlan { plan: emitted, declared_timestamps, read_only_for_ties }, needed))
+        Ok((EmittedPlan { plan: emitted, declared_types, read_only_for_ties }, needed))
     }
 
     fn translate(&self, query: &LogicalPlan, purpose: Purpose) -> Result<(Plan, Output, Option<Subquery>)> {

@@ -61,6 +61,8 @@ pub struct TypedExpr {
     pub is_json: bool,
     /// Read it through [`Clock::of`].
     pub clock: Option<Clock>,
+    /// The nominal type of the durations in a nested value. See [`crate::parts`].
+    pub nominal_of_parts: Option<DataType>,
     /// Only a [`MIXED_DURATION`] has this. A column keeps it only if it is [tagged](Self::tagged).
     pub kind: Option<Box<KindOfRows>>,
     pub nodes: usize,
@@ -77,6 +79,7 @@ impl TypedExpr {
             has_seconds: false,
             is_json: false,
             clock: None,
+            nominal_of_parts: None,
             kind: None,
             nodes,
         }
@@ -152,7 +155,8 @@ impl TypedExpr {
     pub fn cast(self, to: &DataType) -> Result<Self> {
         match self.storage == *to {
             true => {
-                Ok(Self { has_seconds: self.has_seconds, ..Self::new(self.scalar, self.storage, self.nodes) })
+                let Self { has_seconds, is_json, .. } = self;
+                Ok(Self { has_seconds, is_json, ..Self::new(self.scalar, self.storage, self.nodes) })
             }
             false => Self::apply(Operation::Cast(SerializedType(to.clone())), vec![self]),
         }
@@ -164,7 +168,17 @@ impl TypedExpr {
 
     /// Takes the nominal type of the value that this was computed from, and with it the meaning of a duration's days.
     pub fn with_nominal_of(self, origin: &Self) -> Self {
-        Self { kind: origin.kind.clone(), ..self.with_nominal(origin.nominal.clone()) }
+        Self {
+            kind: origin.kind.clone(),
+            is_json: origin.is_json,
+            ..self.with_nominal(origin.nominal.clone())
+        }
+    }
+
+    /// Takes what the types do not say from the values among which this one is picked.
+    pub fn picked_from(self, values: &Self) -> Self {
+        let Self { has_seconds, is_json, clock, .. } = *values;
+        Self { has_seconds, is_json, clock, nominal_of_parts: values.nominal_of_parts.clone(), ..self }
     }
 
     pub fn mixed(self, kind: Option<KindOfRows>) -> Self {
@@ -209,8 +223,9 @@ impl TypedExpr {
         let last = operands.last().expect("a CASE has a result");
         let nominal = last.nominal.clone();
         let kind = last.is_mixed().then(|| Self::kind_in_case(&operands)).flatten();
+        let is_json = operands.iter().any(|it| it.is_json);
         let chosen = Self::apply(Operation::Case, operands)?.with_nominal(nominal);
-        Ok(Self { kind: kind.map(Box::new), ..chosen })
+        Ok(Self { kind: kind.map(Box::new), is_json, ..chosen })
     }
 
     /// Chooses among the results' kinds by the same conditions.

@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use tidewater_fileio::{Result, ScanError};
 use tidewater_nested::json::{JsonReader, Misfit, RawValue, text_of};
 use tidewater_parquet::parts::parts;
-use tidewater_types::{Assumption, Notation, ReadOptions, ValueOptions};
+use tidewater_types::{Assumption, Notation, ReadOptions, SECOND_READ_PREFIX, ValueOptions};
 
 use super::evidence::abbreviated;
 use super::notation::{is_missing, number, standardize};
@@ -29,6 +29,10 @@ pub(super) struct ColumnParser {
 
 impl ColumnParser {
     pub fn new(field: &FieldRef, options: &ReadOptions) -> Result<Self> {
+        if let Some(name) = field.name().strip_prefix(SECOND_READ_PREFIX) {
+            let first = Self::new(&field.as_ref().clone().with_name(name).into(), options)?;
+            return Ok(Self { is_lenient: true, ..first });
+        }
         let notations = &options.values.notations;
         let notation = options.find_column(notations.iter().map(|it| it.0.as_str()), field.name());
         let is_instant = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));

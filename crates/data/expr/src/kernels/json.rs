@@ -15,7 +15,7 @@ use tidewater_nested::json::{
 use tidewater_nested::list_of;
 
 use super::Kernel;
-use super::json_text::{canonical, with_quoted_nans};
+use super::json_text::{Dialect, as_standard, canonical};
 use super::operands::Texts;
 use crate::{Engine, budget, casts};
 
@@ -115,6 +115,13 @@ fn parse(text: &str) -> Option<&RawValue> {
     serde_json::from_str(text).ok()
 }
 
+/// The text in standard JSON, unless it is not even of this dialect.
+fn checked(text: &str, dialect: Dialect) -> Option<Cow<'_, str>> {
+    parse(text)
+        .map(|_| text.into())
+        .or_else(|| Some(as_standard(text, dialect).into()).filter(|it: &Cow<str>| parse(it).is_some()))
+}
+
 /// A string without its quotes, or `None` for null.
 fn content(value: &RawValue, engine: Engine) -> Option<Cow<'_, str>> {
     if value.get().starts_with(['"', 'n']) {
@@ -141,8 +148,16 @@ fn extract(
         if last.0 != path {
             last = (path, Path::parse(path, engine)?);
         }
-        let document = with_quoted_nans(document);
-        let found = match last.1.find(&document) {
+        let standard;
+        let mut found = last.1.find(document);
+        if found.is_err() {
+            standard = as_standard(
+                document,
+                if engine == Engine::DuckDb { Dialect::DuckDb } else { Dialect::OtherSpark },
+            );
+            found = last.1.find(&standard).or(found);
+        }
+        let found = match found {
             Err(error) if engine == Engine::DuckDb => {
                 return Err(exec_datafusion_err!("'{document:.100}' is not JSON: {error}"));
             }
@@ -155,14 +170,14 @@ fn extract(
 
 fn array_length(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
     let texts = Texts::of(&operands[0])?;
-    let length = |row| Some(elements(parse(&with_quoted_nans(texts.at(row)?))?)?.len() as i32);
+    let length = |row| Some(elements(parse(&checked(texts.at(row)?, Dialect::OtherSpark)?)?)?.len() as i32);
     Ok(Arc::new(Int32Array::from_iter((0..rows).map(length))))
 }
 
 fn object_keys(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
     let texts = Texts::of(&operands[0])?;
     let keys = |row| {
-        let text = with_quoted_nans(texts.at(row)?);
+        let text = checked(texts.at(row)?, Dialect::OtherSpark)?;
         let keys = members(parse(&text)?)?
             .into_iter()
             .map(|(key, _)| content(key, Engine::Spark).map(Cow::into_owned));
@@ -176,14 +191,18 @@ fn object_keys(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
 fn is_valid(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
     let texts = Texts::of(&operands[0])?;
     Ok(Arc::new(BooleanArray::from_iter(
-        (0..rows).map(|row| texts.at(row).map(|text| parse(&with_quoted_nans(text)).is_some())),
+        (0..rows).map(|row| texts.at(row).map(|text| checked(text, Dialect::DuckDb).is_some())),
     )))
 }
 
-/// A part that does not fit its type is NULL.
+/// A part that does not fit its type is NULL, and so is an array or a map that has such a part.
 fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    const NON_FINITE: [&str; 6] = ["NaN", "Infinity", "+Infinity", "-Infinity", "+INF", "-INF"];
     let texts = Texts::of(&operands[0])?;
-    let texts = Vec::from_iter((0..rows).map(|row| texts.at(row).map(with_quoted_nans)));
+    let texts = Vec::from_iter(
+        (0..rows)
+            .map(|row| texts.at(row).map(|text| checked(text, Dialect::FromJson).unwrap_or(text.into()))),
+    );
     let data_type = operands[1].data_type();
     // As in Spark, one object is an array of one struct.
     let takes_structs =
@@ -200,7 +219,7 @@ fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
             b'"' => {
                 to.is_temporal()
                     || to.is_decimal()
-                    || to.is_floating() && !value.get().contains(char::is_numeric)
+                    || to.is_floating() && NON_FINITE.contains(&value.get().trim_matches('"'))
             }
             b't' | b'f' => *to == DataType::Boolean,
             _ => to.is_numeric(),

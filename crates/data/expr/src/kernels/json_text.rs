@@ -25,16 +25,62 @@ fn tokens(mut rest: &str) -> impl Iterator<Item = &str> {
     })
 }
 
-/// Quotes the numbers that JSON lacks, and that Python writes.
-pub fn with_quoted_nans(text: &str) -> Cow<'_, str> {
-    if !text.contains("NaN") && !text.contains("Infinity") {
-        return text.into();
+/// Whose departures from JSON a text may have.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Dialect {
+    /// `nan` and `inf` in any case, and a comma after the last element.
+    DuckDb,
+    /// `NaN`, `Infinity`, `+INF`, and anything after the first value.
+    FromJson,
+    /// Like [`Self::FromJson`], and also control characters in strings.
+    OtherSpark,
+}
+
+/// A number with this exponent stands for a word such as `nan`, whose bytes are the digits of its fraction.
+const WORD_EXPONENT: &str = "e9999999";
+
+/// Rewrites a text that is not JSON, but may be in this dialect.
+pub fn as_standard(text: &str, dialect: Dialect) -> String {
+    let mut tokens = tokens(text).filter(|token| !token.trim_ascii().is_empty()).peekable();
+    let mut written = String::with_capacity(text.len());
+    let mut depth = 0;
+    while let Some(token) = tokens.next() {
+        let unsigned = token.strip_prefix('-').unwrap_or(token).to_ascii_lowercase();
+        let follows_value = !written.ends_with(['[', '{', ',']);
+        match (dialect, token) {
+            (Dialect::DuckDb, ",") if follows_value && matches!(tokens.peek(), Some(&("]" | "}"))) => {}
+            (Dialect::DuckDb, _) if matches!(&*unsigned, "nan" | "inf" | "infinity") => {
+                written += " 0.";
+                written.extend(token.bytes().map(|byte| format!("{byte:03}")));
+                written += WORD_EXPONENT;
+            }
+            (
+                Dialect::FromJson | Dialect::OtherSpark,
+                "NaN" | "Infinity" | "+Infinity" | "-Infinity" | "+INF" | "-INF",
+            ) => {
+                written += &format!("\"{token}\"");
+            }
+            (Dialect::OtherSpark, _) if token.starts_with('"') => {
+                let escaped =
+                    |it: char| if it < ' ' { format!("\\u{:04x}", u32::from(it)) } else { it.into() };
+                written.extend(token.chars().map(escaped));
+            }
+            // The space keeps two numbers apart.
+            _ => written.extend([" ", token]),
+        }
+        depth += i32::from(matches!(token, "[" | "{")) - i32::from(matches!(token, "]" | "}"));
+        if depth <= 0 && dialect != Dialect::DuckDb {
+            break;
+        }
     }
-    let quoted = |token| match token {
-        "NaN" | "Infinity" | "-Infinity" => format!("\"{token}\""),
-        _ => String::from(token),
-    };
-    tokens(text).map(quoted).collect()
+    written.trim_ascii_start().into()
+}
+
+/// The word that a number of [`as_standard`] stands for.
+fn word_of(number: &str) -> Option<String> {
+    let digits = number.strip_prefix("0.")?.strip_suffix(WORD_EXPONENT)?;
+    let letter = |digits: &[u8]| str::from_utf8(digits).ok()?.parse::<u8>().ok().map(char::from);
+    digits.as_bytes().chunks(3).map(letter).collect()
 }
 
 /// A valid value without spaces, and with one spelling for each string and each number.
@@ -49,7 +95,8 @@ pub fn canonical(value: &str, engine: Engine) -> Cow<'_, str> {
                 serde_json::from_str(token).ok().map(|it: serde_json::Value| it.to_string())
             }
             false if token.contains(['.', 'e', 'E']) => {
-                token.parse().ok().filter(|it: &f64| it.is_finite()).map(|it| double(it, engine))
+                let number = token.parse().ok().filter(|it: &f64| it.is_finite());
+                number.map(|it| double(it, engine)).or_else(|| word_of(token))
             }
             _ => None,
         };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringBuilder};
+use arrow::array::{ArrayData, ArrayRef, AsArray, StringBuilder, make_array};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion_common::{Result, exec_err};
 
@@ -11,18 +11,21 @@ use super::convert;
 /// Passes on binary values that will be compared with text, and fails on one that seems to be a UUID: 16 bytes that are
 /// not text themselves. A UUID column is BINARY, so only its values tell it from one that holds text.
 pub fn reject_uuid(operands: &[ArrayRef]) -> Result<ArrayRef> {
-    let values = convert(&operands[0], &DataType::Binary)?;
+    let Some(values) = operands[0].as_binary_opt::<i32>() else {
+        let reject = |part: &ArrayData| reject_uuid(&[make_array(part.clone())]).map(drop);
+        return operands[0].to_data().child_data().iter().try_for_each(reject).map(|()| operands[0].clone());
+    };
     let is_printable = |text: &str| text.chars().all(|it| !it.is_control() || it.is_ascii_whitespace());
     let as_uuid = |bytes: &[u8]| {
         let number = u128::from_be_bytes(bytes.try_into().ok()?);
         (!str::from_utf8(bytes).is_ok_and(is_printable)).then_some(number)
     };
-    match values.as_binary::<i32>().iter().flatten().find_map(as_uuid) {
+    match values.iter().flatten().find_map(as_uuid) {
         Some(uuid) => exec_err!(
             "a binary value that may be a UUID is compared with text. For that UUID, write X'{uuid:032x}'. Convert a \
              text column with decode(replace(x, '-', ''), 'hex'), or use CAST(x AS BINARY) to compare its bytes"
         ),
-        None => Ok(values),
+        None => Ok(operands[0].clone()),
     }
 }
 
@@ -113,11 +116,38 @@ fn cut_each(
 pub fn initcap(text: &str, out: &mut String) -> Result<()> {
     for word in text.split_inclusive(' ') {
         let first = word.chars().next().expect("no piece is empty");
-        out.extend(first.to_uppercase());
+        push_title_case(first, out);
         // The lower case of a sigma depends on its place in the word.
         out.extend(word.to_lowercase().chars().skip(first.to_lowercase().len()));
     }
     Ok(())
+}
+
+/// The standard library has only the upper case, which differs for letters that stand for two, and for Georgian.
+fn push_title_case(letter: char, out: &mut String) {
+    const IOTA_BELOW: char = '\u{345}';
+    let mut upper = letter.to_uppercase();
+    match letter {
+        'Ǆ'..='ǆ' => out.push('ǅ'),
+        'Ǉ'..='ǉ' => out.push('ǈ'),
+        'Ǌ'..='ǌ' => out.push('ǋ'),
+        'Ǳ'..='ǳ' => out.push('ǲ'),
+        'ა'..='ჿ' => out.push(letter),
+        'ᾀ'..='ᾯ' => out.extend(char::from_u32(u32::from(letter) | 8)),
+        'ᾳ' | 'ᾼ' => out.push('ᾼ'),
+        'ῃ' | 'ῌ' => out.push('ῌ'),
+        'ῳ' | 'ῼ' => out.push('ῼ'),
+        'ᾲ' | 'ᾴ' | 'ᾷ' | 'ῂ' | 'ῄ' | 'ῇ' | 'ῲ' | 'ῴ' | 'ῷ' => {
+            upper.next_back();
+            out.extend(upper.chain([IOTA_BELOW]));
+        }
+        // Its letter comes after an apostrophe.
+        'ŉ' => out.extend(upper),
+        _ => {
+            out.extend(upper.next());
+            out.extend(upper.flat_map(char::to_lowercase));
+        }
+    }
 }
 
 /// Takes a condition and a message.

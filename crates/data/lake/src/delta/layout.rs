@@ -100,7 +100,11 @@ impl DeltaWriter {
             let name = field.name();
             return Err(self.refuse(&format!("has no type for the {lacking} \"{name}\". Cast it to {plain}")));
         }
-        let field = |field: &FieldRef| Field::new(field.name(), delta_type(field.data_type()), true);
+        let field = |field: &FieldRef| {
+            let length = StringLength::of(field).map(|it| (DECLARED_TYPE, it.to_string().to_lowercase()));
+            Field::new(field.name(), delta_type(field.data_type()), true)
+                .with_metadata(length.into_iter().collect::<arrow::datatypes::Metadata>())
+        };
         let schema =
             with_plain_folder_names(Schema::new(result.fields().iter().map(field).collect::<Vec<_>>()));
         let spelled = |name: &String| find_column(&schema, name).map_or(name, |column| column.name()).clone();

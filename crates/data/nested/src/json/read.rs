@@ -20,7 +20,7 @@ pub struct JsonReader<'a> {
     /// It also gets the keys of maps, which must not become NULL.
     pub leaf: &'a dyn Fn(&Values, &DataType) -> Result<ArrayRef, Misfit>,
     /// Whether nothing may be lost. A key must then be a field of its struct, in any case, and a value must be of its type's kind.
-    /// Otherwise such a key is ignored, and such a value is NULL.
+    /// Otherwise such a key is ignored, and such a value is NULL, with the lists and maps that it is directly in.
     pub is_strict: bool,
     /// Whether a string in the place of an array or an object stands for NULL, so that nothing is lost.
     pub means_null: &'a dyn Fn(&str) -> bool,
@@ -96,11 +96,18 @@ impl JsonReader<'_> {
             offsets.push(parts[0].len() as i32);
             is_valid.is_some()
         };
-        let nulls = Some(NullBuffer::from_iter(values.iter().map(&mut add)));
+        let mut are_valid = Vec::from_iter(values.iter().map(&mut add));
+        let are_given =
+            Vec::from_iter(parts[fields.len() - 1].iter().map(|it| it.is_some_and(|it| it.get() != "null")));
         let row_of =
             |Misfit(element)| Misfit(offsets.partition_point(|&start| start as usize <= element) - 1);
         let parts = parts.into_iter().zip(fields).map(|(values, field)| self.read(values, field.data_type()));
         let mut parts = parts.collect::<Result<Vec<_>, _>>().map_err(row_of)?;
+        for (is_valid, ends) in are_valid.iter_mut().zip(offsets.windows(2)).filter(|_| !self.is_strict) {
+            let is_lost = |element: usize| are_given[element] && parts[fields.len() - 1].is_null(element);
+            *is_valid &= !(ends[0] as usize..ends[1] as usize).any(is_lost);
+        }
+        let nulls = Some(NullBuffer::from(are_valid));
         let elements: ArrayRef = match data_type {
             DataType::List(_) => parts.remove(0),
             _ => Arc::new(StructArray::try_new(fields.into(), parts, None).map_err(|_| Misfit(0))?),

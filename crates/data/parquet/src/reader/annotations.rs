@@ -3,7 +3,7 @@
 //! Parquet has no type for a duration, a `CHAR(n)` or a collation. Arrow and Spark store a plain INT64 or string, and
 //! record their own schema after all row groups, so this takes a pass over the whole footer.
 
-use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, parquet_to_arrow_schema};
 use parquet::file::metadata::{KeyValue, ParquetMetaDataReader};
 use tidewater_fileio::{ByteStream, RangeReader, Result, ScanMemory, corrupt};
@@ -20,8 +20,13 @@ const KEY_VALUE_METADATA: i64 = 5;
 /// An Arrow schema is held as text, as bytes and decoded.
 const ARROW_SCHEMA_COPIES: usize = 3;
 
+/// The key in a field's metadata under which SQL records what the field's type does not say. A file's Arrow schema keeps it.
+pub const DECLARED_TYPE_KEY: &str = "tidewater.declared_type";
+
 #[derive(Default, PartialEq)]
 pub struct Annotations {
+    /// The columns that have a [`DECLARED_TYPE_KEY`], with its value.
+    pub declared_types: Vec<(String, String)>,
     /// The paths of the columns, and of the parts of columns, that hold durations.
     pub durations: Vec<(String, TimeUnit)>,
     /// Whether [`crate::ResultWriter`] may have written those.
@@ -90,6 +95,9 @@ impl Annotations {
         // An Arrow schema that does not fit the file is ignored, as most readers ignore any.
         if let Ok(arrow) = parquet_to_arrow_schema(&schema, Some(&vec![entry])) {
             arrow.fields().iter().for_each(|field| self.add_durations(field.name().clone(), field));
+            let declared =
+                |it: &FieldRef| Some((it.name().clone(), it.metadata().get(DECLARED_TYPE_KEY)?.into()));
+            self.declared_types = arrow.fields().iter().filter_map(declared).collect();
             self.arrow_types = Some(arrow.fields().iter().map(|it| it.data_type().clone()).collect());
         }
         Ok(())

@@ -81,8 +81,10 @@ impl<W: Write + Send> ResultWriter<W> {
             Schema::new(Vec::from_iter(schema.fields().iter().map(|it| StoredAs::with_marked_leaves(it))));
         let store = |field: &FieldRef| {
             let mut stored = Field::new(field.name(), encoded_type(field), true);
-            if let Some(id) = field.metadata().get(PARQUET_FIELD_ID_META_KEY) {
-                stored.metadata_mut().insert(PARQUET_FIELD_ID_META_KEY, id);
+            for key in [PARQUET_FIELD_ID_META_KEY, crate::DECLARED_TYPE_KEY] {
+                if let Some(value) = field.metadata().get(key) {
+                    stored.metadata_mut().insert(key, value);
+                }
             }
             StoredAs::mark(stored, kept_mark(field))
         };

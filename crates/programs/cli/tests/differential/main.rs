@@ -111,6 +111,11 @@ fn distinct_counts_by_skewed_keys_of_every_type_agree_with_duckdb() {
 }
 
 #[test]
+fn colliding_names_and_ties_mean_the_same_in_every_statement() {
+    check_chosen_seeds("names.py", "60", &[]);
+}
+
+#[test]
 fn the_h2o_queries_agree_with_duckdb() {
     let scratch = common::scratch();
     let mut command = Command::new(common::python_path());

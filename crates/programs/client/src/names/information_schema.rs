@@ -2,7 +2,7 @@
 
 use tidewater_s3::without_passwords;
 use tidewater_sql::{CATALOG, INFORMATION_SCHEMA, TableName, sql_type_name};
-use tidewater_types::Definition;
+use tidewater_types::{Definition, Failure, FailureKind};
 
 use super::Listing;
 use crate::{Client, Error, Planner, QueryEnvironment, Result};
@@ -53,8 +53,10 @@ pub(crate) async fn information_view(
                         let data_type = quoted(&sql_type_name(field.data_type()));
                         add(format!("{},{position},{data_type}", quoted(field.name())))
                     }),
-                    // A view whose table has gone has no columns, and must not hide the others.
-                    Err(Error::Failed(failure)) if failure.kind == tidewater_types::FailureKind::Invalid => {}
+                    // A view whose table has gone, or a path that cannot be read, must not hide the others.
+                    Err(Error::Failed(Failure {
+                        kind: FailureKind::Invalid | FailureKind::Data, ..
+                    })) => {}
                     Err(error) => return Err(error),
                 }
             }

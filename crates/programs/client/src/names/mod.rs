@@ -111,8 +111,12 @@ fn spell_as_stored(
     let name = TableName::from_key(&change.name);
     environment.check_not_given(&name)?;
     if let NameAction::Define { definition, .. } = &mut change.action {
-        if let Definition::Location(path) = definition {
-            *path = lasting_path(path)?;
+        match definition {
+            Definition::Location(path) => *path = lasting_path(path)?,
+            Definition::View(query) if !is_temporary => {
+                *query = tidewater_sql::replace_paths(query, lasting_path)?
+            }
+            _ => {}
         }
         let new = environment.name_for_new(names, &name, is_temporary)?;
         change.name = new.name;

@@ -88,6 +88,14 @@ impl OutputLocation {
     /// written, such as "job 7". The same owner may return to the place, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
         let OutputOptions { path, is_delta, partition_by, replace_partitions, add_columns } = options;
+        if let Some(text) = path.to_str()
+            && tidewater_datasource::TableSpec::parse(text)?.path != text
+        {
+            return Err(Failure::invalid(
+                "--output takes no options after a #. For a Delta table, give --output-format delta",
+            )
+            .into());
+        }
         let owner = Owner::new(owner);
         run_blocking(move || {
             let files = FileOutput::check(&path, owner.clone(), replace_partitions);
@@ -323,7 +331,10 @@ impl OutputLocation {
 
     fn layout(&self, schema: &Schema) -> Result<OutputLayout, Failure> {
         if let Storage::Delta(table) = &self.storage {
-            return table.layout(schema, &self.partition_by);
+            let columns =
+                Vec::from_iter(schema.fields().iter().map(crate::written_types::with_declared_zone));
+            return table
+                .layout(&Schema::new_with_metadata(columns, schema.metadata().clone()), &self.partition_by);
         }
         let partition_columns = check_partition_columns(schema, &self.partition_by)?;
         let mut layout = OutputLayout { schema: schema.clone(), partition_columns };

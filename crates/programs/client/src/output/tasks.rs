@@ -10,6 +10,7 @@ use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use tempfile::NamedTempFile;
 use tidewater_datasource::{FileOpener, ResultWriter, StoredAs, encode_schema, have_same_written_types};
 use tidewater_export::{DirectOutput, ExportTask, FileName, Rewrite, StagedFile, StagingArea};
+use tidewater_sql::DeclaredType;
 use tidewater_sys::HashingWriter;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError};
 
@@ -35,7 +36,14 @@ impl OutputLayout {
     fn has_column_options(&self) -> bool {
         let mut unmarked = self.schema.fields().iter().map(|field| StoredAs::mark_leaves(field, |_| None));
         unmarked.any(|field| {
-            field.metadata().keys().any(|key| key.starts_with("tidewater.") || key == "PARQUET:field_id")
+            // The files of a sum record its type themselves.
+            let is_of_sum =
+                matches!(DeclaredType::of(&field), Some(DeclaredType::BigInt | DeclaredType::Decimal(_)));
+            let options = field
+                .metadata()
+                .keys()
+                .filter(|key| key.starts_with("tidewater.") || *key == "PARQUET:field_id");
+            options.count() > usize::from(is_of_sum)
         })
     }
 

@@ -27,7 +27,11 @@ pub(super) fn plan_over(
     inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.settle_headers(uses));
     tidewater_sql::add_written_uses(sql, catalog.clone(), &mut uses)
         .map_err(|failure| with_likely_cause(failure, inputs, &uses))?;
-    inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.read_parsed_columns_as_text(uses));
+    for ((input, uses), info) in inputs.iter_mut().zip(&uses).zip(&mut catalog.tables) {
+        input.table.read_parsed_columns_as_text(uses);
+        let fields = info.schema.fields().iter().zip(input.table.schema.fields());
+        info.retyped_columns = fields.filter(|(usual, own)| usual != own).map(|it| it.0.clone()).collect();
+    }
     let planned = Trial::best(sql, catalog, inputs, &uses);
     let all_uses = planned.as_ref().map_or(&uses, |trial| &trial.uses);
     inputs.iter_mut().zip(all_uses).for_each(|(input, uses)| input.table.settle_doubts(uses));

@@ -6,15 +6,16 @@
 
 use std::time::Duration;
 
-use arrow::datatypes::{Field, FieldRef, Schema};
+use arrow::datatypes::Schema;
 use tidewater_control::protocol::{ClaimRequest, ClaimStep};
 use tidewater_lake::{ChangeIntent, LakeWriter, RowBalance};
 use tidewater_s3::without_passwords;
-use tidewater_sql::{DeclaredTimestamp, IfExists, StatementKind};
+use tidewater_sql::{IfExists, StatementKind};
 use tidewater_types::{Cause, Failure, FailureKind, FilePositions, TableOperation};
 
 use super::CheckedQuery;
 use crate::output::{LakeTarget, commit_id, open_lake_table};
+use crate::written_types::as_in_lake;
 use crate::{Client, Error, JobIdentity, Result, TableSnapshot, run_blocking};
 
 const CONFLICT_PAUSE: Duration = Duration::from_millis(200);
@@ -137,14 +138,9 @@ impl CheckedQuery {
             }
         };
         let result = self.result_schema()?;
-        // In UTC a query gives a TIMESTAMP no zone, and a lake has a type for each kind.
-        let as_declared = |field: &FieldRef| match DeclaredTimestamp::instant_of(field) {
-            Some(instant) => Field::new(field.name(), instant, true).into(),
-            None => field.clone(),
-        };
         Ok(Some(ChangeIntent {
             operation,
-            columns: Schema::new(Vec::from_iter(result.fields().iter().map(as_declared))),
+            columns: Schema::new(Vec::from_iter(result.fields().iter().map(as_in_lake))),
             partition_by: self
                 .summary
                 .partition_by

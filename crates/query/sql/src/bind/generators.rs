@@ -226,7 +226,10 @@ fn replace_selected(select: &mut ast::Select) -> Result<()> {
         } else if let SelectItem::UnnamedExpr(expr) = &item
             && find_node(expr, Generator::in_select).is_some()
         {
-            item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: quoted(&expr.to_string()) };
+            item = SelectItem::ExprWithAlias {
+                expr: expr.clone(),
+                alias: quoted(&crate::expand::unmarked_text(expr)),
+            };
         }
         item.visit(&mut WithinExpression { subquery_depth: 0 }).break_value().map_or(Ok(()), Err)?;
         select.projection.push(item);

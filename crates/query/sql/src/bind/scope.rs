@@ -144,12 +144,24 @@ impl Scope {
 
     /// Finds the column with which a name starts. A column's own name may have dots, as `Sepal.Length` does.
     pub fn find<'p>(&self, qualifier: &[Ident], parts: &'p [Ident]) -> Result<Option<Found<'_, 'p>>> {
-        for length in (1..=parts.len()).rev() {
-            if let Some(position) = self.position(qualifier, &dotted(&parts[..length]))? {
-                return Ok(Some((&self.columns[position], &parts[length..])));
+        let mut found: Option<Found> = None;
+        for length in 1..=parts.len() {
+            let Some(position) = self.position(qualifier, &dotted(&parts[..length]))? else { continue };
+            let column = &self.columns[position];
+            // Without quotes, a field wins over a column that is named like it.
+            match found.map(|(shorter, fields)| (&shorter.data_type, &fields[0].value)) {
+                Some((None, field)) => {
+                    return plan_err!(
+                        "{} may mean the column \"{}\" or a field: quote the column, or write the field as ['{field}']",
+                        dotted(parts),
+                        column.name
+                    );
+                }
+                Some((Some(whole), field)) if field_named(whole, field).is_some() => {}
+                _ => found = Some((column, &parts[length..])),
             }
         }
-        Ok(None)
+        Ok(found)
     }
 
     pub fn named(&self, name: &Ident) -> Result<Option<&ScopeColumn>> {

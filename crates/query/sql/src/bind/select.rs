@@ -141,7 +141,7 @@ impl<'a> SelectBinder<'a> {
         let parts = match expr {
             ast::Expr::Identifier(name) => std::slice::from_ref(name),
             ast::Expr::CompoundIdentifier(parts) => parts,
-            _ => return expr.to_string(),
+            _ => return crate::expand::unmarked_text(expr),
         };
         let last = &parts[parts.len() - 1].value;
         let column =

@@ -76,7 +76,7 @@ pub fn of(elements: Vec<TypedExpr>) -> Result<TypedExpr> {
 /// Gives arrays their common type. The libraries need a type even for elements that are all NULL.
 fn unify(arrays: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let typed = |array| to_supported_type(as_array(array)?.0, "an array");
-    coerce::unify(arrays)?.into_iter().map(typed).collect()
+    coerce::unify(coerce::reject_uuids_beside_text(arrays)?)?.into_iter().map(typed).collect()
 }
 
 pub fn concat(arrays: Vec<TypedExpr>) -> Result<TypedExpr> {

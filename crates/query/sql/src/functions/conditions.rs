@@ -1,7 +1,7 @@
 //! Functions that choose among their arguments, or combine them.
 
 use arrow::datatypes::DataType;
-use datafusion_common::Result;
+use datafusion_common::{Result, plan_err};
 use datafusion_expr::Operator;
 use tidewater_expr::{Operation, kernels};
 
@@ -13,6 +13,14 @@ use crate::typed::TypedExpr;
 pub(super) fn not(call: Call) -> Result<TypedExpr> {
     let [value] = &call.args[..] else { return call.mismatch() };
     coerce::condition(value.clone())?.negated_if(true)
+}
+
+pub(super) fn bound_before_comparison(call: Call) -> Result<TypedExpr> {
+    let [bound] = &call.args[..] else { return call.mismatch() };
+    if bound.storage == DataType::Boolean {
+        return plan_err!("Spark and DuckDB group a comparison after BETWEEN differently: add parentheses");
+    }
+    Ok(bound.clone())
 }
 
 pub(super) fn choose(call: Call) -> Result<TypedExpr> {
@@ -76,7 +84,8 @@ pub(super) fn extreme(call: Call) -> Result<TypedExpr> {
     if call.args.iter().any(coerce::may_have_months) {
         return TypedExpr::case(first_of_length(&chosen, compared, coerce::unify(call.args)?)?);
     }
-    let chosen = chosen.with_nominal(compared[0].nominal.clone());
+    let is_json = compared.iter().any(|it| it.is_json);
+    let chosen = TypedExpr { is_json, ..chosen.with_nominal(compared[0].nominal.clone()) };
     if !chosen.is_mixed() {
         return Ok(chosen);
     }

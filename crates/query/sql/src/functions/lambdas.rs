@@ -11,6 +11,7 @@ use super::arrays::{as_array, as_part};
 use super::{Call, maps, structs};
 use crate::algebra::scalars;
 use crate::coerce;
+use crate::parts::{as_part_of, nominal_of_durations};
 use crate::typed::TypedExpr;
 
 /// Binding writes a lambda, and each use of its variables, as calls of these.
@@ -29,7 +30,10 @@ pub fn transform(
     let [element, position] = [element_type, DataType::Int64]
         .map(|it| TypedExpr::column(LAST_VARIABLE.fetch_sub(1, Ordering::Relaxed), &it));
     let mut columns = vec![element.scalar.clone(), position.scalar.clone()];
-    let body = as_part(body(element, position.with_nominal(DataType::Int32))?)?;
+    let body = body(as_part_of(&list, element), position.with_nominal(DataType::Int32))?;
+    let nominal_of_parts = nominal_of_durations([&body]);
+    let clock = body.clock;
+    let body = as_part(body)?;
     for node in scalars::nodes(&body.scalar)
         .filter(|it| scalars::as_column(it).or(scalars::as_constant(it)).is_some())
     {
@@ -41,12 +45,14 @@ pub fn transform(
     let operation = Operation::Transform(lambda.into());
     let nodes = list.nodes + body.nodes;
     if columns.len() == 2 {
-        return Ok(TypedExpr { nodes, ..TypedExpr::apply(operation, vec![list])? });
+        return Ok(TypedExpr { nodes, nominal_of_parts, clock, ..TypedExpr::apply(operation, vec![list])? });
     }
     columns.splice(..2, [list.scalar]);
     Ok(TypedExpr {
         scalar: ScalarExpr::Apply(operation, columns),
         nodes,
+        nominal_of_parts,
+        clock,
         ..TypedExpr::column(0, &tidewater_nested::list_of(body.storage))
     })
 }
@@ -59,9 +65,12 @@ pub fn apply(
 ) -> Result<[TypedExpr; 2]> {
     match (&collection.storage, variables) {
         (DataType::Map(..), 2) => {
-            let of_entry =
-                |entry: TypedExpr, _| body([structs::field(entry.clone(), 0)?, structs::field(entry, 1)?]);
-            Ok([collection.clone(), transform(collection.through(ENTRIES)?, of_entry)?])
+            let of_entry = |entry: TypedExpr, _| {
+                let part =
+                    |position| structs::field(entry.clone(), position).map(|it| as_part_of(&collection, it));
+                body([part(0)?, part(1)?])
+            };
+            Ok([collection.clone(), transform(collection.clone().through(ENTRIES)?, of_entry)?])
         }
         (_, 1 | 2) => Ok([
             as_array(collection.clone())?.0,

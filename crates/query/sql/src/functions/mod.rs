@@ -120,7 +120,8 @@ impl ScalarFunction {
     }
 
     pub(crate) fn lower(&self, args: Vec<TypedExpr>, now: &ScalarValue) -> Result<TypedExpr> {
-        Ok((self.clock)(&args).given_to(self.lower_without_clock(args, now)?))
+        let result = self.lower_without_clock(args.clone(), now)?;
+        Ok((self.clock)(&args).given_to(crate::parts::with_durations_of(&args, result)))
     }
 
     fn lower_without_clock(&self, args: Vec<TypedExpr>, now: &ScalarValue) -> Result<TypedExpr> {

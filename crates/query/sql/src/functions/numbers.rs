@@ -237,3 +237,65 @@ pub(super) fn bitmap_count(call: Call) -> Result<TypedExpr> {
         _ => call.mismatch(),
     }
 }
+
+/// With a number of places, the result is a decimal, as in Spark.
+pub(super) fn floor_or_ceil(call: Call) -> Result<TypedExpr> {
+    let [value, places] = &call.args[..] else { return round(call) };
+    let Some(ScalarValue::Int64(Some(count @ -37..=38))) = places.value() else {
+        return plan_err!("the number of places of {} must be a constant from -37 to 38", call.name);
+    };
+    let value = match value.storage {
+        DataType::Decimal128(..) => value.clone(),
+        DataType::Float32 => {
+            coerce::cast(value.clone(), &DataType::Decimal128(14, 7), coerce::OnFailure::Error)?
+        }
+        DataType::Float64 => {
+            coerce::cast(value.clone(), &DataType::Decimal128(30, 15), coerce::OnFailure::Error)?
+        }
+        _ if value.storage.is_integer() || value.storage.is_null() => {
+            value.clone().cast(&DataType::Decimal128(20, 0))?
+        }
+        _ => return call.mismatch(),
+    };
+    let (zeros, scale) = ((-count).max(0) as u8, count.max(0) as u8);
+    let unit = ScalarValue::Decimal128(Some(10_i128.pow(zeros.into())), (zeros + 1).max(scale), scale as i8);
+    let nearest = round(Call { name: "round", ..call.with(vec![value.clone(), places.clone()]) })?;
+    let DataType::Decimal128(precision, scale) = nearest.storage else { return call.mismatch() };
+    let result = DataType::Decimal128(precision.max(zeros + 1), scale);
+    let (is_beyond, back) =
+        if call.name == "floor" { (Operator::Gt, Operator::Minus) } else { (Operator::Lt, Operator::Plus) };
+    let stepped = binary(nearest.clone(), back, TypedExpr::constant(unit)?)?.cast(&result)?;
+    TypedExpr::case(vec![binary(nearest.clone(), is_beyond, value)?, stepped, nearest.cast(&result)?])
+}
+
+fn null_if(condition: TypedExpr, value: TypedExpr) -> Result<TypedExpr> {
+    TypedExpr::case(vec![coerce::condition(condition)?, TypedExpr::null(&value.storage)?, value])
+}
+
+/// It is NULL unless the result is a BIGINT.
+pub(super) fn factorial(call: Call) -> Result<TypedExpr> {
+    let [number] = &call.args[..] else { return call.mismatch() };
+    let beyond = |side, bound: i64| binary(number.clone(), side, TypedExpr::constant(bound)?);
+    let is_outside = binary(beyond(Operator::Lt, 0)?, Operator::Or, beyond(Operator::Gt, 20)?)?;
+    call.with(vec![null_if(is_outside, number.clone())?]).by_kernel()
+}
+
+/// A divisor of zero and an overflow give NULL. An operand that fails still fails the query.
+pub(super) fn try_divide(call: Call) -> Result<TypedExpr> {
+    let [dividend, divisor] = &call.args[..] else { return call.mismatch() };
+    let zero =
+        if divisor.storage.is_string() { TypedExpr::constant(0f64)? } else { TypedExpr::constant(0i64)? };
+    let nonzero = null_if(binary(divisor.clone(), Operator::Eq, zero)?, divisor.clone())?;
+    let quotient = binary(dividend.clone(), Operator::Divide, nonzero)?;
+    if !matches!(quotient.nominal, DataType::Decimal128(arrow::datatypes::DECIMAL128_MAX_PRECISION, _)) {
+        return Ok(quotient);
+    }
+    let fails = |value: &TypedExpr| {
+        TypedExpr::call(
+            tidewater_expr::FAILS,
+            vec![TypedExpr::apply(Operation::IsNull, vec![value.clone()])?],
+        )
+    };
+    let has_operands = fails(dividend)?.binary(Operator::Or, fails(divisor)?)?.negated_if(true)?;
+    null_if(has_operands.binary(Operator::And, fails(&quotient)?)?, quotient)
+}

@@ -9,6 +9,7 @@ use super::{
     Call, ScalarFunction, arrays, conditions, json, lambdas, maps, numbers, regex, series, strings, structs,
     times,
 };
+use crate::clock::Clock;
 use crate::context::{CHOOSE, GENERATOR, PADDED};
 use crate::rules::Parameter::{Any, Date, Double, Integer, Number, Text, Time};
 use crate::typed::TypedExpr;
@@ -65,6 +66,7 @@ const CONDITIONS: &[ScalarFunction] = &[
     unlisted(&[CHOOSE]).lowered(conditions::choose),
     unlisted(&["listed_value"]).lowered(conditions::listed_value),
     unlisted(&[crate::expand::MACRO_VALUE]).written(&[(1, "$1")]),
+    unlisted(&[crate::precedence::BOUND_BEFORE_COMPARISON]).lowered(conditions::bound_before_comparison),
     unlisted(&["not"]).lowered(conditions::not),
     unlisted(&["tuple"]).lowered(conditions::tuple),
     unlisted(&["tuple_without_nulls"]).lowered(conditions::tuple_without_nulls),
@@ -77,11 +79,11 @@ const NUMBERS: &[ScalarFunction] = &[
     spark(&["signum", "sign"]).taking(&[Double]),
     spark(&["div"]).lowered(numbers::div),
     spark(&["mod"]).written(&[(2, "$1 % $2")]),
-    spark(&["try_divide"]).written(&[(2, "$1 / nullif($2, 0)")]),
+    spark(&["try_divide"]).lowered(numbers::try_divide),
     spark(&["pmod"]).lowered(numbers::pmod),
     spark(&["round"]).taking(&[Number, Integer]).lowered(numbers::round),
-    spark(&["ceil", "ceiling"]).taking(&[Number]).lowered(numbers::round),
-    spark(&["floor"]).taking(&[Number]).lowered(numbers::round),
+    spark(&["ceil", "ceiling"]).taking(&[Number, Integer]).lowered(numbers::floor_or_ceil),
+    spark(&["floor"]).taking(&[Number, Integer]).lowered(numbers::floor_or_ceil),
     duckdb(&["trunc"]).lowered(numbers::trunc),
     spark(&["rint"]).taking(&[Double]),
     spark(&["power", "pow"]).taking(&[Double]).lowered(|call| numbers::of_doubles(call, kernels::POWER, 2)),
@@ -111,7 +113,7 @@ const NUMBERS: &[ScalarFunction] = &[
     spark(&["degrees"]).taking(&[Double]),
     spark(&["radians"]).taking(&[Double]),
     spark(&["pi"]),
-    spark(&["factorial"]).taking(&[Integer]),
+    spark(&["factorial"]).taking(&[Integer]).lowered(numbers::factorial),
     duckdb(&["gcd"]),
     duckdb(&["lcm"]),
     duckdb(&["iszero"]),
@@ -154,7 +156,10 @@ const STRINGS: &[ScalarFunction] = &[
     spark(&["btrim", "trim"]).taking(&[Text]),
     spark(&["ltrim"]).taking(&[Text]),
     spark(&["rtrim"]).taking(&[Text]),
-    spark(&["replace"]).taking(&[Text]),
+    spark(&["replace"])
+        .taking(&[Text])
+        .written(&[(2, "replace($1, $2, '')")])
+        .lowered(|call| call.by_kernel()),
     spark(&["translate"]).taking(&[Text]),
     spark(&["overlay"]).taking(&[Text, Text, Integer]).lowered(strings::overlay),
     spark(&["split_part"]).taking(&[Text, Text, Integer]).lowered(strings::by_delimiter),
@@ -164,7 +169,10 @@ const STRINGS: &[ScalarFunction] = &[
     spark(&["starts_with", "startswith"]).taking(&[Text]),
     spark(&["ends_with", "endswith"]).taking(&[Text]),
     spark(&["strpos", "instr"]).taking(&[Text]),
-    spark(&["locate", "position"]).written(&[(2, "strpos($2, $1)")]),
+    spark(&["locate", "position"])
+        .written(&[(2, "strpos($2, $1)")])
+        .taking(&[Text, Text, Integer])
+        .lowered(strings::locate_from),
     spark(&["find_in_set"]).taking(&[Text]),
     spark(&["levenshtein"]).taking(&[Text]),
     spark(&["soundex"]).taking(&[Text]),
@@ -237,7 +245,7 @@ const ARITHMETIC_ON_TIMES: &[ScalarFunction] = &[
         .with_bare_unit("timestampdiff"),
     spark(&["last_day"]).taking(&[Date]),
     spark(&["next_day"]).taking(&[Date, Text]).lowered(times::next_day),
-    spark(&["date_trunc", "datetrunc"]).taking(&[Any, Time]),
+    spark(&["date_trunc", "datetrunc"]).taking(&[Any, Time]).lowered(|call| times::with_standard_unit(call)?.by_kernel()),
     duckdb(&["date_bin"]).lowered(times::date_bin),
     unlisted(&["interval_of"]).taking(&[Any, Integer]).lowered(times::in_unit),
     unlisted(&["whole_units_between"]).lowered(times::in_unit),
@@ -255,11 +263,19 @@ const CONVERSIONS_OF_TIMES: &[ScalarFunction] = &[
     duckdb(&["strptime"]).with_clock(date_patterns::clock_of_strptime).lowered(date_patterns::strptime),
     spark(&["to_date"]).lowered(date_patterns::to_date),
     duckdb(&["to_time"]).lowered(date_patterns::to_time),
-    spark(&["to_timestamp"]).giving_instants().lowered(date_patterns::to_timestamp),
-    spark(&["to_timestamp_seconds"]).giving_instants().lowered(|call| to_timestamp_in(call, Second)),
-    spark(&["to_timestamp_millis"]).giving_instants().lowered(|call| to_timestamp_in(call, Millisecond)),
-    spark(&["to_timestamp_micros"]).giving_instants().lowered(|call| to_timestamp_in(call, Microsecond)),
-    spark(&["to_timestamp_nanos"]).giving_instants().lowered(|call| to_timestamp_in(call, Nanosecond)),
+    spark(&["to_timestamp"]).with_clock(Clock::of_conversion).lowered(date_patterns::to_timestamp),
+    spark(&["to_timestamp_seconds"])
+        .with_clock(Clock::of_conversion)
+        .lowered(|call| to_timestamp_in(call, Second)),
+    spark(&["to_timestamp_millis"])
+        .with_clock(Clock::of_conversion)
+        .lowered(|call| to_timestamp_in(call, Millisecond)),
+    spark(&["to_timestamp_micros"])
+        .with_clock(Clock::of_conversion)
+        .lowered(|call| to_timestamp_in(call, Microsecond)),
+    spark(&["to_timestamp_nanos"])
+        .with_clock(Clock::of_conversion)
+        .lowered(|call| to_timestamp_in(call, Nanosecond)),
     spark(&["to_unixtime"]).lowered(date_patterns::to_unixtime),
     spark(&["from_unixtime"]).giving_instants().taking(&[Integer, Any]).lowered(times::from_unixtime),
     spark(&["unix_timestamp", "to_unix_timestamp"]).written(&[
@@ -333,7 +349,7 @@ const ARRAYS: &[ScalarFunction] = &[
 ];
 
 const MAPS_AND_STRUCTS: &[ScalarFunction] = &[
-    spark(&["map"]).lowered(maps::lower),
+    spark(&["map"]).written(&[(0, "map_from_arrays([], [])")]).lowered(maps::lower),
     spark(&["map_from_arrays"]).lowered(maps::lower),
     spark(&["map_from_entries"]).lowered(maps::lower),
     spark(&["map_concat"]).lowered(maps::lower),

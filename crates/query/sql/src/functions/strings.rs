@@ -108,3 +108,26 @@ pub(super) fn padded(call: Call) -> Result<TypedExpr> {
     let own_length = TypedExpr::call("character_length", vec![value.clone()])?.cast(&Int64)?;
     TypedExpr::apply(Operation::Case, vec![own_length.binary(Operator::Lt, length)?, filled, value.clone()])
 }
+
+/// `locate` with a start. As in Spark, it is 0 if that is NULL or below 1, and an empty text is always at 1.
+pub(super) fn locate_from(call: Call) -> Result<TypedExpr> {
+    let [wanted, text, start] = &call.args[..] else { return call.mismatch() };
+    let function =
+        |name, args| super::ScalarFunction::named(name).expect("it is listed").lower(args, call.now);
+    let zero = TypedExpr::constant(0i64)?;
+    let one = TypedExpr::constant(1i64)?;
+    let start = start.clone().cast(&Int64)?;
+    let rest = function("substr", vec![text.clone(), start.clone()])?;
+    let found = function("strpos", vec![rest, wanted.clone()])?.cast(&Int64)?;
+    let is_null = |value: &TypedExpr| TypedExpr::apply(Operation::IsNull, vec![value.clone()]);
+    let cases = [
+        [is_null(&start)?, zero.clone()],
+        [is_null(&found)?, TypedExpr::null(&Int64)?],
+        [start.clone().binary(Operator::Lt, one.clone())?, zero.clone()],
+        [found.clone().binary(Operator::Eq, zero.clone())?, zero],
+        [wanted.clone().cast(&Utf8)?.binary(Operator::Eq, TypedExpr::constant("")?)?, one.clone()],
+    ];
+    let position = start.binary(Operator::Minus, one)?.binary(Operator::Plus, found)?;
+    Ok(TypedExpr::case(cases.into_iter().flatten().chain([position]).collect())?
+        .with_nominal(DataType::Int32))
+}

@@ -169,8 +169,9 @@ pub(super) fn boundaries_between(mut call: Call) -> Result<TypedExpr> {
     in_unit(call)
 }
 
-pub(super) fn date_part(mut call: Call) -> Result<TypedExpr> {
+pub(super) fn date_part(call: Call) -> Result<TypedExpr> {
     use DatePart::*;
+    let mut call = with_standard_unit(call)?;
     let [field, time] = &call.args[..] else { return call.mismatch() };
     let part = date_part_of(field);
     let is_of_date =
@@ -309,4 +310,18 @@ fn has_months(stride: &TypedExpr) -> bool {
 
 fn is_instant(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(_, Some(_)))
+}
+
+/// Replaces a name that only Spark has for the unit in the first argument.
+pub(super) fn with_standard_unit(mut call: Call) -> Result<Call> {
+    let written = call.args.first().and_then(TypedExpr::text).map(|it| it.to_lowercase());
+    let standard = match (call.name, written.as_deref()) {
+        ("date_trunc", Some("yyyy" | "yy")) => "year",
+        ("date_trunc", Some("mm" | "mon")) => "month",
+        ("date_trunc", Some("dd")) => "day",
+        ("date_part", Some("yearofweek")) => "isoyear",
+        _ => return Ok(call),
+    };
+    call.args[0] = TypedExpr::constant(standard)?;
+    Ok(call)
 }

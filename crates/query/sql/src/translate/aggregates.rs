@@ -8,6 +8,7 @@ use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
 use tidewater_expr::{Percentile, kernels, types};
 
 use super::expressions::{storable, tagged};
+use super::ordered::with_null_parts_last;
 use super::subqueries::PendingJoins;
 use super::{Rows, Scope, Translator, Value};
 use crate::algebra::{Aggregate, Call, Definition, Function, Rel};
@@ -18,7 +19,7 @@ use crate::lower::to_supported_type;
 use crate::names::{display_name, position_or_push};
 use crate::operators::carry_days;
 use crate::rules;
-use crate::typed::{CALENDAR_DURATION, TypedExpr};
+use crate::typed::{CALENDAR_DURATION, DURATION, TypedExpr};
 
 /// A call of an aggregate function, as it was written.
 pub(super) struct WrittenCall<'a> {
@@ -90,6 +91,10 @@ impl Translator<'_> {
                     values.push(self.ordered_call(&mut rel, &scope, &call, &row_order, &mut calls)?);
                     continue;
                 }
+                if let Some(value) = self.call_of_durations(&mut rel, &scope, &call, &mut calls)? {
+                    values.push(value);
+                    continue;
+                }
                 self.aggregate_call(&mut rel, &scope, &call)?
             };
             values.push(self.add_call(&mut calls, call)?);
@@ -141,6 +146,43 @@ impl Translator<'_> {
         scope: &Scope,
         call: &WrittenCall,
     ) -> Result<TypedCall> {
+        self.converted_call(rel, scope, call, Ok)
+    }
+
+    /// A sum, an average or an interpolated percentile of durations is that of their microseconds. It is `None` for any other call.
+    fn call_of_durations(
+        &mut self,
+        rel: &mut Rel,
+        scope: &Scope,
+        call: &WrittenCall,
+        calls: &mut Vec<Call>,
+    ) -> Result<Option<Value>> {
+        let ("sum" | "avg" | "median" | PERCENTILE_CONT, [first, ..]) = (call.name, call.arguments) else {
+            return Ok(None);
+        };
+        let durations = self.lower(scope, first, &mut PendingJoins::new(), None)?.typed;
+        if durations.storage != DURATION || durations.is_days() || durations.is_mixed() {
+            return Ok(None);
+        }
+        let typed = self.converted_call(rel, scope, call, |it| it.cast(&DataType::Int64))?;
+        let as_duration = |mut number: TypedExpr| {
+            if number.storage.is_floating() {
+                number =
+                    TypedExpr::call(kernels::ROUND_FLOAT.name(), vec![number, TypedExpr::constant(0i64)?])?;
+            }
+            Ok(number.cast(&DataType::Int64)?.cast(&DURATION)?.with_nominal(durations.nominal))
+        };
+        self.add_call(calls, typed)?.map(as_duration).map(Some)
+    }
+
+    /// `convert` is applied to the first argument.
+    fn converted_call(
+        &mut self,
+        rel: &mut Rel,
+        scope: &Scope,
+        call: &WrittenCall,
+        convert: fn(TypedExpr) -> Result<TypedExpr>,
+    ) -> Result<TypedCall> {
         // This gives only names and types. The subqueries are joined below, behind the FILTER.
         let mut describe = |expr| self.lower(scope, expr, &mut PendingJoins::new(), None);
         let filter = call.filter.map(&mut describe).transpose()?;
@@ -161,6 +203,9 @@ impl Translator<'_> {
                     arguments.push(written[position].clone());
                 }
             }
+        }
+        for first in [written.first_mut(), arguments.first_mut()].into_iter().flatten() {
+            first.typed = convert(first.typed.clone())?;
         }
         let mut typed = match function {
             Some(function) => plain_call(function, call, &written, arguments)?,
@@ -203,6 +248,10 @@ fn plain_call(
     if picks_a_value {
         arguments[0] = tagged(&arguments[0])?;
     }
+    // These two are DuckDB's, in which a NULL part of a nested value sorts last.
+    if matches!(name, "arg_min" | "arg_max") && arguments[1].typed.storage.is_nested() {
+        arguments[1] = arguments[1].map(with_null_parts_last)?;
+    }
     let storage = Vec::from_iter(arguments.iter().map(|it| it.typed.storage.clone()));
     let is_distinct = call.is_distinct
         && match function.distinct_effect(&storage) {
@@ -222,13 +271,13 @@ fn plain_call(
         function = AggregateFunctionRef::COUNT_ROWS;
         arguments.clear();
     }
-    let clock = written[0].typed.clock.filter(|_| picks_a_value);
+    let mut typed = TypedExpr::null(&result)?.with_nominal(nominal);
+    if picks_a_value {
+        typed = typed.picked_from(&written[0].typed);
+    }
     let has_seconds = (picks_a_value || name == "sum") && written[0].typed.has_seconds;
     let name = format!("{name}({}{operands})", if is_distinct { "DISTINCT " } else { "" });
-    let result = Value {
-        typed: TypedExpr { has_seconds, clock, ..TypedExpr::null(&result)?.with_nominal(nominal) },
-        name,
-    };
+    let result = Value { typed: TypedExpr { has_seconds, ..typed }, name };
     Ok(TypedCall { function: Function::Plain(function), is_distinct, arguments, result })
 }
 
@@ -261,10 +310,9 @@ fn percentile(call: &WrittenCall, written: &[Value], filtered: &Value) -> Result
     let argument = storable(filtered)?.map(|typed| to_supported_type(typed.days_as_number(), name))?;
     let typed = match is_continuous {
         true => TypedExpr::null(&DataType::Float64)?,
-        false => TypedExpr {
-            clock: value.typed.clock,
-            ..TypedExpr::null(&argument.typed.storage)?.with_nominal(argument.typed.nominal.clone())
-        },
+        false => TypedExpr::null(&argument.typed.storage)?
+            .with_nominal(argument.typed.nominal.clone())
+            .picked_from(&value.typed),
     };
     Ok(TypedCall {
         function: Function::Percentile(percentile),

@@ -8,6 +8,7 @@ use tidewater_expr::relation::{GenerateSpec, SortColumn};
 use super::{Rows, Translator, Value};
 use crate::algebra::Rel;
 use crate::context::{GENERATED_ELEMENT, GENERATED_POSITION, GENERATOR};
+use crate::parts::as_part_of;
 use crate::typed::TypedExpr;
 
 impl Translator<'_> {
@@ -51,7 +52,10 @@ impl Translator<'_> {
         let columns = [("element", element), ("position", DataType::Int64)].map(|(part, data_type)| {
             let name = format!("{part} of {}", source.name);
             let column = self.plan.add_column(&name, data_type.clone());
-            values.push(Value { typed: TypedExpr::column(column, &data_type), name });
+            values.push(Value {
+                typed: as_part_of(&source.typed, TypedExpr::column(column, &data_type)),
+                name,
+            });
             column
         });
         let spec = GenerateSpec { source: column, is_outer: *is_outer == lit(true) };

@@ -19,23 +19,22 @@ mod windows;
 
 use std::collections::HashMap;
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::DataType;
 use datafusion_common::tree_node::TreeNodeRecursion;
 use datafusion_common::{Column, DFSchemaRef, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion_expr::{Distinct, Expr, LogicalPlan, Projection, Sort, Subquery, SubqueryAlias};
 use tidewater_expr::relation::SortColumn;
 
 use self::expressions::readable;
+use self::ties::Replaced;
 use crate::algebra::{ColumnId, Definition, Limit, Plan, Rel, Renaming, scalars};
 use crate::change::STORED_SOURCE;
-use crate::clock::Clock;
 use crate::coerce;
 use crate::context::Context;
-use crate::declared::DeclaredTimestamp;
+use crate::declared::{DeclaredType, scanned_value};
 use crate::lower::{to_supported_type, whole_number};
 use crate::names::{display_name, without_id};
 use crate::rules::is_unreadable;
-use crate::time_zone;
 use crate::typed::TypedExpr;
 
 pub struct Translator<'a> {
@@ -74,7 +73,7 @@ pub struct Output {
     pub columns: Vec<ColumnId>,
     pub order: Vec<SortColumn>,
     /// For each column, what its type may fail to say.
-    pub declared_timestamps: Vec<Option<DeclaredTimestamp>>,
+    pub declared_types: Vec<Option<DeclaredType>>,
 }
 
 /// A translated operator.
@@ -129,15 +128,7 @@ impl Value {
             DataType::Null => TypedExpr::constant(ScalarValue::Null)?,
             nominal => stored.with_nominal(nominal.clone()).untagged()?,
         };
-        Ok(Self {
-            typed: TypedExpr {
-                has_seconds: self.typed.has_seconds,
-                is_json: self.typed.is_json,
-                clock: self.typed.clock,
-                ..typed
-            },
-            name: self.name.clone(),
-        })
+        Ok(Self { typed: typed.picked_from(&self.typed), name: self.name.clone() })
     }
 
     fn rename(&mut self, renaming: &Renaming) {
@@ -171,6 +162,7 @@ impl<'a> Translator<'a> {
         self.repeated = repeated_aliases(plan)?.map(|alias| (alias, None)).collect();
         let Rows { rel, values, order } = self.rows(plan)?;
         let mut definitions = Vec::new();
+        let mut declared_types = Vec::new();
         for (position, value) in values.iter().enumerate() {
             let (name, typed) = match purpose {
                 Purpose::Result(names) => {
@@ -182,15 +174,12 @@ impl<'a> Translator<'a> {
                     (&value.name, aggregates::packed_if_interval(expressions::storable(value)?.typed)?)
                 }
             };
+            declared_types.push(DeclaredType::of_value(&typed));
             definitions
                 .push(Definition { column: self.plan.add_column(name, typed.storage), scalar: typed.scalar });
         }
         let columns = definitions.iter().map(|it| it.column).collect();
-        let declared = |it: &Value| {
-            (Clock::of(&it.typed) == Some(Clock::Declared)).then_some(DeclaredTimestamp::Instant)
-        };
-        let declared_timestamps = values.iter().map(declared).collect();
-        Ok(Output { rel: rel.map(definitions), columns, order, declared_timestamps })
+        Ok(Output { rel: rel.map(definitions), columns, order, declared_types })
     }
 
     fn rows(&mut self, plan: &LogicalPlan) -> Result<Rows> {
@@ -337,6 +326,7 @@ impl<'a> Translator<'a> {
             for value in rows.values.iter().filter(can_differ) {
                 ties.push(self.store(&mut rows.rel, value)?.0);
             }
+            ties = self.sources_of(&mut rows.rel, ties, Replaced::Scanned)?;
         } else if !rows.rel.is_in_file_order() {
             // Other rows are taken as they come, so that the scan can stop early.
             ties = self.tie_columns(&limit.input, &mut rows)?;
@@ -355,20 +345,6 @@ impl<'a> Translator<'a> {
             }
         }
     }
-}
-
-/// The value of a table's column, whose instants are in the session's zone.
-fn scanned_value(column: ColumnId, field: &Field) -> Result<TypedExpr> {
-    let mut typed = TypedExpr::column(column, field.data_type());
-    let mut clock = Clock::of_type(field.data_type());
-    if let Some(in_utc) = DeclaredTimestamp::instant_of(field) {
-        clock = Some(Clock::Declared);
-        typed = if time_zone::is_utc() { typed.with_nominal(in_utc) } else { typed.cast(&in_utc)? };
-    }
-    if let Some(in_session) = time_zone::in_session(&typed.storage) {
-        typed = typed.cast(&in_session)?;
-    }
-    Ok(TypedExpr { clock, ..typed })
 }
 
 fn no_columns() -> Scope {

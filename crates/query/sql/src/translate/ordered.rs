@@ -17,8 +17,9 @@ use super::{Scope, Translator, Value};
 use crate::algebra::{Call, Function, Rel};
 use crate::coerce::{self, OnFailure};
 use crate::context::ORDERED_AGGREGATES;
-use crate::functions::arrays;
+use crate::functions::{arrays, lambdas, structs};
 use crate::lower::to_supported_type;
+use crate::parts::with_durations_of;
 use crate::typed::TypedExpr;
 
 /// A value to sort by, and its [`direction`].
@@ -128,7 +129,7 @@ impl Translator<'_> {
             _ if call.is_distinct => AggregateFunctionRef::COLLECT_DISTINCT,
             _ => AggregateFunctionRef::COLLECT_ALL,
         };
-        let clock = value.typed.clock.filter(|_| call.name != "string_agg");
+        let collected = value.typed.clone();
         value = value.map(|typed| match call.name {
             "string_agg" => coerce::cast(typed, &DataType::Utf8, OnFailure::Error),
             "first" | "last" => Ok(typed),
@@ -140,7 +141,11 @@ impl Translator<'_> {
         if typed.storage == value.typed.storage {
             typed = typed.with_nominal(value.typed.nominal.clone());
         }
-        typed.clock = clock;
+        typed = match call.name {
+            "string_agg" => typed,
+            "first" | "last" => typed.picked_from(&collected),
+            _ => TypedExpr { clock: collected.clock, ..with_durations_of(&[collected], typed) },
+        };
         let arguments = vec![value, Value { typed: key, name: format!("the order of {name}") }];
         let typed = TypedCall {
             function: Function::Plain(function),
@@ -167,6 +172,20 @@ impl Translator<'_> {
             }
             _ => Ok(result),
         })
+    }
+}
+
+/// A key that sorts as this value would if its NULL parts came last.
+pub(super) fn with_null_parts_last(value: TypedExpr) -> Result<TypedExpr> {
+    let key = |part| Ok((with_null_parts_last(part)?, direction(false, false)));
+    match &value.storage {
+        DataType::Struct(fields) => {
+            let keys =
+                (0..fields.len()).map(|at| key(structs::field(value.clone(), at)?)).collect::<Result<_>>()?;
+            arrays::null_where_null(&[value], sort_key(keys)?)
+        }
+        DataType::List(_) => lambdas::transform(value, |element, _| sort_key(vec![key(element)?])),
+        _ => Ok(value),
     }
 }
 

@@ -140,6 +140,8 @@ fn unify_column(inputs: &mut [Rows], position: usize) -> Result<()> {
 pub(super) fn unify(values: Vec<&mut Value>) -> Result<()> {
     let mut column = values.iter().map(|value| readable(value)).collect::<Result<Vec<_>>>()?;
     let clock = crate::clock::Clock::of_all(&column);
+    let nominal_of_parts = crate::parts::nominal_of_durations(&column);
+    let is_json = column.iter().any(|it| it.is_json);
     let first = &column[0];
     let are_alike = column.iter().all(|it| it.storage == first.storage && it.nominal == first.nominal);
     if !are_alike || coerce::is_length_of_time(&first.storage) {
@@ -156,6 +158,8 @@ pub(super) fn unify(values: Vec<&mut Value>) -> Result<()> {
             *value = storable(value)?;
         }
         value.typed = clock.given_to(value.typed.clone());
+        value.typed.nominal_of_parts.clone_from(&nominal_of_parts);
+        value.typed.is_json = is_json && value.typed.storage.is_string();
     }
     Ok(())
 }

@@ -12,6 +12,7 @@ use datafusion_expr::LogicalPlan;
 use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::{FrameBound, Ranking, WindowCall, WindowFunction};
 use tidewater_nested::is_field;
+use tidewater_types::SECOND_READ_PREFIX;
 
 use super::{Rows, Translator};
 use crate::algebra::{ColumnId, Columns, Plan, Rel, SubplanId, scalars};
@@ -30,16 +31,38 @@ impl Translator<'_> {
         let values = rows.values.iter().zip(schema.fields());
         let values = values.filter(|(_, field)| !is_field(schema, field.name()));
         let columns = values.flat_map(|(value, _)| scalars::reads(&value.typed.scalar));
-        let mut finder =
-            SourceFinder { plan: &mut self.plan, tables: self.context.tables(), of_subplans: HashMap::new() };
+        let columns = Vec::from_iter(columns.chain(rows.order.iter().map(|key| key.column)));
+        self.sources_of(&mut rows.rel, columns, Replaced::All)
+    }
+
+    pub(super) fn sources_of(
+        &mut self,
+        rel: &mut Rel,
+        columns: Vec<ColumnId>,
+        replaced: Replaced,
+    ) -> Result<Vec<ColumnId>> {
+        let tables = self.context.tables();
+        let mut finder = SourceFinder { plan: &mut self.plan, tables, replaced, of_subplans: HashMap::new() };
         let mut sources = Sources::default();
-        finder.visit(&mut rows.rel, &mut sources)?;
-        let mut ties = sources.of(columns.chain(rows.order.iter().map(|key| key.column)));
+        finder.visit(rel, &mut sources)?;
+        let mut ties = sources.of(columns);
         // The columns of an enclosing query are the same in all rows.
-        let own = rows.rel.columns();
+        let own = rel.columns();
         ties.retain(|column| own.contains(column));
+        ties.sort_by_key(|&column| self.plan.name(column) == BRANCH_NUMBER);
         Ok(ties)
     }
+}
+
+/// A union's branches may compute different values from equal sources. This decides only if nothing else does.
+const BRANCH_NUMBER: &str = "number of the branch";
+
+/// Which columns give way to their sources.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Replaced {
+    All,
+    /// Only those of tables. A limit with an order breaks ties by the very values that it selects.
+    Scanned,
 }
 
 /// The sources of each column that can fail.
@@ -67,6 +90,7 @@ impl Sources {
 struct SourceFinder<'a> {
     plan: &'a mut Plan,
     tables: &'a [TableInfo],
+    replaced: Replaced,
     of_subplans: HashMap<SubplanId, Sources>,
 }
 
@@ -78,6 +102,7 @@ impl SourceFinder<'_> {
             Rel::Scan { table, columns } => self.add_scan(*table, columns, sources),
             Rel::Shared { subplan, columns } => self.add_shared(*subplan, columns, sources)?,
             Rel::Union { columns, branches } => self.add_union(columns, branches, sources)?,
+            _ if self.replaced == Replaced::Scanned => {}
             Rel::Map { definitions, .. } => {
                 for definition in definitions {
                     if self.can_fail(&definition.scalar, sources) {
@@ -111,9 +136,19 @@ impl SourceFinder<'_> {
             || self.plan.can_fail(scalar)
     }
 
-    /// What remains of a struct that cannot be read are the fields that its table lists.
-    fn add_scan(&self, table: usize, columns: &[ColumnId], sources: &mut Sources) {
-        let TableInfo { schema, refused_columns, .. } = &self.tables[table];
+    /// What remains of a struct that cannot be read are the fields that its table lists. A column that only this statement reads
+    /// as text is read once more, in the type that it has for all others.
+    fn add_scan(&mut self, table: usize, columns: &mut Vec<ColumnId>, sources: &mut Sources) {
+        let TableInfo { schema, refused_columns, retyped_columns, .. } = &self.tables[table];
+        for usual in retyped_columns {
+            let named = |name: &str| columns.iter().copied().find(|&it| self.plan.name(it) == name);
+            let second_name = format!("{SECOND_READ_PREFIX}{}", usual.name());
+            let (text, known) = (named(usual.name()), named(&second_name));
+            let typed = known.unwrap_or_else(|| {
+                *columns.push_mut(self.plan.add_column(&second_name, usual.data_type().clone()))
+            });
+            sources.add(text, [typed]);
+        }
         let is_refused = |&column: &ColumnId| {
             let name = self.plan.name(column);
             is_unreadable(self.plan.data_type(column))
@@ -164,25 +199,28 @@ impl SourceFinder<'_> {
         if failing.is_empty() {
             return Ok(());
         }
-        // Branches share the added columns of one type, so that their number does not grow with that of the branches.
-        let mut added = Vec::new();
-        let mut values_of_branches = Vec::new();
-        for (_, own) in &*branches {
-            let mut values = HashMap::new();
-            for source in sources.of(failing.iter().map(|&at| own[at])) {
-                let is_free = |it: &ColumnId| {
-                    !values.contains_key(it) && self.plan.data_type(*it) == self.plan.data_type(source)
-                };
-                let free = added.iter().copied().find(is_free);
-                let column = free.unwrap_or_else(|| *added.push_mut(self.plan.add_column_like(source)));
-                values.insert(column, ScalarExpr::Column(source));
+        let width = columns.len();
+        let number = *columns.push_mut(self.plan.add_column(BRANCH_NUMBER, DataType::Int64));
+        let numbered = |branch: usize| HashMap::from([(number, scalars::literal(branch as i64))]);
+        let mut values_of_branches = Vec::from_iter((0..branches.len()).map(numbered));
+        for position in failing {
+            // Branches share the added columns of one type, so that those do not grow in number with the branches.
+            let mut added = Vec::new();
+            for ((_, own), values) in branches.iter().zip(&mut values_of_branches) {
+                for source in sources.of([own[position]]) {
+                    let is_free = |it: &ColumnId| {
+                        !values.contains_key(it) && self.plan.data_type(*it) == self.plan.data_type(source)
+                    };
+                    let free = added.iter().copied().find(is_free);
+                    let column = free.unwrap_or_else(|| *added.push_mut(self.plan.add_column_like(source)));
+                    values.insert(column, ScalarExpr::Column(source));
+                }
             }
-            values_of_branches.push(values);
+            sources.add([columns[position]], added.iter().copied().chain([number]));
+            columns.extend(added);
         }
-        let numbers = *added.push_mut(self.plan.add_column("branch", DataType::Int64));
-        for (number, ((rel, own), mut values)) in (0_i64..).zip(branches.iter_mut().zip(values_of_branches)) {
-            values.insert(numbers, scalars::literal(number));
-            for &column in &added {
+        for ((rel, own), mut values) in branches.iter_mut().zip(values_of_branches) {
+            for &column in &columns[width..] {
                 let data_type = self.plan.data_type(column).clone();
                 let null = || TypedExpr::null(&data_type).map(|it| it.scalar);
                 let value = values.remove(&column).map_or_else(null, Ok)?;
@@ -190,8 +228,6 @@ impl SourceFinder<'_> {
                 own.push(self.plan.define(rel, value, &name, data_type));
             }
         }
-        sources.add(failing.iter().map(|&at| columns[at]), added.iter().copied());
-        columns.extend(added);
         Ok(())
     }
 }

@@ -7,6 +7,7 @@
 use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use tidewater_aggregate::AggregateFunctionRef;
+use tidewater_expr::kernels::{Kernel, PACK, UNPACK};
 use tidewater_expr::relation::{
     Frame, JoinType, Ranking, SortColumn, WindowCall, WindowFunction, WindowSpec,
 };
@@ -16,9 +17,12 @@ use crate::algebra::scalars::{self, NOT_DISTINCT, binary, literal};
 use crate::algebra::{
     Aggregate, Call, ColumnId, Columns, Definition, Function, Join, Limit, Plan, Rel, Renaming, Term, Window,
 };
+use crate::typed::TypedExpr;
 
 /// Makes a join's right side independent of its left. Returns the terms that match the two.
 pub fn push_into(plan: &mut Plan, join: &mut Join, outer: &Columns, guard: Option<Term>) -> Vec<Term> {
+    let outer =
+        &Columns::from_iter(outer.iter().map(|&column| as_bytes(plan, join, column).unwrap_or(column)));
     let signs = outer.iter().filter_map(|&column| keep_negative_zero(plan, join, column));
     let outer = &Columns::from_iter(outer.iter().copied().chain(signs));
     let (rows, copied) = plan.duplicate(&mut join.left);
@@ -41,12 +45,29 @@ fn keep_negative_zero(plan: &mut Plan, join: &mut Join, column: ColumnId) -> Opt
     let is_both = scalars::all(vec![is_zero, is_negative]);
     let sign = plan.define(&mut join.left, is_both, "is -0", DataType::Boolean);
     let restored = scalars::case(vec![ScalarExpr::Column(sign), float(-0.0), value.clone()]);
-    let mut pending = vec![&mut join.right];
-    while let Some(rel) = pending.pop() {
-        rel.scalars_mut().into_iter().for_each(|it| *it = scalars::substitute(it, &value, &restored));
-        pending.extend(rel.inputs_mut());
-    }
+    substitute(&mut join.right, &value, &restored);
     Some(sign)
+}
+
+/// The domain cannot have an interval, and would take -0 for 0 within a nested value. So for those, this returns a column of
+/// bytes that takes the outer column's place.
+fn as_bytes(plan: &mut Plan, join: &mut Join, column: ColumnId) -> Option<ColumnId> {
+    let data_type = plan.data_type(column);
+    if !(matches!(data_type, DataType::Interval(_)) || data_type.is_nested() && plan.has_floats(column)) {
+        return None;
+    }
+    let null = TypedExpr::null(data_type).ok()?.scalar;
+    let call = |kernel: Kernel, operands| ScalarExpr::Apply(Operation::Call(kernel.name().into()), operands);
+    let value = ScalarExpr::Column(column);
+    let name = plan.name(column).to_owned();
+    let bytes = plan.define(&mut join.left, call(PACK, vec![value.clone()]), &name, DataType::Binary);
+    substitute(&mut join.right, &value, &call(UNPACK, vec![ScalarExpr::Column(bytes), null]));
+    Some(bytes)
+}
+
+fn substitute(rel: &mut Rel, old: &ScalarExpr, new: &ScalarExpr) {
+    rel.scalars_mut().into_iter().for_each(|it| *it = scalars::substitute(it, old, new));
+    rel.inputs_mut().into_iter().for_each(|input| substitute(input, old, new));
 }
 
 struct Domain<'a> {
