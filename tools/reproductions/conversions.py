@@ -232,5 +232,18 @@ def a_new_delta_table_keeps_its_declared_lengths(folder):
         expect(found == ["3,true,b"], f"after {said(done)}, expected only the first row, padded, and got {found}")
 
 
+@case
+def one_column_may_be_two_keys_of_a_large_join(folder):
+    """A join whose smaller side filters the larger is planned, although that side has fewer columns than the join has keys.
+
+    Bug: 951
+    """
+    few = services.parquet(folder / "few.parquet", k=pa.array(range(0, 4_000_000, 16)))
+    many = services.parquet(folder / "many.parquet", a=(keys := pa.array(range(4_000_000))), b=keys)
+    sql = f"SELECT count(*) FROM '{many}' JOIN (SELECT DISTINCT k FROM '{few}' UNION ALL SELECT a FROM '{many}' WHERE a % 1000 = 1) ON a = k AND b = k"
+    done = tidewater("run", sql, "--format", "csv", "--workers", 3, "--cores", 1, "--memory", "64MiB")
+    expect(done.stdout.split()[1:] == ["254000"], f"expected 254000, and got {services.said(done)}")
+
+
 if __name__ == "__main__":
     main()

@@ -67,7 +67,7 @@ impl Cutter<'_> {
             }
             _ => {
                 let [left, right] =
-                    self.filter_larger_side(&plan.spec, [left, right], estimate.possible_keys);
+                    self.filter_larger_side(&plan.spec, [left, right], estimate.possible_keys)?;
                 self.shuffle(plan, left, right)
             }
         };

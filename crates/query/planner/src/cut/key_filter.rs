@@ -5,7 +5,7 @@
 
 use tidewater_expr::relation::{JoinKey, JoinSpec, JoinType};
 use tidewater_expr::{NamedExpr, ScalarExpr};
-use tidewater_physical_plan::{JoinPlan, Operator};
+use tidewater_physical_plan::JoinPlan;
 use tidewater_types::ByteCount;
 
 use super::Cutter;
@@ -27,7 +27,7 @@ impl Cutter<'_> {
         spec: &JoinSpec,
         mut sides: [Flow; 2],
         possible_keys: f64,
-    ) -> [Flow; 2] {
+    ) -> Result<[Flow; 2], tidewater_types::Failure> {
         let filters_left = sides[0].rows() > sides[1].rows();
         let may_drop_rows = match spec.kind {
             JoinType::Inner | JoinType::Semi => true,
@@ -36,7 +36,7 @@ impl Cutter<'_> {
         };
         let [smaller, larger] = [filters_left, !filters_left].map(|is_right| &sides[usize::from(is_right)]);
         let Some(bytes) = self.filter_bytes(smaller, larger, possible_keys).filter(|_| may_drop_rows) else {
-            return sides;
+            return Ok(sides);
         };
         sides.rotate_left(filters_left.into());
         let [mut smaller, larger] = sides;
@@ -48,9 +48,7 @@ impl Cutter<'_> {
         let output =
             |at: usize| NamedExpr { column: smaller.columns[at].clone(), scalar: ScalarExpr::Column(at) };
         let outputs = Vec::from_iter(spec.keys.iter().map(|key| output(columns(key).0)));
-        let mut keys =
-            Flow { columns: outputs.iter().map(|it| it.column.clone()).collect(), ..smaller.clone() };
-        keys.push(&Operator::Project { filter: None, outputs });
+        let keys = smaller.clone().project(None, outputs)?;
         let key = |(right, key): (usize, &JoinKey)| JoinKey { left: columns(key).1, right, ..*key };
         let semi_join = JoinPlan {
             spec: JoinSpec {
@@ -67,7 +65,7 @@ impl Cutter<'_> {
         self.job.broadcasts.last_mut().expect("it has just been added").filter_bytes =
             Some(ByteCount(bytes as u64));
         larger.sample.total_rows *= (smaller.rows() / possible_keys).min(1.0);
-        if filters_left { [larger, smaller] } else { [smaller, larger] }
+        Ok(if filters_left { [larger, smaller] } else { [smaller, larger] })
     }
 
     /// The size of the filter, if one fits and is expected to save time.
