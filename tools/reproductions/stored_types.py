@@ -119,5 +119,25 @@ def an_output_takes_no_options_of_an_input(folder):
     expect(done.returncode == 2 and not path.exists(), f"exit {done.returncode}: {done.stderr}")
 
 
+@case
+def a_table_that_was_saved_with_dotted_names_can_be_restored(folder):
+    """If a save succeeds, `table put` takes what `table get` or `recover` writes of it.
+
+    Bug: 952
+    """
+    columns = ["{'b': {'c': 1}} AS a", """{'b': {'c': 1}} AS a, 2 AS "a.b.c" """, """{'b': 1} AS a, 2 AS "A.b" """, "{'a.b': 5, 'a': {'b': 6}} AS s"]
+    with local_cluster(folder) as cluster:
+
+        def is_stranded(n):
+            if tidewater("run", f"SELECT {columns[n]}", "--save", "t", "--request-id", n, *cluster).returncode:
+                return False
+            ok(tidewater("table", "get", "t", folder / str(n), *cluster))
+            return tidewater("table", "put", "restored", folder / str(n), *cluster).returncode != 0
+
+        assert not is_stranded(0)
+        stranded = [columns[n] for n in (1, 2, 3) if is_stranded(n)]
+        expect(not stranded, f"saved and exported, but refused by table put: {stranded}")
+
+
 if __name__ == "__main__":
     main()

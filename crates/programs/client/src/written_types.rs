@@ -1,6 +1,8 @@
 //! Keeps a write from changing the type or the shape of a column that the statement only passes on.
 
-use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
+use std::collections::HashMap;
+
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use tidewater_datasource::{StoredAs, StringLength, ambiguous_name};
 use tidewater_sql::{ColumnOrigins, DeclaredType, PlanningCatalog, StatementPlan};
 use tidewater_types::Failure;
@@ -34,9 +36,18 @@ fn common(one: Option<StoredAs>, other: Option<StoredAs>) -> Option<StoredAs> {
 
 /// Refuses a table with a column that is named like a field of its struct, since its files could not be read by their path.
 pub(crate) fn check_saved_names(result: &Schema) -> Result<(), Failure> {
-    let mut names = result.fields().iter().map(|column| column.name());
-    let clash = names.find(|name| tidewater_nested::is_field(result, name));
-    clash.map_or(Ok(()), |name| Err(Failure::invalid(ambiguous_name(name))))
+    let mut pending = Vec::from_iter(result.fields().iter().map(|column| (String::new(), column)));
+    let mut parents = HashMap::new();
+    while let Some((parent, field)) = pending.pop() {
+        let path = format!("{parent}{}", field.name());
+        if *parents.entry(path.to_lowercase()).or_insert(parent.to_lowercase()) != parent.to_lowercase() {
+            return Err(Failure::invalid(ambiguous_name(&path)));
+        }
+        if let DataType::Struct(fields) = field.data_type() {
+            pending.extend(fields.iter().map(|field| (format!("{path}."), field)));
+        }
+    }
+    Ok(())
 }
 
 /// A result's column, with its declared type as a lake table records that.

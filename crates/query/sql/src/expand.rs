@@ -126,7 +126,7 @@ pub fn replace_paths(
     let offsets = Offsets::of(query);
     let mut strings = Vec::new();
     for TokenWithSpan { token, span } in
-        crate::tokens::tokenize(query).map_err(crate::parse::syntax_error).map_err(failed)?
+        crate::tokens::tokenize(query).map_err(|it| failed(crate::parse::syntax_error(it.into())))?
     {
         if let Token::SingleQuotedString(text) = token {
             strings.push((offsets.range(span).map_err(failed)?, text));

@@ -46,11 +46,15 @@ def resolve(parts, scopes):
 
 class Catalog:
     def __init__(self, random):
+        def number():
+            return random.choice(["0", "1", "2", "3", "CAST(NULL AS BIGINT)"])
+
+        def value(is_struct):
+            return f"{{'id': {number()}, 'k': {number()}}}" if is_struct else number()
+
         self.columns, self.rows, self.views = {}, {}, {}
         for table in TABLES:
             columns = self.columns[table] = {"id": False} | {name: random.random() < 0.5 for name in random.sample(POOL, 2)}
-            number = lambda: random.choice(["0", "1", "2", "3", "CAST(NULL AS BIGINT)"])
-            value = lambda is_struct: f"{{'id': {number()}, 'k': {number()}}}" if is_struct else number()
             rows = [", ".join([str(row), *map(value, list(columns.values())[1:])]) for row in range(6)]
             self.rows[table] = f"SELECT * FROM (VALUES ({'), ('.join(rows)})) v({', '.join(columns)})"
         # A view has fewer columns than its table, and its own names must not reach the statement that uses it.
@@ -98,7 +102,9 @@ class Generator:
         return f"{macro}({', '.join(ours)})", f"({inlined.format(*theirs)})"
 
     def condition(self, scopes):
-        combine = lambda template, *pairs: tuple(template.format(*texts) for texts in zip(*pairs))
+        def combine(template, *pairs):
+            return tuple(template.format(*texts) for texts in zip(*pairs))
+
         if len(scopes) > 2 or len(scopes) > 1 and self.random.random() < 0.7:
             return combine(f"{{}} {self.random.choice(['=', '=', '<', '<>'])} {{}}", self.number(scopes), self.number(scopes))
         scope, sources = [], []
@@ -115,8 +121,12 @@ class Generator:
 def view_with_a_tie(random):
     """It keeps one row, and every row ties with another. Its columns are x, y and z."""
     rows = ", ".join(f"({', '.join(str(random.randrange(1, 4)) for _ in 'xyz')})" for _ in range(6))
-    value = lambda name: f"{random.choice([name, name, f'-{name}', f'6 // {name}', f'{name} % 2'])} AS {name}"
-    select = lambda: f"SELECT {', '.join(map(value, 'xyz'))} FROM tied"
+    def value(name):
+        return f"{random.choice([name, name, f'-{name}', f'6 // {name}', f'{name} % 2'])} AS {name}"
+
+    def select():
+        return f"SELECT {', '.join(map(value, 'xyz'))} FROM tied"
+
     source = random.choice([select(), f"{select()} UNION ALL {select()}", "SELECT max(6 // x) AS x, sum(-y) AS y, z FROM tied GROUP BY z",
                             f"{select()} JOIN (SELECT 1 AS one FROM tied) ON x >= one", f"{select()} WHERE x IN (SELECT max(x) FROM tied)",
                             "SELECT (SELECT max(z) FROM tied o WHERE o.x = tied.x) AS x, y, z FROM tied"])

@@ -264,7 +264,8 @@ impl PlannerSession {
 
     /// Returns the statement's next job, or runs it here if it is tiny.
     pub fn advance(&mut self, request: &JobRequest, memory: ByteCount) -> Result<PlannerProgress, Failure> {
-        if request.destination.table.is_some() && self.change.is_none() {
+        let is_insert = matches!(request.destination.mode, tidewater_types::SaveMode::Append { .. });
+        if request.destination.table.is_some() && self.change.is_none() && !is_insert {
             written_types::check_saved_names(&self.plan.result_schema())?;
         }
         if let Some(tables) = self.tiny_inputs.take().filter(|_| !request.needs_job) {
