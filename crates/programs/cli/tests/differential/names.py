@@ -98,12 +98,12 @@ class Generator:
         if self.random.random() < 0.8:
             return self.name(scopes)
         macro, (parameters, _, inlined) = self.random.choice(list(MACROS.items()))
-        ours, theirs = zip(*(self.name(scopes) for _ in parameters.split(",")))
+        ours, theirs = zip(*(self.name(scopes) for _ in parameters.split(",")), strict=True)
         return f"{macro}({', '.join(ours)})", f"({inlined.format(*theirs)})"
 
     def condition(self, scopes):
         def combine(template, *pairs):
-            return tuple(template.format(*texts) for texts in zip(*pairs))
+            return tuple(template.format(*texts) for texts in zip(*pairs, strict=True))
 
         if len(scopes) > 2 or len(scopes) > 1 and self.random.random() < 0.7:
             return combine(f"{{}} {self.random.choice(['=', '=', '<', '<>'])} {{}}", self.number(scopes), self.number(scopes))
@@ -112,7 +112,7 @@ class Generator:
             relation, texts = self.relation(table, self.random.choice([None, None, *POOL]))
             if all(relation.qualifiers[0] != other.qualifiers[0] for other in scope):
                 scope.append(relation), sources.append(texts)
-        source, inner = tuple(map(", ".join, zip(*sources))), [*scopes, scope]
+        source, inner = tuple(map(", ".join, zip(*sources, strict=True))), [*scopes, scope]
         if self.random.random() < 0.5:
             return combine(self.random.choice(["", "NOT "]) + "EXISTS (SELECT 1 FROM {} WHERE {})", source, self.condition(inner))
         return combine("{} IN (SELECT {} FROM {} WHERE {})", self.number(scopes), self.number(inner), source, self.condition(inner))
