@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from fixtures.changing import database, said
 from fixtures.querying import REFUSED, rows, table
-from harness import LocalCluster, case, expect, local_cluster, main, ok, options, released, tidewater
+from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, released, tidewater
 
 
 @case
@@ -240,6 +240,47 @@ def views_may_be_nested_as_deep_as_the_manual_says(folder):
         assert read_through(10).stdout.split() == ["id", "1"]
         done = read_through(40)
         expect(done.stdout.split() == ["id", "1"], f"expected the row 1; got {said(done)}")
+
+
+@open_bug
+def a_window_that_worked_before_works_until_the_upgrade_is_finalized(folder):
+    """A `row_number` query of 0.3.0 works while an upgrade is not yet finalized, although a column that it does not name has a bad value.
+
+    Bug: 953
+    Class: REFUSAL
+    Promise: 27.4, 27.5
+    Takes: a new client, a cluster that is not finalized, and a late CSV value that does not fit its unnamed column. From reading, an
+        INT96 with nanoseconds does too. The job fails in just the period in which the operator decides whether to roll back. It is new.
+    Cause: ties now read every column, and `ReadOptions::lenient_columns` is `OptionalSince::<13>`, so a plan in format 12 loses it.
+    Fix: carry the leniency in a form that format 12 keeps, such as the fields' metadata. On older workers, say to finish the upgrade.
+    """
+    (path := folder / "scans.csv").write_text("id,depot,note\n" + "".join(f"{n},{n % 3},{'torn' if n == 700_001 else n}\n" for n in range(1_000_000)))
+    query = f"SELECT id FROM '{path}' QUALIFY row_number() OVER (PARTITION BY depot ORDER BY id) = 1"
+    with LocalCluster(released("0.3.0"), folder / "cluster", "--workers", 3, "--cores", 1, "--memory", "64MiB") as before:
+        before.call("run", query)
+    with local_cluster(folder) as cluster:
+        during = tidewater("run", query, *cluster)
+        ok(tidewater("cluster", "finalize", *cluster))
+        ok(tidewater("run", query, *cluster))
+        expect(during.returncode == 0, f"exit code {during.returncode}: {during.stderr.strip()}")
+
+
+@open_bug
+def twenty_full_joins_may_share_a_key(folder):
+    """A chain of twenty `FULL JOIN … USING (k)` is computed.
+
+    Bug: 895
+    Class: REFUSAL
+    Promise: 13
+    Takes: plain use.
+    Cause: the merged key is a `coalesce` of the one before, and each `coalesce` has its first operand twice.
+    Fix: make the merged key one `coalesce` of all the tables' keys.
+    """
+    def joined(count):
+        return rows("SELECT count(*) FROM (SELECT 0 AS k) t0 " + " ".join(f"FULL JOIN (SELECT {n} AS k) t{n} USING (k)" for n in range(1, count + 1)))
+
+    assert joined(10) == [(11,)]
+    expect((got := joined(20)) == [(21,)], f"expected 21 rows, and got {got}")
 
 
 if __name__ == "__main__":

@@ -238,11 +238,13 @@ def one_column_may_be_two_keys_of_a_large_join(folder):
 
     Bug: 951
     """
-    few = services.parquet(folder / "few.parquet", k=pa.array(range(0, 4_000_000, 16)))
-    many = services.parquet(folder / "many.parquet", a=(keys := pa.array(range(4_000_000))), b=keys)
-    sql = f"SELECT count(*) FROM '{many}' JOIN (SELECT DISTINCT k FROM '{few}' UNION ALL SELECT a FROM '{many}' WHERE a % 1000 = 1) ON a = k AND b = k"
-    done = tidewater("run", sql, "--format", "csv", "--workers", 3, "--cores", 1, "--memory", "64MiB")
-    expect(done.stdout.split()[1:] == ["254000"], f"expected 254000, and got {services.said(done)}")
+    path = services.parquet(folder / "t.parquet", a=(keys := pa.array(range(4_000_000))), b=keys)
+    few = f"(SELECT a AS k FROM '{path}' WHERE hash(a) % 4 = 0)"
+    sql = f"SELECT count(*) FROM '{path}' JOIN {few} ON a IS NOT DISTINCT FROM k AND b IS NOT DISTINCT FROM k"
+    flags = "--format", "csv", "--workers", 3, "--cores", 1, "--memory", "64MiB"
+    wanted = ok(tidewater("run", f"SELECT count(*) FROM {few}", *flags)).stdout
+    done = tidewater("run", sql, *flags)
+    expect(done.stdout == wanted, f"expected {wanted}, and got {services.said(done)}")
 
 
 if __name__ == "__main__":
