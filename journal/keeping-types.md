@@ -12,3 +12,16 @@ these at a boundary.
 | `AT TIME ZONE` | A `Clock` beside the type says what DuckDB would call the time | Using the nominal type, which reverses `TIMESTAMP '…' AT TIME ZONE`, or the storage type, which depends on the session |
 
 INSERT still matches the fields of structs by position, as it does columns, and as the manual has said.
+
+## Declared types in files
+
+A backup has only files, so a type that only the catalog knew was lost by a restore (bug 910). The Arrow schema of each written file now has it.
+A side file was rejected, since `recover` and every reader would need it too. Files must agree on a length or a sum's type, or a plain string beside a
+`CHAR` would be padded. One file is enough for a TIMESTAMP, since tables of 0.3.0 have files without the mark.
+
+## Differences that stay
+
+| Lead | Decision |
+|---|---|
+| `timestampdiff(MINUTE, …)` from 01:30 to the skipped 02:30 in Oslo | Instants and strings give Spark's 120. Timestamps without a zone give 60, where Spark gives 120. The manual promises that the session's zone does not change those, so it lists the difference |
+| `CUBE (u.w, w)`, from a fuzzer of names | It has Spark's four sets. DuckDB gave other rows |
