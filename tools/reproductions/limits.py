@@ -33,19 +33,11 @@ def an_insert_does_not_wait_minutes_on_a_dead_connection(folder):
         expect(has_ended, "expected an INSERT of one row to end within 60 s, as another client's does, but it was still waiting")
 
 
-@open_bug
+@case
 def consecutive_shuffles_in_passes_end_or_are_refused_within_minutes(folder):
     """Four aggregations in a row, of which one alone runs in passes within seconds, succeed or are refused within three minutes.
 
     Bug: 832
-    Class: HANG
-    Promise: 4.6. docs/operations/sizing.md admits that passes multiply.
-    Takes: plain use, and no fault: 69 MiB of input on four disks of 24 MiB. On large disks the job takes 2 s. Left alone, the
-        statement had not ended after 31 minutes and 1,080 passes, although its time limit was 986 s.
-    Cause: confirmed by the report's passes. Each pass of a later exchange repeats all the passes of the earlier ones
-        (crates/control/scheduler/src/passes.rs), and neither admission nor the limit knows of that.
-    Fix: project the product of the passes as soon as each exchange's count is known, and end the job at once, naming the disk that it
-        needs, if that cannot meet the limit. This case accepts any end within three minutes.
     """
     table, sql = random_keys(folder), "SELECT k, count(*) AS n FROM t GROUP BY k"
     with small_disks(folder, 4, "24m") as cluster:
@@ -171,6 +163,19 @@ def from_json_with_a_wide_schema_fits_in_a_task(folder):
     assert events(20) == [(200_000,)]
     got = events(200)
     expect(got == [(200_000,)], f"expected [(200000,)], and got {got}")
+
+
+@case
+def a_json_file_of_sparse_structs_fits_in_a_task(folder):
+    """A scan reads rows of 20 small events, each of which has one of 200 keys.
+
+    Bug: 1040
+    """
+    events = ([{f"f{(20 * row + n) % 200}": n} for n in range(20)] for row in range(30_000))
+    (path := folder / "t.json").write_text("".join(json.dumps({"events": row}) + "\n" for row in events))
+    done = tidewater("run", "SELECT * FROM t", f"--table=t={path}", "--output", folder / "out", *SMALL)
+    got = duckdb.sql(f"SELECT sum(len(events)) FROM '{folder}/out/*.parquet'").fetchall() if done.returncode == 0 else last_line(done)
+    expect(got == [(600_000,)], f"expected [(600000,)], and got {got}")
 
 
 @case
@@ -334,16 +339,11 @@ def a_job_runs_in_passes_although_no_whole_run_fits_a_disk(folder):
         expect(got == str(rows), f"expected {rows}, as from the same rows in 30 files ({passes} passes), but got, after {tried} passes, {got}")
 
 
-@open_bug
+@case
 def a_median_runs_in_passes_on_small_disks(folder):
     """An admitted job with a result of five rows does not fail for lack of disk.
 
     Bug: 845
-    Class: PROMISE
-    Promise: 4.6
-    Takes: plain use: five medians of 4.5 million values, on four disks of 16 MiB. A distinct count of twice as many works there.
-    Cause: suspected. A pass holds at least one whole range, and passes are sized from the sum of the disks (crates/control/scheduler/src/passes.rs).
-    Fix: plan enough ranges that one, with its spills, fits the smallest disk, and refuse the job if a single group cannot.
     """
     table = random_keys(folder)
     with small_disks(folder, 4, "16m") as cluster:
@@ -402,18 +402,11 @@ def a_job_waits_for_holders_that_are_only_restarting(folder):
         expect(found == ["499500"], f"expected the sum 499500 once the holders were back, got {found}")
 
 
-@open_bug
+@case
 def a_sort_that_is_too_wide_is_refused_before_it_runs(folder):
     """Sorting a table of many columns either works, or is refused with a --memory that would do.
 
     Bug: 848
-    Class: PROMISE
-    Promise: 3.4, 3.8, B7, and docs/reference/sql.md: "A query that is too wide for a worker is refused before it runs"
-    Takes: plain use: ORDER BY, a window or a join over 12,000 rows of 1,000 small columns, which `SELECT *` reads.
-    Cause: suspected. `Resources::check_scan` (crates/query/planner/src/resources.rs) runs while the plan is being cut, with
-        `overhead_before_cutting`, which has no shuffled columns and no row operators. It lets the scan have 80% of the task, and is not
-        repeated after `set_overhead`. So the job is accepted, and its map task runs out of memory on two workers.
-    Fix: check each scan after cutting, against what its own stage leaves for it.
     """
     columns = ", ".join(f"nullif(hash(i, {n}) % 4, 0)::{'VARCHAR' if n % 2 else 'INT'} AS c{n}" for n in range(1000))
     duckdb.sql(f"COPY (SELECT i AS id, i % 100 AS k, {columns} FROM range(12000) t(i)) TO '{folder}/t.parquet' (ROW_GROUP_SIZE 2048)")

@@ -176,6 +176,34 @@ fn every_byte_arrives_once_and_in_its_span_whatever_the_memory_and_the_estimate(
 }
 
 #[test]
+fn a_table_of_sizes_that_does_not_fit_is_not_kept() {
+    let mut cluster = Cluster::start(5);
+    for split in 0..20 {
+        cluster.add_run(u64::from(split % 5 + 1), split, [1, 700, 30_000, 500_000][split as usize % 4]);
+    }
+    let (shuffle, task, attempt) = (&cluster.workers[0], cluster.task(20, 0), AttemptHandle::default());
+    let spans = Vec::from_iter((0..BUCKETS).map(|bucket| bucket..bucket + 1));
+    let table_bytes = 5 * BUCKETS as usize * size_of::<u64>();
+    let stats = |end, memory| shuffle.map_output_stats(&task, 0..end, end, memory, &attempt).unwrap();
+    assert_eq!(stats(BUCKETS, 0).packed_sizes, stats(BUCKETS, table_bytes).packed_sizes);
+    for (end, memory, has_sizes) in
+        [(BUCKETS, table_bytes, true), (BUCKETS, table_bytes - 1, false), (1, table_bytes, false)]
+    {
+        let stats = stats(end, memory);
+        assert!(stats.sizes.by_source(&spans).all(|(.., sizes)| sizes.is_some() == has_sizes));
+        let mut fetcher = shuffle.fetch_spans(&task, &stats, spans.clone(), buffers(300_001), &attempt);
+        let mut fetched = Contents::new();
+        (0..BUCKETS).for_each(|bucket| read_span(&mut fetcher, bucket, &mut fetched).unwrap());
+        assert!(fetched == cluster.contents && fetcher.coverage() == Ok(&task.coverage));
+    }
+    let limited = TaskDescription { max_input_bytes: Some(ByteCount(1000)), ..task.clone() };
+    let refusal = |memory| shuffle.map_output_stats(&limited, 0..BUCKETS, BUCKETS, memory, &attempt).err();
+    assert!(
+        matches!(refusal(0), Some(TaskError::InputTooLarge { .. })) && refusal(0) == refusal(table_bytes)
+    );
+}
+
+#[test]
 fn sources_that_overlap_or_leave_a_gap_are_refused() {
     for (splits, wanted) in [([0, 0], "overlap"), ([0, 2], "and not")] {
         let mut cluster = Cluster::start(2);

@@ -88,6 +88,7 @@ fn plan_over(
         open: opener,
         workers: &Vec::from_iter((1..=WORKERS).map(member)),
         io_limits: Default::default(),
+        free_disk: None,
         is_encrypted: false,
         destination: OutputDestination::new(None, 1),
         overrides,

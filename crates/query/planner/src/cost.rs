@@ -139,6 +139,7 @@ pub struct ClusterModel {
     /// The memory that each worker has for keeping runs off its disk.
     pub run_memory: ByteCount,
     pub io_limits: IoLimits,
+    pub free_disk: Option<ByteCount>,
     pub shares_one_host: bool,
     /// Merge tasks are made this many times larger than is fastest, so that the job does not have too many.
     pub merge_scale: f64,

@@ -59,6 +59,8 @@ pub struct PlanRequest<'a> {
     pub workers: &'a [Member],
     /// The limits that the operator has stated for a typical worker.
     pub io_limits: IoLimits,
+    /// The free disk of a typical worker, if it is known.
+    pub free_disk: Option<ByteCount>,
     /// Whether the workers use TLS.
     pub is_encrypted: bool,
     pub destination: OutputDestination,
@@ -85,7 +87,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let overrides = request.overrides;
     overrides.check()?;
     let mut resources = Resources::new(&request)?;
-    let cluster = resources.cluster(overrides.io_limits.or(request.io_limits));
+    let cluster = resources.cluster(overrides.io_limits.or(request.io_limits), request.free_disk);
     let draft = cut::into_stages(&request, &resources, cluster)?;
     let mut job = StagedJob::new(draft, &mut resources, cluster, &*request.open, overrides)?;
 

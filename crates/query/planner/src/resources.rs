@@ -94,7 +94,7 @@ impl<'a> Resources<'a> {
         self.overhead.task_budget(task, self.reads_object_store).available
     }
 
-    pub fn cluster(&self, io_limits: IoLimits) -> ClusterModel {
+    pub fn cluster(&self, io_limits: IoLimits, free_disk: Option<ByteCount>) -> ClusterModel {
         let working = &self.workers[usize::from(self.workers.len() >= MIN_WORKERS_FOR_DEDICATED_LEADER)..];
         let hosts =
             || self.workers.iter().map(|worker| worker.address.rsplit_once(':').map(|(host, _)| host));
@@ -104,6 +104,7 @@ impl<'a> Resources<'a> {
             memory: self.typical.memory,
             run_memory: self.memory_with(self.typical.memory).runs,
             io_limits,
+            free_disk,
             merge_scale: 1.0,
             shares_one_host: hosts().zip(hosts().skip(1)).all(|(one, next)| one == next),
         }

@@ -548,7 +548,18 @@ impl<'a> ExchangePlanner<'a> {
         if block_bytes >= MIN_SUB_BUCKET_BLOCK_BYTES { sub_buckets as u32 } else { 1 }
     }
 
+    /// No pass can divide a range, so one range with its task's spills and output must fit one worker's disk.
     fn ranges_for(self, bytes: f64, sources: f64) -> u32 {
+        const RANGES_PER_DISK: f64 = 4.0;
+        const MIN_RANGE_BYTES: f64 = (2 << 20) as f64;
+        let largest = self.cluster.free_disk.map_or(f64::MAX, |free| free.0 as f64 / RANGES_PER_DISK);
+        let for_disk = (bytes / largest.max(MIN_RANGE_BYTES)) as u32;
+        // Even that many passes could not fit more ranges of this size.
+        let most = Exchange::MAX_PASSES * self.cluster.workers * RANGES_PER_DISK as u32;
+        self.fastest_ranges_for(bytes, sources).max(for_disk.min(most).min(self.flow.max_ranges))
+    }
+
+    fn fastest_ranges_for(self, bytes: f64, sources: f64) -> u32 {
         let Self { flow, cluster, .. } = self;
         // Small tasks make small runs, whose blocks are small whatever the memory.
         let smallest = (MIN_TASK_BYTES as f64).min(flow.reducer.table.max(flow.reducer.rows) as f64);

@@ -16,8 +16,8 @@ use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{CompletedJob, JobScheduler, ReplicaPlacement, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, JobId, JobPlan, JobSplits,
-    Member, Partitioning, Pass, Redirect, SourceList, StageKind, StageNode, StageSink, StageSource,
-    StoredFile, TaskDescription, TaskError, TaskOutput, TaskStats, Wave, WorkerId,
+    Member, OngoingAttempt, Partitioning, Pass, Redirect, SourceList, StageKind, StageNode, StageSink,
+    StageSource, StoredFile, TaskDescription, TaskError, TaskOutput, TaskStats, Wave, WorkerId,
 };
 
 const TICK_MS: u64 = 100;
@@ -122,6 +122,8 @@ pub struct SimCluster {
     pub full_disk_errors: u32,
     /// Whether tasks report that they were blocked.
     pub waits_for_input: bool,
+    /// Whether workers offer their running attempts to a new leader.
+    pub offers_attempts: bool,
     plan: Arc<JobPlan>,
     splits: JobSplits,
     stages: Vec<StageNode>,
@@ -184,6 +186,7 @@ impl SimCluster {
             offers_only_free_space: false,
             full_disk_errors: 0,
             waits_for_input: true,
+            offers_attempts: false,
             runs_read_at_the_end: 0,
             stages: StageNode::all(&plan, &JobSplits::new(&plan.inputs)).unwrap_or_default(),
             splits: JobSplits::new(&plan.inputs),
@@ -414,6 +417,11 @@ impl SimCluster {
                 Machine { is_draining: true, .. } => self.scheduler.worker_draining(machine.member.id, now),
                 _ => {}
             }
+            let running =
+                machine.tasks.iter().take(machine.member.cores as usize).filter(|_| self.offers_attempts);
+            running
+                .filter_map(OngoingAttempt::of)
+                .for_each(|it| self.scheduler.resume(machine.member.id, it, now));
             let is_late = self.term > 2 && self.random.random_bool(0.2);
             work.extend(machine.runs.values().map(|(output, _)| (worker, is_late, output.clone())));
         }

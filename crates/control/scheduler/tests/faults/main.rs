@@ -14,6 +14,7 @@ mod passes;
 #[path = "../../../../../tools/sim/src/random_stages.rs"]
 mod random_stages;
 mod remapping;
+mod resuming;
 mod slow;
 mod splitting;
 mod waves;

@@ -1,14 +1,16 @@
 //! Tasks that are split and parts that are unequal, under every fault.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidewater_types::{ByteCount, Exchange, Fragment, TaskOutput};
+use tidewater_scheduler::JobScheduler;
+use tidewater_types::{ByteCount, Exchange, Fragment, JobId, TaskError, TaskOutput, TaskStats};
 
 use crate::cluster::{Fault, SimCluster};
-use crate::common::{exchange, member, plan, table};
-use crate::{plan_random_faults, random_cluster, random_plan, reduce_side_exchange, seeds};
+use crate::common::{exchange, member, plan, succeed, table};
+use crate::{external_table, plan_random_faults, random_cluster, random_plan, reduce_side_exchange, seeds};
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
@@ -96,4 +98,34 @@ fn fragments_are_among_the_slowest_tasks() {
         }
     }
     assert!(checked_stages > 0);
+}
+
+/// Eight workers reduce nine ranges, so the last one starts alone. It has a hundred times the rows of the others.
+#[test]
+fn a_hot_range_that_starts_beside_idle_slots_is_spread() {
+    let members = Vec::from_iter((0..8).map(|id| member(id, id, 1)));
+    let plan = plan(external_table(&members, 8), vec![Exchange { is_splittable: true, ..exchange(9, &[]) }]);
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    let mut reduced = 0;
+    for now in (0..10).map(Duration::from_secs) {
+        scheduler.tick(now);
+        let started = members.iter().filter_map(|it| Some((it.id, scheduler.next_task(it.id, false, now)?)));
+        let end = now + Duration::from_secs(1);
+        for (worker, task) in Vec::from_iter(started) {
+            if let Some(Fragment::Repartition(partitioning)) = task.fragment {
+                return assert!(reduced == 8 && partitioning.spreads_values);
+            }
+            if reduced == 8 && task.max_input_bytes.is_some() {
+                let bytes_by_holder =
+                    task.sources.iter().map(|it| (it.holder, ByteCount::mib(100))).collect();
+                let error = TaskError::InputTooLarge { bytes_by_holder, received: ByteCount(0) };
+                scheduler.attempt_failed(worker, task.attempt, error, end);
+                continue;
+            }
+            reduced += usize::from(!task.sources.is_empty());
+            let stats = TaskStats { run_bytes: ByteCount::mib(9), ..TaskStats::default() };
+            scheduler.attempt_succeeded(worker, succeed(worker, task, stats), end);
+        }
+    }
+    panic!("the last range was not split");
 }

@@ -25,6 +25,26 @@ pub(super) struct ColumnParser {
     zone: Option<Tz>,
     /// One for each leaf of a nested column, in their order.
     leaves: Vec<Self>,
+    null_bytes: usize,
+    element_bytes: usize,
+}
+
+/// What a NULL of this type takes.
+fn null_bytes(data_type: &DataType) -> usize {
+    match data_type {
+        DataType::Struct(fields) => fields.iter().map(|field| null_bytes(field.data_type())).sum(),
+        _ => data_type.primitive_width().unwrap_or(size_of::<i32>()),
+    }
+}
+
+/// What a NULL takes in the widest of the lists and maps within this type.
+fn element_bytes(data_type: &DataType) -> usize {
+    let is_struct = matches!(data_type, DataType::Struct(_));
+    let of_child = |child: &FieldRef| match child.data_type() {
+        element @ DataType::Struct(_) if !is_struct => null_bytes(element).max(element_bytes(element)),
+        other => element_bytes(other),
+    };
+    tidewater_nested::children(data_type).iter().map(of_child).max().unwrap_or(0)
 }
 
 impl ColumnParser {
@@ -52,6 +72,8 @@ impl ColumnParser {
             field: field.clone(),
             is_stated,
             is_key: false,
+            null_bytes: null_bytes(field.data_type()),
+            element_bytes: element_bytes(field.data_type()),
             is_lenient: options.lenient_columns.contains(field.name()),
             notation: notation.map_or(Notation::Standard, |position| notations[position].1),
             assumptions: options
@@ -64,6 +86,13 @@ impl ColumnParser {
             leaves: leaves.map(leaf).collect::<Result<_>>()?,
             zone: options.values.time_zone.as_ref().filter(|_| is_instant).map(parse).transpose()?,
         })
+    }
+
+    /// About what a field takes once it is parsed. A struct has all its fields, however few of them the text names.
+    pub fn parsed_bytes(&self, field: &[u8]) -> usize {
+        let objects =
+            if self.element_bytes > 0 { field.iter().filter(|&&byte| byte == b'{').count() } else { 0 };
+        field.len() + self.null_bytes.max(size_of::<i64>()) + objects * self.element_bytes
     }
 
     /// The error is the first row whose field does not parse.

@@ -157,7 +157,7 @@ impl SliceReader for TextSlice {
                     .field(self.positions[column])
                     .filter(|it| !(it.is_empty() && self.is_empty_null[column]));
                 text.append_option(field);
-                bytes += field.map_or(0, <[u8]>::len) + size_of::<i64>();
+                bytes += self.parsers[column].parsed_bytes(field.unwrap_or_default());
                 if let Some(default) = &self.defaults[column] {
                     is_missing[column].push(!self.rows.has_column(self.positions[column]));
                     bytes += default.as_ref().map_or(0, String::len);

@@ -111,6 +111,7 @@ impl RawClient {
         let query = tidewater_sql::plan(sql, &source.schema).unwrap().plan;
         let (destination, open) = (OutputDestination::new(None, 2), std::sync::Arc::new(PathOpener));
         let request = tidewater_planner::PlanRequest {
+            free_disk: None,
             sql,
             query: &query,
             tables: &[source],

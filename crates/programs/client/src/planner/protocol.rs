@@ -142,6 +142,7 @@ pub struct BoundStatement {
 pub struct JobRequest {
     pub workers: Vec<Member>,
     pub io_limits: IoLimits,
+    pub free_disk: Option<ByteCount>,
     pub is_encrypted: bool,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,

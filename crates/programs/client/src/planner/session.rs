@@ -381,6 +381,7 @@ impl PlannerSession {
             open: self.opener(),
             workers: &request.workers,
             io_limits: request.io_limits,
+            free_disk: request.free_disk,
             is_encrypted: request.is_encrypted,
             destination: request.destination.clone(),
             overrides: request.overrides,

@@ -88,6 +88,7 @@ pub fn request(original: &JobRequest, memory: ByteCount) -> JobRequest {
     JobRequest {
         workers: vec![worker],
         io_limits: Default::default(),
+        free_disk: None,
         is_encrypted: false,
         destination: original.destination.clone(),
         overrides: PlanOverrides { split_size: Some(MAX_FILE_SIZE), ..PlanOverrides::default() },

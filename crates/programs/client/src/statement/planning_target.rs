@@ -1,7 +1,7 @@
 //! What the planner is told of the cluster.
 
 use tidewater_control::protocol::{CatalogVersion, WorkerLiveness};
-use tidewater_types::{Failure, FailureKind, IoLimits, Member};
+use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, Member};
 
 use crate::{Client, Result};
 
@@ -10,6 +10,8 @@ use crate::{Client, Result};
 pub struct PlanningTarget {
     pub workers: Vec<Member>,
     pub io_limits: IoLimits,
+    /// That of the median worker, among those that have measured theirs.
+    pub free_disk: Option<ByteCount>,
     pub is_encrypted: bool,
     pub knows_digests: bool,
     /// The catalog's version when the workers were listed.
@@ -27,12 +29,16 @@ impl PlanningTarget {
         let mut usable = if fast.is_empty() { slow } else { fast };
         usable.sort_by_key(|worker| worker.member.id != cluster.leader);
         let io_limits = IoLimits::median(&usable.iter().map(|worker| worker.io_limits).collect::<Vec<_>>());
+        let mut disks =
+            Vec::from_iter(usable.iter().map(|worker| worker.free_disk).filter(|free| free.0 > 0));
+        disks.sort_unstable();
+        let free_disk = disks.get(disks.len() / 2).copied();
         let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
         if workers.is_empty() {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let is_encrypted = client.leader.dialer.credentials().is_some_and(|it| it.encrypts());
         let knows_digests = cluster.cluster_version >= tidewater_types::format::FormatVersion(13);
-        Ok(Self { workers, io_limits, is_encrypted, knows_digests, as_of: cluster.as_of })
+        Ok(Self { workers, io_limits, free_disk, is_encrypted, knows_digests, as_of: cluster.as_of })
     }
 }

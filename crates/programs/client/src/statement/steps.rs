@@ -220,10 +220,11 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget { workers, io_limits, is_encrypted, knows_digests, .. } = target;
+        let PlanningTarget { workers, io_limits, free_disk, is_encrypted, knows_digests, .. } = target;
         Ok(JobRequest {
             workers,
             io_limits,
+            free_disk,
             is_encrypted,
             destination: self.destination(options),
             overrides: options.overrides,

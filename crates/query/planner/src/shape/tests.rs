@@ -35,6 +35,7 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits
         memory,
         run_memory: plan.runs,
         io_limits,
+        free_disk: None,
         shares_one_host: false,
     };
     let bytes = ByteCount((rows * 28.0) as u64);
