@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,8 +12,8 @@ from fixtures.computing import SMALL, table
 from fixtures.networking import Store, ask, forgotten_connections, gateway
 from fixtures.racing import run
 from fixtures.services import SLOW, random_keys, s3, said, slow_input, small_disks
-from harness import case, expect, local_cluster, main, ok, open_bug, sh, tidewater, wait
-from steps import background, eventually, holders, last_line, machines, numbers, replicas, rollup, rows, scans, small_table, start
+from harness import case, expect, local_cluster, main, ok, open_bug, racy_bug, sh, tidewater, wait
+from steps import background, eventually, holders, last_line, machines, numbers, replicas, rollup, rows, scans, show, small_table, start
 
 
 @case
@@ -465,6 +466,62 @@ def a_long_row_may_be_sorted_beside_a_large_broadcast(folder):
         ok(sort(100))
         done = sort(150_000)
         expect(done.returncode == 0, f"expected the same rows as with 100 values, but got exit code {done.returncode}: {last_line(done)}")
+
+
+@open_bug
+def a_hot_partition_that_the_sample_misses_is_divided(folder):
+    """No task gets all the rows of a window's hot partition, although its rows are at the ends of their row groups.
+
+    Bug: 891
+    Class: PROMISE
+    Promise: B12
+    Takes: plain use. The answer is right and the task spills, but the job waits for it.
+    Cause: all producers must agree on the bounds of the segments, so the planner takes them from its sample (journal/hot-rows.md).
+    Fix: give the split of an oversize window task a step that samples it.
+    """
+    duckdb.sql(f"""COPY (SELECT hash(i) AS x, if(i % 5 > 0, 0, i) AS seen, if(i % 1024000 > 204800, 0, i) AS missed FROM range(4096000) t(i))
+                   TO '{folder}/t.parquet' (ROW_GROUP_SIZE 1024000)""")
+    with local_cluster(folder, workers=8) as cluster:
+
+        def busiest_share(key):
+            sql = f"SELECT max(n) FROM (SELECT lag(x) OVER (PARTITION BY {key} ORDER BY x) AS n FROM t)"
+            ok(tidewater("run", sql, "--table", f"t={folder}/t.parquet", "--report", folder / "report.json", *cluster, timeout=300))
+            report = json.loads((folder / "report.json").read_text())
+            return max(worker["received_bytes"] for worker in report["workers"]) / report["stages"][0]["run_bytes"]
+
+        seen, missed = busiest_share("seen"), busiest_share("missed")
+        expect(missed < 0.5, f"expected no worker to get half of the rows, as when the sample has the key ({seen:.0%}), but one got {missed:.0%}")
+
+
+@racy_bug
+def a_rollup_ends_while_workers_keep_restarting_without_their_runs(folder):
+    """A job ends within its time limit although one worker after another restarts and loses its runs.
+
+    Bug: 889
+    Class: HANG
+    Promise: 4.1
+    Takes: a restart without runs about twelve times in the time that the job usually needs.
+    Cause: each loss maps whole splits again, however few ranges still need them (journal/ending-under-steady-losses.md).
+    Fix: recompute only the unfinished ranges, or copy the map's runs while losses follow each other.
+    """
+    table = scans(folder, 20_000_000)
+    with machines(folder, 8) as cluster:
+        start(cluster)
+        cluster.ready()
+        began = time.monotonic()
+        ok(cluster.call("run", rollup(), *table, "--save", "clean", timeout=600))
+        clean = time.monotonic() - began
+        victims, restarts = sorted(set(range(8)) - {cluster.leader()}), 0
+        job = ok(cluster.call("run", rollup(), *table, "--save", "bad", "--time-limit", f"{10 * clean:.0f}s", "--detach")).stdout.strip()
+        while show(cluster, job)["state"] in ("unknown", "queued", "running"):
+            time.sleep(clean / 12)
+            cluster.kill(victim := victims[restarts % len(victims)])
+            shutil.rmtree(folder / f"n{victim}/runs", ignore_errors=True)
+            start(cluster, victim)
+            restarts += 1
+            assert restarts < 1000, "the job outlived its time limit"
+        report = show(cluster, job)
+        expect(report["state"] == "succeeded", f"expected a job of {clean:.0f} s to succeed, but after {restarts} restarts: {report.get('error')}")
 
 
 if __name__ == "__main__":

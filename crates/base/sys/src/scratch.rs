@@ -54,6 +54,8 @@ pub struct ScratchFile {
 impl ScratchFile {
     /// Reads of this size, at multiples of it, are the cheapest.
     pub const READ_UNIT: usize = BLOCK_DATA_BYTES;
+    /// The memory that an open file takes.
+    pub const BUFFER_BYTES: usize = WRITE_BYTES;
 
     pub fn create_in(folder: &Path) -> io::Result<Self> {
         Ok(Self {

@@ -13,6 +13,8 @@ use crate::memory::{ScanMemory, SpillableReservation};
 /// Copying a gap of this size costs about as much as one more read.
 const MAX_GATHER_GAP: usize = 8 << 10;
 const MAX_GATHER_BYTES: usize = 64 << 10;
+/// The memory that a buffer takes even in a file: what has yet to be written, and the cache.
+const SPILL_BYTES: usize = ScratchFile::BUFFER_BYTES + 2 * ScratchFile::READ_UNIT;
 
 /// A range of a buffer, and its offset in the output of [`SpillableBuffer::gather`].
 pub struct GatherRange {
@@ -21,7 +23,7 @@ pub struct GatherRange {
 }
 
 pub enum SpillableBuffer {
-    Memory { bytes: Vec<u8>, _reservation: (SpillableReservation, MemoryReservation) },
+    Memory { bytes: Vec<u8>, _reservation: (Option<SpillableReservation>, MemoryReservation) },
     Disk(Spill),
 }
 
@@ -30,16 +32,22 @@ pub struct Spill {
     /// Caches the blocks around the last small read, because the next read tends to follow it.
     cache: Vec<u8>,
     cache_offset: usize,
+    _reservation: MemoryReservation,
 }
 
 impl SpillableBuffer {
     /// Creates a buffer for at most `size` bytes.
     pub fn new(size: usize, budget: &ScanMemory) -> Result<Self> {
-        if let Some(reservation) = budget.try_reserve_page(size) {
-            return Ok(Self::Memory { bytes: Vec::with_capacity(size), _reservation: reservation });
+        let in_memory = |_reservation| Self::Memory { bytes: Vec::with_capacity(size), _reservation };
+        if let Some((spillable, page)) = budget.try_reserve_page(size) {
+            return Ok(in_memory((Some(spillable), page)));
+        }
+        let reservation = budget.reserve(size.min(SPILL_BYTES), "a buffer for yet another column")?;
+        if size <= SPILL_BYTES {
+            return Ok(in_memory((None, reservation)));
         }
         let file = ScratchFile::create_in(&budget.spill_dir).map_err(disk_error)?;
-        Ok(Self::Disk(Spill { file, cache: Vec::new(), cache_offset: 0 }))
+        Ok(Self::Disk(Spill { file, cache: Vec::new(), cache_offset: 0, _reservation: reservation }))
     }
 
     pub fn append(&mut self, more: &[u8]) -> Result<()> {

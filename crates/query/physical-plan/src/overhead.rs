@@ -29,8 +29,6 @@ const OPERATOR_BYTES: usize = 256 << 10;
 const ROW_OPERATOR_TEXT_BYTES: usize = 1 << 20;
 /// The most column vectors that a column of a plain row has.
 const VECTORS_PER_COLUMN: usize = 3;
-/// What a task that scans and shuffles a column holds for it outside its budgets, in readers, metadata and layouts.
-const UNBUDGETED_BYTES_PER_COLUMN: usize = 6 << 10;
 /// A block can describe at most 65,536 column vectors.
 const MAX_VECTORS: usize = 60_000;
 
@@ -61,8 +59,6 @@ pub struct QueryOverhead {
     pattern: usize,
     program_text: usize,
     broadcasts: usize,
-    /// Only some tasks need this, so it makes the budgets smaller but is no reason to refuse a query.
-    wide_rows: usize,
     has_expressions: bool,
 }
 
@@ -96,8 +92,6 @@ impl QueryOverhead {
             program_text: footprint.program_text
                 + shape.shuffled_columns.map_or(0, |_| ROW_OPERATOR_TEXT_BYTES),
             broadcasts: 0,
-            wide_rows: (shape.shuffled_columns.unwrap_or(0) * UNBUDGETED_BYTES_PER_COLUMN)
-                .saturating_sub(FREE_BYTES),
             has_expressions: !expressions.is_empty()
                 || aggregations.iter().any(|query| query.has_computed_expressions()),
         }
@@ -123,7 +117,7 @@ impl QueryOverhead {
     /// The budget that remains of a `task`'s memory after the job's code and this overhead are subtracted.
     pub fn task_budget(self, task: ByteCount, reads_s3: bool) -> TaskBudget {
         let Self { has_expressions, .. } = self;
-        let overhead = ByteCount(self.bytes() + (self.wide_rows as u64).min(task.0 / 6));
+        let overhead = ByteCount(self.bytes());
         TaskBudget::new(
             task,
             QueryRequirements { has_expressions, program_text: self.program_text(), reads_s3, overhead },

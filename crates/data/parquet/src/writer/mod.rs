@@ -40,6 +40,8 @@ use crate::types::{cast_to_schema, encoded_type, kept_mark, max_value_len};
 pub const WRITER_BYTES_PER_COLUMN: usize = 3 << 10;
 /// What the footer holds for each column chunk, not counting the column's name.
 const CHUNK_METADATA_BYTES: usize = 750;
+/// A value of four bytes has about four bits of levels.
+const VALUE_BYTES_PER_LEVEL_BYTE: usize = 8;
 const MAX_ROW_GROUP_ROWS: usize = 1 << 20;
 
 /// Writes one Parquet file. A row group is held in memory until it ends, so `memory` sets its size.
@@ -52,6 +54,9 @@ pub struct ResultWriter<W: Write + Send> {
     row_group: RowGroup,
     /// The rows of the current row group.
     rows: usize,
+    /// An estimate of the levels of its nested columns. The library does not count those of open pages, and a leaf that is
+    /// mostly NULL has little else.
+    level_bytes: usize,
     /// What each row group adds to the footer in memory.
     metadata_bytes: usize,
 }
@@ -97,7 +102,9 @@ impl<W: Write + Send> ResultWriter<W> {
         let fields = stored.fields().iter();
         let idle_bytes: usize =
             fields.clone().map(|field| idle_bytes(field.data_type(), may_pack(&stored))).sum();
-        let metadata_bytes = fields.map(|field| CHUNK_METADATA_BYTES + field.name().len()).sum();
+        let metadata_bytes = fields
+            .map(|field| leaves(field.data_type()).len() * (CHUNK_METADATA_BYTES + field.name().len()))
+            .sum();
         let budget = WriterBudget::new(memory);
         let row_group = if idle_bytes <= budget.idle_encoders {
             RowGroup::Encoded(Vec::new())
@@ -106,7 +113,7 @@ impl<W: Write + Send> ResultWriter<W> {
         };
         let encoders = Encoders::new(stored.clone(), root, budget.pages);
         let json_leaves = json_leaves(&schema);
-        Ok(Self { file, stored, json_leaves, encoders, budget, row_group, rows: 0, metadata_bytes })
+        Ok(Self { file, stored, json_leaves, encoders, budget, row_group, rows: 0, level_bytes: 0, metadata_bytes })
     }
 
     /// Writes a batch that has the schema's types, or the physical types that a scan returns for them.
@@ -137,7 +144,7 @@ impl<W: Write + Send> ResultWriter<W> {
         let step = rows.div_ceil(pieces);
         for start in (0..rows).step_by(step) {
             self.add(&batch.slice(start, step.min(rows - start)))?;
-            if self.row_group.bytes() > self.budget.row_group || self.rows >= MAX_ROW_GROUP_ROWS {
+            if self.row_group_bytes() > self.budget.row_group || self.rows >= MAX_ROW_GROUP_ROWS {
                 self.end_row_group()?;
             }
         }
@@ -151,6 +158,8 @@ impl<W: Write + Send> ResultWriter<W> {
                 if writers.is_empty() {
                     *writers = self.encoders.for_all_columns(batch.columns())?;
                 }
+                let nested = batch.columns().iter().filter(|column| column.data_type().is_nested());
+                self.level_bytes += nested.map(value_bytes).sum::<usize>() / VALUE_BYTES_PER_LEVEL_BYTE;
                 let mut columns = writers.iter_mut().zip(self.stored.fields()).zip(batch.columns());
                 columns.try_for_each(|((writer, field), array)| writer.write(field, array))
             }
@@ -165,6 +174,7 @@ impl<W: Write + Send> ResultWriter<W> {
         if std::mem::take(&mut self.rows) == 0 {
             return Ok(());
         }
+        self.level_bytes = 0;
         let mut row_group = self.file.next_row_group()?;
         match &mut self.row_group {
             RowGroup::Encoded(writers) => {
@@ -186,7 +196,7 @@ impl<W: Write + Send> ResultWriter<W> {
 
     /// The memory that the current row group holds.
     pub fn row_group_bytes(&self) -> usize {
-        if self.rows == 0 { 0 } else { self.row_group.bytes() }
+        if self.rows == 0 { 0 } else { self.row_group.bytes() + self.level_bytes }
     }
 
     /// Ends the current row group early.
