@@ -79,3 +79,6 @@ Runs that are partly in memory are lost, which on a large worker is most of them
 
 - Starting tasks while a run is missing gained nothing before, because they waited for its sizes. They now estimate those and read the rest, and under steady losses it still gains nothing.
 - The risk of a loss grew without limit, so after about 40 losses the map's runs were copied too, which crowded out the copies that matter. It is now capped.
+- Copying a stage at any price, once losses had cost it all its tasks a second time, showed no gain and was dropped. On 8 workers of a busy machine, with up to twelve restarts in a clean
+  run's time, jobs took 2.9, 3.1 and 6.1 times that with it, and 1.2, 3.7 and 4.1 without. With up to seven they took 1.3, 1.8 and 2.3, against 1.1, 1.5 and 2.7. This is bug 889, which is open:
+  `a_rollup_ends_while_workers_keep_restarting_without_their_runs` in `tools/reproductions/limits.py` sometimes shows it.
