@@ -6,8 +6,11 @@ Bug 847, found by an independent model tester of the known issues.
 
 **Cause.** The task used up its retries.
 
-**Fix.** While any member is away, an unreadable file counts as [an outage](outage-counted-by-attempts.md) of up to three minutes. With all members up it fails as soon as before.
+**Fix.** While a holder of the file has been away for under 90 s, failing to read it counts as [an outage](outage-counted-by-attempts.md). Otherwise it fails as soon as before.
 
 **Test.** `a_job_waits_for_holders_that_are_only_restarting` in `tools/reproductions/limits.py`.
 
-**Cost.** A query of a file that is really lost fails after three minutes, if a member is down.
+**Cost.** A query of a file that has just been lost for good fails up to 90 s later. A job waits for each holder only at its first loss.
+
+**What failed.** The first fix waited three minutes from each task's first failure, while any member was away. The simulator showed that every later job on a lost file then waited
+as long again.

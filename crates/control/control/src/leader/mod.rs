@@ -393,7 +393,14 @@ impl Leader {
             WorkerEvent::Ended { job, attempt, result } => {
                 let Some(session) = self.sessions.get_mut(worker) else { return };
                 if !session.stopping.remove(&(job, attempt)) && session.attempts.remove(&(job, attempt)) {
-                    self.jobs.attempt_ended(cx, worker, job, attempt, result.map(Arc::unwrap_or_clone));
+                    self.jobs.attempt_ended(
+                        cx,
+                        &self.sessions,
+                        worker,
+                        job,
+                        attempt,
+                        result.map(Arc::unwrap_or_clone),
+                    );
                 }
                 self.jobs.offer(worker);
             }

@@ -17,9 +17,8 @@ const LONG_WAIT_FOR_INPUT: Duration = Duration::from_secs(10);
 
 const FAILURES_PER_LONG_WAIT: usize = 4;
 
-/// How long a task waits for an object store, and for a member that may hold its file, however many attempts that takes.
-const MAX_OBJECT_STORE_OUTAGE: Duration = Duration::from_secs(300);
-const MAX_HOLDER_OUTAGE: Duration = Duration::from_secs(180);
+/// How long a task waits for an object store or for the holders of a file, however many attempts that takes.
+const MAX_OUTAGE: Duration = Duration::from_secs(300);
 
 /// An attempt finds only one lost run. Once a task has found them on this many live workers, the loss is probably
 /// widespread, and recomputing all of its inputs at once is faster than finding the rest one by one.
@@ -105,16 +104,14 @@ impl FaultTracker {
     ) -> Result<(), Failure> {
         let &FailedAttempt { task, worker, started } = failed;
         execution.workers[worker].back_off(now);
-        let is_member_away =
-            || execution.workers.iter().any(|it| !it.id.is_elastic() && !it.state().serves_runs());
-        let max_outage = match error {
-            TaskError::ObjectStoreOutage(_) => Some(MAX_OBJECT_STORE_OUTAGE),
-            _ => is_member_away().then_some(MAX_HOLDER_OUTAGE),
+        let is_outage = match error {
+            TaskError::FileUnreadable { file, .. } => self.awaited_files.contains(file),
+            _ => true,
         };
         let error = &error.to_string();
-        if let Some(max_outage) = max_outage {
+        if is_outage {
             let outage = self.retries.record_outage(task, now);
-            if outage < max_outage {
+            if outage < MAX_OUTAGE {
                 return self.retry(execution, task, worker, FailureCause::InputUnavailable, error, now);
             }
             let task = self.job.describe(&execution.graph, task);

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, Failure, FailureKind, TaskError, TaskKey, WorkerId};
+use tidewater_types::{AttemptId, Failure, FailureKind, FileId, TaskError, TaskKey, WorkerId};
 
 use crate::backoff::backoff;
 use crate::crashes::{CrashRecord, CrashTracker};
@@ -38,6 +38,8 @@ pub struct FaultTracker {
     job: Arc<JobInfo>,
     retries: RetryTracker,
     pub exclusions: ExclusionTracker,
+    /// The input files that have a holder which is expected back.
+    pub awaited_files: BTreeSet<FileId>,
     crashes: CrashTracker,
     run_checks: RunChecks,
     /// For each task, the live workers that could not serve it a run.
@@ -52,6 +54,7 @@ impl FaultTracker {
             exclusions: ExclusionTracker::new(job.created),
             job,
             retries: RetryTracker::default(),
+            awaited_files: BTreeSet::new(),
             crashes: CrashTracker::default(),
             run_checks: RunChecks::default(),
             holders_of_lost_inputs: BTreeMap::new(),

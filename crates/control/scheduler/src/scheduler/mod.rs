@@ -185,6 +185,14 @@ impl JobScheduler {
         self.space.offer(space);
     }
 
+    /// Says whether a holder of an input file is expected back. Meanwhile, failures to read the file use up no retries.
+    pub fn set_file_awaited(&mut self, file: FileId, is_awaited: bool) {
+        match is_awaited {
+            true => self.faults.awaited_files.insert(file),
+            false => self.faults.awaited_files.remove(&file),
+        };
+    }
+
     /// Records that repair has changed the holders of a file. A file that is not in the input is ignored.
     pub fn file_moved(&mut self, file: FileId, holders: &[WorkerId], now: Duration) {
         if !holders.is_empty() {

@@ -124,6 +124,9 @@ pub struct SimCluster {
     pub waits_for_input: bool,
     /// Whether workers offer their running attempts to a new leader.
     pub offers_attempts: bool,
+    pub has_late_reports: bool,
+    /// The merges that were told to end without some sources. No worker offers those.
+    skipping: BTreeSet<AttemptId>,
     plan: Arc<JobPlan>,
     splits: JobSplits,
     stages: Vec<StageNode>,
@@ -187,6 +190,8 @@ impl SimCluster {
             full_disk_errors: 0,
             waits_for_input: true,
             offers_attempts: false,
+            has_late_reports: true,
+            skipping: BTreeSet::new(),
             runs_read_at_the_end: 0,
             stages: StageNode::all(&plan, &JobSplits::new(&plan.inputs)).unwrap_or_default(),
             splits: JobSplits::new(&plan.inputs),
@@ -379,6 +384,7 @@ impl SimCluster {
             Redirect::DropTarget(target) => task.replica_targets.retain(|&other| other != target),
             Redirect::Skip(holders) => {
                 self.skips += 1;
+                self.skipping.insert(attempt);
                 let kept = task.sources.iter().filter(|source| !holders.contains(&source.holder));
                 task.sources = SourceList::new(kept.cloned().collect(), 0);
             }
@@ -417,12 +423,15 @@ impl SimCluster {
                 Machine { is_draining: true, .. } => self.scheduler.worker_draining(machine.member.id, now),
                 _ => {}
             }
-            let running =
-                machine.tasks.iter().take(machine.member.cores as usize).filter(|_| self.offers_attempts);
+            let running = machine
+                .tasks
+                .iter()
+                .take(machine.member.cores as usize)
+                .filter(|it| self.offers_attempts && !self.skipping.contains(&it.attempt));
             running
                 .filter_map(OngoingAttempt::of)
                 .for_each(|it| self.scheduler.resume(machine.member.id, it, now));
-            let is_late = self.term > 2 && self.random.random_bool(0.2);
+            let is_late = self.has_late_reports && self.term > 2 && self.random.random_bool(0.2);
             work.extend(machine.runs.values().map(|(output, _)| (worker, is_late, output.clone())));
         }
         self.holders.iter().for_each(|(&file, holders)| self.scheduler.file_moved(file, holders, now));

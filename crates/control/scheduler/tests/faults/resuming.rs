@@ -8,7 +8,7 @@ use crate::{external_table, seeds};
 fn tasks_that_outlast_several_leaders_run_once() {
     let members = Vec::from_iter((0..4).map(|id| member(id, id, 1)));
     let mut cluster = SimCluster::new(1, &members, plan(external_table(&members, 4), vec![exchange(4, &[])]));
-    (cluster.offers_attempts, cluster.task_length) = (true, 20);
+    (cluster.offers_attempts, cluster.has_late_reports, cluster.task_length) = (true, false, 20);
     (1..100).for_each(|second| cluster.plan_fault(1_000 * second, Fault::NewLeader));
     cluster.run_until(3_500);
     assert_eq!(

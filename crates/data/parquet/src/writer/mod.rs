@@ -113,7 +113,17 @@ impl<W: Write + Send> ResultWriter<W> {
         };
         let encoders = Encoders::new(stored.clone(), root, budget.pages);
         let json_leaves = json_leaves(&schema);
-        Ok(Self { file, stored, json_leaves, encoders, budget, row_group, rows: 0, level_bytes: 0, metadata_bytes })
+        Ok(Self {
+            file,
+            stored,
+            json_leaves,
+            encoders,
+            budget,
+            row_group,
+            rows: 0,
+            level_bytes: 0,
+            metadata_bytes,
+        })
     }
 
     /// Writes a batch that has the schema's types, or the physical types that a scan returns for them.

@@ -1,14 +1,39 @@
 //! Passes what workers report about attempts and their runs to each job's scheduler.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidewater_types::{AttemptId, FileId, JobId, OngoingAttempt, TaskError, TaskOutput, WorkerId};
 
+use super::running::RunningJob;
 use super::{JobManager, crowding};
 use crate::context::ControlContext;
-use crate::leader::sessions::Sessions;
+use crate::leader::sessions::{Session, Sessions};
 use crate::message::WorkerCommand;
 use crate::protocol::CatalogVersion;
+
+/// A job that cannot read a file waits for its holders until they have been away for this long.
+const MAX_HOLDER_ABSENCE: Duration = Duration::from_secs(90);
+
+/// Whether a holder of this input file has only just gone away. Each leader times an absence anew, so the job's logged record
+/// of the loss limits the wait too.
+fn is_holder_expected(
+    cx: &ControlContext,
+    sessions: &Sessions,
+    id: JobId,
+    job: &RunningJob,
+    file: FileId,
+) -> bool {
+    let is_expected = |holder: WorkerId| {
+        let lost_at_s = job.inherited.lost_at_s.get(&holder.to_string()).copied().unwrap_or(0.0);
+        !sessions.get(holder).is_some_and(Session::is_ready)
+            && sessions.liveness.down_since(holder).is_none_or(|since| cx.uptime < since + MAX_HOLDER_ABSENCE)
+            && cx.age(id).as_secs_f64() < lost_at_s + MAX_HOLDER_ABSENCE.as_secs_f64()
+    };
+    let versions = cx.open_job(id).into_iter().flat_map(|open| open.job.reads.iter().flatten());
+    let mut files = versions.flat_map(|&version| cx.catalog.tables.files_of(version));
+    files.find(|it| it.id == file).is_some_and(|it| it.holders().any(is_expected))
+}
 
 impl JobManager {
     /// Takes over an attempt that an earlier leader started, or has it cancelled.
@@ -37,6 +62,7 @@ impl JobManager {
     pub fn attempt_ended(
         &mut self,
         cx: &ControlContext,
+        sessions: &Sessions,
         worker: WorkerId,
         id: JobId,
         attempt: AttemptId,
@@ -45,6 +71,9 @@ impl JobManager {
         let Some(job) = self.running.get_mut(&id) else { return };
         tracing::trace!(job = %id, %attempt, %worker, has_succeeded = result.is_ok(), "attempt ended");
         job.attempts = job.attempts.saturating_sub(1);
+        if let Err(TaskError::FileUnreadable { file, .. }) = result {
+            job.schedule.set_file_awaited(file, is_holder_expected(cx, sessions, id, job, file));
+        }
         match result {
             Ok(output) => {
                 job.share.attempt_succeeded();
