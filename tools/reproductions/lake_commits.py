@@ -12,7 +12,7 @@ import pyarrow as pa
 from fixtures import services
 from fixtures.changing import SLOW, Catalog, beside, database, expect_serial, lossy_s3, said
 from fixtures.services import answer, part, rest_catalog, rows, slow_input, tmpfs
-from harness import case, expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, sh, tidewater, wait
 
 
 @case
@@ -325,16 +325,11 @@ def a_disk_that_fills_before_a_delta_commit_is_not_an_unknown_outcome(folder):
             expect(done.returncode in (1, 3), f"nothing was committed, so expected exit 1 or 3, got {services.said(done)}")
 
 
-@open_bug
+@case
 def a_lake_change_is_not_starved_by_quicker_ones(folder):
     """A slow UPDATE of a Delta table commits although another client of the same cluster keeps making quick ones.
 
     Bug: 731
-    Class: PROMISE
-    Promise: 4.1. 7.8 lets it fail after 200 restarts.
-    Takes: plain use: two clients. A cluster table, which is the control, takes turns.
-    Cause: confirmed. For a lake table, `wait_for_rivals` (crates/programs/client/src/statement/changes.rs) only pauses at random.
-    Fix: take the leader's turn for a lake table too, under the table's UUID, after a first conflict.
     """
     slow = f"UPDATE c SET n = n + ({services.SLOW.replace('700', '300')}) WHERE id = 1"
     with local_cluster(folder) as cluster:

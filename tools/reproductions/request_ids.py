@@ -6,7 +6,7 @@ import subprocess
 
 from fixtures.changing import database, parquet, said
 from fixtures.racing import running_jobs, started
-from harness import case, expect, main, released, wait
+from harness import case, expect, main, released, sh, tidewater, wait
 
 ZERO = "(SELECT count(*) FROM range(9000000) AS r(i) WHERE md5(CAST(i AS STRING)) = '')"
 
@@ -82,6 +82,124 @@ def an_export_of_a_view_can_be_retried_after_the_upgrade(folder):
         subprocess.run([released("0.3.0"), "run", *request, *db.flags], check=True)
         codes = [db.attempt(*request).returncode for _ in range(2)]
         expect((codes, db.rows("SELECT n FROM 'out'")) == ([0, 0], ["1"]), f"the retries exited with {codes}")
+
+
+@case
+def attempts_that_start_in_one_millisecond_are_told_apart(folder):
+    """Of two attempts that start together, one does not exit with 1 and the other then commit.
+
+    Bug: 995
+    """
+    with database(folder) as plain:
+        db = plain.having(t=f"{folder}/t#format=delta")
+        db.run("CREATE TABLE t AS SELECT 0 AS n")
+        for n in range(25):
+            request, before = (f"UPDATE t SET n = n + 1 WHERE n >= {ZERO}", "--request-id", f"r{n}"), db.rows("SELECT n FROM t")
+            gate = folder / f"gate{n}"
+            os.mkfifo(gate)
+            together = ["sh", "-c", f'read _ < {gate}; exec "$@"', "-"]
+            with started(db.flags, *request, prefix=together) as one, started(db.flags, *request, prefix=together) as other:
+                with open(gate, "w"):
+                    db.run("SELECT n FROM t")
+                wait(lambda: len(running_jobs(plain.flags)) == 2, "both first jobs")
+                for client in one, other:
+                    os.killpg(client.pid, signal.SIGSTOP)
+                wait(lambda: not running_jobs(plain.flags), "their end")
+                one.send_signal(signal.SIGINT)
+                for client in one, other:
+                    os.killpg(client.pid, signal.SIGCONT)
+                    client.communicate()
+            after = db.rows("SELECT n FROM t")
+            expect(one.returncode != 1 or after == before, f"in round {n}, one attempt exited with 1, and then n went from {before} to {after}")
+
+
+@case
+def a_create_that_lost_its_race_keeps_its_outcome(folder):
+    """After `CREATE TABLE IF NOT EXISTS` has exited with 0, `job wait` and every retry of its request id do so too.
+
+    Bug: 996
+    """
+    with database(folder) as db:
+        request = f"CREATE TABLE IF NOT EXISTS t AS SELECT {ZERO} AS n", "--request-id", "night"
+        with started(db.flags, *request) as first:
+            wait(lambda: running_jobs(db.flags), "its job")
+            db.run("CREATE TABLE t AS SELECT 7 AS n")
+            first.communicate()
+        codes = [first.returncode, tidewater("job", "wait", "--request-id", "night", *db.flags).returncode, db.attempt(*request).returncode]
+        db.run("; ".join(["UPDATE t SET n = n"] * 140))
+        codes.append(db.attempt(*request).returncode)
+        expect(len(set(codes)) == 1, f"the command, `job wait`, a retry and a retry after 280 jobs exited with {codes}")
+
+
+@case
+def a_running_update_is_found_by_its_request_id(folder):
+    """`job wait --request-id` and `job cancel --request-id` do not say of a cluster table's running UPDATE that it was never accepted.
+
+    Bug: 999
+    """
+    with database(folder) as db:
+        db.run("CREATE TABLE t AS SELECT 0 AS n")
+        with started(db.flags, f"UPDATE t SET n = n + 1 WHERE n >= {ZERO}", "--request-id", "night") as client:
+            wait(lambda: running_jobs(db.flags), "its first job")
+            done = tidewater("job", "wait", "--request-id", "night", *db.flags)
+            client.communicate()
+        assert client.returncode == 0 == tidewater("job", "wait", "--request-id", "night", *db.flags).returncode
+        expect(done.returncode == 0, f"the UPDATE ran and committed, and `job wait` gave {said(done)}")
+
+
+@case
+def a_lake_change_from_a_copy_of_its_table_can_be_retried(folder):
+    """The retry of a Delta change succeeds if its unchanged source is a copy of the table, or the table's `#version` of that time.
+
+    Bug: 1061
+    """
+    with database(folder) as db:
+        db = db.having(t=f"{folder}/t#format=delta")
+        db.run("CREATE TABLE t AS SELECT 0 AS n")
+        sh(f"cp -a {folder}/t {folder}/copy")
+        codes = {}
+        for source in "copy", "t#version=1", "t#version=0":  # The last one is the control.
+            request = f"INSERT INTO t SELECT n + 1 FROM '{source}'", "--request-id", source
+            db.run(*request)
+            codes[source] = db.attempt(*request).returncode
+        expect(set(codes.values()) == {0}, f"the exit codes of immediate retries, by their source: {codes}")
+
+
+@case
+def a_running_change_is_cancelled_by_its_request_id(folder):
+    """After `job cancel --request-id`, a change that is in its first job does not commit, even if its client was paused.
+
+    Bug: 999
+    """
+    with database(folder) as plain:
+        db = plain.having(lake=f"{folder}/lake#format=delta")
+        for name in "lake", "own":
+            db.run(f"CREATE TABLE {name} AS SELECT 0 AS n")
+            with started(db.flags, f"UPDATE {name} SET n = n + 1 WHERE n >= {ZERO}", "--request-id", name) as client:
+                wait(lambda: running_jobs(plain.flags), "its first job")
+                os.killpg(client.pid, signal.SIGSTOP)
+                wait(lambda: not running_jobs(plain.flags), "its end")
+                done = tidewater("job", "cancel", "--request-id", name, *plain.flags)
+                os.killpg(client.pid, signal.SIGCONT)
+                client.communicate()
+            found = done.returncode, client.returncode, db.rows(f"SELECT n FROM {name}")
+            expect(found == (0, 1, ["0"]), f"{name}: the exit codes of `job cancel` and of the change, and n: {found}")
+
+
+@case
+def job_wait_knows_a_lake_change_whose_record_is_gone(folder):
+    """`job wait --request-id` exits with 0 for a committed Delta change, after other statements have pushed out its record.
+
+    Bug: 1060
+    """
+    with database(folder) as plain:
+        db = plain.having(lake=f"{folder}/lake#format=delta")
+        db.run("CREATE TABLE lake AS SELECT 0 AS n; CREATE TABLE own AS SELECT 0 AS n")
+        db.run("UPDATE lake SET n = n + 1", "--request-id", "night")
+        while '"night"' in tidewater("job", "list", "--all", "--json", *plain.flags).stdout:
+            db.run("; ".join([f"INSERT OVERWRITE own SELECT length('{'x' * 500}')"] * 50))
+        done = tidewater("job", "wait", "--request-id", "night", *plain.flags)
+        expect(done.returncode == 0, said(done))
 
 
 if __name__ == "__main__":

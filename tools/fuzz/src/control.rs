@@ -210,6 +210,7 @@ fn name_changes() -> impl Iterator<Item = ClientRequest> {
     let reads = [
         ClientRequest::KeepSchema("s".into()),
         ClientRequest::Resolve(lookup),
+        ClientRequest::RequestState(JobId(1)),
         ClientRequest::Definitions(None),
     ];
     (10..).zip(changes).map(request).chain(reads)
@@ -241,6 +242,8 @@ fn submission(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> 
             mode: tidewater_types::SaveMode::Replace,
             removed_files: Default::default(),
             expected_rows: None,
+            accepts_existing: false,
+            is_direct: false,
         },
         work_factor: 1,
         time_limit_s: None,

@@ -32,6 +32,8 @@ pub enum Cause {
     FileTouched,
     /// No holder of this file returned valid data.
     FileUnreadable(FileId),
+    /// The request id is among those that have saved a table, and whose outcomes are no longer kept.
+    SavedLongAgo,
 }
 
 impl Cause {

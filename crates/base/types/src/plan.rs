@@ -76,6 +76,12 @@ pub struct OutputDestination {
     /// The fewest and the most rows that a change may write, by the counts of its earlier jobs. The leader commits no other result.
     #[serde(with = "crate::format::OptionalSince::<13>")]
     pub expected_rows: Option<(u64, u64)>,
+    /// Whether a [`SaveMode::Create`] whose name is taken when it commits succeeds, and saves nothing.
+    #[serde(with = "crate::format::OptionalSince::<13>")]
+    pub accepts_existing: bool,
+    /// Whether the result only lists the files of a direct output.
+    #[serde(with = "crate::format::OptionalSince::<13>")]
+    pub is_direct: bool,
 }
 
 impl OutputDestination {
@@ -88,6 +94,8 @@ impl OutputDestination {
             removed_files: FilePositions::default(),
             scope: Default::default(),
             expected_rows: None,
+            accepts_existing: false,
+            is_direct: false,
         }
     }
 }

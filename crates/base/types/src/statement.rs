@@ -26,8 +26,7 @@ pub struct Statement {
     pub is_saved: bool,
     /// The absolute path or the URL that it exports to.
     pub output: Option<String>,
-    /// Times are in milliseconds since the Unix epoch, by the client's clock. The start tells a retry from the attempt
-    /// before it.
+    /// Times are in milliseconds since the Unix epoch, by the client's clock.
     pub started_ms: u64,
     pub updated_ms: u64,
     pub due_ms: Option<u64>,
@@ -40,6 +39,15 @@ pub struct Statement {
     /// The rows that a change affects. Its jobs also rewrite the other rows of their files.
     #[serde(with = "OptionalSince::<13>")]
     pub affected_rows: Option<u64>,
+    /// A random number that tells this attempt from the others at its request. It is zero if it was not recorded.
+    #[serde(with = "OptionalSince::<13>")]
+    pub attempt: u64,
+    /// The id that comes from its request id. An attempt that ends in its client has another [`Self::id`].
+    #[serde(with = "OptionalSince::<13>")]
+    pub claim: Option<JobId>,
+    /// Whether it has had to start again because another statement changed its table.
+    #[serde(with = "OptionalSince::<13>")]
+    pub has_lost_race: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +160,9 @@ impl Statement {
             user: None,
             was_done_before: false,
             affected_rows: None,
+            attempt: 0,
+            claim: None,
+            has_lost_race: false,
         }
     }
 
@@ -170,6 +181,13 @@ impl Statement {
     /// The id under which users find it: that of its last job, if it has one.
     pub fn listed_id(&self) -> JobId {
         self.jobs.last().copied().unwrap_or(self.id)
+    }
+
+    pub fn is_same_attempt(&self, other: &Self) -> bool {
+        match (self.attempt, other.attempt) {
+            (0, _) | (_, 0) => self.started_ms == other.started_ms,
+            (own, other) => own == other,
+        }
     }
 
     pub fn has_ended(&self) -> bool {

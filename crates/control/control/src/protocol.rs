@@ -136,21 +136,41 @@ pub enum ClientRequest {
     /// Returns [`ClientReply::Done`], or a refusal as each [`ClaimStep`] says.
     #[serde(serialize_with = "Since::<13>::variant")]
     Claim(Box<ClaimRequest>),
+    /// Returns [`ClientReply::RequestState`] for an id that comes from a request id.
+    #[serde(serialize_with = "Since::<13>::variant")]
+    RequestState(JobId),
+}
+
+/// What the cluster knows of a request id that no open or remembered job has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RequestState {
+    pub claim: Option<ClaimState>,
+    /// Whether a forgotten job that was to be exported had the id. Rarely, this is true of a new id.
+    pub may_be_old_export: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClaimState {
+    /// An attempt may have committed, or may yet.
+    Open,
+    /// No attempt that has begun can commit.
+    Revoked,
+    Committed,
 }
 
 /// A step of one attempt at a request that has work to do before, or in place of, the job with its id.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClaimRequest {
     pub id: JobId,
-    /// The attempt's [`Statement::started_ms`].
+    /// The attempt's [`Statement::attempt`].
     pub attempt: u64,
     pub step: ClaimStep,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClaimStep {
-    /// Comes before the first job. It is refused if a different request has the id.
-    Begin(RequestFingerprint),
+    /// Comes before the first job. It is refused if a different request has the id, or if it would repeat a forgotten save.
+    Begin { request: RequestFingerprint, saves_table: bool },
     /// Comes before a commit to a lake table. Like the job with the request's id, it is refused to a revoked attempt.
     Commit,
     /// Comes before a failure is reported, and revokes the other attempts. It is refused if one of them may have committed.
@@ -202,6 +222,8 @@ pub enum ClientReply {
     Definitions(Vec<(String, Definition)>),
     #[serde(serialize_with = "Since::<13>::variant")]
     Resolved(CatalogExcerpt),
+    #[serde(serialize_with = "Since::<13>::variant")]
+    RequestState(RequestState),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,23 +5,18 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tidewater_control::protocol::{
-    ClaimRequest, ClaimStep, ClientReply, ClientRequest, ClusterStatus, JobSummary, Overview,
-    RequestFingerprint, TableSummary,
+    ClientReply, ClientRequest, ClusterStatus, JobSummary, Overview, RequestFingerprint, TableSummary,
 };
 use tidewater_rpc::Credentials;
 use tidewater_storage::ReplicaClient;
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{
-    ClusterId, JobId, JobReport, QuorumRisk, Statement, StatementOutcome, StatementReport, WorkerId,
-};
+use tidewater_types::{ClusterId, JobId, JobReport, QuorumRisk, Statement, WorkerId};
 use tokio::runtime::Handle;
 
 use crate::error::{Error, Result, no_job, no_table, no_worker, unexpected_reply};
 use crate::leader::LeaderClient;
 use crate::publication::PublicationRecord;
-use crate::query::JobIdentity;
 use crate::table_files::ClusterFileOpener;
-use crate::tracker::request_label;
 
 /// A handle to a cluster. Clones share their connections and their knowledge of the members.
 #[derive(Clone)]
@@ -30,13 +25,6 @@ pub struct Client {
     pub(crate) replicas: ReplicaClient,
     pub(crate) record: PublicationRecord,
     pub(crate) has_format_13: Arc<AtomicBool>,
-}
-
-/// Whether `id` is that of an attempt at a request that ends in its client, so that no job will have it.
-fn is_attempt_without_job(statement: &Statement, id: JobId) -> bool {
-    statement.id == id
-        && !statement.jobs.contains(&id)
-        && statement.request_id.as_deref().is_some_and(|request| JobIdentity::new(Some(request)).id != id)
 }
 
 impl Client {
@@ -142,50 +130,12 @@ impl Client {
         }
     }
 
-    /// Returns the report that users are shown for a job, or for a statement that ran none.
-    pub async fn statement_report(&self, id: JobId) -> Result<StatementReport> {
-        match (self.find_job(id).await?, self.statement(id).await?) {
-            (Some(report), statement) => Ok(StatementReport::new(report, statement.as_deref())),
-            (None, Some(statement))
-                if statement.jobs.is_empty() || is_attempt_without_job(&statement, id) =>
-            {
-                Ok(StatementReport::without_job(&statement))
-            }
-            (None, _) => Err(no_job(id)),
-        }
-    }
-
     /// Like [`Client::cached_jobs`], with the statements that have no job in that list, and the alerts.
     pub async fn overview(&self) -> Result<Overview> {
         match self.leader.call(&ClientRequest::Overview).await? {
             ClientReply::Overview(overview) => Ok(overview),
             _ => Err(unexpected_reply()),
         }
-    }
-
-    /// Returns the listed statements that have this request id. Each attempt at a change to a lake table is one of its own.
-    pub async fn attempts(&self, request_id: &str) -> Result<Vec<Statement>> {
-        let statements = self.overview().await?.jobs.into_iter().filter_map(|job| job.metadata.statement);
-        let label = Some(request_label(request_id));
-        Ok(statements.filter(|it| it.request_id == label).map(|it| *it).collect())
-    }
-
-    /// Returns the id of a request's job. If it has none, this is the id of its most successful attempt at a lake table.
-    pub async fn id_of_request(&self, request_id: &str) -> Result<JobId> {
-        let id = JobIdentity::new(Some(request_id)).id;
-        if self.find_job(id).await?.is_some() {
-            return Ok(id);
-        }
-        let ranked =
-            self.attempts(request_id).await?.into_iter().filter(|it| it.output.is_some()).filter_map(|it| {
-                match it.outcome() {
-                    Some(StatementOutcome::Applied) => Some((0, it.id)),
-                    None => Some((1, it.id)),
-                    Some(StatementOutcome::Unknown(_)) => Some((2, it.id)),
-                    Some(StatementOutcome::NotApplied(_)) => None,
-                }
-            });
-        Ok(ranked.min().map_or(id, |(_, id)| id))
     }
 
     pub async fn dismiss_alerts(&self, job: JobId) -> Result<()> {
@@ -199,19 +149,6 @@ impl Client {
             ClientReply::NotFound => Ok(false),
             _ => Err(unexpected_reply()),
         }
-    }
-
-    /// A cluster records claims only once it has format version 13.
-    pub(crate) async fn claim(&self, request: ClaimRequest) -> Result<()> {
-        if !self.has_format_13().await? {
-            return Ok(());
-        }
-        self.leader.call(&ClientRequest::Claim(request.into())).await.map(drop)
-    }
-
-    /// Keeps the other attempts at a request that have begun from committing. It fails if that is too late.
-    pub async fn give_up_request(&self, id: JobId, attempt: u64) -> Result<()> {
-        self.claim(ClaimRequest { id, attempt, step: ClaimStep::GiveUp }).await
     }
 
     /// Returns the fingerprint of the request that became this job. It is `None` if the job is not known or has no

@@ -205,6 +205,16 @@ pub(crate) fn resolved(path: &str) -> PathBuf {
     path.ancestors().find_map(resolve).unwrap_or(path.clone())
 }
 
+/// Whether a lake table with the UUID of `target` is that table, and neither a copy nor a pinned version. This blocks.
+pub(crate) fn follows_commits_to(table: &str, target: &str) -> bool {
+    let (Ok(table), Ok(target)) = (TableSpec::parse(table), TableSpec::parse(target)) else { return false };
+    let is_pinned = table.get("version").is_some()
+        || table.get("snapshot").is_some_and(|name| name != "main")
+        || table.path.contains(".metadata.json");
+    // The name of an Iceberg table in its catalog does not say where it is.
+    !is_pinned && (target.get("catalog").is_some() || resolved(&table.path) == resolved(&target.path))
+}
+
 /// If the table at a path reads an output, or will once that is written, fingerprints its other files. This blocks.
 pub(crate) fn fingerprint_outside(
     table: &str,

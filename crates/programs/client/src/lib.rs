@@ -12,6 +12,7 @@
 //! - Memory does not grow with the size of a table or a result.
 
 mod binding;
+mod claims;
 mod client;
 mod environment;
 mod error;

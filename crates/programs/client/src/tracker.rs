@@ -51,6 +51,8 @@ impl StatementTracker {
         let statement = Statement {
             request_id: request_id.map(request_label),
             started_ms: unix_ms(SystemTime::now()),
+            attempt: rand::random(),
+            claim: name.repeatable.then_some(name.id),
             due_ms: due.map(unix_ms),
             output: output.map(name_of_output),
             ..Statement::new(name.id, StatementState::InClient)
@@ -113,9 +115,27 @@ impl StatementTracker {
         self.0.lock().statement.affected_rows = rows;
     }
 
-    /// Tells this attempt's record from those of other attempts at its request.
-    pub fn started_ms(&self) -> u64 {
-        self.0.lock().statement.started_ms
+    /// See [`Statement::attempt`].
+    pub fn attempt(&self) -> u64 {
+        self.0.lock().statement.attempt
+    }
+
+    pub fn is_own(&self, record: &Statement) -> bool {
+        self.0.lock().statement.is_same_attempt(record)
+    }
+
+    pub(crate) fn set_lost_race(&self) {
+        self.0.lock().statement.has_lost_race = true;
+    }
+
+    /// Whether `other` is an older request for the same lake table that has had to start again.
+    pub(crate) fn gives_way_to(&self, other: &Statement) -> bool {
+        let own = &self.0.lock().statement;
+        other.has_lost_race
+            && !other.has_ended()
+            && other.output == own.output
+            && other.started_ms < own.started_ms
+            && (own.claim.is_none() || other.claim != own.claim)
     }
 
     pub fn has_output_of(&self, other: &Statement) -> bool {

@@ -9,12 +9,12 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Failure, FailureKind, JobId};
+use tidewater_types::{Failure, FailureKind, JobId, Statement, StatementState};
 
 use super::Catalog;
 use super::jobs::MAX_NAMED_OUTCOMES;
 use crate::fingerprint::RequestText;
-use crate::protocol::{ClaimRequest, ClaimStep, RequestFingerprint};
+use crate::protocol::{ClaimRequest, ClaimState, ClaimStep, RequestFingerprint, RequestState};
 
 const MAX_ATTEMPTS: usize = 16;
 
@@ -28,6 +28,8 @@ struct Claim {
     /// The input is left out, since a retry may read newer rows as long as nothing has been committed.
     text: RequestText,
     attempts: Vec<(u64, AttemptState)>,
+    /// Whether a client has confirmed that the lake table has the change.
+    is_committed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,10 +66,20 @@ impl Claims {
 
     pub(super) fn check_not_revoked(&self, id: JobId, attempt: u64) -> Result<(), Failure> {
         if self.find(id).is_some_and(|claim| claim.attempts.contains(&(attempt, AttemptState::Revoked))) {
-            let message = "another attempt with this request id has reported a failure meanwhile, so this one changed nothing";
+            let message = "another attempt with this request id has reported a failure meanwhile, or the request was cancelled, so this one changed nothing";
             return Err(Failure::new(FailureKind::Cancelled, message));
         }
         Ok(())
+    }
+
+    /// Keeps a success for longer than the statement's own record stays.
+    pub(super) fn record(&mut self, statement: &Statement) {
+        if statement.state == StatementState::Succeeded
+            && statement.output.is_some()
+            && let Some(claim) = statement.claim.and_then(|id| self.find_mut(id))
+        {
+            claim.is_committed = true;
+        }
     }
 
     pub(super) fn remove(&mut self, id: JobId) {
@@ -79,7 +91,7 @@ impl Claims {
             if self.0.len() == MAX_NAMED_OUTCOMES {
                 self.0.pop_front();
             }
-            self.0.push_back(Claim { id, text, attempts: Vec::new() });
+            self.0.push_back(Claim { id, text, attempts: Vec::new(), is_committed: false });
         }
         self.advance(id, attempt, AttemptState::Running);
     }
@@ -100,9 +112,9 @@ impl Claims {
 
     /// The id is free again if no other attempt is left.
     fn give_up(&mut self, id: JobId, attempt: u64) -> Result<(), Failure> {
-        let Some(Claim { attempts, .. }) = self.find_mut(id) else { return Ok(()) };
+        let Some(Claim { attempts, is_committed, .. }) = self.find_mut(id) else { return Ok(()) };
         attempts.retain(|&(known, _)| known != attempt);
-        if attempts.iter().any(|&(_, state)| state == AttemptState::Committing) {
+        if *is_committed || attempts.iter().any(|&(_, state)| state == AttemptState::Committing) {
             return Err(Failure::data("another attempt with the same request id has begun to commit"));
         }
         attempts.iter_mut().for_each(|(_, state)| *state = AttemptState::Revoked);
@@ -114,10 +126,29 @@ impl Claims {
 }
 
 impl Catalog {
+    pub fn request_state(&self, id: JobId) -> RequestState {
+        let state = |claim: &Claim| {
+            if claim.is_committed {
+                ClaimState::Committed
+            } else if claim.attempts.iter().all(|&(_, state)| state == AttemptState::Revoked) {
+                ClaimState::Revoked
+            } else {
+                ClaimState::Open
+            }
+        };
+        RequestState {
+            claim: self.claims.find(id).map(state),
+            may_be_old_export: self.jobs.may_be_old_export(id),
+        }
+    }
+
     pub(super) fn claim(&mut self, ClaimRequest { id, attempt, step }: ClaimRequest) -> Result<(), Failure> {
         match step {
-            ClaimStep::Begin(request) => {
+            ClaimStep::Begin { request, saves_table } => {
                 if !self.check_retry(id, Some(&request))? {
+                    if saves_table {
+                        self.jobs.check_never_saved(id)?;
+                    }
                     self.claims.check_not_revoked(id, attempt)?;
                     self.claims.begin(id, attempt, request.text());
                 }
@@ -130,6 +161,9 @@ impl Catalog {
             }
             ClaimStep::GiveUp if self.jobs.is_open(id) || self.jobs.outcome(id) == Some(Ok(())) => {
                 Err(Failure::data(format!("job {id} has the same request id")))
+            }
+            ClaimStep::GiveUp if !self.claims.has(id) && !self.jobs.knows(id) => {
+                self.jobs.check_never_saved(id)
             }
             ClaimStep::GiveUp => self.claims.give_up(id, attempt),
         }

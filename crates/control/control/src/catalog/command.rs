@@ -114,6 +114,13 @@ pub(crate) struct JobCompletion {
 }
 
 impl JobCompletion {
+    /// The job still succeeds, but none of its files are kept.
+    pub(super) fn discard_output(&mut self) {
+        self.output = OutputReport::default();
+        let report = JobReport { output: OutputReport::default(), ..crate::decode_from_log(&self.report) };
+        self.report = encode_like(&self.report, &report);
+    }
+
     /// Turns the completion of a job that succeeded into one that failed.
     pub(super) fn fail(&mut self, failure: Failure) {
         self.result = Err(failure.kind);

@@ -8,7 +8,8 @@
 //!
 //! A new process that repeats a request id has no such version. So a job that had a request id and saved a table is
 //! never forgotten wholly. Its outcome stays until [`MAX_OLDER_WRITES`] more such writes have left the first queue, and
-//! then its id stays in [`PastWrites`].
+//! then its id stays in [`PastWrites`]. The id of an export stays in a second such filter, whatever its outcome, so that
+//! its repeat is not taken for a request that comes after all others.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::format::{OptionalSince, Since};
 use tidewater_types::{
     ByteCount, Cause, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport,
-    TableState, WorkerId,
+    Statement, StatementState, TableState, WorkerId,
 };
 
 use super::past_writes::PastWrites;
@@ -58,6 +59,14 @@ pub(crate) struct Jobs {
     /// The open or remembered jobs whose statements had not succeeded when their records were evicted.
     #[serde(with = "Since::<12>")]
     undelivered: BTreeSet<JobId>,
+    /// The open or remembered jobs with a request id whose results are known to be only saved or printed.
+    #[serde(with = "Since::<13>")]
+    without_export: BTreeSet<JobId>,
+    #[serde(with = "Since::<13>")]
+    past_exports: PastWrites,
+    /// The remembered jobs whose results list the files of a direct output.
+    #[serde(with = "OptionalSince::<13>")]
+    direct_outputs: BTreeSet<JobId>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +122,12 @@ struct RememberedOutcome {
 pub(crate) struct PlanSize {
     pub bytes: usize,
     pub room_for_plans: ByteCount,
+}
+
+impl RememberedOutcome {
+    fn is_write(&self) -> bool {
+        !self.is_read && self.outcome.is_ok()
+    }
 }
 
 impl OpenJob {
@@ -219,6 +234,10 @@ impl Jobs {
         queues.into_iter().find_map(|queue| queue.iter().rfind(|entry| entry.id == id))
     }
 
+    pub fn is_direct_output(&self, id: JobId) -> bool {
+        self.direct_outputs.contains(&id)
+    }
+
     pub fn is_undelivered(&self, id: JobId) -> bool {
         self.undelivered.contains(&id)
     }
@@ -234,7 +253,7 @@ impl Jobs {
     }
 
     pub fn past_writes_size(&self) -> ByteCount {
-        self.past_writes.size()
+        self.past_writes.size() + self.past_exports.size()
     }
 
     /// Returns the outcome of an upload that is no longer open.
@@ -275,13 +294,36 @@ impl Jobs {
         Ok(())
     }
 
+    pub fn check_never_saved(&self, id: JobId) -> Result<(), Failure> {
+        if self.past_writes.may_have(id) {
+            let message = "a job with this request id has almost certainly saved a table, too long ago for its outcome to be kept, so \
+                 nothing ran now. Use a new request id only if this request should run in addition to it";
+            return Err(Failure::invalid(message).because(Cause::SavedLongAgo));
+        }
+        Ok(())
+    }
+
+    pub(super) fn may_be_old_export(&self, id: JobId) -> bool {
+        self.past_exports.may_have(id)
+    }
+
+    /// Notes what the statement of a job that has just been accepted does with the result. If it leaves an unnamed one in
+    /// the cluster, another client may export that.
+    pub(super) fn note_purpose(&mut self, id: JobId, statement: &Statement) {
+        let is_left = statement.table.is_none() && statement.state == StatementState::InJob;
+        if statement.claim == Some(id) && statement.output.is_none() && !is_left {
+            self.without_export.insert(id);
+        }
+    }
+
+    pub(super) fn note_export(&mut self, id: JobId) {
+        self.without_export.remove(&id);
+    }
+
     pub(super) fn accept(&mut self, job: NewJob, at: CatalogVersion) -> Result<(), Failure> {
         self.check_not_forgotten(job.id, job.as_of)?;
-        if job.fingerprint.is_some() && job.destination.table.is_some() && self.past_writes.may_have(job.id) {
-            return Err(Failure::invalid(
-                "a job with this request id has almost certainly saved a table, too long ago for its outcome to be kept, so \
-                 nothing ran now. Use a new request id only if this request should run in addition to it",
-            ));
+        if job.fingerprint.is_some() && job.destination.table.is_some() {
+            self.check_never_saved(job.id)?;
         }
         self.check_queue(job.id, job.plan.len(), job.room_for_plans)?;
         self.open.insert(
@@ -356,6 +398,9 @@ impl Jobs {
             fingerprint,
             is_read: filter_size.is_some() && job.destination.table.is_none(),
         });
+        if job.destination.is_direct {
+            self.direct_outputs.insert(id);
+        }
         let progress = ending.progress;
         let seconds = ending.seconds;
         let report = ending.report.clone();
@@ -412,10 +457,23 @@ impl Jobs {
         });
     }
 
+    /// If the end of this job would push out the outcome of an export, keeps the export's id.
+    pub(super) fn keep_oldest_export(&mut self, ending: JobId, filter_size: ByteCount) {
+        if self.named.len() == MAX_NAMED_OUTCOMES
+            && self.open(ending).is_some_and(|open| open.job.fingerprint.is_some())
+            && let Some(oldest) = self.named.front()
+            && !oldest.is_write()
+            && !self.without_export.contains(&oldest.id)
+        {
+            self.past_exports.add(oldest.id, filter_size);
+        }
+    }
+
     /// If the next outcome with a request id would push out that of a write, moves the write to safety.
     fn keep_oldest_write(&mut self, filter_size: ByteCount) {
-        let is_write = |oldest: &RememberedOutcome| !oldest.is_read && oldest.outcome.is_ok();
-        if self.named.len() < MAX_NAMED_OUTCOMES || !self.named.front().is_some_and(is_write) {
+        if self.named.len() < MAX_NAMED_OUTCOMES
+            || !self.named.front().is_some_and(RememberedOutcome::is_write)
+        {
             return;
         }
         if self.older_writes.len() == MAX_OLDER_WRITES
@@ -430,6 +488,8 @@ impl Jobs {
     fn forget(&mut self, entry: &RememberedOutcome) {
         self.forgotten = self.forgotten.max(entry.accepted);
         self.undelivered.remove(&entry.id);
+        self.without_export.remove(&entry.id);
+        self.direct_outputs.remove(&entry.id);
     }
 
     fn remember(&mut self, entry: RememberedOutcome) {

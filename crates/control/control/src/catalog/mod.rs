@@ -126,6 +126,10 @@ impl Catalog {
                 Ok(())
             }
             CatalogCommand::RecordStatement(statement) => {
+                self.claims.record(&statement);
+                if statement.output.is_some() {
+                    self.jobs.note_export(statement.id);
+                }
                 self.statements.record(*statement, &mut self.jobs);
                 Ok(())
             }
@@ -386,10 +390,11 @@ impl Catalog {
         self.check_only_swap(&job.destination)?;
         let id = job.id;
         let statement = job.metadata.statement.take();
-        statement.iter().try_for_each(|attempt| self.claims.check_not_revoked(id, attempt.started_ms))?;
+        statement.iter().try_for_each(|it| self.claims.check_not_revoked(id, it.attempt))?;
         self.jobs.accept(job, self.version)?;
         self.claims.remove(id);
         if let Some(statement) = statement {
+            self.jobs.note_purpose(id, &statement);
             self.statements.job_accepted(id, *statement, &mut self.jobs);
         }
         changes.push(CatalogChange::JobAccepted(id));
@@ -433,12 +438,25 @@ impl Catalog {
                 files.as_deref().unwrap_or_default(),
             )
         {
-            ending.fail(Failure { kind: FailureKind::Data, ..conflict });
+            if conflict.cause == Cause::Exists && job.destination.accepts_existing {
+                ending.discard_output();
+                self.statements.job_found_table(id);
+            } else {
+                ending.fail(Failure { kind: FailureKind::Data, ..conflict });
+            }
             result = None;
         }
+        if let Some(size) = self.size_for_past_writes()
+            && self.members.cluster_version() >= FormatVersion(13)
+        {
+            self.jobs.keep_oldest_export(id, size);
+        }
         let Some(job) = self.jobs.end(id, &ending, self.size_for_past_writes()) else { return };
-        let error =
-            result.is_none().then(|| crate::decode_from_log::<JobReport>(&ending.report).error).flatten();
+        let error = ending
+            .result
+            .is_err()
+            .then(|| crate::decode_from_log::<JobReport>(&ending.report).error)
+            .flatten();
         let ended_ms = job.metadata.submitted_ms.saturating_add((ending.seconds * 1e3) as u64);
         self.statements.job_ended(id, error, ended_ms, &mut self.jobs);
         if let Some((schema, files)) = result {

@@ -1,4 +1,4 @@
-//! A Bloom filter of the request ids that have saved a table, and whose outcomes have been forgotten.
+//! A Bloom filter of the request ids of saves, or of exports, whose outcomes have been forgotten.
 //!
 //! It never misses such an id, so no retry can repeat its write, however late it comes. It may mistake a new id for an
 //! old one, which costs a refusal: one in 10,000 when it holds an id for every 20 of its bits.

@@ -110,7 +110,7 @@ impl Statements {
             }
             // A renewal of the lease may arrive after the same attempt's failure.
             StatementState::Failed(_)
-                if known.started_ms == told.started_ms && told.state != StatementState::Succeeded =>
+                if known.is_same_attempt(told) && told.state != StatementState::Succeeded =>
             {
                 false
             }
@@ -123,6 +123,7 @@ impl Statements {
             is_saved: known.is_saved || told.is_saved,
             output: told.output.clone(),
             started_ms: told.started_ms,
+            attempt: told.attempt,
             updated_ms: told.updated_ms,
             due_ms: known.due_ms.or(told.due_ms),
             was_done_before: told.was_done_before,
@@ -156,6 +157,13 @@ impl Statements {
             None => {}
         }
         self.store(Statement { jobs: record.jobs.clone(), ..bounded(&record) }, jobs);
+    }
+
+    pub(super) fn job_found_table(&mut self, job: JobId) {
+        self.records
+            .iter_mut()
+            .filter(|record| record.id == job)
+            .for_each(|record| record.was_done_before = true);
     }
 
     pub(super) fn table_written(&mut self, table: &str) {

@@ -19,6 +19,8 @@ use crate::protocol::{CatalogVersion, LEASE_DURATION, NameRequest, ReaderId};
 const RETIRED_RETENTION: Duration = Duration::from_secs(2);
 /// How long an unnamed result waits for a reader. The catalog's memory budget limits how many do.
 const UNNAMED_RETENTION: Duration = Duration::from_secs(600);
+/// The files of a direct output stay for this long, and cannot be published without their listings, which are small.
+const DIRECT_OUTPUT_RETENTION: Duration = Duration::from_secs(3600);
 /// All the results that a new leader inherits expire together, and each takes a log entry.
 const MAX_RELEASES_PER_PASS: usize = 256;
 /// Temporary tables outlast a short sleep of their client's machine.
@@ -155,7 +157,12 @@ impl Leases {
         for (version, table) in tables.iter().rev().filter(|(_, table)| table.status != TableStatus::Named) {
             let age = cx.uptime - self.noticed.entry(version).or_insert((table.status, cx.uptime)).1;
             if table.status == TableStatus::Unnamed {
-                if age >= UNNAMED_RETENTION && commands.len() < MAX_RELEASES_PER_PASS {
+                let retention = if jobs.is_direct_output(table.made_by) {
+                    DIRECT_OUTPUT_RETENTION
+                } else {
+                    UNNAMED_RETENTION
+                };
+                if age >= retention && commands.len() < MAX_RELEASES_PER_PASS {
                     commands.push(CatalogCommand::Release(table.made_by));
                 }
             } else if age >= RETIRED_RETENTION && !self.may_be_read(cx, version) && !jobs.pins(version) {

@@ -196,9 +196,15 @@ impl RequestHandler<'_> {
             ClientRequest::Claim(request) => {
                 let is_used = cx.catalog.claims.has(request.id) || cx.catalog.jobs.knows(request.id);
                 match request.step {
-                    ClaimStep::GiveUp if !is_used => RequestAction::IfCurrent(ClientReply::Done),
+                    ClaimStep::GiveUp if !is_used => {
+                        cx.catalog.jobs.check_never_saved(request.id)?;
+                        RequestAction::IfCurrent(ClientReply::Done)
+                    }
                     _ => propose(cx, &CatalogCommand::Claim(request.clone()), None, None),
                 }
+            }
+            &ClientRequest::RequestState(id) => {
+                RequestAction::IfCurrent(ClientReply::RequestState(cx.catalog.request_state(id)))
             }
             ClientRequest::KeepSchema(name) => {
                 self.leases.renew_schema(cx, name);

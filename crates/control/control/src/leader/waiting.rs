@@ -274,6 +274,7 @@ fn listed_items(reply: &ClientReply) -> usize {
         | ClientReply::Done
         | ClientReply::Affiliation(_)
         | ClientReply::Fingerprint(_)
+        | ClientReply::RequestState(_)
         | ClientReply::Statement(_)
         | ClientReply::SaveConfirmed(_) => 0,
     }

@@ -12,6 +12,10 @@ fn request(sql: u32) -> RequestFingerprint {
     RequestFingerprint { sql, ..Default::default() }
 }
 
+fn begin(sql: u32) -> ClaimStep {
+    ClaimStep::Begin { request: request(sql), saves_table: true }
+}
+
 fn is_done(cluster: &mut TestCluster, request: ClientRequest) -> bool {
     match cluster.request(request) {
         ClientReply::Done => true,
@@ -27,38 +31,37 @@ fn claim(cluster: &mut TestCluster, attempt: u64, step: ClaimStep) -> bool {
 fn submit(cluster: &mut TestCluster, attempt: u64, sql: u32) -> bool {
     let mut job = cluster.submission(plan(1, 10, Some("t")));
     (job.id, job.fingerprint) = (ID, Some(request(sql).into()));
-    job.metadata.statement =
-        Some(Statement { started_ms: attempt, ..Statement::new(ID, StatementState::InJob) }.into());
+    job.metadata.statement = Some(Statement { attempt, ..Statement::new(ID, StatementState::InJob) }.into());
     is_done(cluster, ClientRequest::Submit(job))
 }
 
 #[test]
 fn a_claimed_id_is_refused_to_another_request_until_it_is_given_up() {
     let cluster = &mut TestCluster::new(3);
-    assert!(claim(cluster, 1, ClaimStep::Begin(request(1))));
+    assert!(claim(cluster, 1, begin(1)));
     cluster.restart(cluster.leader().unwrap());
-    assert!(!claim(cluster, 2, ClaimStep::Begin(request(2))) && !submit(cluster, 2, 2));
+    assert!(!claim(cluster, 2, begin(2)) && !submit(cluster, 2, 2));
     assert!(claim(cluster, 1, ClaimStep::GiveUp) && submit(cluster, 2, 2));
 }
 
 #[test]
 fn an_attempt_cannot_commit_once_another_has_given_up() {
     let cluster = &mut TestCluster::new(3);
-    assert!(claim(cluster, 1, ClaimStep::Begin(request(1))) && claim(cluster, 2, ClaimStep::GiveUp));
-    assert!(!claim(cluster, 1, ClaimStep::Begin(request(1))));
+    assert!(claim(cluster, 1, begin(1)) && claim(cluster, 2, ClaimStep::GiveUp));
+    assert!(!claim(cluster, 1, begin(1)));
     assert!(!claim(cluster, 1, ClaimStep::Commit) && !submit(cluster, 1, 1));
-    assert!(claim(cluster, 3, ClaimStep::Begin(request(1))) && submit(cluster, 3, 1));
+    assert!(claim(cluster, 3, begin(1)) && submit(cluster, 3, 1));
     assert!(!claim(cluster, 4, ClaimStep::GiveUp));
 }
 
 #[test]
 fn no_attempt_can_give_up_once_another_has_begun_to_commit() {
     let cluster = &mut TestCluster::new(3);
-    for step in [ClaimStep::Begin(request(1)), ClaimStep::Commit, ClaimStep::Begin(request(1))] {
+    for step in [begin(1), ClaimStep::Commit, begin(1)] {
         assert!(claim(cluster, 1, step));
     }
     for killed in 2..40 {
-        assert!(claim(cluster, killed, ClaimStep::Begin(request(1))));
+        assert!(claim(cluster, killed, begin(1)));
     }
     assert!(!claim(cluster, 39, ClaimStep::GiveUp));
     assert!(claim(cluster, 1, ClaimStep::GiveUp));

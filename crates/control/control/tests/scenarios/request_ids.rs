@@ -203,6 +203,8 @@ fn a_request_is_not_a_retry_after_an_insert_into_its_input() {
 #[test]
 #[cfg(feature = "slow-tests")]
 fn a_write_is_never_repeated_however_many_requests_follow_it() {
+    use tidewater_control::protocol::{ClaimRequest, ClaimStep};
+
     let mut cluster = TestCluster::new(1);
     let run = |cluster: &mut TestCluster, table| {
         let job = JobSubmission { fingerprint: Some(FIRST.into()), ..cluster.submission(plan(1, 1, table)) };
@@ -226,4 +228,53 @@ fn a_write_is_never_repeated_however_many_requests_follow_it() {
     let reply = retry(&mut cluster, first);
     assert!(matches!(&reply, ClientReply::Refused(why) if why.message.contains("too long ago")), "{reply:?}");
     assert_eq!(cluster.open("totals"), saved);
+    for step in [ClaimStep::Begin { request: FIRST, saves_table: true }, ClaimStep::GiveUp] {
+        let reply =
+            cluster.request(ClientRequest::Claim(ClaimRequest { id: first, attempt: 1, step }.into()));
+        assert!(
+            matches!(&reply, ClientReply::Refused(why) if why.message.contains("too long ago")),
+            "{reply:?}"
+        );
+    }
+}
+
+#[test]
+#[cfg(feature = "slow-tests")]
+fn an_export_is_known_to_be_old_however_many_requests_follow_it() {
+    use tidewater_types::Statement;
+    use tidewater_types::StatementState::{InClient, InJob};
+
+    let mut cluster = TestCluster::new(1);
+    let submit = |cluster: &mut TestCluster, state, output: Option<&str>| {
+        let mut job =
+            JobSubmission { fingerprint: Some(FIRST.into()), ..cluster.submission(plan(1, 1, None)) };
+        let statement = Statement {
+            claim: Some(job.id),
+            output: output.map(String::from),
+            ..Statement::new(job.id, state)
+        };
+        job.metadata.statement = Some(statement.into());
+        assert_eq!(cluster.request(ClientRequest::Submit(job.clone())), ClientReply::Done);
+        job.id
+    };
+    let cancelled = submit(&mut cluster, InClient, Some("/out"));
+    cluster.request(ClientRequest::Cancel(cancelled));
+    let [exported, detached, exported_later, printed] =
+        [(InClient, Some("/out")), (InJob, None), (InClient, None), (InClient, None)]
+            .map(|(state, output)| submit(&mut cluster, state, output));
+    let export = Statement { output: Some("/out".into()), ..Statement::new(exported_later, InClient) };
+    cluster.request(ClientRequest::RecordStatement(export.into()));
+    for _ in 0..8300 {
+        let id = submit(&mut cluster, InJob, None);
+        cluster.finish(id);
+        cluster.request(ClientRequest::Release(id));
+    }
+    cluster.restart(0);
+    let is_old = [cancelled, exported, detached, exported_later, printed].map(|id| {
+        match cluster.request(ClientRequest::RequestState(id)) {
+            ClientReply::RequestState(state) => state.may_be_old_export,
+            other => panic!("{other:?}"),
+        }
+    });
+    assert_eq!(is_old, [true, true, true, true, false]);
 }

@@ -60,3 +60,16 @@ fn a_result_is_kept_for_its_ten_minutes_however_many_follow_it() {
     assert!(result_files(&mut cluster, first).is_some());
     cluster.run_until(100 * SECOND, |cluster| cluster.files() == 0);
 }
+
+#[test]
+fn the_listings_of_a_direct_output_are_kept_for_as_long_as_its_files() {
+    let mut cluster = TestCluster::new(3);
+    let mut direct = plan(1, 1, None);
+    direct.destination.is_direct = true;
+    let job = cluster.submit(direct);
+    cluster.finish(job);
+    cluster.restart(cluster.leader().unwrap());
+    cluster.run_for(3550 * SECOND);
+    assert!(result_files(&mut cluster, job).is_some());
+    cluster.run_until(100 * SECOND, |cluster| cluster.files() == 0);
+}

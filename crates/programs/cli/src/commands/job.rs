@@ -40,10 +40,13 @@ pub async fn execute(command: JobCommand) -> Result<()> {
 
 async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
     let client = connect(target)?;
-    let shown = match client.cancel(id).await {
-        Ok(report) if report.state == JobState::Failed => StatementReport::new(report, None),
-        Ok(_) | Err(tidewater_client::Error::Failed(_)) => client.statement_report(id).await?,
-        Err(unknown) => return Err(unknown.into()),
+    let shown = match client.cancel_claim(id).await? {
+        Some(cancelled) => cancelled,
+        None => match client.cancel(id).await {
+            Ok(report) if report.state == JobState::Failed => StatementReport::new(report, None),
+            Ok(_) | Err(tidewater_client::Error::Failed(_)) => client.statement_report(id).await?,
+            Err(unknown) => return Err(unknown.into()),
+        },
     };
     note(match (&shown.report.error, shown.report.state) {
         (Some(error), _) => format!("Job {id} has ended: {error}."),
@@ -86,7 +89,11 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
     let following = async {
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, not an unknown outcome.
-        let Some(job_state) = client.statement_report(id).await?.job_state else {
+        let job_state = match client.statement_report(id).await?.job_state {
+            None => monitor.await_final_job(&client).await?,
+            known => known,
+        };
+        let Some(job_state) = job_state else {
             if monitor.delivers() {
                 return Err(Failure::invalid(format!("the cluster has no job {id}, and so no result")).into());
             }

@@ -132,9 +132,21 @@ impl JobMonitor {
         StatementReport::new(self.report.clone(), self.statement.as_deref())
     }
 
+    /// Waits until a statement that another client runs has a job with its id. Returns `None` if it ends without one.
+    pub async fn await_final_job(&self, client: &Client) -> Result<Option<JobState>> {
+        loop {
+            let has_ended = client.statement(self.id).await?.is_none_or(|it| it.has_ended());
+            let job = client.find_job(self.id).await?;
+            if has_ended || job.is_some() {
+                return Ok(job.map(|report| report.state));
+            }
+            tokio::time::sleep(STATEMENT_POLL_INTERVAL).await;
+        }
+    }
+
     /// Waits for the outcome of a statement that another client runs, and takes it on.
     pub async fn follow_statement(&mut self, client: &Client) -> Result<()> {
-        while let Some(statement) = client.statement(self.id).await? {
+        while let Some(statement) = client.statement_with_claim(self.id).await? {
             if !self.has_final_job {
                 self.report = JobReport {
                     state: JobState::Succeeded,
@@ -213,6 +225,12 @@ impl JobMonitor {
             .fingerprint_without(&given.path, options)
             .await?
             .is_some_and(|it| output.bind_to_own_reader(it)))
+    }
+
+    /// See [`OutputLocation::lacks_expired_result`].
+    pub async fn lacks_expired_result(&self, client: &Client) -> Result<bool> {
+        let Some(output) = &self.output else { return Ok(false) };
+        Ok(output.lacks_expired_result(client, self.id).await?)
     }
 
     /// See [`OutputLocation::is_partly_written`].
@@ -302,10 +320,13 @@ impl JobMonitor {
     }
 
     /// See [`PreparedJob::record_origin`].
-    pub async fn record_origin(&mut self, client: &Client, job: &mut PreparedJob) -> Result<()> {
-        Ok(job
-            .record_origin(client, self.id, self.output.as_mut().zip(self.delivery.output_options()))
-            .await?)
+    pub async fn record_origin(
+        &mut self,
+        client: &Client,
+        name: JobIdentity,
+        job: &mut PreparedJob,
+    ) -> Result<()> {
+        Ok(job.record_origin(client, name, self.output.as_mut().zip(self.delivery.output_options())).await?)
     }
 
     /// See [`OutputOptions::with_those_of_job`]. If that adds any, the output must be checked again.

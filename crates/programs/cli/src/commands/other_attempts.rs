@@ -9,7 +9,7 @@ use tidewater_client::{
     Client, JobIdentity, JobSummary, OutputLocation, OutputRequest, PublicationRecord, PublicationState,
     RequestFingerprint, StatementTracker, request_label,
 };
-use tidewater_types::{Failure, FailureKind, JobId, JobState, Statement, StatementOutcome};
+use tidewater_types::{Cause, Failure, FailureKind, JobId, JobState, Statement, StatementOutcome};
 use tokio::time::timeout;
 
 use super::monitor::JobMonitor;
@@ -62,7 +62,8 @@ impl OtherAttempts<'_> {
         }
         // A bad argument and a reused request id stay refused, unless this very request has been accepted meanwhile.
         let is_invalid = matches!(error, Error::Failed(Failure { kind: FailureKind::Invalid, .. }));
-        if is_invalid && self.new_request.is_none() {
+        let is_old_save = matches!(error, Error::Failed(Failure { cause: Cause::SavedLongAgo, .. }));
+        if is_old_save || is_invalid && self.new_request.is_none() {
             return error;
         }
         let only = self.new_request.filter(|_| is_invalid);
@@ -94,7 +95,7 @@ impl OtherAttempts<'_> {
         let client = client?;
         let id = JobIdentity::new(Some(request_id)).id;
         // An attempt that is only paused must not commit once this one has reported a failure.
-        let give_up = async || match client.give_up_request(id, self.tracker.started_ms()).await {
+        let give_up = async || match client.give_up_request(id, self.tracker.attempt()).await {
             Err(tidewater_client::Error::Failed(too_late)) => Ok(Some(too_late.message)),
             given_up => given_up.map(|()| None),
         };
@@ -105,7 +106,7 @@ impl OtherAttempts<'_> {
             None => [client.attempts(request_id).await?, Vec::from_iter(self.earlier.cloned())].concat(),
         };
         let mut attempts = Vec::new();
-        for attempt in listed.into_iter().filter(|it| it.started_ms != self.tracker.started_ms()) {
+        for attempt in listed.into_iter().filter(|it| !self.tracker.is_own(it)) {
             // An attempt whose latest job has failed gets no further.
             if client.find_job(attempt.listed_id()).await?.is_none_or(|job| job.state != JobState::Failed) {
                 attempts.push(attempt);

@@ -17,6 +17,7 @@ mod overload;
 mod pipelines;
 #[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
 mod processor;
+mod refills;
 mod request_ids;
 mod run;
 mod seccomp;

@@ -51,13 +51,10 @@ impl OutputLocation {
             Storage::Files(FileOutput::S3(folder)) => folder.url().to_string().into(),
             Storage::Delta(table) => table.new_data_folder(),
         };
-        JobStaging::create(
-            job,
-            place,
-            |schema| self.with_time_zones(&self.layout(schema)?, schema),
-            is_private,
-        )
-        .await
+        let layout_of = |schema: &Schema| self.with_time_zones(&self.layout(schema)?, schema);
+        let staging = JobStaging::create(job, place, layout_of, is_private).await?;
+        job.plan.destination.is_direct = staging.is_some();
+        Ok(staging)
     }
 }
 

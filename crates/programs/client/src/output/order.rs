@@ -13,6 +13,7 @@
 //! A job that has read its output leaves no label, since its rows would have been others after an earlier request's.
 //!
 //! The client that has submitted the job compares nothing. Whatever was written since then overlaps its own run.
+//! That is not so if it repeats a request which the cluster has forgotten. Its job is then unranked, and delivered as a late one.
 
 use std::fmt;
 use std::io;

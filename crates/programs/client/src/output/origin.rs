@@ -13,14 +13,14 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_control::protocol::ReadTarget;
-use tidewater_types::JobId;
+use tidewater_types::{JobId, JobState};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::order::RequestOrder;
 use super::{OutputLocation, OutputOptions};
 use crate::fingerprint::resolved;
 use crate::provenance::{record_after, with_inputs_of, with_record, without_inputs, without_record};
-use crate::{Client, PreparedJob, Result, TableSnapshot, run_blocking, unix_ms};
+use crate::{Client, JobIdentity, PreparedJob, Result, TableSnapshot, run_blocking, unix_ms};
 
 const MARK: &[u8] = b"\0tidewater origin 1";
 
@@ -74,7 +74,7 @@ impl PreparedJob {
     pub async fn record_origin(
         &mut self,
         client: &Client,
-        id: JobId,
+        JobIdentity { id, repeatable }: JobIdentity,
         output: Option<(&mut OutputLocation, OutputOptions)>,
     ) -> Result<()> {
         if self.may_skip_log {
@@ -86,11 +86,16 @@ impl PreparedJob {
             time_ms: unix_ms(SystemTime::now()),
         };
         let mut origin = JobOrigin { job: id.0, order, output: None };
+        // The request had its place long ago, and may be older than any rows that it meets.
+        let is_repeat = repeatable && client.request_state(id).await?.may_be_old_export;
+        if is_repeat {
+            origin.order = RequestOrder::unranked(0);
+        }
         if let Some((location, options)) = output {
             if location.has_own_receipt().await? {
                 origin.order = RequestOrder::unranked(0);
             }
-            location.owner_mut().order = Some(origin.order);
+            location.owner_mut().order = (!is_repeat).then_some(origin.order);
             let OutputOptions { path, is_delta, partition_by, replace_partitions, add_columns } = options;
             let path = digest(&path).await?;
             origin.output =
@@ -99,6 +104,21 @@ impl PreparedJob {
         let schema = &self.plan.result_schema;
         self.plan.result_schema = with_inputs_of(with_record(without_inputs(schema), &origin, MARK), schema);
         Ok(())
+    }
+}
+
+impl OutputLocation {
+    /// Whether the job's rows have been deleted here since it wrote them, and the cluster no longer has them either.
+    pub async fn lacks_expired_result(&self, client: &Client, id: JobId) -> Result<bool> {
+        if self.is_complete() || self.is_partly_written() || !self.has_own_receipt().await? {
+            return Ok(false);
+        }
+        let has_succeeded = client.job(id).await?.state == JobState::Succeeded;
+        let Some(result) = TableSnapshot::try_open(client, ReadTarget::Result(id), None).await? else {
+            return Ok(has_succeeded);
+        };
+        result.close().await;
+        Ok(false)
     }
 }
 

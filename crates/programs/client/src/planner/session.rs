@@ -167,9 +167,14 @@ impl PlannerSession {
             let mut bound = session.describe();
             bound.fingerprints.truncate(own_tables);
             bound.has_prerequisite = true;
-            let version = |table: usize| session.tables[table].table.lake.as_ref();
-            let is_target =
-                |&table: &usize| version(table).is_some() && version(table) == version(change.target);
+            let lake = |table: usize| {
+                Some((&session.tables[table].table.lake.as_ref()?.uuid, paths[table].as_ref()?))
+            };
+            let is_target = |&table: &usize| {
+                lake(table).zip(lake(change.target)).is_some_and(|((uuid, path), (target_uuid, target))| {
+                    uuid == target_uuid && crate::fingerprint::follows_commits_to(path, target)
+                })
+            };
             bound.target_names = (0..own_tables).filter(is_target).collect();
             session.plan = change.start(&mut session.catalog, &mut session.tables)?;
             return Ok((Self { change: Some(change), ..session }, bound));

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use tidewater_control::protocol::{ClaimRequest, ClaimStep};
+use tidewater_control::protocol::{ClaimRequest, ClaimStep, JobSummary};
 use tidewater_lake::{ChangeIntent, LakeWriter, RowBalance};
 use tidewater_s3::without_passwords;
 use tidewater_sql::{IfExists, StatementKind};
@@ -16,7 +16,7 @@ use tidewater_types::{Cause, Failure, FailureKind, FilePositions, TableOperation
 use super::CheckedQuery;
 use crate::output::{LakeTarget, commit_id, open_lake_table};
 use crate::written_types::as_in_lake;
-use crate::{Client, Error, JobIdentity, Result, TableSnapshot, run_blocking};
+use crate::{Client, Error, JobIdentity, Result, StatementTracker, TableSnapshot, run_blocking};
 
 const CONFLICT_PAUSE: Duration = Duration::from_millis(200);
 
@@ -201,6 +201,18 @@ impl CheckedQuery {
             text.extend(["\n", &note]);
         }
         self.effect.rows = Some(rows);
+        Ok(())
+    }
+
+    /// Waits for the older changes of its lake table that have had to start again, which quicker ones would beat every time.
+    pub(super) async fn give_way_in_lake(&self, client: &Client, tracker: &StatementTracker) -> Result<()> {
+        let comes_first =
+            |job: &JobSummary| job.metadata.statement.as_ref().is_some_and(|it| tracker.gives_way_to(it));
+        while matches!(self.kind(), StatementKind::Change { .. })
+            && client.overview().await?.jobs.iter().any(comes_first)
+        {
+            tokio::time::sleep(CONFLICT_PAUSE).await;
+        }
         Ok(())
     }
 

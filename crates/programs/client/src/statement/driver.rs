@@ -76,6 +76,9 @@ impl CheckedQuery {
             if !self.can_restart_after(failure) || !frontend.prepare_restart(self, failure).await? {
                 return Err(error);
             }
+            if failure.cause == Cause::Conflict {
+                frontend.tracker().set_lost_race();
+            }
             frontend.planning(self.restart(client, failure)).await?;
         }
     }
@@ -91,6 +94,7 @@ impl CheckedQuery {
         }
         if self.lake_path.is_some() {
             self.claim_request_id(client, options, frontend).await?;
+            frontend.interruptible(self.give_way_in_lake(client, frontend.tracker())).await?;
         }
         let last = loop {
             let job = match frontend.planning(self.advance(client, options)).await? {
@@ -136,15 +140,16 @@ impl CheckedQuery {
         frontend: &F,
     ) -> Result<(), F::Error> {
         if self.identity.repeatable && self.claim.is_none() {
-            let step = ClaimStep::Begin(self.fingerprint(options));
-            let claim = ClaimRequest { id: self.identity.id, attempt: frontend.tracker().started_ms(), step };
+            let saves_table = self.destination(options).table.is_some();
+            let step = ClaimStep::Begin { request: self.fingerprint(options), saves_table };
+            let claim = ClaimRequest { id: self.identity.id, attempt: frontend.tracker().attempt(), step };
             frontend.interruptible(client.claim(claim)).await?;
             self.claim = Some(claim);
         }
         Ok(())
     }
 
-    fn accepts_existing_table(&self) -> bool {
+    pub(super) fn accepts_existing_table(&self) -> bool {
         matches!(self.kind(), StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. })
     }
 

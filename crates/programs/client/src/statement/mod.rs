@@ -277,6 +277,7 @@ impl CheckedQuery {
             destination.scope = target.scope;
             destination.table = Some(target.name.clone());
             destination.mode = target.save_mode(self.kind());
+            destination.accepts_existing = self.accepts_existing_table();
         }
         if let Some(table) = self.swapped_snapshot() {
             destination.mode = SaveMode::Swap(table.state());
@@ -313,6 +314,15 @@ impl CheckedQuery {
     /// Makes even a tiny statement a job, which the cluster finishes without its client and recognizes in a retry.
     pub fn require_job(&mut self) {
         self.needs_job = !self.kind().only_changes_names();
+    }
+
+    pub fn is_tiny(&self) -> bool {
+        self.bound().is_tiny
+    }
+
+    /// Undoes [`Self::require_job`].
+    pub fn waive_job(&mut self) {
+        self.needs_job = false;
     }
 
     /// Whether its rows come from a job, and not from the planner process.

@@ -1,6 +1,6 @@
 //! Recognizes a request whose id has been used before.
 
-use tidewater_client::{CheckedQuery, Client, ExplainMode, InputFingerprint};
+use tidewater_client::{CheckedQuery, Client, ExplainMode, InputFingerprint, RequestFingerprint};
 use tidewater_types::{Failure, FailureKind};
 
 use super::QueryRun;
@@ -29,6 +29,20 @@ impl QueryRun<'_> {
         self.monitor.succeed_locally(Some(0));
         note("The table records that this request has changed it, so nothing new runs.");
         Ok(true)
+    }
+
+    /// Whether a retry should refill an emptied output without its job, as it would without a cluster.
+    pub(super) async fn refills_locally(
+        &self,
+        client: &Client,
+        query: &CheckedQuery,
+        retry: RequestFingerprint,
+    ) -> Result<bool> {
+        Ok(query.is_tiny()
+            && self.save.is_none()
+            && self.monitor.lacks_expired_result(client).await?
+            // A retry is also recognized if its input has been emptied.
+            && client.job_fingerprint(self.name.id).await?.is_some_and(|first| first.input == retry.input))
     }
 
     pub(super) fn other_attempts<'a>(&'a self, request_id: &'a str) -> OtherAttempts<'a> {

@@ -68,6 +68,11 @@ impl Frontend for Steps<'_, '_> {
             }
             let fingerprint = query.fingerprint(options);
             run.is_retry = interrupts.guard(client.recognize(run.name.id, fingerprint)).await?;
+            if run.is_retry && interrupts.guard(run.refills_locally(client, query, fingerprint)).await? {
+                query.waive_job();
+                run.check_delivery(query)?;
+                return run.monitor.bind_to_request(OutputRequest::Local(fingerprint)).map(|()| None);
+            }
             if run.is_retry {
                 interrupts.guard(run.monitor.bind_to_accepted_job(client, Some(fingerprint))).await?;
                 return run
@@ -95,7 +100,7 @@ impl Frontend for Steps<'_, '_> {
         let &mut Self { ref mut run, client, interrupts, .. } = self;
         if run.name.repeatable
             && let Some(record) = interrupts.guard(client.statement(run.name.id)).await?
-            && record.started_ms != run.tracker.started_ms()
+            && !run.tracker.is_own(&record)
         {
             run.earlier_attempt = Some(record);
         }
@@ -209,6 +214,12 @@ impl QueryRun<'_> {
         self.monitor.deliver_table(client, table, saved, interrupts).await
     }
 
+    /// Whether the job of a `CREATE TABLE IF NOT EXISTS` has succeeded without saving.
+    async fn has_found_table(&self, client: &Client) -> bool {
+        self.monitor.report().output.copies == 0
+            && matches!(client.statement(self.name.id).await, Ok(Some(it)) if it.was_done_before && it.output.is_none())
+    }
+
     /// `prepared` is `None` if the cluster has accepted this request before.
     pub(super) async fn run_final_job(
         &mut self,
@@ -221,7 +232,7 @@ impl QueryRun<'_> {
             note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
         }
         if let Some(job) = &mut prepared {
-            interrupts.guard(self.monitor.record_origin(client, job)).await?;
+            interrupts.guard(self.monitor.record_origin(client, self.name, job)).await?;
         }
         if self.save.is_some() {
             self.monitor.expect_save()?;
@@ -259,6 +270,9 @@ impl QueryRun<'_> {
             note(summary(self.monitor.report()));
         }
         match &self.save {
+            Some(table) if !self.is_retry && self.has_found_table(client).await => {
+                note(format!("Another client has created {table} first, so nothing was saved."));
+            }
             Some(table) => {
                 let copies = self.monitor.report().output.copies;
                 let made = count(copies.into(), "replica");

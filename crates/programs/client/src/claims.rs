@@ -1,0 +1,136 @@
+//! Follows and cancels a request whose id no job has: one that is in its earlier jobs, or that changes a lake table.
+//!
+//! Each attempt has a record, which is soon evicted and speaks only for that attempt. The request's claim speaks for all
+//! attempts, and is kept for as long as a job's outcome.
+
+use tidewater_control::protocol::{
+    ClaimRequest, ClaimState, ClaimStep, ClientReply, ClientRequest, RequestState,
+};
+use tidewater_types::{
+    Failure, FailureKind, JobId, Statement, StatementOutcome, StatementReport, StatementState,
+};
+
+use crate::error::{Error, Result, no_job, unexpected_reply};
+use crate::{Client, JobIdentity, request_label};
+
+/// Whether `id` is that of an attempt at a request that ends in its client, so that no job will have it.
+fn is_attempt_without_job(statement: &Statement, id: JobId) -> bool {
+    statement.id == id
+        && !statement.jobs.contains(&id)
+        && statement.request_id.as_deref().is_some_and(|request| JobIdentity::new(Some(request)).id != id)
+}
+
+impl Client {
+    /// Returns the report that users are shown for a job, or for a statement that has no job with its id.
+    pub async fn statement_report(&self, id: JobId) -> Result<StatementReport> {
+        // A request that has failed before its last job has left its id unused.
+        let is_shown = |statement: &Statement| {
+            statement.jobs.is_empty()
+                || is_attempt_without_job(statement, id)
+                || !statement.has_ended() && statement.id == id
+                || !statement.jobs.contains(&id) && matches!(statement.state, StatementState::Unknown(_))
+        };
+        let mut job = self.find_job(id).await?;
+        let statement = self.statement_with_claim(id).await?;
+        if job.is_none() && statement.as_ref().is_some_and(|it| it.jobs.contains(&id)) {
+            // It may have been accepted between the two requests.
+            job = self.find_job(id).await?;
+        }
+        match (job, statement) {
+            (Some(report), statement) => Ok(StatementReport::new(report, statement.as_deref())),
+            (None, Some(statement)) if is_shown(&statement) => Ok(StatementReport::without_job(&statement)),
+            (None, _) => Err(no_job(id)),
+        }
+    }
+
+    /// Like [`Client::statement`], but unless an attempt is running or has succeeded, the request's claim gives the outcome.
+    pub async fn statement_with_claim(&self, id: JobId) -> Result<Option<Box<Statement>>> {
+        let record = self.statement(id).await?;
+        if record.as_ref().is_some_and(|it| it.jobs.contains(&id) || it.error().is_none()) {
+            return Ok(record);
+        }
+        let state = match self.request_state(id).await?.claim {
+            None | Some(ClaimState::Revoked) => return Ok(record),
+            Some(ClaimState::Committed) => StatementState::Succeeded,
+            Some(ClaimState::Open) => StatementState::Unknown(
+                "an attempt at this request has begun, and has not reported its end".into(),
+            ),
+        };
+        Ok(Some(Box::new(match record {
+            Some(record) => Statement { state, ..*record },
+            None => Statement { claim: Some(id), ..Statement::new(id, state) },
+        })))
+    }
+
+    /// Keeps all attempts at a claimed request from committing, and cancels the latest job of the statement `id`. Returns
+    /// `None` if there is no such request, or if it has reached its last job or its commit.
+    pub async fn cancel_claim(&self, id: JobId) -> Result<Option<StatementReport>> {
+        let statement = self.statement_with_claim(id).await?.filter(|it| !it.jobs.contains(&id));
+        let Some((claim, statement)) = statement.and_then(|it| Some((it.claim?, it))) else {
+            return Ok(None);
+        };
+        let may_commit = matches!(statement.outcome(), None | Some(StatementOutcome::Unknown(_)));
+        if !may_commit || self.request_state(claim).await?.claim != Some(ClaimState::Open) {
+            return Ok(None);
+        }
+        match self.give_up_request(claim, rand::random()).await {
+            Err(Error::Failed(_)) => return Ok(None),
+            given_up => given_up?,
+        }
+        if let Some(&job) = statement.jobs.last() {
+            self.leader.call(&ClientRequest::Cancel(job)).await?;
+        }
+        let state =
+            StatementState::Failed(Failure::new(FailureKind::Cancelled, "the statement was cancelled"));
+        Ok(Some(StatementReport::without_job(&Statement { state, ..*statement })))
+    }
+
+    pub(crate) async fn request_state(&self, id: JobId) -> Result<RequestState> {
+        if !self.has_format_13().await? {
+            return Ok(RequestState::default());
+        }
+        match self.leader.call(&ClientRequest::RequestState(id)).await? {
+            ClientReply::RequestState(state) => Ok(state),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
+    /// Returns the listed statements that have this request id. Each attempt at a change to a lake table is one of its own.
+    pub async fn attempts(&self, request_id: &str) -> Result<Vec<Statement>> {
+        let statements = self.overview().await?.jobs.into_iter().filter_map(|job| job.metadata.statement);
+        let label = Some(request_label(request_id));
+        Ok(statements.filter(|it| it.request_id == label).map(|it| *it).collect())
+    }
+
+    /// Returns the id of a request's job. If it has none, this is the id of its most successful attempt at a lake table.
+    pub async fn id_of_request(&self, request_id: &str) -> Result<JobId> {
+        let id = JobIdentity::new(Some(request_id)).id;
+        if self.find_job(id).await?.is_some() {
+            return Ok(id);
+        }
+        let ranked =
+            self.attempts(request_id).await?.into_iter().filter(|it| it.output.is_some()).filter_map(|it| {
+                match it.outcome() {
+                    Some(StatementOutcome::Applied) => Some((0, it.id)),
+                    None => Some((1, it.id)),
+                    Some(StatementOutcome::Unknown(_)) => Some((2, it.id)),
+                    Some(StatementOutcome::NotApplied(_)) => None,
+                }
+            });
+        let is_committed = self.request_state(id).await?.claim == Some(ClaimState::Committed);
+        Ok(ranked.min().filter(|&(rank, _)| rank == 0 || !is_committed).map_or(id, |(_, id)| id))
+    }
+
+    /// A cluster records claims only once it has format version 13.
+    pub(crate) async fn claim(&self, request: ClaimRequest) -> Result<()> {
+        if !self.has_format_13().await? {
+            return Ok(());
+        }
+        self.leader.call(&ClientRequest::Claim(request.into())).await.map(drop)
+    }
+
+    /// Keeps the other attempts at a request that have begun from committing. It fails if that is too late.
+    pub async fn give_up_request(&self, id: JobId, attempt: u64) -> Result<()> {
+        self.claim(ClaimRequest { id, attempt, step: ClaimStep::GiveUp }).await
+    }
+}
