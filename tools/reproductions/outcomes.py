@@ -14,7 +14,7 @@ from fixtures.changing import SLOW, Catalog, beside, database, parquet, said
 from fixtures.racing import SLOWER, message, rows, run, running_jobs, started
 from fixtures.retrying import kill_while_it_runs, last_line
 from fixtures.services import TOTALS, answer, days, s3
-from harness import case, expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, sh, tidewater, wait
 from steps import eventually, machines, slow_log, start
 
 
@@ -609,17 +609,11 @@ def an_export_whose_result_is_gone_can_be_finished(folder):
                f"expected exit 0, or the advice to use a new id, and got {[done.returncode for done in tries]}: {last_line(tries[-1])}")
 
 
-@open_bug
+@case
 def a_change_with_a_request_id_restarts_beside_a_replacement(folder):
     """An UPDATE starts again if its cluster table is replaced during its last job, with a request id as without one.
 
     Bug: 729
-    Class: PROMISE
-    Promise: 7.8
-    Takes: plain use, by two clients at once. The UPDATE exits with 1, and its request id is spent.
-    Cause: confirmed. `check_only_swap` (crates/control/control/src/catalog/mod.rs) makes only swaps take turns, so this job fails at its
-        commit, and `run_with_restarts` (crates/programs/cli/src/commands/run/steps.rs) never restarts a failed job that has a request id.
-    Fix: let a conflict leave the request id unused.
     """
     fill = "CREATE OR REPLACE TABLE t AS SELECT 1 AS n"
     with database(folder) as db:
@@ -627,19 +621,20 @@ def a_change_with_a_request_id_restarts_beside_a_replacement(folder):
         ok(beside(db, f"UPDATE t SET n = {SLOW}", lambda: db.attempt(fill)))
         done = beside(db, f"UPDATE t SET n = {SLOW}", lambda: db.attempt(fill), "--request-id", "night")
         expect(done.returncode == 0, f"expected a restart and exit 0; got {said(done)}")
+        expect(db.rows("SELECT n FROM t") != ["1"], "the UPDATE did not follow the replacement")
+        db.run(fill)
+        retry = db.attempt(f"UPDATE t SET n = {SLOW}", "--request-id", "night")
+        waited = tidewater("job", "wait", "--request-id", "night", *db.flags)
+        other = db.attempt("DELETE FROM t", "--request-id", "night")
+        found = retry.returncode, waited.returncode, other.returncode, db.rows("SELECT n FROM t")
+        expect(found == (0, 0, 2, ["1"]), f"the exit codes of a retry, `job wait` and another request, and n: {found}")
 
 
-@open_bug
+@case
 def a_change_with_a_request_id_restarts_beside_a_save(folder):
     """A change whose table is saved anew during its last job starts again, whether or not it has a request id.
 
     Bug: 729
-    Class: PROMISE
-    Promise: 7.8
-    Takes: plain use by two clients. The change fails at its first conflict, and no retry with its id can succeed.
-    Cause: confirmed. A save does not take turns with swaps (`check_only_swap` in crates/control/control/src/catalog/mod.rs), so the change's
-        job fails at its commit. That spends the id, and `run_with_restarts` (crates/programs/cli/src/commands/run/steps.rs) gives up.
-    Fix: let a job that lost a race at its commit leave its request id unused, as one that is refused at its submission does.
     """
     with local_cluster(folder) as cluster:
 

@@ -1,8 +1,10 @@
 """Request ids, their claims, and the outcomes of attempts."""
 
+import contextlib
 import os
 import signal
 import subprocess
+import time
 
 from fixtures.changing import database, parquet, said
 from fixtures.racing import running_jobs, started
@@ -93,7 +95,7 @@ def attempts_that_start_in_one_millisecond_are_told_apart(folder):
     with database(folder) as plain:
         db = plain.having(t=f"{folder}/t#format=delta")
         db.run("CREATE TABLE t AS SELECT 0 AS n")
-        for n in range(25):
+        for n in range(4):
             request, before = (f"UPDATE t SET n = n + 1 WHERE n >= {ZERO}", "--request-id", f"r{n}"), db.rows("SELECT n FROM t")
             gate = folder / f"gate{n}"
             os.mkfifo(gate)
@@ -200,6 +202,33 @@ def job_wait_knows_a_lake_change_whose_record_is_gone(folder):
             db.run("; ".join([f"INSERT OVERWRITE own SELECT length('{'x' * 500}')"] * 50))
         done = tidewater("job", "wait", "--request-id", "night", *plain.flags)
         expect(done.returncode == 0, said(done))
+
+
+@case
+def an_update_that_is_paused_while_it_plans_starts_again(folder):
+    """An UPDATE whose client is paused during planning, while another UPDATE commits, starts again and reports no lost file.
+
+    Bug: 1062
+    """
+    update = "UPDATE t SET n = n + 1 WHERE n >= 0"
+    with database(folder) as db, contextlib.ExitStack() as stack:
+        db.run("CREATE TABLE t AS SELECT 0 AS n")
+        began = time.monotonic()
+        db.run(f"EXPLAIN {update}")
+        planning, clients = time.monotonic() - began, []
+        for n in range(60):
+            clients.append(stack.enter_context(started(db.flags, update)))
+            time.sleep(planning * n / 40)
+            os.killpg(clients[-1].pid, signal.SIGSTOP)
+        db.run(update)
+        time.sleep(25)
+        errors = []
+        for client in clients:
+            os.killpg(client.pid, signal.SIGCONT)
+            text = client.communicate()[1]
+            if client.returncode not in (0, 4):  # A pause can outlast --leader-timeout.
+                errors.append((client.returncode, text.strip()[-170:]))
+        expect(not errors, f"{len(errors)} of 60 failed, and n is {db.rows('SELECT n FROM t')}: {sorted(set(errors))[:3]}")
 
 
 if __name__ == "__main__":

@@ -244,6 +244,7 @@ fn submission(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> 
             expected_rows: None,
             accepts_existing: false,
             is_direct: false,
+            may_restart: false,
         },
         work_factor: 1,
         time_limit_s: None,

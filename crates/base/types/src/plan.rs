@@ -82,6 +82,9 @@ pub struct OutputDestination {
     /// Whether the result only lists the files of a direct output.
     #[serde(with = "crate::format::OptionalSince::<13>")]
     pub is_direct: bool,
+    /// Whether its client starts again after a conflict. The job's request id then passes to a successor.
+    #[serde(with = "crate::format::OptionalSince::<13>")]
+    pub may_restart: bool,
 }
 
 impl OutputDestination {
@@ -96,6 +99,7 @@ impl OutputDestination {
             expected_rows: None,
             accepts_existing: false,
             is_direct: false,
+            may_restart: false,
         }
     }
 }

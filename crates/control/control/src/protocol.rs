@@ -141,12 +141,14 @@ pub enum ClientRequest {
     RequestState(JobId),
 }
 
-/// What the cluster knows of a request id that no open or remembered job has.
+/// What the cluster knows of a request id, besides the job that has it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RequestState {
     pub claim: Option<ClaimState>,
     /// Whether a forgotten job that was to be exported had the id. Rarely, this is true of a new id.
     pub may_be_old_export: bool,
+    /// The id that stands for the request now, if the job with this one has lost a race at its commit.
+    pub successor: Option<JobId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ use crate::{Client, JobIdentity, request_label};
 fn is_attempt_without_job(statement: &Statement, id: JobId) -> bool {
     statement.id == id
         && !statement.jobs.contains(&id)
+        && statement.claim != Some(id)
         && statement.request_id.as_deref().is_some_and(|request| JobIdentity::new(Some(request)).id != id)
 }
 
@@ -85,6 +86,11 @@ impl Client {
         Ok(Some(StatementReport::without_job(&Statement { state, ..*statement })))
     }
 
+    /// Returns the id that stands for the request now. See [`RequestState::successor`].
+    pub async fn latest_id(&self, id: JobId) -> Result<JobId> {
+        Ok(self.request_state(id).await?.successor.unwrap_or(id))
+    }
+
     pub(crate) async fn request_state(&self, id: JobId) -> Result<RequestState> {
         if !self.has_format_13().await? {
             return Ok(RequestState::default());
@@ -104,7 +110,7 @@ impl Client {
 
     /// Returns the id of a request's job. If it has none, this is the id of its most successful attempt at a lake table.
     pub async fn id_of_request(&self, request_id: &str) -> Result<JobId> {
-        let id = JobIdentity::new(Some(request_id)).id;
+        let id = self.latest_id(JobIdentity::new(Some(request_id)).id).await?;
         if self.find_job(id).await?.is_some() {
             return Ok(id);
         }

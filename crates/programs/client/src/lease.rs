@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_control::protocol::{ClientRequest, LEASE_DURATION};
+use tidewater_control::protocol::{ClientReply, ClientRequest, LEASE_DURATION};
 use tidewater_types::{Failure, FailureKind};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -18,6 +18,7 @@ pub(crate) struct Lease {
     renewal_task: JoinHandle<()>,
     /// The outcome of the latest renewal, which is an error if no majority answered.
     renewals: watch::Receiver<Result<()>>,
+    renewal: ClientRequest,
     release: ClientRequest,
 }
 
@@ -25,10 +26,11 @@ impl Lease {
     pub fn start(client: &Client, renewal: ClientRequest, release: ClientRequest) -> Self {
         let leader = client.leader.clone();
         let (sender, renewals) = watch::channel(Ok(()));
+        let request = renewal.clone();
         let renewal_task = tokio::spawn(async move {
             loop {
                 sleep(RENEWAL_INTERVAL).await;
-                let outcome = match leader.call(&renewal).await {
+                let outcome = match leader.call(&request).await {
                     Err(unknown @ Error::NoMajority { .. }) => Err(unknown),
                     // If the lease is lost, the work that relies on it fails with a better message. The
                     // members are refreshed because news of a worker's death aborts any transfer that is
@@ -38,7 +40,7 @@ impl Lease {
                 let _ = sender.send(outcome);
             }
         });
-        Self { client: client.clone(), renewal_task, renewals, release }
+        Self { client: client.clone(), renewal_task, renewals, renewal, release }
     }
 
     /// Runs work that transfers files, and abandons it once no majority has answered for the leader timeout.
@@ -63,6 +65,11 @@ impl Lease {
         renewals.mark_unchanged();
         let _ = renewals.changed().await;
         renewals.borrow().clone()
+    }
+
+    /// Whether the cluster has deleted what it was to keep, as it may while the client is paused.
+    pub async fn is_lost(&self) -> Result<bool> {
+        Ok(self.client.leader.call(&self.renewal).await? == ClientReply::NotFound)
     }
 
     pub async fn release(self) {

@@ -63,6 +63,11 @@ impl PreparedJob {
         Self { statement: Some((tracker.clone(), needs_client)), ..self }
     }
 
+    /// Says that the client stays, and starts the statement again if the job loses a race at its commit.
+    pub fn allow_restart(&mut self) {
+        self.plan.destination.may_restart = matches!(self.plan.destination.mode, SaveMode::Swap(_));
+    }
+
     /// Prepares a job that has no input, from a plan that the caller has made.
     pub async fn from_plan(client: &Client, plan: JobPlan) -> Result<Self> {
         let options =

@@ -78,10 +78,24 @@ impl StatementTracker {
     pub async fn restarted(&self, client: &Client, id: JobId) -> Self {
         let replaced = Failure::new(FailureKind::Cancelled, format!("the statement runs again as job {id}"));
         _ = self.end(client, StatementState::Failed(replaced)).await;
-        let statement = Statement { id, state: StatementState::InClient, ..self.current() };
+        self.renamed(JobIdentity { id, repeatable: false })
+    }
+
+    /// Returns a tracker for the same attempt, under the id to which its request id has passed.
+    pub fn of_successor(&self, id: JobId) -> Self {
+        self.renamed(JobIdentity { id, repeatable: true })
+    }
+
+    fn renamed(&self, JobIdentity { id, repeatable }: JobIdentity) -> Self {
+        let statement = Statement {
+            id,
+            claim: repeatable.then_some(id),
+            state: StatementState::InClient,
+            ..self.current()
+        };
         Self(Arc::new(Mutex::new(Tracked {
             statement,
-            has_shared_id: false,
+            has_shared_id: repeatable,
             has_started: false,
             is_awaited: false,
         })))
@@ -118,6 +132,10 @@ impl StatementTracker {
     /// See [`Statement::attempt`].
     pub fn attempt(&self) -> u64 {
         self.0.lock().statement.attempt
+    }
+
+    pub(crate) fn claim(&self) -> Option<JobId> {
+        self.0.lock().statement.claim
     }
 
     pub fn is_own(&self, record: &Statement) -> bool {
@@ -272,4 +290,12 @@ fn outputs_have_the_same_name_only_if_they_are_the_same() {
     assert_eq!(name("s3://lake/out/"), "s3://lake/out");
     let [monday, tuesday] = [1, 2].map(|day| name(&format!("/{}/day={day}", "é".repeat(200))));
     assert!(monday != tuesday && monday.len() <= MAX_DESTINATION_BYTES);
+}
+
+#[test]
+fn attempts_of_one_millisecond_differ() {
+    let [own, twin] =
+        [(); 2].map(|()| StatementTracker::new(JobIdentity::new(Some("night")), Some("night"), None, None));
+    let twin = Statement { started_ms: own.current().started_ms, ..twin.current() };
+    assert!(own.is_own(&own.current()) && !own.is_own(&twin) && own.attempt() != twin.attempt);
 }

@@ -5,6 +5,9 @@
 //!
 //! An attempt that is about to report a failure gives the claim up. That revokes the other attempts, which may only be
 //! paused, since its caller is then free to run the request again under a new id.
+//!
+//! A job's outcome never changes. So if the last job loses a race at its commit, the claim passes to a *successor* id, under
+//! which the request starts again.
 
 use std::collections::VecDeque;
 
@@ -82,11 +85,17 @@ impl Claims {
         }
     }
 
+    pub(super) fn pass(&mut self, id: JobId, successor: JobId) {
+        if let Some(claim) = self.find_mut(id) {
+            claim.id = successor;
+        }
+    }
+
     pub(super) fn remove(&mut self, id: JobId) {
         self.0.retain(|claim| claim.id != id);
     }
 
-    fn begin(&mut self, id: JobId, attempt: u64, text: RequestText) {
+    pub(super) fn begin(&mut self, id: JobId, attempt: u64, text: RequestText) {
         if !self.has(id) {
             if self.0.len() == MAX_NAMED_OUTCOMES {
                 self.0.pop_front();
@@ -139,6 +148,7 @@ impl Catalog {
         RequestState {
             claim: self.claims.find(id).map(state),
             may_be_old_export: self.jobs.may_be_old_export(id),
+            successor: self.jobs.successor(id),
         }
     }
 
@@ -151,6 +161,9 @@ impl Catalog {
                     }
                     self.claims.check_not_revoked(id, attempt)?;
                     self.claims.begin(id, attempt, request.text());
+                } else {
+                    // It follows another attempt's job, and starts again if that loses a race.
+                    self.claims.advance(id, attempt, AttemptState::Running);
                 }
                 Ok(())
             }
@@ -159,7 +172,11 @@ impl Catalog {
                 self.claims.advance(id, attempt, AttemptState::Committing);
                 Ok(())
             }
-            ClaimStep::GiveUp if self.jobs.is_open(id) || self.jobs.outcome(id) == Some(Ok(())) => {
+            ClaimStep::GiveUp
+                if self.jobs.is_open(id)
+                    || self.jobs.outcome(id) == Some(Ok(()))
+                    || self.jobs.successor(id).is_some() =>
+            {
                 Err(Failure::data(format!("job {id} has the same request id")))
             }
             ClaimStep::GiveUp if !self.claims.has(id) && !self.jobs.knows(id) => {

@@ -32,6 +32,8 @@ use crate::protocol::{
 
 pub(super) const MAX_NAMED_OUTCOMES: usize = 8192;
 const MAX_OLDER_WRITES: usize = 1024;
+/// It is odd, so no id comes twice, and large, so that ids differ in their first digits.
+const SUCCESSOR_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 const MAX_REPORTS: usize = 256;
 const MAX_REPORT_BYTES: usize = 256 << 10;
 const MAX_OPEN_JOBS: usize = 256;
@@ -67,6 +69,9 @@ pub(crate) struct Jobs {
     /// The remembered jobs whose results list the files of a direct output.
     #[serde(with = "OptionalSince::<13>")]
     direct_outputs: BTreeSet<JobId>,
+    /// The remembered jobs whose request ids have passed to their successors.
+    #[serde(with = "Since::<13>")]
+    restarted: BTreeSet<JobId>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -122,12 +127,6 @@ struct RememberedOutcome {
 pub(crate) struct PlanSize {
     pub bytes: usize,
     pub room_for_plans: ByteCount,
-}
-
-impl RememberedOutcome {
-    fn is_write(&self) -> bool {
-        !self.is_read && self.outcome.is_ok()
-    }
 }
 
 impl OpenJob {
@@ -232,6 +231,17 @@ impl Jobs {
     fn find_remembered(&self, id: JobId) -> Option<&RememberedOutcome> {
         let queues = [&self.others, &self.named, &self.older_writes];
         queues.into_iter().find_map(|queue| queue.iter().rfind(|entry| entry.id == id))
+    }
+
+    /// Returns the latest of the ids to which a job's request id has passed.
+    pub(super) fn successor(&self, id: JobId) -> Option<JobId> {
+        let next = |id: &JobId| self.restarted.contains(id).then(|| JobId(id.0.wrapping_add(SUCCESSOR_STEP)));
+        std::iter::successors(next(&id), next).last()
+    }
+
+    pub(super) fn pass_request_id(&mut self, id: JobId) -> JobId {
+        self.restarted.insert(id);
+        self.successor(id).expect("it has just been given one")
     }
 
     pub fn is_direct_output(&self, id: JobId) -> bool {
@@ -462,7 +472,7 @@ impl Jobs {
         if self.named.len() == MAX_NAMED_OUTCOMES
             && self.open(ending).is_some_and(|open| open.job.fingerprint.is_some())
             && let Some(oldest) = self.named.front()
-            && !oldest.is_write()
+            && !self.is_write(oldest)
             && !self.without_export.contains(&oldest.id)
         {
             self.past_exports.add(oldest.id, filter_size);
@@ -472,7 +482,7 @@ impl Jobs {
     /// If the next outcome with a request id would push out that of a write, moves the write to safety.
     fn keep_oldest_write(&mut self, filter_size: ByteCount) {
         if self.named.len() < MAX_NAMED_OUTCOMES
-            || !self.named.front().is_some_and(RememberedOutcome::is_write)
+            || !self.named.front().is_some_and(|oldest| self.is_write(oldest))
         {
             return;
         }
@@ -485,11 +495,17 @@ impl Jobs {
         self.older_writes.extend(self.named.pop_front());
     }
 
+    /// A retry finds a successor's write only through the ids before it.
+    fn is_write(&self, entry: &RememberedOutcome) -> bool {
+        !entry.is_read && entry.outcome.is_ok() || self.restarted.contains(&entry.id)
+    }
+
     fn forget(&mut self, entry: &RememberedOutcome) {
         self.forgotten = self.forgotten.max(entry.accepted);
         self.undelivered.remove(&entry.id);
         self.without_export.remove(&entry.id);
         self.direct_outputs.remove(&entry.id);
+        self.restarted.remove(&entry.id);
     }
 
     fn remember(&mut self, entry: RememberedOutcome) {

@@ -323,6 +323,12 @@ impl Catalog {
     /// Returns whether this request has been accepted before. It fails if a different request has the same
     /// id.
     pub fn check_retry(&self, id: JobId, fingerprint: Option<&RequestFingerprint>) -> Result<bool, Failure> {
+        if let Some(successor) = self.jobs.successor(id) {
+            let message = format!(
+                "the request id has passed from job {id} to job {successor}, which may have published"
+            );
+            return Err(Failure::invalid(message).because(Cause::Conflict));
+        }
         match (self.jobs.fingerprint(id), fingerprint) {
             (Some(first), Some(retry)) => {
                 // Like an insert, a swap leaves it the same table to whoever saves to it.
@@ -391,8 +397,13 @@ impl Catalog {
         let id = job.id;
         let statement = job.metadata.statement.take();
         statement.iter().try_for_each(|it| self.claims.check_not_revoked(id, it.attempt))?;
+        let restartable =
+            job.fingerprint.as_ref().filter(|_| job.destination.may_restart).map(|it| it.text());
         self.jobs.accept(job, self.version)?;
-        self.claims.remove(id);
+        match restartable.zip(statement.as_ref()) {
+            Some((text, statement)) => self.claims.begin(id, statement.attempt, text),
+            None => self.claims.remove(id),
+        }
         if let Some(statement) = statement {
             self.jobs.note_purpose(id, &statement);
             self.statements.job_accepted(id, *statement, &mut self.jobs);
@@ -438,11 +449,16 @@ impl Catalog {
                 files.as_deref().unwrap_or_default(),
             )
         {
+            let restarts =
+                conflict.cause == Cause::Conflict && job.destination.may_restart && job.fingerprint.is_some();
             if conflict.cause == Cause::Exists && job.destination.accepts_existing {
                 ending.discard_output();
                 self.statements.job_found_table(id);
             } else {
                 ending.fail(Failure { kind: FailureKind::Data, ..conflict });
+            }
+            if restarts {
+                self.claims.pass(id, self.jobs.pass_request_id(id));
             }
             result = None;
         }
@@ -452,6 +468,9 @@ impl Catalog {
             self.jobs.keep_oldest_export(id, size);
         }
         let Some(job) = self.jobs.end(id, &ending, self.size_for_past_writes()) else { return };
+        if job.destination.may_restart {
+            self.claims.remove(id);
+        }
         let error = ending
             .result
             .is_err()

@@ -241,7 +241,7 @@ pub struct RunArgs {
 }
 
 /// The options for following a job and delivering its result.
-#[derive(Debug, Default, Args)]
+#[derive(Clone, Debug, Default, Args)]
 pub struct DeliveryArgs {
     /// Write the result as Parquet to a new or empty folder, local or in s3://. It appears complete or not at
     /// all

@@ -40,6 +40,7 @@ pub async fn execute(command: JobCommand) -> Result<()> {
 
 async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
     let client = connect(target)?;
+    let id = client.latest_id(id).await?;
     let shown = match client.cancel_claim(id).await? {
         Some(cancelled) => cancelled,
         None => match client.cancel(id).await {
@@ -80,14 +81,28 @@ async fn dismiss(job: JobSelector, target: &ClusterArgs) -> Result<()> {
 }
 
 async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Result<()> {
-    let id = id_of(job, &target).await?;
+    let mut next = Some(id_of(job, &target).await?);
     let interrupts = Interrupts::listen()?;
+    while let Some(id) = next {
+        next = wait_for(id, &target, delivery.clone(), &interrupts).await?;
+    }
+    Ok(())
+}
+
+/// Returns the job's successor, if the outcome of its request is that one's.
+async fn wait_for(
+    id: JobId,
+    target: &ClusterArgs,
+    delivery: DeliveryArgs,
+    interrupts: &Interrupts,
+) -> Result<Option<JobId>> {
+    let mut successor = None;
     let name = JobIdentity { id, repeatable: false };
     let tracker =
         StatementTracker::new(name, None, delivery.deadline.map(Into::into), delivery.output.as_deref());
     let mut monitor = JobMonitor::without_output(id, delivery)?;
     let following = async {
-        let client = connect(&target)?;
+        let client = connect(target)?;
         // An id that was never accepted is a bad argument, not an unknown outcome.
         let job_state = match client.statement_report(id).await?.job_state {
             None => monitor.await_final_job(&client).await?,
@@ -133,7 +148,11 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
         if monitor.delivers() {
             tracker.follow_job(&client, true);
         }
-        monitor.watch(&client).await?;
+        let watched = monitor.watch(&client).await;
+        if matches!(watched, Err(Error::Failed(_))) {
+            successor = Some(client.latest_id(id).await?).filter(|&latest| latest != id);
+        }
+        watched?;
         if !job_state.has_ended() {
             prepare_output(&mut monitor, &client).await?;
         }
@@ -149,9 +168,12 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
         () = interrupts.wait_for(1) => Err(Error::Unknown("no longer waiting, but the job goes on".into())),
         followed = following => followed,
     };
+    if successor.is_some() {
+        return Ok(successor);
+    }
     // The delivery handles Ctrl-C itself, because it must not be dropped while it publishes.
     let outcome = match followed {
-        Ok(client) => match deliver(&mut monitor, &tracker, &client, &interrupts).await {
+        Ok(client) => match deliver(&mut monitor, &tracker, &client, interrupts).await {
             Ok(()) => {
                 note(summary(monitor.report()));
                 Ok(())
@@ -164,14 +186,14 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
                     tracker: &tracker,
                     earlier: None,
                 };
-                Err(others.consider(error, &interrupts).await)
+                Err(others.consider(error, interrupts).await)
             }
         },
         Err(error) => Err(error),
     };
     let outcome = outcome.map_err(|error| monitor.record_failure(error));
     let printed = print_if(target.json && monitor.report().state.has_ended(), &monitor.statement_report());
-    outcome.and_then(|()| monitor.finish(printed))
+    outcome.and_then(|()| monitor.finish(printed)).map(|()| None)
 }
 
 async fn prepare_output(monitor: &mut JobMonitor, client: &Client) -> Result<()> {

@@ -87,13 +87,15 @@ impl OtherAttempts<'_> {
         if matches!(is_written, Ok(Ok(true))) {
             return Ok(Some("the output has been written under this request id, wholly or in part".into()));
         }
-        // The outcome of the final job is that of every attempt.
-        let Some((client, request_id)) = self.cluster.filter(|_| !self.monitor.report().state.has_ended())
-        else {
+        // The outcome of the final job is that of every attempt, unless it has lost a race.
+        let report = self.monitor.report();
+        let is_final =
+            report.state.has_ended() && report.error.as_ref().is_none_or(|it| it.cause != Cause::Conflict);
+        let Some((client, request_id)) = self.cluster.filter(|_| !is_final) else {
             return Ok(None);
         };
         let client = client?;
-        let id = JobIdentity::new(Some(request_id)).id;
+        let id = client.latest_id(JobIdentity::new(Some(request_id)).id).await?;
         // An attempt that is only paused must not commit once this one has reported a failure.
         let give_up = async || match client.give_up_request(id, self.tracker.attempt()).await {
             Err(tidewater_client::Error::Failed(too_late)) => Ok(Some(too_late.message)),

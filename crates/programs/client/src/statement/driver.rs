@@ -5,7 +5,7 @@
 //! another try can help.
 
 use tidewater_control::protocol::{ClaimRequest, ClaimStep};
-use tidewater_sql::{IfExists, StatementKind};
+use tidewater_sql::{ExplainMode, IfExists, StatementKind};
 use tidewater_types::{Cause, Failure, JobId, OutputDestination};
 
 use super::{CheckedQuery, LastStep, QueryStep};
@@ -79,6 +79,7 @@ impl CheckedQuery {
             if failure.cause == Cause::Conflict {
                 frontend.tracker().set_lost_race();
             }
+            self.identity.id = frontend.tracker().claim().unwrap_or(self.identity.id);
             frontend.planning(self.restart(client, failure)).await?;
         }
     }
@@ -89,6 +90,14 @@ impl CheckedQuery {
         options: &JobOptions,
         frontend: &mut F,
     ) -> Result<F::Outcome, F::Error> {
+        // A retry that only follows another attempt's swap may come to start again, so it must be known by then.
+        if self.swapped_snapshot().is_some()
+            && self.explain_mode() != ExplainMode::Plan
+            && self.identity.repeatable
+            && frontend.interruptible(client.job_fingerprint(self.identity.id)).await?.is_some()
+        {
+            self.claim_request_id(client, options, frontend).await?;
+        }
         if let Some(outcome) = frontend.begin(self).await? {
             return Ok(outcome);
         }

@@ -3,14 +3,16 @@
 use tidewater_control::protocol::ReadTarget;
 use tidewater_datasource::decode_schema;
 use tidewater_sql::{ExplainMode, StatementKind};
-use tidewater_types::{Cause, Failure, JobId, JobInput, OutputDestination, QuorumRisk, TableManifest};
+use tidewater_types::{
+    Cause, Failure, FailureKind, JobId, JobInput, OutputDestination, QuorumRisk, TableManifest,
+};
 
 use super::changes::LakeProgress;
 use super::{CheckedQuery, LocalResult, PlanningTarget, QueryTable};
 use crate::planner::{Explanation, JobRequest, PlannerProgress};
 use crate::provenance::with_inputs;
 use crate::upload::upload_rows;
-use crate::{Client, JobOptions, PreparedJob, Result, TableSnapshot, small_query};
+use crate::{Client, Error, JobOptions, PreparedJob, Result, TableSnapshot, small_query};
 
 /// How often a statement starts again because the holders of an intermediate result were lost.
 const MAX_RESTARTS: u32 = 2;
@@ -235,9 +237,19 @@ impl CheckedQuery {
 
     /// Gives up on work that reads from the cluster once no majority answers.
     async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        match self.tables.iter().filter_map(QueryTable::snapshot).next() {
-            Some(snapshot) => snapshot.lease.guard(work).await,
-            None => work.await,
+        let snapshots = Vec::from_iter(self.tables.iter().filter_map(QueryTable::snapshot));
+        let Some(first) = snapshots.first() else { return work.await };
+        let outcome = first.lease.guard(work).await;
+        if let Err(Error::Failed(Failure { cause: Cause::FileUnreadable(_), .. })) = outcome {
+            for snapshot in snapshots {
+                if snapshot.lease.is_lost().await? {
+                    let message = "the table was dropped or replaced while the job was planned: run it again";
+                    return Err(Failure::new(FailureKind::Refused, message)
+                        .because(Cause::VersionPurged)
+                        .into());
+                }
+            }
         }
+        outcome
     }
 }

@@ -233,7 +233,8 @@ impl QueryRun<'_> {
             if let (Some(cluster), Some(_), None) =
                 (&self.args.cluster, query.kind().target(), query.changed_path())
             {
-                let client = self.client.insert(self.connect(cluster)?);
+                let client = &self.client.insert(self.connect(cluster)?).clone();
+                interrupts.guard(self.follow_successor(client, query)).await?;
                 match interrupts.guard(query.resolve_names(Some(client))).await {
                     Err(Error::Failed(failure)) if failure.kind == FailureKind::Invalid => {}
                     outcome => outcome?,

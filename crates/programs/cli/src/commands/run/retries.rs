@@ -45,6 +45,19 @@ impl QueryRun<'_> {
             && client.job_fingerprint(self.name.id).await?.is_some_and(|first| first.input == retry.input))
     }
 
+    /// Takes on the id to which the request id has passed, and returns whether there is one.
+    pub(super) async fn follow_successor(&mut self, client: &Client, query: &CheckedQuery) -> Result<bool> {
+        let id = if self.name.repeatable { client.latest_id(self.name.id).await? } else { self.name.id };
+        if id == self.name.id {
+            return Ok(false);
+        }
+        self.name.id = id;
+        self.tracker = self.tracker.of_successor(id);
+        self.monitor.restart(id, query).await?;
+        self.tell_monitor_the_time_zone();
+        Ok(true)
+    }
+
     pub(super) fn other_attempts<'a>(&'a self, request_id: &'a str) -> OtherAttempts<'a> {
         let cluster = self.args.cluster.as_ref().map(|cluster| (self.connect(cluster), request_id));
         OtherAttempts {

@@ -154,15 +154,16 @@ impl Frontend for Steps<'_, '_> {
         let &mut Self { ref mut run, client, options, interrupts } = self;
         let has_failed_job = run.monitor.report().state == JobState::Failed || query.has_lost_job(failure);
         let is_printing = run.has_begun_rows && run.monitor.format().is_some();
-        // A request id keeps the outcome of its job.
-        if is_printing || has_failed_job && run.name.repeatable {
+        let has_successor = interrupts.until_second(run.follow_successor(client, query)).await?;
+        // A request id keeps the outcome of its job, unless it has passed to another.
+        if is_printing || has_failed_job && run.name.repeatable && !has_successor {
             return Ok(false);
         }
         // The cluster has no record of a lost job, so only this leads to its lines in the workers' logs.
         let lost =
             if query.has_lost_job(failure) { format!(" (job {})", run.name.id) } else { String::new() };
         note(format!("Nothing was published, so the statement starts again: {failure}{lost}"));
-        if has_failed_job {
+        if has_failed_job && !has_successor {
             run.name = JobIdentity::new(None);
             run.tracker = run.tracker.restarted(client, run.name.id).await;
             interrupts.guard(run.monitor.restart(run.name.id, query)).await?;
@@ -233,6 +234,9 @@ impl QueryRun<'_> {
         }
         if let Some(job) = &mut prepared {
             interrupts.guard(self.monitor.record_origin(client, self.name, job)).await?;
+            if !self.args.detach {
+                job.allow_restart();
+            }
         }
         if self.save.is_some() {
             self.monitor.expect_save()?;
