@@ -174,7 +174,7 @@ def a_json_file_of_sparse_structs_fits_in_a_task(folder):
     """
     events = ([{f"f{(20 * row + n) % 200}": n} for n in range(20)] for row in range(30_000))
     (path := folder / "t.json").write_text("".join(json.dumps({"events": row}) + "\n" for row in events))
-    done = tidewater("run", "SELECT * FROM t", f"--table=t={path}", "--output", folder / "out", *SMALL)
+    done = tidewater("run", "SELECT * FROM t", f"--table=t={path}", "--output", folder / "out", *SMALL, timeout=600)
     got = duckdb.sql(f"SELECT sum(len(events)) FROM '{folder}/out/*.parquet'").fetchall() if done.returncode == 0 else last_line(done)
     expect(got == [(600_000,)], f"expected [(600000,)], and got {got}")
 
