@@ -12,7 +12,7 @@ from fixtures import computing, filling, retrying
 from fixtures.retrying import last_line
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, said, spark
 from fixtures.sharing import file_of_ids, is_refused, rest_catalog, rows, run, spark_session
-from harness import case, expect, local_cluster, main, ok, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 
 @case
@@ -700,6 +700,44 @@ def equality_deletes_in_parts_leave_room_for_both_files(folder):
             spark(["add_equality_deletes", "rest.db.t", deletes, 60_000])
         done = tidewater("run", f"SELECT count(*) AS n FROM 'db.t#catalog={url}'", "--format", "csv", "--workers", 1, "--cores", 1, "--memory", "64MiB")
     expect(done.stdout.split() == ["n", "940000"], said(done))
+
+
+def hours_after(folder, *statements):
+    """Runs each statement on a table of its own, whose one partition is 09:00 in Chicago, without an offset."""
+    with spark_session(folder, **{"spark.sql.session.timeZone": "America/Chicago"}) as spark, local_cluster(folder, workers=1) as cluster:
+        spark("SET spark.databricks.delta.write.utcTimestampPartitionValues = false")
+        for number, sql in enumerate(statements):
+            table = folder / f"t{number}"
+            spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT 1 AS id, TIMESTAMP '2027-01-01 09:00:00' AS at")
+            ok(tidewater("run", sql, "--table", f"t={table}", *cluster))
+            yield [hour for _, hour in spark(f"SELECT id, hour(at) FROM delta.`{table}`")]
+
+
+@case
+def only_times_that_were_read_stay_without_an_offset(folder):
+    """A new instant keeps its offset although its INSERT reads another column, and a time that a MERGE copies gains none.
+
+    Bug: 1089
+    """
+    insert = "INSERT INTO t SELECT max(id) + 1, TIMESTAMPTZ '2027-01-01 03:00:00-06:00' FROM t"
+    merge = "MERGE INTO t USING (SELECT id + 1 AS id, at FROM t) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *"
+    found = list(hours_after(folder, insert, merge))
+    expect(found == [[9, 3], [9, 9]], f"Spark reads the hours {found}")
+
+
+@open_bug
+def rows_that_return_from_another_table_keep_times_without_an_offset(folder):
+    """Rows that go back into their Delta table through a temporary one keep their times.
+
+    Bug: 1090
+    Class: WRONG
+    Promise: 1.1
+    Takes: partitions of instants that were logged outside UTC without an offset, and a session in UTC.
+    Cause: such a time is read as UTC, and the copy does not record that this was a guess.
+    Fix: refuse to read the column until the writer's zone is stated.
+    """
+    found = list(hours_after(folder, "CREATE TEMPORARY TABLE k AS SELECT * FROM t; INSERT OVERWRITE t SELECT * FROM k"))
+    expect(found == [[9]], f"Spark reads the hours {found}")
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 
+import deltalake
 from fixtures.retrying import BY_DAY, last_line, rows, run
 from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
 
@@ -191,6 +192,22 @@ def a_script_exports_to_a_table_that_it_has_changed(folder):
         with local_cluster(folder / name.upper(), workers=1) as cluster:
             done = run(folder, script, "--table", f"t={name}", "--output", name, *mode, *cluster)
         expect((done.returncode, values(folder, name)) == (0, ["OLD"]), f"{name}: {last_line(done)}")
+
+
+@case
+def a_late_result_does_not_undo_a_later_restore(folder):
+    """A job that is delivered late does not replace a partition that a RESTORE has written since.
+
+    Bug: 1088
+    """
+    flags = "--output", "out", *DELTA, *BY_DAY
+    with local_cluster(folder, workers=1) as cluster:
+        for value in "good", "bad":
+            ok(run(folder, day_one(value), *flags))
+        job = undelivered(folder, cluster, day_one("late"))
+        deltalake.DeltaTable(folder / "out").restore(0)
+        found = deliver(folder, cluster, job, *flags).returncode, values(folder, "out")
+    expect(found == (1, ["good"]), f"expected a refusal, and got {found}")
 
 
 if __name__ == "__main__":

@@ -277,15 +277,23 @@ def a_char_partition_of_the_previous_release_is_replaced(folder):
 def a_partition_in_text_is_not_added_beside_its_own_value(folder):
     """Text that a reader would take for the value of another folder is refused, until its own folder exists.
 
-    Bug: 937
+    Bug: 937, 1087
     """
-    for name, value, text in ("hours", "1", "01"), ("times", "TIMESTAMPTZ '2027-01-01 10:00:00Z'", "2027-01-01 10:00:00"):
+    for name, value, text in [
+        ("hours", "1", "01"),
+        ("flags", "true", "TRUE"),
+        ("times", "TIMESTAMPTZ '2027-01-01 10:00:00Z'", "2027-01-01 10:00:00"),
+        ("zones", "TIMESTAMPTZ '2027-01-01 10:00:00-06:00'", "2027-01-01 10:00:00"),
+    ]:
         ok(run(folder, f"SELECT {value} AS day, 1 AS n", "--output", name, *BY_DAY))
         found = run(folder, f"SELECT '{text}' AS day, 2 AS n", "--output", name, *BY_DAY).returncode, rows(folder, f"SELECT n FROM '{name}'")
         expect(found == (2, ["1"]), f"expected a refusal of '{text}' beside {value}, and got {found}")
     (folder / "hours/day=01").mkdir()
     ok(run(folder, "SELECT '01' AS day, 2 AS n", "--output", "hours", *BY_DAY))
     assert rows(folder, "SELECT day, n FROM 'hours'") == ["01,2", "1,1"]
+    for code in "000", "abc", "0e1":
+        done = run(folder, f"SELECT '{code}' AS day, 1 AS n", "--output", "codes", *BY_DAY)
+        expect(done.returncode == 0, last_line(done))
 
 
 if __name__ == "__main__":

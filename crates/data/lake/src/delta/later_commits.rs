@@ -36,8 +36,8 @@ impl DeltaWriter {
         is_blind && !level.is_some_and(|level| level.eq_ignore_ascii_case("Serializable"))
     }
 
-    /// A deletion of whole files leaves no newer file, so only the log shows that a late result would undo it.
-    pub(super) fn check_no_deletion_since(
+    /// A deletion of whole files or a RESTORE leaves no newer file, so only the log shows that a late result would undo it.
+    pub(super) fn check_no_change_since(
         &self,
         latest: &SnapshotRef,
         commit: &DeltaCommit,
@@ -57,15 +57,24 @@ impl DeltaWriter {
             if actions.is_empty() || time_ms.is_some_and(|time_ms| time_ms < submitted_ms) {
                 break;
             }
+            let files =
+                |kind| actions.iter().map(move |action| &action[kind]).filter(|it| it["dataChange"] == true);
+            let is_own = |action: &Value| {
+                action["commitInfo"]["engineInfo"].as_str().is_some_and(|it| it.starts_with("Tidewater/"))
+            };
+            // Tidewater's files have the time of their commit. Another engine's may be old, as after a RESTORE.
+            let (dated, undated): (Vec<_>, Vec<_>) = match actions.iter().any(is_own) {
+                true => (files("add").collect(), Vec::new()),
+                false => (Vec::new(), files("add").collect()),
+            };
             let mut rewritten = PartitionSet::new(latest, commit.layout);
-            // A new deletion vector adds its file again, with the old time.
-            let added =
-                actions.iter().map(|action| &action["add"]).filter(|it| it["deletionVector"].is_null());
-            added.filter_map(partition_of).try_for_each(|it| rewritten.insert(&it)).map_err(failure)?;
-            for removed in
-                actions.iter().map(|action| &action["remove"]).filter(|it| it["dataChange"] == true)
-            {
-                let is_undone = match partition_of(removed) {
+            dated
+                .into_iter()
+                .filter_map(partition_of)
+                .try_for_each(|it| rewritten.insert(&it))
+                .map_err(failure)?;
+            for file in files("remove").chain(undated) {
+                let is_undone = match partition_of(file) {
                     Some(it) => {
                         replaced.contains(&it).map_err(failure)?
                             && !rewritten.contains(&it).map_err(failure)?
@@ -74,8 +83,8 @@ impl DeltaWriter {
                 };
                 if is_undone {
                     return Err(self.refuse(&format!(
-                        "has had rows deleted since this job began, in version {version}, and the job's result could bring \
-                         them back, so nothing was written. Only if it should, use a new request id"
+                        "has been changed since this job began, in version {version}, and the job's result could undo that, \
+                         so nothing was written. Only if it should, use a new request id"
                     )));
                 }
             }

@@ -32,13 +32,13 @@ impl LocalTimes {
 }
 
 impl DeltaWriter {
-    /// The new rows come from the files `read`, or else from any of the table's. This refuses to put rows of a local time
+    /// A column's values come from its `sources`, or else from any of the table's files. This refuses to put rows of a local time
     /// and rows of an instant into one file.
-    pub(super) fn local_times_to_keep(
+    pub(super) fn local_times_to_keep<'a>(
         &self,
         snapshot: &SnapshotRef,
         added: &NewFiles,
-        read: Option<&[ScanFile]>,
+        sources: impl Fn(&String) -> Option<&'a [ScanFile]>,
     ) -> Result<LocalTimes, Failure> {
         let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
         let mut kept = LocalTimes::default();
@@ -47,7 +47,7 @@ impl DeltaWriter {
             if !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
                 continue;
             }
-            let values = match read {
+            let values = match sources(name) {
                 Some(files) => {
                     files.iter().filter_map(|file| file.partition_values.get(name).cloned()).collect()
                 }

@@ -53,6 +53,7 @@ impl SwapTarget for DeltaWriter {
     }
 
     fn send_swap(&self, swap: &FileSwap, _: &Self) -> Result<Reply, Failure> {
+        use TableOperation::{Insert, Merge, Overwrite};
         let mut added = NewFiles {
             layout: &swap.layout,
             files: &swap.added,
@@ -65,13 +66,12 @@ impl SwapTarget for DeltaWriter {
         let mut update =
             self.begin_update(snapshot, kind, &committer).map_err(|error| self.table.failure(error))?;
         let removed = self.remove_files(snapshot, swap, &mut update)?;
-        added.local_times = match swap.intent.operation {
-            TableOperation::Insert | TableOperation::Overwrite if !swap.scans_table => Default::default(),
-            TableOperation::Insert | TableOperation::Overwrite => {
-                self.local_times_to_keep(snapshot, &added, None)?
-            }
-            _ => self.local_times_to_keep(snapshot, &added, Some(&removed))?,
+        let sources = |column: &String| match swap.intent.operation {
+            Insert | Overwrite | Merge if swap.scanned_columns.contains(column) => None,
+            Insert | Overwrite => Some(&[][..]),
+            _ => Some(&removed[..]),
         };
+        added.local_times = self.local_times_to_keep(snapshot, &added, sources)?;
         self.send(update, &committer, swap.record(), &added)
     }
 }

@@ -254,7 +254,7 @@ impl DeltaWriter {
             for (path, (_, modified_ms)) in &removed {
                 (commit.check_replaced)(path, *modified_ms)?;
             }
-            self.check_no_deletion_since(snapshot, commit)?;
+            self.check_no_change_since(snapshot, commit)?;
             if let Some(changed) = &commit.if_partition_changed
                 && (self.is_replaced_by(latest)
                     || removed != self.files_when_opened(commit).map_err(failure)?)
@@ -264,7 +264,7 @@ impl DeltaWriter {
         }
         self.check_kept_paths(snapshot, &removed)?;
         if commit.is_in_utc && (commit.appends_to_input || commit.if_partition_changed.is_some()) {
-            added.local_times = self.local_times_to_keep(snapshot, &added, None)?;
+            added.local_times = self.local_times_to_keep(snapshot, &added, |_| None)?;
         }
         latest.send(update, committer, record, &added)
     }

@@ -38,11 +38,24 @@ impl PartitionKey {
         }
     }
 
+    /// If this is a time in text, says whether it has an offset.
+    pub fn text_has_offset(&self) -> Option<bool> {
+        let Self::Text(text) = self else { return None };
+        parse_time(text, true).map(|_| has_offset(text))
+    }
+
     /// The value for which a reader that infers the column's type may take this one.
     pub fn inferred(&self) -> Self {
         let Self::Text(text) = self else { return self.clone() };
-        parse_number(text).or_else(|| parse_time(text, true).map(Self::Time)).unwrap_or_else(|| self.clone())
+        parse_number(text)
+            .or_else(|| parse_time(text, true).map(Self::Time))
+            .or_else(|| text.to_lowercase().parse().ok().map(Self::Boolean))
+            .unwrap_or_else(|| self.clone())
     }
+}
+
+pub(super) fn has_offset(time: &str) -> bool {
+    time.split_once([' ', 'T']).is_some_and(|(_, time)| time.contains(['Z', 'z', '+', '-']))
 }
 
 fn parse_number(text: &str) -> Option<PartitionKey> {

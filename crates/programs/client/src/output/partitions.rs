@@ -14,7 +14,7 @@ use tidewater_export::{STAGING_PREFIX, has_offset_in_names, with_offset_in_names
 use tidewater_types::{Failure, FailureKind};
 
 use super::columns;
-use super::partition_key::PartitionKey;
+use super::partition_key::{self, PartitionKey};
 use super::staging::is_mount_point;
 use super::tasks::OutputLayout;
 use crate::UTC;
@@ -55,13 +55,22 @@ pub(super) struct Partitions<'a> {
     folders: Folders,
     /// The same folders, by [`PartitionKey::inferred`].
     inferred: Folders,
+    /// For each level, whether some folder is plainly text, so that readers take all for text.
+    is_text: Vec<bool>,
 }
 
 impl<'a> Partitions<'a> {
     pub fn list(table: &'a Path, columns: Vec<Field>) -> Result<Self, Failure> {
         let folders = list_folders(table, &columns)?;
-        let inferred = folders.iter().map(|(keys, folder)| (inferred(keys), folder.clone())).collect();
-        Ok(Self { table, columns, folders, inferred })
+        let is_text = |level: usize| {
+            folders.keys().any(|keys| {
+                matches!(keys.get(level).map(PartitionKey::inferred), Some(PartitionKey::Text(_)))
+            })
+        };
+        let is_text = Vec::from_iter((0..columns.len()).map(is_text));
+        let inferred =
+            folders.iter().map(|(keys, folder)| (inferred(keys, &is_text), folder.clone())).collect();
+        Ok(Self { table, columns, folders, inferred, is_text })
     }
 
     /// See [`columns::conform`].
@@ -82,7 +91,7 @@ impl<'a> Partitions<'a> {
         }
         if keys.len() != self.columns.len() || keys.len() != partition.iter().count() {
             return Err(Failure::data(format!("{} names no partition", partition.display())));
-        } else if let (None, Some(other)) = (self.folders.get(&keys), self.inferred.get(&inferred(&keys))) {
+        } else if let Some(other) = self.mistakable_for(&keys) {
             return Err(Failure::invalid(format!(
                 "the result has the partition {} as text, which may or may not be meant to replace {}. If it is, cast the \
                  column to a number, a date or a timestamp. Otherwise create the new partition's folder first",
@@ -93,13 +102,33 @@ impl<'a> Partitions<'a> {
         Ok(place)
     }
 
+    /// If a partition is new, finds a folder that may mean the same to a reader, in some time zone.
+    fn mistakable_for(&self, keys: &[PartitionKey]) -> Option<&PathBuf> {
+        let in_other_zone = |level: usize| {
+            let has_offset = keys[level].text_has_offset().filter(|_| !self.is_text[level])?;
+            let mut times = self
+                .folders
+                .iter()
+                .filter_map(|(keys, folder)| Some((keys.get(level)?.text_has_offset()?, folder)));
+            times
+                .clone()
+                .all(|(other, _)| other != has_offset)
+                .then(|| times.next())?
+                .map(|(_, folder)| folder)
+        };
+        if self.folders.contains_key(keys) {
+            return None;
+        }
+        self.inferred.get(&inferred(keys, &self.is_text)).or_else(|| (0..keys.len()).find_map(in_other_zone))
+    }
+
     /// Whether a folder at this level names a time or a date, and has an offset or lacks one.
     fn has_time(&self, level: usize, with_offset: bool) -> bool {
         self.folders.iter().any(|(keys, path)| {
             let has_offset = || {
                 let name = path.file_name().unwrap_or_default().to_string_lossy();
                 let value = parse_partition_folder(&name).and_then(|(_, value)| value).unwrap_or_default();
-                value.split_once([' ', 'T']).is_some_and(|(_, time)| time.contains(['Z', 'z', '+', '-']))
+                partition_key::has_offset(&value)
             };
             matches!(keys.get(level..), Some([PartitionKey::Time(_)])) && has_offset() == with_offset
         })
@@ -149,8 +178,11 @@ impl<'a> Partitions<'a> {
     }
 }
 
-fn inferred(keys: &[PartitionKey]) -> Vec<PartitionKey> {
-    keys.iter().map(PartitionKey::inferred).collect()
+fn inferred(keys: &[PartitionKey], is_text: &[bool]) -> Vec<PartitionKey> {
+    keys.iter()
+        .zip(is_text)
+        .map(|(key, &is_text)| if is_text { key.clone() } else { key.inferred() })
+        .collect()
 }
 
 /// Lists the folders of a table's partitions. It fails if the table has anything else that a reader would read,

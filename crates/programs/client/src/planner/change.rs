@@ -39,8 +39,8 @@ pub struct ChangeEffect {
     pub rows: Option<u64>,
     /// The version of a lake table on whose rows that depends.
     pub read: Option<LakeVersion>,
-    /// Whether it scans that table, and does not just replace or compact its files.
-    pub scans_table: bool,
+    /// The columns that it reads of that table, apart from the files that it rewrites.
+    pub scanned_columns: BTreeSet<String>,
     /// What the rows that it writes must add up to, if that is known.
     pub balance: Option<RowBalance>,
 }
@@ -349,7 +349,7 @@ impl PendingChange {
                 _ => Some(changed.iter().sum()),
             },
             read: if reads_lake_table { tables[self.target].table.lake.clone() } else { None },
-            scans_table: self.lake.as_ref().is_some_and(LakeReads::has_scan),
+            scanned_columns: self.lake.as_ref().map(LakeReads::scanned_columns).unwrap_or_default(),
             balance: self.balance(&tables[self.target].table.files),
         }
     }
