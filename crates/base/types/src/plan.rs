@@ -133,6 +133,10 @@ impl FilePositions {
         self.0.get(position as usize / 8).is_some_and(|byte| byte & 1 << (position % 8) != 0)
     }
 
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
     /// Whether it has no room and no bit for a position beyond this many files.
     pub fn is_within(&self, files: u32) -> bool {
         self.0.len() <= files.div_ceil(8) as usize

@@ -131,8 +131,8 @@ pub enum ConsensusEvent {
     /// This worker has led alone from a copy of its log that was made before release 0.2 grew its cluster. The process
     /// must stop at once. The worker can rejoin only with an empty log.
     Diverged,
-    /// The cluster that this worker asked to join is full, or has fewer than [`MIN_MEMBERS_TO_RESIZE`] members. The text
-    /// says which.
+    /// The cluster that this worker asked to join is full, has fewer than [`MIN_MEMBERS_TO_RESIZE`] members, or needs more
+    /// memory than this worker has. The text says which.
     CannotGrow(String),
     /// The cluster has this format version, which this build does not support. The process must stop. No entry from
     /// that point of the log on is delivered.
@@ -291,6 +291,13 @@ impl Consensus {
     pub fn set_busy(&mut self, is_busy: bool) {
         if let Lifecycle::Joined(node) = &mut self.phase {
             node.cx.is_busy = is_busy;
+        }
+    }
+
+    /// Sets how much memory the replicated state takes. A leader refuses a worker whose cap is too small for that.
+    pub fn set_catalog_size(&mut self, size: ByteCount) {
+        if let Lifecycle::Joined(node) = &mut self.phase {
+            node.cx.catalog_size = size;
         }
     }
 

@@ -56,6 +56,9 @@ pub(crate) struct ControlContext {
     job_clocks: BTreeMap<JobId, JobClock>,
     /// For each table, the position of the latest entry that this leader has proposed and that may change it.
     pub table_changes: BTreeMap<String, CatalogVersion>,
+    /// The positions of the latest drain and the latest purge that this leader has proposed.
+    pub last_drain: CatalogVersion,
+    pub last_purge: CatalogVersion,
     pub actions: VecDeque<ControlAction>,
     /// Messages between the leader role and the worker role of this process.
     pub loopback: VecDeque<Envelope>,
@@ -88,6 +91,8 @@ impl ControlContext {
             recent_joins: RecentJoins::default(),
             job_clocks: BTreeMap::new(),
             table_changes: BTreeMap::new(),
+            last_drain: CatalogVersion(0),
+            last_purge: CatalogVersion(0),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
         }
@@ -188,7 +193,19 @@ impl ControlContext {
             self.table_changes.retain(|_, at| *at > self.catalog.version);
             self.table_changes.insert(table.into(), at);
         }
+        match command {
+            CatalogCommand::Drain(_) => self.last_drain = at,
+            CatalogCommand::Purge(_) => self.last_purge = at,
+            _ => {}
+        }
         Some(at)
+    }
+
+    /// Call this when this worker stops leading. Its proposals may never be applied.
+    pub fn forget_proposals(&mut self) {
+        self.table_changes.clear();
+        self.last_drain = CatalogVersion(0);
+        self.last_purge = CatalogVersion(0);
     }
 
     /// Whether a change to the table has been proposed and not applied.

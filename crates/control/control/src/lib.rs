@@ -61,6 +61,7 @@ pub struct ControlPlane {
     cx: ControlContext,
     worker: Worker,
     leader: Option<Leader>,
+    has_restarted: bool,
     memory_cap: ByteCount,
     next_tick: Duration,
     last_tick_uptime: Duration,
@@ -76,6 +77,7 @@ impl ControlPlane {
     /// [`ControlEvent::Resources`].
     pub fn new(config: ConsensusConfig, saved: Option<PersistentState>, now: Duration) -> Self {
         Self {
+            has_restarted: saved.is_some(),
             memory_cap: config.me.memory,
             worker: Worker::new(config.seed, &config.me),
             cx: ControlContext::new(config.build, Consensus::new(config, saved, now), now),
@@ -170,9 +172,7 @@ impl ControlPlane {
             ControlEvent::FetchEnded { file, has_succeeded } => {
                 self.worker.fetch_ended(cx, file, has_succeeded)
             }
-            ControlEvent::VerificationEnded { file, are_intact } => {
-                self.worker.reconciler.verification_ended(cx, file, are_intact)
-            }
+            ControlEvent::VerificationEnded { are_intact, .. } => self.worker.verification_ended(are_intact),
             ControlEvent::CrashNoteFound { note, cause, in_data_thread } => {
                 self.worker.recover_crash_note(&note, cause, in_data_thread)
             }
@@ -255,6 +255,7 @@ impl ControlPlane {
             self.cx.recent_joins.expire(self.cx.uptime);
         }
         if let Some(leader) = &mut self.leader {
+            self.cx.consensus.set_catalog_size(self.cx.catalog.footprint());
             leader.tick(&mut self.cx, elapsed);
         }
     }
@@ -359,6 +360,10 @@ impl ControlPlane {
             ConsensusEvent::Committed { index, command } => self.apply(CatalogVersion(index), &command),
             ConsensusEvent::Membership(membership) => {
                 cx.recent_joins.set_membership(cx.uptime, &membership);
+                // Until its first session, a restarted worker applies entries of unknown age.
+                if self.has_restarted && !self.worker.has_had_session() {
+                    cx.recent_joins.clear();
+                }
                 cx.catalog.set_membership(membership.clone());
                 self.worker.membership_changed();
                 cx.act(ControlAction::Membership(membership));
@@ -419,11 +424,12 @@ impl ControlPlane {
         cx.set_leader(term, leader);
         if let Some(deposed) = self.leader.take() {
             deposed.step_down(cx, earlier_term);
-            cx.table_changes.clear();
+            cx.forget_proposals();
             cx.unlogged = Default::default();
         }
         if leader == Some(cx.me) {
             tracing::info!(term, "leading");
+            cx.consensus.set_catalog_size(cx.catalog.footprint());
             self.leader =
                 Some(Leader::new(cx, &self.worker.down, &self.worker.silent, self.worker.elastic_workers));
         }

@@ -261,6 +261,27 @@ pub(crate) enum WorkerCommand {
     /// Asks the worker to report those of these files of which it has no intact replica.
     #[serde(serialize_with = "Since::<13>::variant")]
     CheckFiles(OwnedFiles),
+    #[serde(serialize_with = "Since::<13>::variant")]
+    Verification(Verification),
+}
+
+/// A message about a replica from one member to another. The leader passes it on, so it needs no link between the two.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Verification {
+    /// The recipient in an event, and the sender in a command.
+    pub peer: WorkerId,
+    /// The member that asks chooses this, and never uses it twice.
+    pub ticket: u64,
+    pub file: FileId,
+    pub step: VerificationStep,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum VerificationStep {
+    /// Read every page of the replica, which must have this size.
+    Request(ByteCount),
+    Intact,
+    Failed,
 }
 
 /// Some of the files that an open job or upload has stored.
@@ -381,6 +402,8 @@ pub(crate) enum WorkerEvent {
     /// An attempt of an earlier leader is still running. It precedes `Ready`, and the leader either continues or cancels it.
     #[serde(serialize_with = "Since::<13>::variant")]
     Continues(Box<(JobId, CatalogVersion, OngoingAttempt)>),
+    #[serde(serialize_with = "Since::<13>::variant")]
+    Verification(Verification),
 }
 
 /// A worker's disk and memory, as last measured.

@@ -38,6 +38,10 @@ impl RecentJoins {
         while self.joins.pop_front_if(|(_, at)| now > *at + MAX_HEAD_START).is_some() {}
     }
 
+    pub fn clear(&mut self) {
+        self.joins.clear();
+    }
+
     pub fn voters(&self, membership: &Membership) -> usize {
         self.joins.iter().filter(|(id, _)| membership.is_voter(*id)).count()
     }

@@ -238,9 +238,15 @@ impl ReplicaStore {
             let request = &StoreRequest::Verify { file: file.id, offset };
             let answers = file.holders.iter().map(async |&holder| {
                 let asking = async {
-                    let mut connection = dialer.call(holder, Service::Store, request).await?;
-                    let meta: ReplicaMeta = receive_response(&mut connection).await?;
-                    dialer.release(connection);
+                    let meta = if holder == dialer.worker_id() {
+                        let verified = timeout(IO_TIMEOUT, self.verify_piece(file.id, offset)).await;
+                        verified.map_err(io::Error::from).flatten().map_err(TransferError::Disk)?
+                    } else {
+                        let mut connection = dialer.call(holder, Service::Store, request).await?;
+                        let meta: ReplicaMeta = receive_response(&mut connection).await?;
+                        dialer.release(connection);
+                        meta
+                    };
                     let has_size = meta.size == file.size;
                     has_size
                         .then_some(())
@@ -385,14 +391,16 @@ impl ReplicaStore {
         offset: u64,
     ) -> Result<(), TransferError> {
         let _permit = self.permit().await?;
-        let verifying = async {
-            let not_held = || io::Error::other("it holds no intact replica");
-            let meta = self.replicas.find(id).filter(|status| !status.is_damaged).ok_or_else(not_held)?.meta;
-            let bytes = offset..offset.saturating_add(VERIFIED_PIECE_BYTES).min(meta.size.0);
-            self.read_through(meta, bytes, || f64::INFINITY).await?.then_some(meta).ok_or_else(not_held)
-        };
-        let meta = report_disk_error(connection, verifying.await.map_err(TransferError::Disk)).await?;
+        let verified = self.verify_piece(id, offset).await;
+        let meta = report_disk_error(connection, verified.map_err(TransferError::Disk)).await?;
         Ok(connection.send_message(&StoreResponse::Ok(meta)).await?)
+    }
+
+    async fn verify_piece(&self, id: FileId, offset: u64) -> io::Result<ReplicaMeta> {
+        let not_held = || io::Error::other("it holds no intact replica");
+        let meta = self.replicas.find(id).filter(|status| !status.is_damaged).ok_or_else(not_held)?.meta;
+        let bytes = offset..offset.saturating_add(VERIFIED_PIECE_BYTES).min(meta.size.0);
+        self.read_through(meta, bytes, || f64::INFINITY).await?.then_some(meta).ok_or_else(not_held)
     }
 
     async fn serve_upload(

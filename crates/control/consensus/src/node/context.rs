@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{Member, WorkerId};
+use tidewater_types::{ByteCount, Member, WorkerId};
 
 use super::write_queue::WriteQueue;
 use crate::log::Log;
@@ -42,6 +42,7 @@ pub(crate) struct RaftContext {
     pub membership: Arc<Membership>,
     pub applied: LogPosition,
     pub is_busy: bool,
+    pub catalog_size: ByteCount,
     pub(super) write_queue: WriteQueue,
     pub outbox: Vec<Transmit>,
     pub events: Vec<ConsensusEvent>,
@@ -94,6 +95,7 @@ impl RaftContext {
             membership,
             applied,
             is_busy: false,
+            catalog_size: ByteCount(0),
             outbox: Vec::new(),
             events: vec![ConsensusEvent::Joined(identity.id)],
             unknown_peers: BTreeMap::new(),

@@ -231,6 +231,11 @@ impl RaftNode {
             {
                 self.check_version(cluster_version)
             }
+            MessageBody::CannotGrow { incarnation, reason }
+                if incarnation == self.cx.incarnation() && self.cx.has_outdated_resources() =>
+            {
+                self.cx.events.push(ConsensusEvent::CannotGrow(reason))
+            }
             MessageBody::JoinAccepted { .. }
             | MessageBody::JoinRefused { .. }
             | MessageBody::CannotGrow { .. } => {}

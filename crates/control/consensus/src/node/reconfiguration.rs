@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use raft::Progress;
 use rand::seq::IteratorRandom;
-use tidewater_memory::ConnectionLimits;
+use tidewater_memory::{ConnectionLimits, WorkerBudget};
 use tidewater_types::format::{self, FormatVersion};
 use tidewater_types::{Member, WorkerId};
 
@@ -114,10 +114,10 @@ impl PendingChanges {
             return accept_join(cx, id);
         }
         let address = request.member.address.clone();
-        if request.identity.is_none()
-            && let Some(reason) = lack_of_room(cx, &request, 0)
-            && cx.membership.members().all(|member| member.address != address)
-        {
+        let is_further =
+            request.identity.is_none() && cx.membership.members().all(|member| member.address != address);
+        let lack = is_further.then(|| lack_of_room(cx, &request, 0)).flatten();
+        if let Some(reason) = lack.or_else(|| lack_of_memory(cx, &request)) {
             return cx.send_to(address, MessageBody::CannotGrow { incarnation: request.incarnation, reason });
         }
         let token = JoinToken { issuer: cx.incarnation(), last_id: cx.membership.last_id() };
@@ -325,6 +325,20 @@ fn lack_of_room(cx: &RaftContext, request: &JoinRequest, admitting: usize) -> Op
     let cap = cx.membership.members().map(|member| member.memory).fold(request.member.memory, Ord::min);
     let checked = ConnectionLimits::check_cluster_size(cap, cx.membership.len() + admitting + 1, 0);
     checked.err().map(|refusal| refusal.message)
+}
+
+/// Returns why the applicant cannot hold the catalog. One that is as large as some member is always taken.
+fn lack_of_memory(cx: &RaftContext, request: &JoinRequest) -> Option<String> {
+    let cap = request.member.memory;
+    let room = WorkerBudget::max_catalog_size(cap);
+    let smallest = cx.membership.members().map(|member| member.memory).min()?;
+    (cap < smallest && room < cx.catalog_size).then(|| {
+        format!(
+            "the cluster's list of tables and their files takes {}, and a worker of {cap} keeps {room} for it: start this \
+             worker with more --memory, such as the {smallest} of the smallest member, or drop some tables",
+            cx.catalog_size
+        )
+    })
 }
 
 /// Only a new worker displaces the member at its address. Two members may simply have swapped addresses.

@@ -157,8 +157,9 @@ impl Catalog {
                 Ok(())
             }
             CatalogCommand::Purge(versions) => {
-                let unpinned = versions.into_iter().filter(|&version| !self.jobs.pins(version));
-                self.tables.purge(unpinned.collect());
+                let unpinned = BTreeSet::from_iter(versions.into_iter().filter(|&it| !self.jobs.pins(it)));
+                let heirs = self.heirs(|version| !unpinned.contains(&version));
+                unpinned.difference(&heirs).for_each(|&version| self.tables.purge(version));
                 Ok(())
             }
             CatalogCommand::PlanMoves(moves) => {
@@ -175,6 +176,20 @@ impl Catalog {
             }
         };
         applied.map_or_else(ClientReply::Refused, |()| ClientReply::Done)
+    }
+
+    /// Returns the versions that must stay for as long as one that `is_needed` does. From cluster version 13 on there are
+    /// none, because a purge hands files back to the version that they came from.
+    pub fn heirs(&self, is_needed: impl Fn(CatalogVersion) -> bool) -> BTreeSet<CatalogVersion> {
+        match self.members.cluster_version() >= FormatVersion::V13 {
+            true => BTreeSet::new(),
+            false => self.tables.heirs(is_needed),
+        }
+    }
+
+    /// Returns the memory that counts against [`WorkerBudget::max_catalog_size`].
+    pub fn footprint(&self) -> ByteCount {
+        self.tables.footprint(0) + self.definitions.footprint() + self.jobs.past_writes_size()
     }
 
     /// Applies a membership change. Consensus delivers these in log order with the commands.
@@ -270,6 +285,15 @@ impl Catalog {
             return Ok(());
         }
         self.check_memory_budget_without(purged, files)
+    }
+
+    /// Refuses to start a swap if the catalog is over its budget, and readers keep more than a few retired files in it.
+    pub fn check_room_for_swap(&self, purged: ByteCount) -> Result<(), Failure> {
+        let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
+        if self.tables.footprint_of(TableStatus::Retired).0 - purged.0 <= room.0 / RESULT_RESERVE_DIVISOR {
+            return Ok(());
+        }
+        self.check_memory_budget_without(purged, 0)
     }
 
     /// The check that decides whether an upload is published, if `purged` is zero.

@@ -2,7 +2,7 @@
 //!
 //! Every file belongs to exactly one version, which lists its holders. So a swap *moves* the files that it keeps to the
 //! new version, and the retired one is left with those that were removed. Its readers still need the others, so a
-//! version is never purged before the one that it took its files from.
+//! version that is purged hands back the files that it took from one that is still there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,6 +37,29 @@ impl Swaps {
     pub fn forget(&mut self, version: CatalogVersion) {
         self.retired.remove(&version);
         self.origins.remove(&version);
+    }
+
+    pub fn predecessor_of(&self, version: CatalogVersion) -> Option<CatalogVersion> {
+        let mut earlier = self.retired.range(self.origin_of(version)..version);
+        earlier.rfind(|(_, swap)| swap.into == version).map(|(&old, _)| old)
+    }
+
+    /// Takes the version after `old` out of the history. Given the files that each of the two has now, it returns those that
+    /// `old` must have from now on.
+    pub fn absorb_next<T>(&mut self, old: CatalogVersion, own: Box<[T]>, of_next: Box<[T]>) -> Box<[T]> {
+        let first = self.retired.remove(&old).expect("a swap has retired it");
+        let second = self.retired.remove(&first.into);
+        let (removed, kept): (Vec<u32>, Vec<u32>) =
+            (0..first.files).partition(|&at| first.removed.contains(at));
+        // The kept files are the first of the next version, so they are also the first of those that it still has.
+        let is_in_next = |&(at, _): &(u32, u32)| second.as_ref().is_none_or(|it| it.removed.contains(at));
+        let returned = (0..).zip(kept).filter(is_in_next).map(|(_, position)| position);
+        let files = BTreeMap::from_iter(removed.into_iter().zip(own).chain(returned.zip(of_next)));
+        if let Some(Swap { into, .. }) = second {
+            self.retired
+                .insert(old, Swap { into, files: first.files, removed: files.keys().copied().collect() });
+        }
+        files.into_values().collect()
     }
 
     pub fn origin_of(&self, version: CatalogVersion) -> CatalogVersion {

@@ -213,8 +213,8 @@ impl Tables {
         self.swaps.files_of(version, |version| self.get(version).map_or(&[], |table| &table.files))
     }
 
-    /// Returns the versions that must stay for as long as one that `is_needed` does.
-    pub fn heirs(&self, is_needed: impl Fn(CatalogVersion) -> bool) -> BTreeSet<CatalogVersion> {
+    /// Returns the versions that have files of one that `is_needed`.
+    pub(super) fn heirs(&self, is_needed: impl Fn(CatalogVersion) -> bool) -> BTreeSet<CatalogVersion> {
         self.swaps.heirs(is_needed)
     }
 
@@ -420,17 +420,21 @@ impl Tables {
         }
     }
 
-    pub(super) fn purge(&mut self, versions: BTreeSet<CatalogVersion>) {
-        let heirs = self.heirs(|version| !versions.contains(&version));
-        versions.difference(&heirs).for_each(|&version| self.forget(version));
-    }
-
-    fn forget(&mut self, version: CatalogVersion) {
-        if self.get(version).is_some_and(|table| table.status == TableStatus::Retired) {
-            self.versions.remove(&version);
-            self.swaps.forget(version);
-            self.moves.retain(|_, planned| planned.file.version != version);
+    pub(super) fn purge(&mut self, version: CatalogVersion) {
+        if self.get(version).is_none_or(|table| table.status != TableStatus::Retired) {
+            return;
         }
+        let purged = self.versions.remove(&version).expect("it is retired");
+        if let Some(earlier) = self.swaps.predecessor_of(version) {
+            let table =
+                self.versions.get_mut(&earlier).expect("a swap goes with the version that it retired");
+            table.files = self.swaps.absorb_next(earlier, std::mem::take(&mut table.files), purged.files);
+            for (position, file) in (0..).zip(&table.files) {
+                self.moves.entry(file.id).and_modify(|it| it.file = FileRef { version: earlier, position });
+            }
+        }
+        self.swaps.forget(version);
+        self.moves.retain(|_, planned| planned.file.version != version);
     }
 
     /// Records a move, which replaces any earlier move of the same file. It is ignored if a swap has changed the

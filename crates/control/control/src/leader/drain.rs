@@ -3,20 +3,23 @@
 
 use tidewater_types::{Failure, WorkerId};
 
+use super::departures::check_voters;
 use super::jobs::JobManager;
 use super::sessions::{Session, Sessions};
-use crate::catalog::{TableFile, refusal};
+use crate::catalog::refusal;
 use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
 /// Refuses a drain if the workers that stay could not keep all the replicas of every table. Those that are down count,
-/// because the drain can wait for them.
+/// because the drain can wait for them. Every earlier drain must have been applied.
 pub(super) fn check(cx: &ControlContext, sessions: &Sessions, worker: WorkerId) -> Result<(), Failure> {
     let members = &cx.catalog.members;
     let tables = &cx.catalog.tables;
     if members.is_draining(worker) {
         return Ok(());
     }
+    check_voters(cx, sessions, worker)?;
+    let stays = |id| id != worker && !members.is_draining(id);
     let room =
         |id| sessions.get(id).filter(|it| it.is_ready()).map_or(u64::MAX, |it| it.room_for_replicas().0);
     let staying = members.active().filter(|member| member.id != worker);
@@ -32,54 +35,42 @@ pub(super) fn check(cx: &ControlContext, sessions: &Sessions, worker: WorkerId) 
                  {domains_after}: first add a worker with another --failure-domain"
             )));
         }
-        for file in table.files.iter().filter(|file| file.is_held_by(worker)) {
-            let others = file.holders().filter(|&holder| holder != worker && !members.is_draining(holder));
-            let others = members.one_per_domain(others).filter_map(|holder| members.get(holder));
-            let taken = Vec::from_iter(others.map(|holder| &holder.failure_domain));
-            if taken.len() >= wanted {
-                continue;
-            }
-            match rooms.iter_mut().filter(|(domain, _)| !taken.contains(domain)).map(|(_, room)| room).max() {
-                Some(room) if *room > file.size.0 => *room -= file.size.0,
-                _ => {
+        for file in table.files.iter().filter(|file| !file.holders().all(stays)) {
+            let others = members.one_per_domain(file.holders().filter(|&holder| stays(holder)));
+            let mut taken =
+                Vec::from_iter(others.filter_map(|holder| Some(&members.get(holder)?.failure_domain)));
+            while taken.len() < wanted {
+                let free =
+                    rooms.iter_mut().filter(|(domain, room)| !taken.contains(domain) && *room > file.size.0);
+                let Some((domain, room)) = free.max_by_key(|(_, room)| *room) else {
                     return Err(refusal(format!(
-                        "the other workers have too little free disk for the replicas of the table \"{name}\" that \
-                         {worker} holds: first drop a table or add a worker"
+                        "without {worker}, the workers that stay have too little free disk for the replicas of the table \
+                         \"{name}\": first drop a table or add a worker"
                     )));
-                }
+                };
+                *room -= file.size.0;
+                taken.push(domain);
             }
         }
     }
     Ok(())
 }
 
-/// Asks consensus to remove each draining worker that has no replica left, and that no job or upload needs. Consensus
-/// then waits until the others have a quorum without it.
-pub(super) fn finish(cx: &mut ControlContext, sessions: &Sessions, jobs: &JobManager) {
-    let tables = &cx.catalog.tables;
-    let may_leave = |(worker, since): (WorkerId, CatalogVersion)| {
+/// Returns the draining workers that have no replica left, and that no job or upload needs.
+pub(super) fn emptied(
+    cx: &ControlContext,
+    sessions: &Sessions,
+    jobs: &JobManager,
+) -> impl Iterator<Item = WorkerId> {
+    let is_emptied = |&(worker, since): &(WorkerId, CatalogVersion)| {
         let is_empty = match sessions.liveness.down_since(worker) {
             // It may have the last intact replica of any file, listed or not.
-            Some(_) => tables.files().next().is_none(),
+            Some(_) => cx.catalog.tables.files().next().is_none(),
             None => sessions.get(worker).is_some_and(Session::is_drained),
-        };
-        // The file has arrived since the worker's report, or its replica is yet to be replaced.
-        let awaits_move = |file: &TableFile| {
-            file.is_held_by(worker) && file.holders().any(|holder| sessions.has_replica(holder, file.id))
         };
         is_empty
             && cx.catalog.jobs.oldest_upload().is_none_or(|began| began > since)
             && !jobs.depends_on(worker)
-            && !tables.files().any(|(_, _, file)| awaits_move(file))
     };
-    let drains = Vec::from_iter(cx.catalog.members.draining().map(|drain| (drain.0, may_leave(drain))));
-    for (worker, may_leave) in drains {
-        // After an error, the next maintenance pass tries again.
-        match may_leave {
-            true => _ = cx.consensus.remove(cx.now, worker),
-            // An operator's removal of a worker that is down must stand.
-            false if sessions.get(worker).is_some() => _ = cx.consensus.cancel_removal(cx.now, worker),
-            false => {}
-        }
-    }
+    cx.catalog.members.draining().filter(is_emptied).map(|(worker, _)| worker)
 }

@@ -1,4 +1,4 @@
-//! Removes dead members, so that they do not count against the majority for ever.
+//! Finds the dead members to remove, so that they do not count against the majority for ever.
 //!
 //! The leader first *gives up* on a member, after a wait that depends on whether it is likely to return. [Repair](super::repair)
 //! then replaces its replicas. It is removed once no file lists it and the new holders have verified theirs. Its own disk
@@ -23,28 +23,10 @@ pub(super) struct Healing {
     deadlines: BTreeMap<WorkerId, Duration>,
     /// The dead members that are no longer expected to return.
     pub given_up: BTreeSet<WorkerId>,
-    /// The member that consensus has been asked to remove.
-    removing: Option<WorkerId>,
 }
 
 impl Healing {
-    pub fn run_pass(&mut self, cx: &mut ControlContext, sessions: &Sessions) {
-        self.give_up(cx, sessions);
-        let removable = self.removable(cx, sessions);
-        if let Some(worker) = self.removing.take_if(|worker| !removable.contains(worker)) {
-            cx.consensus.cancel_removal(cx.now, worker);
-        }
-        if self.removing.is_none()
-            && cx.consensus.membership().is_stable()
-            && let Some(&worker) = removable.first()
-            && cx.consensus.remove(cx.now, worker).is_ok()
-        {
-            tracing::info!(%worker, "removing a dead member, whose replicas have been replaced");
-            self.removing = Some(worker);
-        }
-    }
-
-    fn give_up(&mut self, cx: &ControlContext, sessions: &Sessions) {
+    pub fn give_up(&mut self, cx: &ControlContext, sessions: &Sessions) {
         let membership = cx.consensus.membership();
         let liveness = &sessions.liveness;
         self.given_up.clear();
@@ -68,34 +50,35 @@ impl Healing {
             }
         }
     }
+}
 
-    fn removable(&self, cx: &ControlContext, sessions: &Sessions) -> BTreeSet<WorkerId> {
-        let mut removable = self.given_up.clone();
-        // A member that has yet to report may be dead too, or may have files to verify.
-        if removable.is_empty() || sessions.liveness.awaits_anyone() {
-            return BTreeSet::new();
-        }
-        let members = &cx.catalog.members;
-        let membership = cx.consensus.membership();
-        let mut votes = BTreeMap::<&str, usize>::new();
-        let keeps_its_vote = |id| membership.is_voter(id) && !members.is_draining(id);
-        for member in membership.members() {
-            *votes.entry(&member.failure_domain).or_default() += usize::from(keeps_its_vote(member.id));
-            for replaced in sessions.get(member.id).iter().flat_map(|session| &session.unverified_for) {
-                removable.remove(replaced);
-            }
-        }
-        let votes_after = votes.values().sum::<usize>().saturating_sub(1);
-        votes.retain(|_, count| 2 * *count >= votes_after && !membership.is_temporary());
-        removable.retain(|&id| {
-            let Some(member) = membership.member(id) else { return false };
-            let gives_a_domain_half = votes.keys().any(|domain| *domain != member.failure_domain);
-            members.check_enough_without(id).is_ok() && !(keeps_its_vote(id) && gives_a_domain_half)
-        });
-        if !removable.is_empty() {
-            let holders = cx.catalog.tables.files().flat_map(|(_, _, file)| file.holders());
-            holders.for_each(|holder| _ = removable.remove(&holder));
-        }
-        removable
+/// Returns those of the members in `given_up` whose replacements have been verified, and whose votes no failure domain needs.
+pub(super) fn replaced(
+    cx: &ControlContext,
+    sessions: &Sessions,
+    given_up: &BTreeSet<WorkerId>,
+) -> BTreeSet<WorkerId> {
+    let mut removable = given_up.clone();
+    // A member that has yet to report may be dead too, or may have files to verify.
+    if removable.is_empty() || sessions.liveness.awaits_anyone() {
+        return BTreeSet::new();
     }
+    let members = &cx.catalog.members;
+    let membership = cx.consensus.membership();
+    let mut votes = BTreeMap::<&str, usize>::new();
+    let keeps_its_vote = |id| membership.is_voter(id) && !members.is_draining(id);
+    for member in membership.members() {
+        *votes.entry(&member.failure_domain).or_default() += usize::from(keeps_its_vote(member.id));
+        for replaced in sessions.get(member.id).iter().flat_map(|session| &session.unverified_for) {
+            removable.remove(replaced);
+        }
+    }
+    let votes_after = votes.values().sum::<usize>().saturating_sub(1);
+    votes.retain(|_, count| 2 * *count >= votes_after && !membership.is_temporary());
+    removable.retain(|&id| {
+        let Some(member) = membership.member(id) else { return false };
+        let gives_a_domain_half = votes.keys().any(|domain| *domain != member.failure_domain);
+        !(keeps_its_vote(id) && gives_a_domain_half)
+    });
+    removable
 }

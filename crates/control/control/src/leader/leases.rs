@@ -104,7 +104,6 @@ impl Leases {
         for (&id, _) in self.uploads.iter().filter(|(_, until)| now >= **until) {
             cx.propose(&CatalogCommand::Abandon(id));
         }
-        self.expire_versions(cx);
         self.expire_statements(cx);
         cx.unlogged.expire_results(now);
         self.expire_schemas(cx);
@@ -145,12 +144,12 @@ impl Leases {
         }
     }
 
-    fn expire_versions(&mut self, cx: &mut ControlContext) {
+    pub fn expire_versions(&mut self, cx: &mut ControlContext) {
         let tables = &cx.catalog.tables;
         let jobs = &cx.catalog.jobs;
         self.noticed
             .retain(|&version, (was, _)| tables.get(version).is_some_and(|table| table.status == *was));
-        let heirs = tables.heirs(|version| jobs.pins(version));
+        let heirs = cx.catalog.heirs(|version| jobs.pins(version));
         self.forgetting.retain(|&it| tables.get(it).is_some() && !jobs.pins(it) && !heirs.contains(&it));
         let mut commands = Vec::new();
         let mut forget = Vec::new();
@@ -169,7 +168,7 @@ impl Leases {
                 forget.push(version);
             }
         }
-        let heirs = tables.heirs(|version| !forget.contains(&version));
+        let heirs = cx.catalog.heirs(|version| !forget.contains(&version));
         forget.retain(|version| !heirs.contains(version));
         if !forget.is_empty() {
             self.forgetting.extend(&forget);
@@ -184,7 +183,7 @@ impl Leases {
     pub fn purgeable_footprint(&self, cx: &ControlContext) -> ByteCount {
         let retired = cx.catalog.tables.iter().filter(|(_, table)| table.status == TableStatus::Retired);
         let is_used = |version| self.has_reader(cx, version) || cx.catalog.jobs.pins(version);
-        let heirs = cx.catalog.tables.heirs(is_used);
+        let heirs = cx.catalog.heirs(is_used);
         let unused = retired.filter(|&(version, _)| !is_used(version) && !heirs.contains(&version));
         ByteCount(unused.map(|(_, table)| table.footprint() as u64).sum())
     }

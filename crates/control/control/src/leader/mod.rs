@@ -11,6 +11,7 @@
 mod absences;
 mod chunked_proposal;
 mod confirm_save;
+mod departures;
 mod drain;
 mod graceful_shutdown;
 mod healing;
@@ -37,6 +38,7 @@ use tidewater_consensus::ReadId;
 
 use tidewater_types::{MIN_WORKERS_FOR_DEDICATED_LEADER, Resource, TaskError, WorkerId};
 
+use self::departures::Departures;
 use self::healing::Healing;
 use self::jobs::JobManager;
 use self::leases::Leases;
@@ -49,7 +51,8 @@ use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
 use crate::event::CallId;
 use crate::message::{
-    ElasticCommand, ElasticMessage, Heartbeat, OwnedFiles, SessionId, WorkerCommand, WorkerEvent,
+    ElasticCommand, ElasticMessage, Heartbeat, OwnedFiles, SessionId, Verification, WorkerCommand,
+    WorkerEvent,
 };
 use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 
@@ -73,6 +76,7 @@ pub(crate) struct Leader {
     leases: Leases,
     repair: Repair,
     healing: Healing,
+    departures: Departures,
     waiting: PendingRequests,
     placement: PlacementCache,
     /// The workers' queries for the current catalog version that wait for the next ReadIndex round. All share
@@ -117,6 +121,7 @@ impl Leader {
             leases: Leases::new(cx),
             repair: Repair::new(),
             healing: Healing::default(),
+            departures: Departures::default(),
             waiting: PendingRequests::default(),
 
             version_queries: Vec::new(),
@@ -272,17 +277,30 @@ impl Leader {
         self.review_slow_workers(cx);
         self.jobs.tick(cx, &self.sessions);
         let has_new_absence = self.repair.review_absences(cx, &self.sessions);
-        if has_new_absence || cx.uptime >= self.next_maintenance {
+        let is_maintenance_due = has_new_absence || cx.uptime >= self.next_maintenance;
+        if is_maintenance_due {
             self.next_maintenance = cx.uptime + MAINTENANCE_INTERVAL;
             upgrade::follow_most_workers(cx, &self.sessions);
             self.sessions.announce_silences(cx, &self.expected);
             self.sessions.announce_elastic_workers(cx);
             self.leases.expire(cx);
-            let placement = self.placement.get(cx);
-            self.healing.run_pass(cx, &self.sessions);
+            self.healing.give_up(cx, &self.sessions);
             self.repair.set_given_up(&self.healing.given_up);
-            self.repair.run_pass(cx, &mut self.sessions, placement);
-            drain::finish(cx, &self.sessions, &self.jobs);
+            // A move names its file by a position, which a purge may change. Repair goes first, so purges cannot starve it.
+            if cx.catalog.version >= cx.last_purge {
+                let placement = self.placement.get(cx);
+                self.repair.run_pass(cx, &mut self.sessions, placement);
+                self.leases.expire_versions(cx);
+            }
+        }
+        if is_maintenance_due || self.departures.has_requests() || self.waiting.removals().next().is_some() {
+            self.departures.review(
+                cx,
+                &self.sessions,
+                &self.jobs,
+                &self.healing.given_up,
+                self.waiting.removals(),
+            );
         }
     }
 
@@ -424,6 +442,9 @@ impl Leader {
                 self.jobs.files_absent(cx, worker, owner, &absent);
                 self.waiting.files_absent(worker, owner, &absent);
             }
+            WorkerEvent::Verification(message) => self
+                .sessions
+                .send(message.peer, WorkerCommand::Verification(Verification { peer: worker, ..message })),
             WorkerEvent::ReplicaCheckAck(number) => self
                 .sessions
                 .get_mut(worker)

@@ -31,6 +31,8 @@ const MAX_TARGETS: usize = 8;
 pub(super) struct Rebalancer {
     /// The workers that are being filled, for each version of a table.
     targets: BTreeSet<(CatalogVersion, WorkerId)>,
+    /// Those for which no move was found. They are skipped until a pass has had time for all the others.
+    fruitless: BTreeSet<(CatalogVersion, WorkerId)>,
 }
 
 /// How much of one table each worker holds, as if the planned moves had finished.
@@ -64,15 +66,26 @@ impl Rebalancer {
             for target in targets {
                 self.targets.insert((version, target));
                 let under_way = incoming.entry(target).or_default();
-                if passes < MAX_TARGETS && *under_way <= MAX_MOVES_TO_WORKER / 2 {
+                if passes < MAX_TARGETS
+                    && *under_way <= MAX_MOVES_TO_WORKER / 2
+                    && !self.fruitless.contains(&(version, target))
+                {
                     let planned = load.fill(target, placement, MAX_MOVES_TO_WORKER - *under_way, &moves);
                     passes += 1;
+                    self.fruitless.extend(planned.is_empty().then_some((version, target)));
                     *under_way += planned.len();
                     moves.extend(planned);
                 }
             }
         }
+        if passes < MAX_TARGETS {
+            self.fruitless.clear();
+        }
         moves
+    }
+
+    pub fn has_untried_targets(&self) -> bool {
+        !self.fruitless.is_empty()
     }
 }
 

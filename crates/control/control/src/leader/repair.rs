@@ -50,6 +50,8 @@ const EXTRA_URGENT_MOVES: usize = 16;
 /// A search for a target fails if the pass has already filled the workers that could take the file. It then visits
 /// every worker, so a pass stops after this many failures.
 const MAX_FAILED_SEARCHES: usize = 64;
+/// With fewer live failure domains than this, a file keeps its dead holders listed, in case they return.
+const MIN_DOMAINS_AFTER_DEATHS: usize = 3;
 
 pub(super) struct Repair {
     has_changed: bool,
@@ -185,6 +187,7 @@ impl Repair {
         // `plan` sets `has_changed` again while any file lacks a replica, so rebalancing waits for repair.
         if !self.has_changed && cx.catalog.jobs.all_open().next().is_none() {
             moves = self.rebalancer.plan(cx, sessions, placement);
+            self.has_changed = self.rebalancer.has_untried_targets();
         }
         if !moves.is_empty() {
             moves.iter_mut().for_each(|it| it.planned = cx.catalog.version);
@@ -215,8 +218,10 @@ impl Repair {
         let mut urgent = Vec::new();
         let mut others = Vec::new();
         let mut moves = Vec::new();
+        let domains = self.staying_domains(cx, placement);
         for (at, table, file) in tables.files() {
-            let health = ReplicaHealth::of(cx, sessions, &self.absences, placement, table, file);
+            let health =
+                ReplicaHealth::of(cx, sessions, &self.absences, table.wanted_replicas(domains), file);
             if health.intact.len() >= health.wanted {
                 let is_leaving =
                     |holder| cx.catalog.members.is_draining(holder) || self.given_up.contains(&holder);
@@ -249,7 +254,7 @@ impl Repair {
                 let has_time = |worker| self.has_time(&load, worker, health.is_urgent());
                 let target = match health.readable {
                     0 => self.unlisted_holder(file.id),
-                    _ => health.choose_target(sessions, placement, file, has_time),
+                    _ => health.choose_target(cx, sessions, placement, file, has_time),
                 };
                 match target {
                     Some(to) => {
@@ -266,6 +271,13 @@ impl Repair {
             }
         }
         moves
+    }
+
+    /// Returns the number of failure domains over which each file is to be spread, at most.
+    fn staying_domains(&self, cx: &ControlContext, placement: &ReplicaPlacement) -> usize {
+        let staying = cx.catalog.members.active().filter(|member| !self.given_up.contains(&member.id));
+        let domains = BTreeSet::from_iter(staying.map(|member| &member.failure_domain)).len();
+        domains.max(MIN_DOMAINS_AFTER_DEATHS).min(placement.failure_domain_count())
     }
 
     fn has_time(&self, load: &BTreeMap<WorkerId, usize>, worker: WorkerId, is_urgent: bool) -> bool {
@@ -372,15 +384,13 @@ impl ReplicaHealth {
         cx: &ControlContext,
         sessions: &Sessions,
         absences: &Absences,
-        placement: &ReplicaPlacement,
-        table: &TableVersion,
+        wanted: usize,
         file: &TableFile,
     ) -> Self {
         let members = &cx.catalog.members;
         let readable: Vec<_> =
             file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).collect();
         let vanishes = is_about_to_vanish(sessions, file);
-        let wanted = table.wanted_replicas(placement.failure_domain_count());
         let present = readable.iter().filter(|&&holder| !absences.contains(holder)).count();
         let is_endangered =
             vanishes || present + 2 <= wanted && file.holders().any(|holder| absences.contains(holder));
@@ -401,26 +411,36 @@ impl ReplicaHealth {
         self.is_endangered || self.readable < 2 || self.intact.is_empty()
     }
 
-    /// Returns a holder that is leaving, if the file is as safe without its replica. Otherwise it waits for a target.
+    /// Returns a holder that is leaving, if the members that stay have all the replicas that they can hold.
     fn redundant_holder(
         &self,
         table: &TableVersion,
         file: &TableFile,
         is_leaving: impl Fn(WorkerId) -> bool,
     ) -> Option<WorkerId> {
-        let needed = table.wanted_replicas(self.readable).max(table.fewest_replicas());
+        let needed = self.wanted.max(table.fewest_replicas());
         file.holders().find(|&holder| is_leaving(holder) && self.intact.len() >= needed)
     }
 
+    /// After a target has failed, the members take turns in the order of their ids, so each is tried before any is tried again.
     fn choose_target(
         &self,
+        cx: &ControlContext,
         sessions: &Sessions,
         placement: &ReplicaPlacement,
         file: &TableFile,
         has_time: impl Fn(WorkerId) -> bool,
     ) -> Option<WorkerId> {
         let usable = |worker| can_receive(sessions, worker, file) && has_time(worker);
-        placement.choose(&self.intact, self.intact.len() + 1, file.id.0, usable).pop()
+        let has_failed = |&target: &WorkerId| sessions.get(target).is_some_and(|it| it.is_missing(file.id));
+        let Some(failed) = cx.catalog.tables.move_of(file.id).map(|it| it.to).filter(has_failed) else {
+            return placement.choose(&self.intact, self.intact.len() + 1, file.id.0, usable).pop();
+        };
+        let members = &cx.catalog.members;
+        let taken =
+            Vec::from_iter(self.intact.iter().filter_map(|&id| Some(&members.get(id)?.failure_domain)));
+        let others = members.active().filter(|it| !taken.contains(&&it.failure_domain) && usable(it.id));
+        others.map(|member| member.id).min_by_key(|&id| (id < failed, id))
     }
 
     /// Returns the holder that `to` replaces: one in the same failure domain, or else the least useful of a full set.

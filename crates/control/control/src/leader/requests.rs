@@ -18,7 +18,7 @@ use super::leases::Leases;
 use super::placement::PlacementCache;
 use super::replica_check::ReplicaCheck;
 use super::sessions::Sessions;
-use super::{chunked_proposal, reports, unlogged, upgrade};
+use super::{chunked_proposal, departures, reports, unlogged, upgrade};
 use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, bounded, listing, refusal};
 use crate::context::ControlContext;
 use crate::message::{ElasticCommand, WorkerCommand};
@@ -258,8 +258,8 @@ impl RequestHandler<'_> {
                 let has_left = cx.consensus.membership().has_admitted(worker);
                 RequestAction::IfCurrent(if has_left { ClientReply::Done } else { ClientReply::NotFound })
             }
+            ClientRequest::Drain(_) if cx.catalog.version < cx.last_drain => RequestAction::Busy,
             &ClientRequest::Drain(worker) => {
-                cx.catalog.members.check_enough_without(worker)?;
                 super::drain::check(cx, self.sessions, worker)?;
                 propose(cx, &CatalogCommand::Drain(worker), None, None)
             }
@@ -295,6 +295,10 @@ impl RequestHandler<'_> {
                 return Ok(RequestAction::Busy);
             }
             let check = |purged| match &plan.destination.table {
+                // It may shrink the catalog, which only its end can tell.
+                Some(_) if matches!(plan.destination.mode, SaveMode::Swap(_)) => {
+                    cx.catalog.check_room_for_swap(purged)
+                }
                 Some(name) => {
                     cx.catalog.check_memory_budget_without(purged, 0)?;
                     cx.catalog.check_room_for_save(name, plan.destination.mode, &plan.result_schema, 0)
@@ -475,40 +479,10 @@ impl RequestHandler<'_> {
     }
 
     fn remove(&mut self, cx: &mut ControlContext, worker: WorkerId) -> Result<RequestAction, Failure> {
-        if self.sessions.liveness.down_since(worker).is_none() {
-            return Err(Failure::invalid(format!("{worker} is not down: drain it instead")));
-        }
-        cx.catalog.members.check_enough_without(worker)?;
-        let tables = &cx.catalog.tables;
-        let sessions = &self.sessions;
-        // Another holder that is down does not count, because its replica may be corrupt or gone.
-        let mut only_here = tables.files().filter(|(_, _, file)| {
-            file.is_held_by(worker)
-                && !file.holders().any(|holder| sessions.has_confirmed_replica(holder, file.id))
-        });
-        if let Some((name, file)) =
-            only_here.find_map(|(at, _, file)| Some((tables.name_of(at.version)?, file)))
-        {
-            // A holder has yet to say which replicas it lacks.
-            if file.holders().any(|holder| sessions.has_replica(holder, file.id)) {
-                return Ok(RequestAction::Busy);
-            }
-            let is_down_too =
-                |&holder: &WorkerId| holder != worker && sessions.liveness.down_since(holder).is_some();
-            if let Some(other) = file.holders().find(is_down_too) {
-                return Err(refusal(format!(
-                    "{worker} may have the last intact replica of part of table {name}, because {other} is down too: \
-                     bring one of them back, or drop the table first"
-                )));
-            }
-            return Err(refusal(format!(
-                "{worker} has the last replica of part of table {name}: bring it back, or drop the table first"
-            )));
-        }
-        Ok(cx
-            .consensus
-            .remove(cx.now, worker)
-            .map_or(RequestAction::Busy, |()| RequestAction::Wait(WaitFor::Removal(worker))))
+        Ok(match departures::check_order(cx, self.sessions, worker)? {
+            true => RequestAction::Wait(WaitFor::Removal(worker)),
+            false => RequestAction::Busy,
+        })
     }
 }
 

@@ -126,6 +126,11 @@ impl PendingRequests {
         }
     }
 
+    /// Returns the members for whose removal an operator is waiting.
+    pub fn removals(&self) -> impl Iterator<Item = WorkerId> {
+        self.waits.iter().filter_map(|it| if let WaitFor::Removal(id) = it.wait { Some(id) } else { None })
+    }
+
     pub fn answer_removals(&mut self, cx: &mut ControlContext) {
         let members = &cx.catalog.members;
         for (call_id, _) in

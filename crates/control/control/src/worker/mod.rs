@@ -7,6 +7,7 @@ mod lease;
 mod plan_transfers;
 mod reconciler;
 mod stop;
+mod verifier;
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -91,7 +92,7 @@ impl Worker {
             silent: BTreeSet::new(),
             attempts: LocalAttempts::new(me),
             crashes: CrashReporter::new(incarnation),
-            reconciler: ReplicaReconciler::default(),
+            reconciler: ReplicaReconciler::new(incarnation),
             health: HealthReport::default(),
             resources: WorkerResources::default(),
         }
@@ -144,6 +145,7 @@ impl Worker {
                         self.channel.push(WorkerEvent::FilesAbsent(check));
                     }
                 }
+                WorkerCommand::Verification(message) => self.reconciler.verifier.handle_message(message),
                 WorkerCommand::ReplicaCheck(number) => {
                     self.channel.push(WorkerEvent::ReplicaCheckAck(number))
                 }
@@ -248,6 +250,10 @@ impl Worker {
 
     pub fn fetch_ended(&mut self, cx: &ControlContext, file: FileId, has_succeeded: bool) {
         self.reconciler.fetch_ended(cx, &mut self.channel, file, has_succeeded);
+    }
+
+    pub fn verification_ended(&mut self, are_intact: bool) {
+        self.reconciler.verifier.driver_task_ended(&mut self.channel, are_intact);
     }
 
     pub fn report_stall(&mut self, job: JobId, attempt: AttemptId) {
@@ -364,6 +370,9 @@ impl Worker {
         self.crashes.update(cx, self.attempts.suspects());
         cx.actions.extend(starting);
         self.reconciler.start_next(cx, &self.down);
+        if self.is_in_session(cx) {
+            self.reconciler.verifier.advance(cx, &mut self.channel);
+        }
         if !self.votes && cx.consensus.is_durable_voter() {
             (self.votes, self.next_heartbeat) = (true, Duration::ZERO);
         }
@@ -412,6 +421,10 @@ impl Worker {
         let report = self.health;
         self.health = HealthReport { slowness: report.slowness, ..HealthReport::default() };
         (report != HealthReport::default()).then(|| Box::new(report))
+    }
+
+    pub fn has_had_session(&self) -> bool {
+        self.session_id != SessionId::default()
     }
 
     pub fn is_in_session(&self, cx: &ControlContext) -> bool {

@@ -21,6 +21,7 @@ use std::time::Duration;
 use tidewater_types::{FileId, JobId, StoredFile, WorkerId};
 
 use super::file_queue::{FileQueue, QueuedFile};
+use super::verifier::Verifier;
 use crate::catalog::{TableFile, TableVersion};
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -50,6 +51,7 @@ pub(crate) struct ReplicaReconciler {
     replaced: BTreeMap<FileId, WorkerId>,
     /// The files whose other holders must verify theirs. This runs beside any fetch, so repair never waits for it.
     verifications: FileQueue,
+    pub(super) verifier: Verifier,
     /// The files that have been verified since the last sweep. A verification counts for only one sweep.
     verified: BTreeSet<FileId>,
     /// What the leader has been told in this session.
@@ -96,6 +98,10 @@ struct ReplicaReport {
 }
 
 impl ReplicaReconciler {
+    pub(super) fn new(incarnation: u64) -> Self {
+        Self { verifier: Verifier::new(incarnation), ..Self::default() }
+    }
+
     pub fn stored(&mut self, file: FileId, owner: JobId) {
         // The deletion has yet to happen, and will remove this replica too.
         if self.state_of(file) == Some(ReplicaState::Deleting) {
@@ -144,7 +150,7 @@ impl ReplicaReconciler {
         self.has_changed = true;
     }
 
-    pub fn verification_ended(&mut self, cx: &ControlContext, file: FileId, are_intact: bool) {
+    fn verification_ended(&mut self, cx: &ControlContext, file: FileId, are_intact: bool) {
         if self.verifications.ended(file, are_intact, cx.now)
             && are_intact
             && self.replaced.remove(&file).is_none()
@@ -175,6 +181,7 @@ impl ReplicaReconciler {
         self.reported = ReplicaReport::default();
         // No sweep runs between sessions, so these may be old.
         self.verified.clear();
+        self.verifier.begin_session();
         let ReplicaReport { missing, unverified_for, .. } = self.sweep(cx, down);
         self.report(ReplicaReport { missing, unverified_for, ..ReplicaReport::default() }, events);
     }
@@ -229,6 +236,9 @@ impl ReplicaReconciler {
             self.fetches.start(id, file.size, cx.now);
             cx.act(action);
         }
+        if let Some((file, are_intact)) = self.verifier.take_outcome(cx, down) {
+            self.verification_ended(cx, file, are_intact);
+        }
         while let Some(QueuedFile { id, at, .. }) = self.verifications.pop(cx) {
             if let Some((table, file)) = cx.catalog.tables.get(at.version).zip(cx.catalog.tables.file(at))
                 && file.id == id
@@ -237,7 +247,7 @@ impl ReplicaReconciler {
             {
                 let stored = StoredFile { holders: live_holders(cx, file, down).collect(), ..file.stored() };
                 self.verifications.start(id, file.size, cx.now);
-                cx.act(ControlAction::VerifyHolders(stored));
+                self.verifier.ask_holders(stored);
             }
         }
     }

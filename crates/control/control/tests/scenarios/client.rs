@@ -125,8 +125,12 @@ impl TestCluster {
 
     /// Stores the files of an upload, and does not publish them.
     pub fn upload(&mut self, files: u32) -> (JobId, TableManifest) {
+        self.upload_replicas(files, 3)
+    }
+
+    pub fn upload_replicas(&mut self, files: u32, replicas: u8) -> (JobId, TableManifest) {
         let (id, as_of) = (JobId(self.next_id()), self.cluster_status().as_of);
-        let upload = UploadRequest { id, as_of, replicas: 3, size: ByteCount(100), first_file: 0, files };
+        let upload = UploadRequest { id, as_of, replicas, size: ByteCount(100), first_file: 0, files };
         let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)) else { panic!() };
         let store = |holders: Vec<WorkerId>| {
             let file = FileId(self.next_id());

@@ -532,7 +532,11 @@ impl TestCluster {
         let mut intact = 0;
         for holder in 0..self.machines.len() {
             let machine = &self.machines[holder];
-            if machine.control.is_none() || machine.id.is_none_or(|id| !file.holders.contains(&id)) {
+            let is_cut_off = self.stalled_links.get(&(index, holder)).is_some_and(|&end| end > self.now);
+            if is_cut_off
+                || machine.control.is_none()
+                || machine.id.is_none_or(|id| !file.holders.contains(&id))
+            {
                 continue;
             }
             match machine.disk.files.get(&file.id) {

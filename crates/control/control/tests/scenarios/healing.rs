@@ -4,7 +4,7 @@ use tidewater_control::ControlEvent;
 
 use crate::cluster::{SECOND, TestCluster};
 
-fn members(cluster: &TestCluster) -> Option<usize> {
+pub fn members(cluster: &TestCluster) -> Option<usize> {
     let membership = cluster.machines[cluster.leader()?].control.as_ref()?.consensus().membership();
     membership.is_stable().then(|| membership.len())
 }

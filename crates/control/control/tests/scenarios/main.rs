@@ -4,6 +4,7 @@
 mod claims;
 mod client;
 mod cluster;
+mod departures;
 mod elastic;
 mod full_catalog;
 mod healing;

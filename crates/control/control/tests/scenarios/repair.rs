@@ -392,12 +392,12 @@ fn the_drain_of_a_worker_that_is_down_ends_once_no_table_is_left() {
 }
 
 #[track_caller]
-fn drain(cluster: &mut TestCluster, index: usize) {
+pub fn drain(cluster: &mut TestCluster, index: usize) {
     assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(index))), ClientReply::Done);
 }
 
 #[track_caller]
-fn refusal_of_drain(cluster: &mut TestCluster, index: usize) -> String {
+pub fn refusal_of_drain(cluster: &mut TestCluster, index: usize) -> String {
     match cluster.request(ClientRequest::Drain(cluster.id(index))) {
         ClientReply::Refused(refusal) => refusal.message,
         other => panic!("{other:?}"),
@@ -406,18 +406,18 @@ fn refusal_of_drain(cluster: &mut TestCluster, index: usize) -> String {
 
 /// Waits until the worker has left, with an empty folder.
 #[track_caller]
-fn finish_drain(cluster: &mut TestCluster, index: usize) {
+pub fn finish_drain(cluster: &mut TestCluster, index: usize) {
     cluster.run_until(60 * SECOND, |cluster| cluster.machines[index].removed == Some(true));
     assert_eq!(cluster.machines[index].disk.files.len(), 0);
 }
 
 /// Saves a table of one file, and returns that file and its holders.
-fn put_one_file(cluster: &mut TestCluster) -> (FileId, [usize; 3]) {
+pub fn put_one_file(cluster: &mut TestCluster) -> (FileId, [usize; 3]) {
     let file = cluster.put("scans", 1).files.remove(0);
     (file.id, [0, 1, 2].map(|at| cluster.index_of(file.holders[at])))
 }
 
-fn damage_unnoticed(cluster: &mut TestCluster, file: FileId, holders: &[usize]) {
+pub fn damage_unnoticed(cluster: &mut TestCluster, file: FileId, holders: &[usize]) {
     holders.iter().for_each(|&index| cluster.machines[index].disk.files.get_mut(&file).unwrap().1 = false);
 }
 

@@ -1,6 +1,8 @@
 //! Tests of jobs that replace some of a table's files.
 
-use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission, LEASE_DURATION};
+use std::collections::BTreeSet;
+
+use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, ReadTarget};
 use tidewater_types::{Cause, FileId, JobId, SaveMode, Statement, StatementState, TableManifest, TableState};
 
 use crate::client::{READER, plan};
@@ -146,4 +148,42 @@ fn a_swap_gives_way_to_an_older_change_that_has_started_again_until_its_client_i
     assert!(matches!(&reply, ClientReply::Refused(it) if it.cause == Cause::Conflict), "{reply:?}");
     cluster.run_for(2 * LEASE_DURATION);
     run(&mut cluster, newer);
+}
+
+#[test]
+fn readers_keep_only_their_own_files_whatever_is_swapped_between_them() {
+    for seed in 0..12_u64 {
+        let mut cluster = TestCluster::new(3);
+        cluster.put("t", 6);
+        let mut readers = Vec::new();
+        for round in 0..8 {
+            let (version, table) = cluster.open("t").unwrap();
+            let bits = cluster.next_id().rotate_left(5 * seed as u32) & cluster.next_id() >> seed;
+            let removed = Vec::from_iter((0..table.files.len() as u32).filter(|at| bits >> at & 1 == 1));
+            let job = swap(&mut cluster, 10, &removed);
+            run(&mut cluster, job);
+            if round % 4 == seed % 3 {
+                readers.push((version, table));
+            } else {
+                cluster.request(ClientRequest::Close { version, reader: READER });
+            }
+        }
+        let (version, latest) = cluster.open("t").unwrap();
+        if seed % 2 == 0 {
+            readers.push((version, latest));
+        } else {
+            cluster.request(ClientRequest::Close { version, reader: READER });
+            cluster.drop_table("t");
+        }
+        cluster.run_for(5 * SECOND);
+        for (version, table) in &readers {
+            let what = ReadTarget::State(TableState { version: version.0, files: table.files.len() as u32 });
+            let reply = cluster.request(ClientRequest::Open { what, reader: READER });
+            let ClientReply::Opened { manifest, .. } = reply else { panic!("{reply:?}") };
+            assert_eq!(ids(&manifest), ids(table));
+            assert!(cluster.is_fully_replicated(table));
+        }
+        let needed = BTreeSet::from_iter(readers.iter().flat_map(|(_, table)| ids(table)));
+        assert_eq!(cluster.files(), 3 * needed.len(), "seed {seed}");
+    }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewater_consensus::MAX_COMMAND_BYTES;
 use tidewater_scheduler::CompletedJob;
 use tidewater_types::format::{self, FormatVersion};
-use tidewater_types::{Failure, JobId, JobReport, JobState, OutputDestination, TableManifest};
+use tidewater_types::{Failure, JobId, JobReport, JobState, OutputDestination, SaveMode, TableManifest};
 
 use crate::catalog::{JobCompletion, listing};
 use crate::context::ControlContext;
@@ -90,7 +90,8 @@ pub(super) fn check_save(
     finished: CompletedJob,
 ) -> Result<CompletedJob, Failure> {
     let destination = cx.catalog.jobs.open(id).map(|open| &open.job.destination);
-    let Some(OutputDestination { table: Some(name), mode, expected_rows, .. }) = destination else {
+    let Some(OutputDestination { table: Some(name), mode, expected_rows, removed_files, .. }) = destination
+    else {
         return Ok(finished);
     };
     let written = finished.manifest.rows();
@@ -103,7 +104,10 @@ pub(super) fn check_save(
     }
     let TableManifest { schema, files } = &finished.manifest;
     let as_failure = |refusal: Failure| Failure::data(refusal.message);
-    cx.catalog.check_room_for_save(name, *mode, schema, files.len()).map_err(as_failure)?;
+    let added = files.len().saturating_sub(removed_files.count());
+    if added > 0 || !matches!(mode, SaveMode::Swap(_)) {
+        cx.catalog.check_room_for_save(name, *mode, schema, added).map_err(as_failure)?;
+    }
     Ok(finished)
 }
 
