@@ -12,7 +12,7 @@ from fixtures import filling, services
 from fixtures.filling import fill, noise
 from fixtures.joining import part, remove_while_paused, small_disks, wide_file
 from fixtures.services import parquet
-from harness import case, expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, sh, tidewater, wait
 from steps import (
     background,
     counts_its_rows,
@@ -63,19 +63,11 @@ def a_cluster_survives_the_loss_of_its_leader_as_a_drain_ends(folder):
     expect(has_answered, f"the drained worker exited with {code}, and two of the three members are up, so a query should succeed: {detail!r}")
 
 
-@open_bug
+@case
 def a_drain_that_is_accepted_during_a_save_ends(folder):
     """A drain that begins while a table is being saved is refused, or ends.
 
     Bug: 809
-    Class: HANG
-    Promise: 24.5, 4.21
-    Takes: plain use: the only worker of one of three racks is drained while the first table with three replicas is saved (or any worker
-        of four, with --replicas 4). The drain never ends, nothing says why, and it cannot be undone. A query's kept result does the same
-        for 10 minutes.
-    Cause: confirmed. `drain::check` (crates/control/control/src/leader/drain.rs) looks only at named tables, but
-        `ReplicaHealth::redundant_holder` (leader/repair.rs) lets no file of any version go below the domains that it has now.
-    Fix: one rule for both. Once a drain is accepted, a file needs only as many replicas as the domains that stay.
     """
     def drain(folder, is_during):
         with machines(folder, 4, "--network-rate", "1MB", domains=["a", "a", "b", "c"]) as cluster:
@@ -93,18 +85,11 @@ def a_drain_that_is_accepted_during_a_save_ends(folder):
     expect(has_ended, "the drain was accepted, so it should end, and 30 s after the save the worker is still draining")
 
 
-@open_bug
+@case
 def a_drain_ends_although_one_link_between_followers_is_broken(folder):
     """A drain ends once the others have verified their replicas, although the worker cannot reach one of them.
 
     Bug: 810
-    Class: HANG
-    Promise: 4.21, 24.5 (a drain waits only while the worker is down, or every copy of a file is damaged)
-    Takes: one broken link, between the draining worker and another follower. All four are `up`, and the others have every file within
-        seconds. The manual's own remedy for a bad link is "drain the machine".
-    Cause: confirmed by the files on the disks. `verify_holders` (crates/data/storage/src/store.rs) runs on the draining worker, and needs
-        an answer from every holder over its own links before it deletes a replica.
-    Fix: have the holders report their verification to the leader, which every live member reaches.
     """
     def drain(folder, is_cut):
         with machines(folder, 4) as cluster:
@@ -128,19 +113,11 @@ def a_drain_ends_although_one_link_between_followers_is_broken(folder):
     expect(has_ended, f"a drain of 8 small files should end in seconds. It had not after 60 s, although {detail}. It ended once the link was back")
 
 
-@open_bug
+@case
 def a_worker_that_cannot_hold_the_catalog_joins_or_is_refused(folder):
     """A new worker with less memory than the members comes up, or exits with the reason.
 
     Bug: 811
-    Class: HANG
-    Promise: 4.21, 2.8
-    Takes: plain use: a worker of 64 MiB joins a cluster whose catalog has over 8 MB. It is admitted, never gets the log, and is
-        shown as down. All saves, INSERTs and DELETEs are refused meanwhile, and after `cluster remove` it joins again at once.
-    Cause: confirmed. `lack_of_room` (crates/control/consensus/src/node/reconfiguration.rs) does not compare the applicant's cap with the
-        catalog, `Server::queue_frames` (crates/programs/worker/src/server.rs) drops each snapshot as "over the limit", and
-        `Members::smallest_cap` counts the learner.
-    Fix: refuse a join, or a restart with a new cap, if the catalog does not fit that cap.
     """
     with machines(folder, 5, memory="512MiB") as cluster:
         cluster.peers = [cluster.addresses[:3]] * 5
@@ -183,18 +160,11 @@ def a_removed_worker_rejoins_although_its_program_was_installed_again(folder):
                f"{(folder / 'n3.log').read_text().splitlines()[-1]}")
 
 
-@open_bug
+@case
 def repair_gets_past_two_workers_that_cannot_store_a_replica(folder):
     """A dead worker's replicas are replaced on a healthy worker, although two others are out of inodes.
 
     Bug: 813
-    Class: PROMISE
-    Promise: 2.9, 4.21
-    Takes: a dead member, and two that report free bytes but cannot create a file (inodes or a quota).
-    Cause: confirmed. `can_receive` (crates/control/control/src/leader/repair.rs) avoids only a target that reports the file as
-        missing, and a worker stops reporting it once the move is planned elsewhere. `choose_target` has a fixed order, so the move
-        alternates between the first two for ever. The files keep two replicas, and the dead member stays listed for them.
-    Fix: remember the failed targets of each file, and try all the others before any of them again.
     """
     def repair(folder, faulty):
         with small_disks(folder, faulty, "size=1g,nr_inodes=400"), machines(folder, 6) as cluster:
@@ -215,18 +185,11 @@ def repair_gets_past_two_workers_that_cannot_store_a_replica(folder):
     expect(short == 0, f"60 s after a death every file should have three replicas, since a healthy worker has room, and {short} have two")
 
 
-@open_bug
+@case
 def a_restart_does_not_shorten_the_wait_for_a_stopped_member(folder):
     """A member that got SIGTERM, and that nothing has replaced, is still a member after 16 s.
 
     Bug: 814
-    Class: PROMISE
-    Promise: 24.8, 2.9
-    Takes: plain use: a rolling restart of a cluster that any worker has joined since the log's last snapshot, however long ago.
-        A machine that takes over 10 s to reboot then has all its replicas copied, and is removed.
-    Cause: confirmed. `RecentJoins::set_membership` (crates/control/control/src/recent_joins.rs) is also fed the snapshot and the
-        entries that a restart replays, and stamps those joins with the present. `Healing::give_up` takes each for a replacement.
-    Fix: count only joins that were committed after the process had caught up, or log which member a join replaces.
     """
     def stays(cluster):
         n = next(n for n in range(4) if n != cluster.leader())
@@ -254,19 +217,11 @@ def a_restart_does_not_shorten_the_wait_for_a_stopped_member(folder):
         expect(stays(cluster), "after a rolling restart, a stopped member should stay for 5 minutes, and was removed within 16 s")
 
 
-@open_bug
+@case
 def a_removal_that_failed_does_not_later_remove_a_live_worker(folder):
     """A member that `cluster remove` could not remove, and that has since come back, is still a member after another worker joins.
 
     Bug: 815
-    Class: PROMISE
-    Promise: 24.7 (only a worker that is down is removed, and none that may have a file's only replica), 9.1
-    Takes: three members, and a fourth that died while it joined. `cluster remove` of a dead member then exits with 4 and says "no
-        majority of the workers could be reached", although there is one. The removal takes effect whenever the next worker joins.
-    Cause: confirmed. `check_enough_without` (crates/control/control/src/catalog/members.rs) counts the learner, and
-        `leaves_too_few_voters` (crates/control/consensus/src/node/reconfiguration.rs) does not. So the id stays in
-        `PendingChanges::removals` for as long as that leader lasts, and the checks of `remove` (leader/requests.rs) are not made again.
-    Fix: refuse a removal that consensus would postpone, and withdraw a pending one when its caller leaves or its checks stop holding.
     """
     def ids(folder, removes):
         with machines(folder, 4) as cluster:
@@ -299,17 +254,11 @@ def a_removal_that_failed_does_not_later_remove_a_live_worker(folder):
            f"It was removed when another worker joined, and its address now has {after}")
 
 
-@open_bug
+@case
 def the_scrub_reaches_the_last_file_of_a_worker_that_restarts(folder):
     """A corrupt replica is replaced once its worker has run for three passes of the scrub, although no single run lasted for one.
 
     Bug: 816
-    Class: PROMISE
-    Promise: 2.10
-    Takes: a flipped bit, and a worker that runs for less than one pass at a time. At 4 MiB/s, a cluster that is up for six hours each
-        night never checks more than the same 84 GiB of each disk.
-    Cause: confirmed. `scrub_once` (crates/data/storage/src/store.rs) goes through the inventory in the order of the ids, from the first.
-    Fix: keep the scrub's position in the data folder.
     """
     source = filling.part(folder, "input")
     with machines(folder, 3) as cluster:
@@ -340,18 +289,11 @@ def the_scrub_reaches_the_last_file_of_a_worker_that_restarts(folder):
                "in which the scrub read for as long as three passes")
 
 
-@open_bug
+@case
 def workers_restart_on_full_disks_so_that_a_table_can_be_dropped(folder):
     """A cluster whose disks another program has filled can drop a table after a restart, as it can without one.
 
     Bug: 817
-    Class: PROMISE
-    Promise: 4.6, 4.2, and the assumption that disks may be full
-    Takes: an ordinary fault: disks that another program keeps full, and a restart with SIGTERM. Every worker exits with 1.
-    Cause: confirmed by the error and the folder. `DataFolder::discard_runs` (crates/control/data-folder/src/folder.rs) removes `runs/` at
-        the exit, and the next start (`ExecutorPool::new`, from crates/programs/worker/src/lib.rs) fails to create it. The 256 KiB of
-        `log/ballast` are still there, because only a failed write of the log gives them up.
-    Fix: let a worker start, vote and serve replicas without room for runs, or give up the ballast for any write that a start needs.
     """
     def drop(folder, restarts):
         with disks(folder, range(3), 64), machines(folder, 3) as cluster:
@@ -375,18 +317,11 @@ def workers_restart_on_full_disks_so_that_a_table_can_be_dropped(folder):
     expect(code == 0, f"DROP TABLE should exit with 0, and exits with {code}. A worker's log ends with: {line}")
 
 
-@open_bug
+@case
 def a_second_drain_is_refused_if_the_others_lack_the_disk_for_both(folder):
     """Of two drains whose replicas do not fit together, one is refused, and the other ends.
 
     Bug: 818
-    Class: PROMISE
-    Promise: 24.5, 4.21
-    Takes: plain use: two `cluster drain` in a row, to go from five members to three. Neither ends, neither can be undone, the two
-        workers take no tasks, and the other three disks are filled, so that saves fail.
-    Cause: confirmed. `drain::check` (crates/control/control/src/leader/drain.rs) reserves room for one replica of each file of the
-        new worker. It leaves out the files of workers that are draining already, and the second replica of a file that both hold.
-    Fix: reserve room for every replica that any file lacks among the members that stay.
     """
     def drain(folder, waits):
         with small_disks(folder, range(5), "size=47m"), machines(folder, 5) as cluster:
@@ -411,16 +346,11 @@ def a_second_drain_is_refused_if_the_others_lack_the_disk_for_both(folder):
     expect(running == 0, f"expected one drain to be refused and one to end: {accepted} were accepted, and {running} had not ended after 30 s")
 
 
-@open_bug
+@case
 def two_dead_members_of_five_are_removed_although_a_table_has_four_replicas(folder):
     """Of five members, two that have died are removed, so that the other three survive the loss of one more.
 
     Bug: 819
-    Class: PROMISE
-    Promise: 4.21 ("a dead member is removed without an operator"). 24.9 excepts it.
-    Takes: an ordinary fault, and one table that was saved with --replicas 4.
-    Cause: confirmed. crates/control/control/src/leader/healing.rs waits until another worker has taken each replica, which none can.
-    Fix: remove a dead member once each of its files has a verified replica in every live domain, and at least three.
     """
     def members(folder, replicas):
         with machines(folder, 5) as cluster:
@@ -437,18 +367,11 @@ def two_dead_members_of_five_are_removed_although_a_table_has_four_replicas(fold
     expect(found == 3, f"expected 3 members a minute after the deaths, and there are {found} after 100 s")
 
 
-@open_bug
+@case
 def a_removed_worker_exits_on_sigterm(folder):
     """A worker exits within its grace after SIGTERM, although it then learns that it was removed.
 
     Bug: 822
-    Class: PROMISE
-    Promise: 4.20, 25.1
-    Takes: a frozen or cut-off worker that was removed, and is then stopped. SIGTERM and SIGCONT are what systemd and a shell's
-        `kill %1` send. It logs "stopping gracefully", starts again, and becomes a voting member under a new id.
-    Cause: confirmed. `start_again` (crates/programs/worker/src/lib.rs) knows only of signals that arrive during `clean_up`.
-        `ExitReason::Removed` forgets that the control plane was already stopping.
-    Fix: record a stop signal once for the whole process, and check that before executing the program again.
     """
     with machines(folder, 4, "--grace", "2s") as cluster:
         def stops():
@@ -470,18 +393,11 @@ def a_removed_worker_exits_on_sigterm(folder):
         expect(has_stopped, f"it should exit within 3 s of SIGTERM, and after 12 s it is {worker.get('state')} as {worker.get('id')}")
 
 
-@open_bug
+@case
 def a_local_cluster_starts_again_after_a_running_workers_folder_was_lost(folder):
     """`cluster up` starts a cluster with its tables, although one worker's folder was deleted while that worker ran.
 
     Bug: 823
-    Class: PROMISE
-    Promise: 20.4, 2.8
-    Takes: the loss of one worker's folder, and a query before that worker is stopped. `cluster up` then exits with 1, and stops the two
-        healthy workers too. A worker under systemd would be refused at every start.
-    Cause: confirmed. Starting an executor calls `create_dir_all` (crates/query/executor/src/worker/process.rs:70), which makes the data
-        folder again with only `runs/` in it. `DataFolderLayout::claim` (crates/control/data-folder/src/folder.rs) takes that for a stranger's.
-    Fix: create nothing in the data folder by a path from its root once it is locked, or exit when the folder has gone.
     """
     with local_cluster(folder) as cluster:
         def lose_a_folder(is_queried):
@@ -500,17 +416,11 @@ def a_local_cluster_starts_again_after_a_running_workers_folder_was_lost(folder)
         expect(done.returncode == 0, f"`cluster up` should exit with 0, and exited with {done.returncode}: {done.stderr.strip()[-150:]}")
 
 
-@open_bug
+@case
 def a_local_worker_that_the_operator_removed_stays_removed(folder):
     """After `cluster remove` has succeeded, `cluster up` does not start that worker again.
 
     Bug: 824
-    Class: PROMISE
-    Promise: 20.4, 4.21, and "Remove a dead worker from the cluster permanently" (`cluster --help`)
-    Takes: plain use: `cluster remove` of a local worker that has been dead for so long that the cluster was quicker. `cluster status` then
-        hides it, and `cluster up --workers N` with the number that it shows is refused as shrinking.
-    Cause: confirmed. `remove` (crates/programs/cli/src/commands/cluster.rs) marks the folder only if the leader still lists the id.
-    Fix: find the folder by the id in its own log.
     """
     with local_cluster(folder, workers=6) as cluster:
         def status():
@@ -529,18 +439,11 @@ def a_local_worker_that_the_operator_removed_stays_removed(folder):
         expect(len(status()) == 3, f"expected 3 workers, and there are {sorted(status())}")
 
 
-@open_bug
+@case
 def a_reader_keeps_no_versions_that_came_after_its_own(folder):
     """While one client reads a table slowly, the files that 12 UPDATEs write and replace again are deleted.
 
     Bug: 825
-    Class: PROMISE
-    Promise: 7.16, 4.22
-    Takes: plain use: one long job or slow reader, beside a table that is often updated. The disks and the catalog grow by a whole
-        version for each change, which nobody can read, and not even DROP TABLE frees them until the reader ends.
-    Cause: confirmed. `Swaps::heirs` (crates/control/control/src/catalog/swaps.rs) keeps every later version of a needed one whole, and not
-        just the files that it inherited from it.
-    Fix: purge by file: keep a retired file only while a reader's version lies between its addition and its removal.
     """
     with machines(folder, 3) as cluster:
         def versions_kept(name, change):
@@ -567,17 +470,11 @@ def a_reader_keeps_no_versions_that_came_after_its_own(folder):
         expect(kept < 5, f"20 s after the last change a disk should have about 2 versions of the table, and has {kept:.1f}")
 
 
-@open_bug
+@case
 def a_new_worker_gets_its_share_of_every_table_in_uneven_racks(folder):
     """A second worker in a small rack takes over replicas of each of three tables.
 
     Bug: 826
-    Class: PROMISE
-    Promise: "replicas move to workers that hold under 60% of the mean share, such as new ones" (docs/operations/sizing.md), 4.21
-    Takes: plain use: racks of five, one and one workers. Only the table whose name sorts first is ever rebalanced.
-    Cause: confirmed. `Rebalancer::plan` (crates/control/control/src/leader/rebalance.rs) spends its eight `passes` in the same order each
-        time, and also on targets for which it plans nothing. The workers of the large rack are always such targets.
-    Fix: count only passes that plan a move, or go on where the last plan stopped.
     """
     with machines(folder, 8, domains=list("aaaaabcb")) as cluster:
         cluster.peers = [cluster.addresses[:7]] * 8
@@ -596,16 +493,11 @@ def a_new_worker_gets_its_share_of_every_table_in_uneven_racks(folder):
         expect(eventually(lambda: min(taken().values()) > 10, 30), f"it should hold about 22 files of each table, and holds {taken()}")
 
 
-@open_bug
+@case
 def optimize_merges_small_files_that_have_different_holders(folder):
     """OPTIMIZE leaves one file of a cluster table of twelve rows.
 
     Bug: 827
-    Class: PROMISE
-    Promise: 7.5
-    Takes: plain use, on more than three workers. The more workers, the fewer files share their holders.
-    Cause: confirmed. `worth_compacting` (crates/programs/client/src/planner/change.rs) groups files by their holders, as the planner's splits do.
-    Fix: group by partition only, and let a compacting task read small files from other workers.
     """
     def files(folder, workers):
         with local_cluster(folder, workers=workers) as cluster:
@@ -618,18 +510,11 @@ def optimize_merges_small_files_that_have_different_holders(folder):
     expect(found == 1, f"expected 1 file, as on three workers, and {found} of the 12 are left")
 
 
-@open_bug
+@case
 def an_upload_does_without_a_worker_whose_disk_is_nearly_full(folder):
     """`table put` succeeds while two of three workers have room, as it does if the third is quite full or dead.
 
     Bug: 828
-    Class: REFUSAL
-    Promise: 4.1 ("two domains remain for a save"), 2.1
-    Takes: one of three disks with less room than a file needs, which is how any disk that tables have filled ends up. Small CREATE TABLE AS
-        statements are uploads too. A job saves the same rows, in two replicas.
-    Cause: confirmed. `RequestHandler::upload` (crates/control/control/src/leader/requests.rs) offers any worker with one free byte, and
-        `OpenUpload::store` (crates/programs/client/src/open_upload.rs) needs every holder, and gets the same three for all 12 tries.
-    Fix: let an upload go on with the holders that took the file, if they are in two domains, as `ReplicatedWriter` does.
     """
     with small_disks(folder, [2], "size=64m"), machines(folder, 3) as cluster:
         def put(free_mib):
@@ -648,18 +533,11 @@ def an_upload_does_without_a_worker_whose_disk_is_nearly_full(folder):
         expect(done.returncode == 0, f"it should exit with 0, as with 3 MiB less room, and exited with {done.returncode}: {last_line(done)}")
 
 
-@open_bug
+@case
 def optimize_makes_room_in_a_full_catalog(folder):
     """OPTIMIZE turns 300 files into a few, although the catalog has no room for a further one.
 
     Bug: 829
-    Class: REFUSAL
-    Promise: 7.5, 14.11
-    Takes: plain use: INSERTs until the limit on files refuses one. OPTIMIZE, and a DELETE that rewrites files, then fail with exit 1,
-        although they would make the catalog smaller.
-    Cause: confirmed. `Tables::footprint_after_save` (crates/control/control/src/catalog/tables.rs) counts a swap like an append,
-        and does not subtract the files that it removes.
-    Fix: pass it the removed files, as `check_length` has them.
     """
     with machines(folder, 3) as cluster:
         start(cluster)
@@ -677,6 +555,30 @@ def optimize_makes_room_in_a_full_catalog(folder):
         wait(lambda: cluster.call("run", "INSERT INTO s VALUES (1)").returncode == 3, "an INSERT to be refused")
         done = cluster.call("run", "OPTIMIZE t")
         expect(done.returncode == 0, f"OPTIMIZE should exit with 0, and exited with {done.returncode}: {last_line(done)}")
+
+
+@case
+def commands_for_a_copy_of_a_local_cluster_do_not_reach_the_original(folder):
+    """While a local cluster runs, a copy of its folder neither starts nor passes a DROP TABLE on to it.
+
+    Bug: 907
+    """
+    copy = ["--cluster", folder / "copy"]
+    with local_cluster(folder) as cluster:
+        ok(tidewater("run", "CREATE TABLE t AS SELECT 1 AS a", *cluster))
+        ok(tidewater("cluster", "down", *cluster))
+        sh(f"cp -a {folder}/cluster {folder}/copy")
+        ok(tidewater("cluster", "up", *cluster))
+        try:
+            codes = [tidewater(*words, *copy).returncode for words in (["cluster", "up"], ["run", "DROP TABLE t"])]
+            expect(codes == [3, 3], f"both commands should be refused, and exited with {codes}")
+            ok(tidewater("run", "SELECT * FROM t", *cluster))
+            ok(tidewater("cluster", "down", *cluster))
+            ok(tidewater("cluster", "up", *copy))
+            ok(tidewater("run", "SELECT * FROM t", *copy))
+            expect(tidewater("run", "DROP TABLE t", *cluster).returncode == 3, "a command for the original should not reach the copy")
+        finally:
+            tidewater("cluster", "down", *copy)
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ from fixtures.filling import noise
 from fixtures.joining import part, read, two_splits
 from fixtures.operating import rows
 from fixtures.services import answer, old_binary, old_release, save
-from harness import case, expect, main, ok, open_bug, tidewater, wait
+from harness import case, expect, main, ok, tidewater, wait
 from steps import (
     background,
     counts_its_rows,
@@ -402,27 +402,25 @@ def a_confirmed_drop_outlasts_a_recovery(folder):
         expect(found == [], f"expected no table after the confirmed DROP, and `recover` exited with 0 and restored {found}")
 
 
-@open_bug
+@case
 def recover_exports_the_views_too(folder):
-    """When `recover` exits with 0, its output has the text of each confirmed view, outside the copies of the logs.
+    """When `recover` exits with 0, its `definitions.sql` creates every view, macro, schema and remembered table again.
 
     Bug: 821
-    Class: PROMISE
-    Promise: 14.1 (each CREATE is "as durable" as a save), B4. The manual admits it.
-    Takes: the loss of one machine of two.
-    Cause: confirmed. crates/programs/recovery/src/ replays the catalog, and writes only its tables.
-    Fix: write `definitions.sql`, with the schemas, remembered tables, macros and views.
     """
     with machines(folder, 2) as cluster:
         start(cluster)
         cluster.ready()
-        ok(cluster.call("run", "CREATE VIEW answer AS SELECT 424242 AS n"))
+        (folder / "it's.csv").write_text("n\n212121\n")
+        ok(cluster.call("run", f"""CREATE SCHEMA s; CREATE TABLE s.source LOCATION '{folder}/it''s.csv'; CREATE MACRO twice(x) AS 2 * x;
+            CREATE VIEW s."Z;z" AS SELECT twice(n) AS answer FROM s.source -- a comment
+            ; CREATE VIEW answer AS SELECT answer AS n FROM s."Z;z";"""))
         ok(save(cluster, "new"))
         time.sleep(1)
     ok(tidewater("recover", "--data", cluster.data(0), "--output", out := folder / "rescued"))
     assert answer("SELECT v FROM t", out / "tables/t") == ["new"]
-    files = [path for path in out.rglob("*") if path.is_file() and not path.is_relative_to(out / "logs")]
-    expect(any(b"424242" in path.read_bytes() for path in files), f"expected the view's text, but the output has only {sorted(os.listdir(out))}")
+    done = tidewater("run", (out / "definitions.sql").read_text() + "SELECT n FROM answer", "--format", "csv", "--memory", "256MiB")
+    expect(done.stdout.split()[-1:] == ["424242"], f"the script should bring the views back: {done.stdout!r}, {done.stderr!r}")
 
 
 if __name__ == "__main__":

@@ -259,6 +259,11 @@ impl Consensus {
         self.as_leader(now, |node| node.cancel_removal(id)).unwrap_or(false)
     }
 
+    /// At the leader, returns the workers that are no longer members, but whose votes an election might still need.
+    pub fn departing(&self) -> impl Iterator<Item = &Member> {
+        self.node().into_iter().flat_map(RaftNode::departing)
+    }
+
     /// Raises the cluster version, if every member supports `version`. Repeat the call until the membership shows it.
     pub fn finalize(&mut self, now: Duration, version: FormatVersion) -> Result<(), ConsensusError> {
         self.as_leader(now, |node| node.finalize(version))

@@ -145,6 +145,10 @@ impl Membership {
         self.records.get(&id)
     }
 
+    pub(crate) fn leaving(&self) -> impl Iterator<Item = &Member> {
+        self.leaving.iter().map(|id| &self.records[id].member)
+    }
+
     pub(crate) fn admitted_as(&self, incarnation: IncarnationId) -> Option<WorkerId> {
         self.records.values().find(|record| record.incarnation == incarnation).map(|record| record.member.id)
     }

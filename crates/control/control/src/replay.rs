@@ -1,7 +1,7 @@
 //! The catalog that a worker's saved log describes, for recovery when no cluster is running.
 
 use tidewater_consensus::{ConsensusEvent, PersistentState};
-use tidewater_types::{FileId, JobId, TableManifest};
+use tidewater_types::{Definition, FileId, JobId, TableManifest};
 
 use crate::catalog::Catalog;
 use crate::decode_from_log;
@@ -36,6 +36,11 @@ impl ReplayedCatalog {
     /// The files of every version. They include those of inserts that are too old for [`Self::has_ended`] to know.
     pub fn files(&self) -> impl Iterator<Item = FileId> {
         self.0.tables.files().map(|(_, _, file)| file.id)
+    }
+
+    /// The views, macros, schemas and remembered tables, in the order of their names.
+    pub fn definitions(&self) -> Vec<(String, Definition)> {
+        self.0.definitions.matching(None)
     }
 
     pub fn has_table(&self, name: &str) -> bool {

@@ -8,6 +8,7 @@
 //! files/           holds its replicas of table files
 //! runs/            holds runs and spills, which do not outlive the process
 //! crash-note       lists the running tasks, in case the process crashes
+//! scrub-position   names the replica that the scrub read last
 //! quarantine/      holds damaged logs and the replicas that were found with them, until an operator removes it
 //! left             exists after the worker has left its cluster, until it is started again
 //! ```
@@ -18,8 +19,9 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use crate::format::other_version;
+use crate::log_file::LogContents;
 use tidewater_sys::make_private_folder;
-use tidewater_types::ClusterId;
+use tidewater_types::{ClusterId, WorkerId};
 
 /// The file that every data folder has.
 pub const OWNERSHIP_MARKER: &str = "tidewater-data";
@@ -91,6 +93,11 @@ impl DataFolderLayout {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed,
         }
+    }
+
+    /// Returns the id in the folder's log, if that can be read.
+    pub fn worker_id(&self) -> Option<WorkerId> {
+        Some(LogContents::read(&self.log()).ok()?.saved?.id())
     }
 
     pub fn marked_clusters(&self) -> io::Result<Vec<ClusterId>> {
@@ -186,6 +193,10 @@ impl DataFolder {
         self.layout.root.join(RUNS_FOLDER)
     }
 
+    pub fn scrub_position(&self) -> PathBuf {
+        self.layout.root.join("scrub-position")
+    }
+
     pub fn unusable(&self, source: io::Error) -> DataFolderError {
         DataFolderError::Unusable { folder: self.layout.root.clone(), source }
     }
@@ -208,9 +219,12 @@ impl DataFolder {
         claim().map_err(|source| self.unusable(source))
     }
 
-    /// Removes the runs before exiting. A failure is harmless, because the next start removes them too.
+    /// Removes the runs before exiting. A failure is harmless, because the next start removes them too. Their folder stays,
+    /// since the disk may by then be too full to create it.
     pub fn discard_runs(&self) {
-        let _ = fs::remove_dir_all(self.runs());
+        for path in names_in(&self.runs()).unwrap_or_default().iter().map(|name| self.runs().join(name)) {
+            let _ = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+        }
     }
 
     /// Records the departure. This also frees the folder for another cluster, unless it still holds replicas of

@@ -18,6 +18,7 @@ mod folder;
 mod local;
 mod offline;
 mod reserve;
+mod scrub_position;
 mod store;
 mod transfer;
 mod upload;

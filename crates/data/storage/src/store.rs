@@ -26,6 +26,7 @@ use crate::checksum::ChecksumWriter;
 use crate::client::ReplicaClient;
 use crate::folder::{ReplicaEvent, ReplicaFolder, ReplicaMeta, ReplicaStatus, TempReplica};
 use crate::local::LocalReplica;
+use crate::scrub_position::ScrubPosition;
 use crate::transfer::{
     MAX_MESSAGE_BYTES, Section, StoreRequest, StoreResponse, TransferError, receive_into_replica,
     receive_response, send_body,
@@ -445,18 +446,19 @@ impl ReplicaStore {
     }
 
     /// Verifies every replica periodically, so that damage is found while other replicas are still intact. It runs
-    /// until it is dropped.
-    pub async fn scrub(&self) {
+    /// until it is dropped, and goes on from where the last process stopped if it is given a file for its position.
+    pub async fn scrub(&self, position_file: Option<PathBuf>) {
         let recheck = async {
             loop {
                 sleep(RECHECK_INTERVAL).await;
                 self.recheck_damaged().await;
             }
         };
-        futures::join!(self.scrub_intact(), recheck);
+        let position = ScrubPosition::load(position_file).await;
+        futures::join!(self.scrub_intact(position), recheck);
     }
 
-    async fn scrub_intact(&self) {
+    async fn scrub_intact(&self, mut position: ScrubPosition) {
         let mut last_pass = Duration::ZERO;
         loop {
             let next_pass = Instant::now() + SCRUB_INTERVAL.max(last_pass);
@@ -464,17 +466,25 @@ impl ReplicaStore {
                 sleep(Duration::from_secs(1)).await;
             }
             let started = Instant::now();
-            self.scrub_once().await;
+            self.scrub_from(&mut position).await;
             last_pass = started.elapsed();
         }
     }
 
     /// Makes one rate-limited pass over the replicas that are not known to be damaged.
     pub async fn scrub_once(&self) {
+        self.scrub_from(&mut ScrubPosition::load(None).await).await;
+    }
+
+    async fn scrub_from(&self, position: &mut ScrubPosition) {
         let was_suspect = self.replicas.is_suspect.swap(false, Ordering::Relaxed);
-        for status in self.inventory().into_iter().filter(|status| !status.is_damaged) {
+        let mut inventory = self.inventory();
+        let read_lately = inventory.partition_point(|status| status.meta.id <= position.last);
+        inventory.rotate_left(read_lately);
+        for status in inventory.into_iter().filter(|status| !status.is_damaged) {
             // The reader reports any damage that it finds, so the result is not needed.
             let _ = self.read_slowly(status.meta, was_suspect).await;
+            position.advance_to(status.meta.id).await;
         }
     }
 

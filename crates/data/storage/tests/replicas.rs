@@ -222,7 +222,7 @@ fn damage_found_by_a_reader_starts_a_scrub() {
     for path in cluster.on_disk(1) {
         File::options().write(true).open(path).unwrap().set_len(8192).unwrap();
     }
-    cluster.runtime.spawn(async move { store.scrub().await });
+    cluster.runtime.spawn(async move { store.scrub(None).await });
     cluster.download(&read, &[1]).unwrap_err();
     let before_the_next_scrub = Duration::from_secs(15);
     let found = [(); 2].map(|()| cluster.damage.recv_timeout(before_the_next_scrub).unwrap().1);
@@ -510,7 +510,7 @@ fn a_replica_whose_error_has_passed_is_intact_again_and_a_corrupt_one_is_not() {
     fs::rename(&elsewhere, &folder).unwrap();
 
     let scrubbed = store.clone();
-    cluster.runtime.spawn(async move { scrubbed.scrub().await });
+    cluster.runtime.spawn(async move { scrubbed.scrub(None).await });
     let is_damaged = |id| store.inventory().iter().any(|status| status.meta.id == id && status.is_damaged);
     let deadline = std::time::Instant::now() + Duration::from_secs(60);
     while is_damaged(intact.id) {

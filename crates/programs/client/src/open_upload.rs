@@ -1,9 +1,11 @@
 //! Stores files on the workers under a lease, and publishes them together as a table.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
 use tidewater_storage::ReplicaMeta;
 use tidewater_types::{ByteCount, FileId, JobId, SaveMode, StoredFile, TableManifest, TaskError, WorkerId};
@@ -19,11 +21,16 @@ pub(crate) const MAX_REPLICAS: u8 = 4;
 /// again.
 const MAX_ATTEMPTS: u32 = 12;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After this many failures of a worker, files go without it if they have [`MIN_REPLICAS`]. Repair adds the rest.
+const MAX_FAILURES_OF_HOLDER: u32 = 3;
+const MIN_REPLICAS: usize = 2;
 
 pub(crate) struct OpenUpload {
     client: Client,
     request: UploadRequest,
     next_copyset: AtomicU64,
+    /// How often each worker has failed to take a file of this upload.
+    failures: Mutex<BTreeMap<WorkerId, u32>>,
 }
 
 impl OpenUpload {
@@ -33,7 +40,12 @@ impl OpenUpload {
         let request =
             UploadRequest { id: JobId(rand::random()), as_of, replicas, size, first_file: 0, files: 0 };
         client.leader.call(&ClientRequest::Upload(request.clone())).await?;
-        Ok(Self { client: client.clone(), request, next_copyset: AtomicU64::new(0) })
+        Ok(Self {
+            client: client.clone(),
+            request,
+            next_copyset: AtomicU64::new(0),
+            failures: Mutex::default(),
+        })
     }
 
     pub fn id(&self) -> JobId {
@@ -79,17 +91,29 @@ impl OpenUpload {
         let mut attempts = 1;
         loop {
             let id = FileId(rand::random());
-            let holders = self.copyset().await?;
+            let holders = self.without_failing(self.copyset().await?);
             let replica = ReplicaMeta { id, owner: self.id(), size };
             match self.client.replicas.upload(replica, read_at.clone(), &holders).await {
                 Ok(()) => return Ok(StoredFile { id, size, rows, holders }),
-                Err(TaskError::Peer { .. } | TaskError::Unresponsive { .. }) if attempts < MAX_ATTEMPTS => {
-                    attempts += 1
+                Err(TaskError::Peer { peer, .. } | TaskError::Unresponsive { peer, .. })
+                    if attempts < MAX_ATTEMPTS =>
+                {
+                    *self.failures.lock().entry(peer).or_default() += 1;
+                    attempts += 1;
                 }
                 Err(error) => return Err(error.into()),
             }
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    fn without_failing(&self, mut holders: Vec<WorkerId>) -> Vec<WorkerId> {
+        let failures = self.failures.lock();
+        let count = |holder: &WorkerId| failures.get(holder).copied().unwrap_or(0);
+        holders.sort_by_key(count);
+        let usable = holders.partition_point(|holder| count(holder) < MAX_FAILURES_OF_HOLDER);
+        holders.truncate(usable.max(MIN_REPLICAS));
+        holders
     }
 
     async fn copyset(&self) -> Result<Vec<WorkerId>> {

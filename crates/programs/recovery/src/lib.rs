@@ -12,6 +12,7 @@
 //! so do output folders that are copied into one another. But a log proves nothing about what the cluster did after it
 //! was collected, so it no longer counts once another log shows a later write.
 
+mod definitions;
 mod logs;
 mod output;
 mod report;
@@ -81,6 +82,7 @@ fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<
     let committed = logs.committed_catalog();
     let latest = logs.latest_catalog();
     output.clear_tables()?;
+    output.write_definitions(&definitions::script(committed.definitions()))?;
 
     let committed_files =
         BTreeMap::from_iter(committed.tables().map(|(_, version, manifest)| (version, manifest.files.len())));

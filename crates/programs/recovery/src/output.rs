@@ -6,9 +6,10 @@
 //! files/JOB/ID-HASH.parquet    every table file collected so far, under the job or upload that made it
 //! tables/NAME/                 each table's newest committed version, as hard links into files/
 //! unconfirmed/NAME/            a newer version that may or may not have been committed
+//! definitions.sql              the committed schemas, remembered tables, macros and views
 //! ```
 //!
-//! The last two are rebuilt by every run. Each file and each table appears whole, by a rename.
+//! The last three are rebuilt by every run. Each file and each table appears whole, by a rename.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
@@ -145,6 +146,14 @@ impl OutputFolder {
             }
         }
         Ok(logs)
+    }
+
+    pub fn write_definitions(&self, script: &str) -> io::Result<()> {
+        let mut temp = temp_builder(0o666).tempfile_in(&self.root)?;
+        temp.write_all(script.as_bytes())?;
+        temp.as_file().sync_all()?;
+        temp.persist(self.root.join("definitions.sql"))?;
+        sync_folder(&self.root)
     }
 
     pub fn has_file(&self, id: FileId) -> bool {

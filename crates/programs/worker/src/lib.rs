@@ -39,6 +39,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_control::{ControlEvent, ControlPlane};
@@ -79,6 +80,9 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(20);
 /// How long a worker waits at its exit to remove files that the next start would remove anyway.
 const DISCARD_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Whether this process has been asked to stop, at any point of its life.
+static WAS_SIGNALLED: AtomicBool = AtomicBool::new(false);
 
 /// Runs a worker until a signal stops it or it is drained. Call it before any thread is started, and exit the
 /// process when it returns.
@@ -255,7 +259,8 @@ async fn serve(
     }
     process::release_free_memory();
     let scrubbed = store.clone();
-    data.spawn(async move { scrubbed.scrub().await });
+    let scrub_position = folder.scrub_position();
+    data.spawn(async move { scrubbed.scrub(Some(scrub_position)).await });
     let driver = Driver::new(control, dialer.clone(), store, blocking, prober, crash_notes, events.clone());
     driver.introduce_as(me.id);
 
@@ -269,11 +274,13 @@ async fn serve(
     let listening = tokio::spawn(
         listener.serve_within_limits(dialer, limiter_for, move |incoming| server.admit(incoming)),
     );
+    let running = async {
+        let exit_reason = driver.run(received_events, server, inbound).await;
+        tokio::time::sleep(SHUTDOWN_FLUSH_DELAY).await;
+        exit_reason
+    };
     tokio::select! {
-        exit_reason = driver.run(received_events, server, inbound) => {
-            tokio::time::sleep(SHUTDOWN_FLUSH_DELAY).await;
-            Ok(exit_reason)
-        }
+        exit_reason = running => Ok(exit_reason),
         Ok(Err(error)) = listening => Err(error.into()),
         received = handle_signals(&events, config.grace) => Ok(received.map(|()| ExitReason::Stopped)?),
     }
@@ -295,6 +302,7 @@ impl StopSignals {
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
         }
+        WAS_SIGNALLED.store(true, Ordering::Relaxed);
     }
 }
 
@@ -354,11 +362,12 @@ fn shut_down(
         }
         ExitReason::Drained => {
             tracing::info!("this worker has been drained, and has left the cluster");
-            let cleanup = clean_up(config, Duration::MAX, move || {
+            clean_up(config, Duration::MAX, move || {
                 folder.forget_identity()?;
                 Ok(folder.mark_departure()?)
             })?;
-            discard_runs(config, if cleanup.was_signalled { DISCARD_TIMEOUT } else { Duration::MAX }, folder);
+            let timeout = if WAS_SIGNALLED.load(Ordering::Relaxed) { DISCARD_TIMEOUT } else { Duration::MAX };
+            discard_runs(config, timeout, folder);
             Ok(())
         }
         ExitReason::Unsupported(version) => {
@@ -371,22 +380,19 @@ fn shut_down(
         }
         ExitReason::Removed(informant) => {
             tracing::warn!("this worker was removed in its absence, and will join again as a new one");
-            start_again(
-                program,
-                clean_up(config, Duration::MAX, move || Ok(folder.forget_identity()?))?,
-                informant,
-            )
+            clean_up(config, Duration::MAX, move || Ok(folder.forget_identity()?))?;
+            start_again(program, informant)
         }
         ExitReason::Diverged => {
             tracing::error!(
                 "this data folder is a copy from when the cluster had one worker, and the cluster has others now. \
                  What this worker has saved since it started is not in that cluster, and is being quarantined"
             );
-            let cleanup = clean_up(config, Duration::MAX, move || {
+            clean_up(config, Duration::MAX, move || {
                 quarantine_log(&folder.layout).map_err(|source| folder.unusable(source))?;
                 Ok(folder.forget_identity()?)
             })?;
-            start_again(program, cleanup, None)
+            start_again(program, None)
         }
     }
 }
@@ -401,17 +407,13 @@ fn discard_runs(config: &WorkerConfig, timeout: Duration, folder: &'static DataF
     }
 }
 
-struct FinishedCleanup {
-    was_signalled: bool,
-}
-
 /// Removes the crash note, and does other `work` in the data folder. The disk may hang, so another thread does that,
 /// and this one waits only until the timeout, or for [`DISCARD_TIMEOUT`] after a signal.
 fn clean_up(
     config: &WorkerConfig,
     timeout: Duration,
     work: impl FnOnce() -> Result<(), WorkerError> + Send + 'static,
-) -> Result<FinishedCleanup, WorkerError> {
+) -> Result<(), WorkerError> {
     let data = config.data.clone();
     let (done, outcome) = oneshot::channel();
     // The control runtime would go on serving connections while it waited.
@@ -422,25 +424,22 @@ fn clean_up(
             crash_note::discard(&data);
             let _ = done.send(work());
         })?;
-        let mut was_signalled = false;
         let stopped = async {
             signals.next().await;
-            was_signalled = true;
             tokio::time::sleep(DISCARD_TIMEOUT).await;
         };
-        let outcome = tokio::select! {
+        tokio::select! {
             biased;
             () = stopped => Err(io::Error::other("it was stopped while it waited for its disk").into()),
             Ok(outcome) = outcome => outcome,
             () = tokio::time::sleep(timeout) => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
-        };
-        outcome.map(|()| FinishedCleanup { was_signalled })
+        }
     })
 }
 
 /// Replaces this process with a new one that has the same arguments, unless it has been asked to stop.
-fn start_again(program: &Path, cleanup: FinishedCleanup, seed: Option<String>) -> Result<(), WorkerError> {
-    if cleanup.was_signalled {
+fn start_again(program: &Path, seed: Option<String>) -> Result<(), WorkerError> {
+    if WAS_SIGNALLED.load(Ordering::Relaxed) {
         return Ok(());
     }
     QueuedStderr.flush()?;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
-use tidewater_types::WorkerId;
+use tidewater_types::{Member, WorkerId};
 
 use super::context::RaftContext;
 use super::raft_internals::RaftInternals;
@@ -30,6 +30,8 @@ const MEMBERS_ASKED: usize = 4;
 pub(super) struct Departures {
     /// The removed workers that wait for the barrier, with their addresses.
     callers: BTreeMap<WorkerId, String>,
+    /// The members whose removal this leader has seen begin, until the barrier.
+    departing: BTreeMap<WorkerId, Member>,
     barrier: Option<Barrier>,
 }
 
@@ -60,14 +62,25 @@ pub(super) fn handle_call(
 }
 
 impl Departures {
+    pub fn departing(&self) -> impl Iterator<Item = &Member> {
+        self.departing.values()
+    }
+
     pub fn advance(&mut self, cx: &mut RaftContext) {
-        if self.callers.is_empty() {
+        if !cx.membership.is_stable() {
+            for member in cx.membership.leaving() {
+                self.departing.entry(member.id).or_insert_with(|| member.clone());
+            }
+            return;
+        }
+        if !cx.is_leading() || (self.callers.is_empty() && self.departing.is_empty()) {
             return;
         }
         let membership_version = cx.membership.version();
         match self.barrier.filter(|barrier| barrier.membership_version == membership_version) {
             Some(barrier) if barrier.index > cx.applied.index => {}
             Some(_) => {
+                self.departing.clear();
                 for (id, address) in std::mem::take(&mut self.callers) {
                     cx.notify_removed(id, address);
                 }

@@ -72,9 +72,9 @@ impl Leadership {
 
     /// Starts the membership change or the read that the latest input has made possible.
     pub fn advance(&mut self, cx: &mut RaftContext) {
+        self.departures.advance(cx);
         if cx.is_leading() {
             reconfiguration::leave_joint_consensus(cx);
-            self.departures.advance(cx);
             self.reads.begin_round(cx);
         }
         let log = &cx.raw_node.raft.raft_log;

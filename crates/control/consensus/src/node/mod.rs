@@ -25,7 +25,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, SnapshotStatus, StateRole};
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{ByteCount, WorkerId};
+use tidewater_types::{ByteCount, Member, WorkerId};
 
 use self::context::RaftContext;
 use self::departures::RemovalInquiry;
@@ -150,6 +150,10 @@ impl RaftNode {
             .ok_or(ConsensusError::NotLeader)?
             .pending_changes
             .cancel_removal(&self.cx, id))
+    }
+
+    pub fn departing(&self) -> impl Iterator<Item = &Member> {
+        self.leadership.iter().flat_map(|leadership| leadership.departures.departing())
     }
 
     pub fn finalize(&mut self, version: FormatVersion) -> Result<(), ConsensusError> {

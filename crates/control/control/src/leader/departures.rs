@@ -98,6 +98,11 @@ impl Departures {
     }
 }
 
+/// Whether a worker is no member, and no election can need its vote.
+pub(super) fn has_left(cx: &ControlContext, worker: WorkerId) -> bool {
+    cx.catalog.members.get(worker).is_none() && cx.consensus.departing().all(|member| member.id != worker)
+}
+
 /// Refuses to let a worker go if too few voters would stay. A learner counts unless it is down, since it will soon vote.
 pub(super) fn check_voters(
     cx: &ControlContext,

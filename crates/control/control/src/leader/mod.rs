@@ -225,7 +225,6 @@ impl Leader {
         for (worker, session) in self.sessions.sync_membership(cx) {
             self.handle_session_lost(cx, worker, &session);
         }
-        self.waiting.answer_removals(cx);
     }
 
     /// Handles a majority's confirmation that this worker still led after `read` was requested.
@@ -259,6 +258,7 @@ impl Leader {
         if self.confirming.is_none() && !self.version_queries.is_empty() {
             self.confirming = cx.confirm().map(|round| (round, mem::take(&mut self.version_queries)));
         }
+        self.waiting.answer_removals(cx);
         let (waiting, mut handler) = self.clients();
         waiting.answer_overdue(cx, &mut handler);
         if self.sessions.congestion.must_step_down(cx.uptime) {

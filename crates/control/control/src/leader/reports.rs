@@ -204,12 +204,21 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
         down_for: Some(cx.uptime - departure.at),
         ..describe(&departure.worker)
     });
+    // Operators take a worker's absence from this list as leave to stop the next one.
+    let departing = cx.consensus.departing().map(|member| WorkerStatus {
+        state: WorkerLiveness::Down,
+        draining: true,
+        ..describe(member)
+    });
+    let mut workers = Vec::from_iter(cx.workers().map(describe).chain(departing));
+    workers.sort_by_key(|worker| worker.member.id);
+    workers.extend(departed);
     ClusterStatus {
         leader: cx.me,
         term: cx.term,
         as_of: cx.catalog.version,
         cluster_version: cx.consensus.cluster_version(),
-        workers: cx.workers().map(describe).chain(departed).collect(),
+        workers,
     }
 }
 

@@ -255,6 +255,9 @@ impl RequestHandler<'_> {
                 if cx.catalog.members.get(worker).is_none() =>
             {
                 // The cluster may have removed it before the operator asked.
+                if !departures::has_left(cx, worker) {
+                    return Ok(RequestAction::Wait(WaitFor::Removal(worker)));
+                }
                 let has_left = cx.consensus.membership().has_admitted(worker);
                 RequestAction::IfCurrent(if has_left { ClientReply::Done } else { ClientReply::NotFound })
             }

@@ -13,7 +13,7 @@ use tidewater_types::{Definition, FileId, JobId, StoredFile, WorkerId};
 
 use super::requests::{RequestAction, RequestHandler, WaitFor, propose};
 use super::sessions::Sessions;
-use super::{chunked_proposal, confirm_save};
+use super::{chunked_proposal, confirm_save, departures};
 use crate::catalog::{CatalogCommand, listing};
 use crate::context::ControlContext;
 use crate::event::CallId;
@@ -132,9 +132,8 @@ impl PendingRequests {
     }
 
     pub fn answer_removals(&mut self, cx: &mut ControlContext) {
-        let members = &cx.catalog.members;
         for (call_id, _) in
-            self.take(|wait, _| matches!(wait, WaitFor::Removal(id) if members.get(*id).is_none()))
+            self.take(|wait, _| matches!(wait, WaitFor::Removal(id) if departures::has_left(cx, *id)))
         {
             cx.reply(call_id, ClientReply::Done);
         }

@@ -4,7 +4,7 @@ use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_types::{ByteCount, TableManifest};
 
-use crate::cluster::{MS, SECOND, TestCluster};
+use crate::cluster::{SECOND, TestCluster};
 use crate::healing::members;
 use crate::repair::{damage_unnoticed, drain, finish_drain, put_one_file, refusal_of_drain};
 
@@ -46,7 +46,7 @@ fn of_two_drains_that_do_not_fit_together_one_is_refused() {
         cluster.fetch_delay = 10 * SECOND;
         let [first, second, ..] = followers(&cluster)[..] else { unreachable!() };
         let call = cluster.send_request(cluster.leader().unwrap(), ClientRequest::Drain(cluster.id(first)));
-        cluster.run_for(if is_at_once { 0 * MS } else { SECOND });
+        cluster.run_for(SECOND * u32::from(!is_at_once));
         let message = refusal_of_drain(&mut cluster, second);
         assert!(message.contains("too little free disk"), "{message}");
         assert_eq!(cluster.reply(call), ClientReply::Done);

@@ -131,9 +131,7 @@ fn a_worker_that_outlived_every_member_that_it_knew_learns_of_its_removal_from_a
     cluster.run_until(15 * SECOND, |cluster| cluster.machines[0].removed == Some(false));
 }
 
-/// Bug 970: the status omits a member from the start of joint consensus, while its vote still counts.
 #[test]
-#[should_panic(expected = "the condition did not hold after 30s")]
 fn three_members_survive_a_loss_as_soon_as_the_status_lists_no_fourth() {
     for lost in 1..4 {
         let mut cluster = TestCluster::new(3);

@@ -117,8 +117,8 @@ async fn remove(worker: WorkerId, target: &ClusterArgs) -> Result<()> {
     let client = location.connect(target.pin, &target.keys, target.leader_timeout)?;
     let leaving = client.cluster().await?.workers.into_iter().find(|known| known.member.id == worker);
     client.remove(worker).await?;
-    if let (ClusterLocation::Local(local), Some(left)) = (location, leaving) {
-        local.mark_removed(&left.member.address)?;
+    if let ClusterLocation::Local(local) = location {
+        local.mark_removed(worker, leaving.map(|left| left.member.address).as_deref())?;
     }
     note(format!("Removed {worker}."));
     Ok(())

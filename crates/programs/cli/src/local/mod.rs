@@ -26,7 +26,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{self, Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,9 @@ const UNFOUNDED_MARKER: &str = "tidewater-unfounded";
 const PORTS: std::ops::Range<u16> = 20_000..32_000;
 /// A killed process exits at once, unless it is blocked in the disk's driver.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A killed worker loses its lock a moment before its port.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+const PORT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct LocalCluster {
     folder: PathBuf,
@@ -229,12 +232,38 @@ impl LocalCluster {
         given: &CredentialArgs,
         leader_timeout: Duration,
     ) -> Result<Client> {
+        self.check_addresses_are_own()?;
         Ok(Client::pinned(
             self.addresses(),
             pinned.or_else(|| self.id()),
             leader_timeout,
             Some(self.client_credentials(given)?),
         ))
+    }
+
+    /// A copy of this folder has the same addresses, keys and cluster id, so a client cannot tell the workers of the two
+    /// apart. But if no worker of this folder runs, whatever listens at their addresses is not this cluster.
+    fn check_addresses_are_own(&self) -> Result<(), Failure> {
+        let is_taken = |address: &&SocketAddr| {
+            TcpListener::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse)
+        };
+        let began = Instant::now();
+        while self.is_stopped() {
+            let workers = self.workers();
+            let active =
+                self.config.addresses.iter().zip(&workers).filter(|(_, worker)| !worker.is_removed());
+            let Some(address) = active.map(|(address, _)| address).find(is_taken) else { break };
+            if began.elapsed() > PORT_RELEASE_TIMEOUT {
+                let message = format!(
+                    "no worker of the cluster in {} is running, but another program listens at its address {address}. A copy \
+                     of a cluster's folder has the addresses of the original, so first stop the other with `cluster down`",
+                    self.folder.display()
+                );
+                return Err(Failure::new(FailureKind::Refused, message));
+            }
+            std::thread::sleep(PORT_POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     fn save(&self) -> std::io::Result<()> {
@@ -294,9 +323,16 @@ impl LocalCluster {
     }
 
     /// Marks a worker as removed, so that it is not restarted. If it is only paused, it rejoins when it
-    /// resumes.
-    pub fn mark_removed(&self, address: &str) -> Result<()> {
-        for worker in self.workers().iter().filter(|worker| worker.address == address) {
+    /// resumes. `address` is unknown if the cluster had removed the worker already.
+    pub fn mark_removed(&self, id: WorkerId, address: Option<&str>) -> Result<()> {
+        let is_it = |worker: &&LocalWorker| match address {
+            Some(address) => worker.address == address,
+            None => {
+                worker.pid().is_none_or(process::is_paused)
+                    && DataFolderLayout::new(&worker.data).worker_id() == Some(id)
+            }
+        };
+        for worker in self.workers().iter().filter(is_it) {
             mark_departure(&worker.data).map_err(invalid_path(&worker.data))?;
         }
         Ok(())

@@ -18,15 +18,14 @@ use tidewater_sql::change::{
     AFFECTED_FILES, ALL_FILES, ChangeStep, FILE_COLUMN, MATCHED_FILES, STORED_SOURCE, Tally,
 };
 use tidewater_sql::{PlanningCatalog, StatementKind, StatementPlan, TableInfo};
-use tidewater_types::{ByteCount, Failure, FileLocation, FilePositions, InputFile, TableOperation};
+use tidewater_types::{Failure, FileLocation, FilePositions, InputFile, TableOperation, WorkerId};
 
+use super::compaction::{self, COMPACTED_FILE_SIZE, CompactionGroup};
 use super::lake_reads::{FilesRead, LakeReads, OpenTables};
 use super::protocol::{BindRequest, JobRequest};
 use super::session::BoundTable;
 use super::tiny::Batches;
 
-/// OPTIMIZE makes files of about this size, from those that have less than half of it.
-const COMPACTED_FILE_SIZE: ByteCount = ByteCount::mib(64);
 /// In this order, they follow the statement's own tables. [`STORED_SOURCE`] may follow them.
 const SUBSETS: [&str; 3] = [ALL_FILES, MATCHED_FILES, AFFECTED_FILES];
 
@@ -63,6 +62,8 @@ pub(super) struct PendingChange {
     totals: BTreeMap<i64, u64>,
     /// For OPTIMIZE. See [`tidewater_datasource::FileStatistics::hidden_partitions`].
     hidden_partitions: HashMap<String, String>,
+    /// For OPTIMIZE, the holders that the file at each position is to list. See [`compaction`].
+    joint_holders: HashMap<u32, Vec<WorkerId>>,
 }
 
 impl PendingChange {
@@ -97,6 +98,7 @@ impl PendingChange {
             affected: BTreeSet::new(),
             totals: BTreeMap::new(),
             hidden_partitions: HashMap::new(),
+            joint_holders: HashMap::new(),
         }))
     }
 
@@ -242,7 +244,11 @@ impl PendingChange {
             if let Some(statistics) = &tables[self.target].table.statistics {
                 self.hidden_partitions = statistics.hidden_partitions()?;
             }
-            self.affected = self.worth_compacting(files);
+            for CompactionGroup { positions, holders, .. } in self.worth_compacting(files) {
+                let holders = Vec::from_iter(holders);
+                self.joint_holders.extend(positions.into_iter().map(|at| (at, holders.clone())));
+            }
+            self.affected.retain(|at| self.joint_holders.contains_key(at));
         }
         if self.step() == ChangeStep::Rewrite && self.operation != TableOperation::Insert {
             self.record(self.target, FilesRead::Named(self.removed_files(tables)));
@@ -269,11 +275,11 @@ impl PendingChange {
         let mut files =
             Vec::from_iter(positions.into_iter().map(|at| (subset.table.files[at as usize].clone(), at)));
         // A split joins only adjacent files, and only those that list the same holders.
-        if self.is_compacting() {
-            for (file, _) in &mut files {
-                if let FileLocation::Stored { holders, .. } = &mut file.location {
-                    holders.sort();
-                }
+        for (file, at) in &mut files {
+            if let FileLocation::Stored { holders, .. } = &mut file.location
+                && let Some(joint) = self.joint_holders.get(at)
+            {
+                holders.clone_from(joint);
             }
         }
         files.sort_by_cached_key(|(file, _)| (self.partition_of(file), file.holders().to_vec()));
@@ -294,19 +300,17 @@ impl PendingChange {
     }
 
     /// Chooses the files that have deleted rows, and the small ones that can be joined with another.
-    fn worth_compacting(&self, files: &[InputFile]) -> BTreeSet<u32> {
-        let mut groups = BTreeMap::<_, Vec<u32>>::new();
+    fn worth_compacting(&self, files: &[InputFile]) -> Vec<CompactionGroup> {
+        let mut partitions = BTreeMap::<_, Vec<u32>>::new();
         let has_deletes = |position: u32| !files[position as usize].deletes.is_empty();
         for &position in &self.affected {
             let file = &files[position as usize];
             if file.size.0 < COMPACTED_FILE_SIZE.0 / 2 || has_deletes(position) {
-                groups
-                    .entry((self.partition_of(file), BTreeSet::from_iter(file.holders())))
-                    .or_default()
-                    .push(position);
+                partitions.entry(self.partition_of(file)).or_default().push(position);
             }
         }
-        groups.into_values().filter(|group| group.len() > 1 || has_deletes(group[0])).flatten().collect()
+        let groups = partitions.into_values().flat_map(|positions| compaction::group(files, positions));
+        groups.filter(|group| group.positions.len() > 1 || has_deletes(group.positions[0])).collect()
     }
 
     fn is_compacting(&self) -> bool {

@@ -11,6 +11,7 @@
 
 mod change;
 mod child;
+mod compaction;
 mod lake_reads;
 mod parameters;
 mod partitions;

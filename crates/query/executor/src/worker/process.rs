@@ -67,7 +67,13 @@ impl Executor {
         monitor: Arc<MemoryMonitor>,
         usage_monitor: &Arc<UsageMonitor>,
     ) -> io::Result<Self> {
-        std::fs::create_dir_all(&setup.temp_dir)?;
+        // The data folder is not made again if it was deleted, since it would lack the marker that makes it a worker's.
+        for folder in setup.temp_dir.parent().into_iter().chain([&*setup.temp_dir]) {
+            match std::fs::create_dir(folder) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                created => created?,
+            }
+        }
         let (shared, shared_file) = SharedMemory::create(SharedLayout::new(&setup.memory).transfers.end)?;
         let (mut command, socket, stderr) = child::command(ARGUMENT)?;
         socket.set_read_timeout(Some(WATCH_INTERVAL))?;
