@@ -28,7 +28,6 @@ The first two seeds pass because they no longer draw those jobs, and not because
 **Test.** `the_leader_may_be_lost_at_any_point_of_a_removal` and `workers_that_were_removed_together_soon_learn_of_it` in `crates/control/consensus/tests/log`, and the case in
 `tools/reproductions/leaving.py`.
 
-**Cost.** One empty entry for each removal. A removed worker runs on while there is no leader. It still leaves `cluster status`
-before it exits.
+**Cost.** One empty entry for each removal. A removed worker runs on while there is no leader.
 
 **Rejected.** Followers could find the barrier in their own logs, but a snapshot would need a new field for it.

@@ -82,7 +82,7 @@ fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<
     let committed = logs.committed_catalog();
     let latest = logs.latest_catalog();
     output.clear_tables()?;
-    output.write_definitions(&definitions::script(committed.definitions()))?;
+    output.write_definitions(&definitions::script(committed.definitions())?)?;
 
     let committed_files =
         BTreeMap::from_iter(committed.tables().map(|(_, version, manifest)| (version, manifest.files.len())));
