@@ -4,10 +4,11 @@ Bug 907, found by an independent model tester.
 
 **How it showed.** `cluster up` on a copy of a running cluster succeeded, and commands for the copy then reached the original.
 
-**Cause.** The copy has the same addresses, keys and cluster id.
+**Cause.** The copy has the same addresses, keys and cluster id. Its workers counted as running while they waited for their ports, and
+the original's answered for them.
 
-**Fix.** If no worker of a folder is running while something listens at one of its addresses, every command for that folder is
-refused.
+**Fix.** `cluster up` is refused if no worker of the folder is running while something listens at one of its addresses. Other commands
+already fail for a folder without workers.
 
 **Test.** The case of this number in `tools/reproductions/leaving.py`.
 

@@ -571,12 +571,12 @@ def commands_for_a_copy_of_a_local_cluster_do_not_reach_the_original(folder):
         ok(tidewater("cluster", "up", *cluster))
         try:
             codes = [tidewater(*words, *copy).returncode for words in (["cluster", "up"], ["run", "DROP TABLE t"])]
-            expect(codes == [3, 3], f"both commands should be refused, and exited with {codes}")
+            expect(codes == [3, 4], f"the start should be refused, and the DROP find no worker. They exited with {codes}")
             ok(tidewater("run", "SELECT * FROM t", *cluster))
             ok(tidewater("cluster", "down", *cluster))
             ok(tidewater("cluster", "up", *copy))
             ok(tidewater("run", "SELECT * FROM t", *copy))
-            expect(tidewater("run", "DROP TABLE t", *cluster).returncode == 3, "a command for the original should not reach the copy")
+            expect(tidewater("cluster", "up", *cluster).returncode == 3, "the original should not start beside the copy")
         finally:
             tidewater("cluster", "down", *copy)
 

@@ -232,7 +232,6 @@ impl LocalCluster {
         given: &CredentialArgs,
         leader_timeout: Duration,
     ) -> Result<Client> {
-        self.check_addresses_are_own()?;
         Ok(Client::pinned(
             self.addresses(),
             pinned.or_else(|| self.id()),

@@ -64,6 +64,7 @@ impl LocalCluster {
     ) -> Result<StartedCluster> {
         let _lock = lock_cluster(folder)?;
         let cluster = Self::create_or_grow(folder, size, access)?;
+        cluster.check_addresses_are_own()?;
         let was_stopped = cluster.is_stopped();
         let mut started = StartedCluster {
             cluster,
