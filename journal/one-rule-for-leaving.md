@@ -32,3 +32,9 @@ listed with one holder fewer until repair has run. The member deletes nothing, a
 still withdraws the removal of a draining holder by itself, since that cannot wait for a tick.
 
 A drain still waits for a new worker if a death leaves fewer than three others, and for room if another program fills their disks.
+
+## What the simulator showed
+
+New messages change every seed's draws. On the first build with this rule, seed 56 of `many_lasting_broken_links_are_found_together` took 305 s
+of the 300 that it allows. Its faults ended at 147 s. The job that checks the healed cluster then began before 39 removed workers had
+rejoined, and its grid left 190 merges to ten workers for two minutes. That was not changed, so another draw can reach the limit again.

@@ -5,7 +5,7 @@
 //! take turns, oldest first, and one step of the control plane serves only a few large ones. The driver sends their
 //! replies and reads its peers' messages before the next step.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_consensus::ReadId;
@@ -22,11 +22,16 @@ use crate::protocol::{CatalogVersion, ClientReply, ClientRequest, REQUEST_TIMEOU
 const MAX_WAITING: usize = 1024;
 /// A step serves no further request once its replies have listed this many workers, jobs or files.
 const MAX_LISTED_IN_STEP: usize = 2048;
+/// A holder that has rebooted beside a dead member is silent for most of [`REQUEST_TIMEOUT`]. So an upload is given up only if
+/// its check times out again, at least this much later.
+const SILENT_HOLDER_GRACE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct PendingRequests {
     /// Oldest first.
     waits: Vec<PendingRequest>,
+    /// When the replica check of each open upload first timed out.
+    late_uploads: BTreeMap<JobId, Duration>,
     listed_in_step: usize,
     /// Whether the latest step left requests that wait only for their turn.
     has_backlog: bool,
@@ -150,6 +155,7 @@ impl PendingRequests {
     }
 
     pub fn answer_overdue(&mut self, cx: &mut ControlContext, handler: &mut RequestHandler) {
+        self.late_uploads.retain(|&id, _| cx.catalog.jobs.is_open(id));
         let is_hopeless =
             |wait: &WaitFor| matches!(wait, WaitFor::ReplicaCheck(check, ..) if check.has_failed());
         for (call_id, wait) in self.take(|wait, deadline| cx.uptime >= deadline || is_hopeless(wait)) {
@@ -158,6 +164,13 @@ impl PendingRequests {
                     let mut report = handler.jobs.report(cx, handler.sessions, id);
                     report.workers = Vec::new();
                     cx.reply(call_id, ClientReply::Job(Box::new(report)));
+                }
+                WaitFor::ReplicaCheck(check, id, _)
+                    if !check.has_failed()
+                        && cx.uptime
+                            < *self.late_uploads.entry(id).or_insert(cx.uptime) + SILENT_HOLDER_GRACE =>
+                {
+                    cx.redirect(call_id)
                 }
                 // An earlier try may have published the upload. The catalog knows the outcome once the upload
                 // has ended.

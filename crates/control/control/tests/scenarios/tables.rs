@@ -115,6 +115,24 @@ fn an_upload_is_not_saved_on_holders_that_have_just_died() {
     assert!(matches!(cluster.publish(id, "frail", manifest), ClientReply::Refused(_)));
 }
 
+#[test]
+fn an_upload_waits_for_holders_that_are_silent_as_long_as_after_a_reboot() {
+    let mut cluster = TestCluster::new(7);
+    let (id, manifest) = cluster.upload(1);
+    cluster.crash_two_holders(manifest.files[0].id);
+    let name = Some("scans".into());
+    let mode = SaveMode::Replace;
+    let publish = ClientRequest::Publish { id, name, manifest, mode, scope: Default::default() };
+    cluster.send_request(cluster.leader().unwrap(), publish.clone());
+    cluster.run_for(12 * SECOND);
+    for index in 0..7 {
+        if cluster.machines[index].control.is_none() {
+            cluster.restart(index);
+        }
+    }
+    assert_eq!(cluster.request(publish), ClientReply::Done);
+}
+
 fn restart_without_files(cluster: &mut TestCluster, index: usize) {
     cluster.crash(index);
     cluster.machines[index].disk.files.clear();
