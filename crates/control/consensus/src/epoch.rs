@@ -31,6 +31,20 @@ pub(crate) struct RecoveryEpoch {
     incarnation: IncarnationId,
 }
 
+impl RecoveryEpoch {
+    /// Counting never reaches this number. An epoch that a trusted disk begins jumps to it, so later ones exceed it too.
+    const FIRST_TRUSTED_NUMBER: u32 = 1 << 31;
+
+    pub fn trusted(self) -> Self {
+        Self { number: self.number.max(Self::FIRST_TRUSTED_NUMBER), ..self }
+    }
+
+    /// Whether this epoch or an earlier one began without a recovery quorum.
+    pub fn follows_trust(self) -> bool {
+        self.number >= Self::FIRST_TRUSTED_NUMBER
+    }
+}
+
 /// The latest known epoch of each worker that has had more than one.
 #[derive(Default)]
 pub(crate) struct CrashVector {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::epoch::CrashVector;
 use crate::membership::MembershipChange;
 use crate::state::LogPosition;
 use crate::{ConsensusEvent, Membership, PersistentState};
@@ -39,6 +40,18 @@ impl PersistentState {
             && self
                 .claim
                 .is_some_and(|claim| claim.epoch > earlier_epoch && self.last() >= claim.min_position)
+    }
+
+    /// Returns a test of whether a log's worker has begun an epoch that one of these logs records, and its own does not.
+    /// The worker has then run on another copy of that log.
+    pub fn outdated_by<'a>(logs: impl Iterator<Item = &'a Self>) -> Box<dyn Fn(&Self) -> bool> {
+        let mut known = CrashVector::default();
+        logs.for_each(|log| _ = known.merge(&log.crash_vector, Membership::empty()));
+        Box::new(move |log| {
+            let mut own = CrashVector::default();
+            own.merge(&log.crash_vector, Membership::empty());
+            known.latest(log.id()) > own.latest(log.id())
+        })
     }
 
     /// Delivers the events that a running worker would get if the log were committed up to `last_index`.

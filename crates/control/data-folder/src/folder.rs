@@ -95,9 +95,13 @@ impl DataFolderLayout {
         }
     }
 
+    pub fn read_log(&self) -> io::Result<LogContents> {
+        LogContents::read(&self.log())
+    }
+
     /// Returns the id in the folder's log, if that can be read.
     pub fn worker_id(&self) -> Option<WorkerId> {
-        Some(LogContents::read(&self.log()).ok()?.saved?.id())
+        Some(self.read_log().ok()?.saved?.id())
     }
 
     pub fn marked_clusters(&self) -> io::Result<Vec<ClusterId>> {

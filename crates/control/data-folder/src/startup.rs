@@ -102,6 +102,8 @@ pub fn open_log(
             layout.quarantine().display()
         );
     }
+    // Unlike an empty folder, one that holds what is left of the log cannot be a volume that is not mounted.
+    config.replaces_lost_disk |= is_lost && !layout.quarantined_logs()?.is_empty();
     let file = LogFile::resume(layout, &contents)?;
     if file.lineage() == LogLineage::Cut && std::mem::take(&mut config.trust_disk) {
         tracing::error!(

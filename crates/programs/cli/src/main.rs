@@ -80,7 +80,9 @@ fn execute(command: Command) -> Result<()> {
         Command::Credentials(command) => commands::credentials::execute(command),
         Command::Completions { shell } => print_completions(shell),
         Command::CleanUp { folder } => local::clean_up(&folder),
-        Command::Supervise { folder, numbers, die_with } => local::supervise(&folder, &numbers, die_with),
+        Command::Supervise { folder, numbers, die_with, replace_lost_disk } => {
+            local::supervise(&folder, &numbers, die_with, replace_lost_disk)
+        }
     }
 }
 

@@ -26,7 +26,7 @@ impl TargetTable {
     /// The catalog checks again whether the table exists when those are published.
     pub async fn apply_without_rows(&self, kind: &StatementKind, client: &Client) -> Result<Option<String>> {
         let name = &self.name;
-        Ok(Some(match (kind, self.version) {
+        let unchanged = match (kind, self.version) {
             (StatementKind::DropTable { must_exist: false, .. }, None) => {
                 format!("There is no table {name} to drop.")
             }
@@ -36,7 +36,7 @@ impl TargetTable {
                 Err(Error::Failed(failure)) if !must_exist && failure.cause == Cause::Missing => {
                     format!("There is no table {name} to drop.")
                 }
-                dropped => dropped.map(|()| format!("Dropped {name}."))?,
+                dropped => return dropped.map(|()| Some(format!("Dropped {name}."))),
             },
             (StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. }, Some(_)) => {
                 format!("The table {name} exists, so nothing ran.")
@@ -47,7 +47,9 @@ impl TargetTable {
                 return Err(Failure::invalid(message).into());
             }
             _ => return Ok(None),
-        }))
+        };
+        // What it has found may be the work of an earlier try, which could not confirm it.
+        client.confirm_save().await.map(|_| Some(unchanged))
     }
 }
 

@@ -47,7 +47,7 @@ pub fn recover(
     let failed =
         |error: io::Error| Failure::new(FailureKind::Faults, format!("{}: {error}", output.display()));
     warnings.extend(collect(&sources, &mut folder, progress).map_err(failed)?);
-    assemble(&mut folder, warnings).map_err(failed)
+    assemble(&mut folder, trusts_copies, warnings).map_err(failed)
 }
 
 /// Returns a warning for each file of which these folders hold only corrupt replicas.
@@ -77,8 +77,12 @@ fn collect(
     Ok(warnings)
 }
 
-fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<RecoveryReport> {
-    let logs = CollectedLogs::new(output.logs(&mut warnings)?);
+fn assemble(
+    output: &mut OutputFolder,
+    trusts_copies: bool,
+    mut warnings: Vec<String>,
+) -> io::Result<RecoveryReport> {
+    let logs = CollectedLogs::new(output.logs(&mut warnings)?, trusts_copies);
     let committed = logs.committed_catalog();
     let latest = logs.latest_catalog();
     output.clear_tables()?;

@@ -16,7 +16,12 @@ pub(crate) struct CollectedLog {
 pub(crate) struct CollectedLogs(Vec<CollectedLog>);
 
 impl CollectedLogs {
-    pub fn new(logs: Vec<CollectedLog>) -> Self {
+    pub fn new(mut logs: Vec<CollectedLog>, trusts_copies: bool) -> Self {
+        // The operator may overrule this, since a worker can also have died just before it recorded its own new epoch.
+        let is_outdated = PersistentState::outdated_by(logs.iter().map(|log| &log.saved));
+        for log in logs.iter_mut().filter(|log| !trusts_copies && is_outdated(&log.saved)) {
+            log.state = log.state.min(LogState::PossiblyOld);
+        }
         Self(logs)
     }
 

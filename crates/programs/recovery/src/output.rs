@@ -117,7 +117,7 @@ impl OutputFolder {
 
     pub fn add_logs(&self, logs: &[&SourceLog]) -> io::Result<()> {
         let folder = self.root.join("logs");
-        for name in Sightings::parse(&names_in(&folder)?).additions_for(logs) {
+        for name in Sightings::additions_for(logs) {
             File::create(folder.join(name))?;
         }
         logs.iter().try_for_each(|log| {

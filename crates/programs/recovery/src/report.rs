@@ -127,7 +127,7 @@ impl RecoveryReport {
             self.errors.push(format!(
                 "the logs of {} may be old, because they are from copies of data folders, or were collected before \
                  the cluster last ran. If a copy was made after that, add --trust-copies. With an older one, that \
-                 would hide the loss of confirmed saves",
+                 would hide the loss of confirmed saves. A folder also looks like a copy after chown -R or chmod -R",
                 describe(self.workers.iter().filter(|worker| worker.log == LogState::PossiblyOld))
             ));
         }

@@ -41,17 +41,16 @@ impl Sightings {
         self.all.iter().any(|it| it.current_ms >= self.last_write_ms && name.ends_with(&it.log_hash))
     }
 
-    /// Returns the names of the files that record what is new about these logs, which have just been read.
-    pub fn additions_for(mut self, logs: &[&SourceLog]) -> Vec<String> {
+    /// Returns the names of the files that record these logs, which have just been read.
+    pub fn additions_for(logs: &[&SourceLog]) -> Vec<String> {
         let last_write_ms = logs.iter().map(|log| millis(log.image.modified)).fold(0, Ord::max);
-        self.last_write_ms = self.last_write_ms.max(last_write_ms);
         // A disk may have come from a machine whose clock is ahead of this one's.
         let now_ms = millis(SystemTime::now()).max(last_write_ms);
         let name = |log: &&SourceLog| {
             let current_ms = if log.may_be_backup { 0 } else { now_ms };
             format!("{PREFIX}{}-{}-{current_ms}", log.image.hash(), millis(log.image.modified))
         };
-        logs.iter().filter(|log| !self.is_current(&log.image.hash())).map(name).collect()
+        logs.iter().map(name).collect()
     }
 }
 

@@ -86,6 +86,7 @@ impl RaftNode {
         if node.cx.config.trust_disk {
             node.recovery.trust_disk(&mut node.cx);
         }
+        node.recovery.announce_trusted_epoch(&mut node.cx);
         node
     }
 

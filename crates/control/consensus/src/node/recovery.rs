@@ -111,10 +111,16 @@ impl Recovery {
     /// Lets this worker vote on the operator's word. It begins a new epoch, because this disk may be a copy of one whose
     /// restart marker is still valid on another machine.
     pub fn trust_disk(&mut self, cx: &mut RaftContext) {
-        let epoch = self.crash_vector.propose(cx.id(), cx.incarnation(), &cx.membership);
+        let epoch = self.crash_vector.propose(cx.id(), cx.incarnation(), &cx.membership).trusted();
         self.merge_crash_vector(cx, &CrashVector::encode(&[(cx.id(), epoch)].into()));
         self.eligibility = VotingEligibility::recovered(epoch);
-        self.announcement = Some(EpochAnnouncement::new(cx));
+    }
+
+    /// Call this at every start, because an earlier process may not have reached every member.
+    pub fn announce_trusted_epoch(&mut self, cx: &mut RaftContext) {
+        if self.crash_vector.latest(cx.id()).follows_trust() && !cx.is_sole_member() {
+            self.announcement = Some(EpochAnnouncement::new(cx));
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {

@@ -409,7 +409,7 @@ fn an_original_does_not_vote_away_what_its_copy_committed() {
 
 #[test]
 fn an_original_does_not_vote_away_what_its_trusted_copy_committed() {
-    for is_away_at_first in [false, true] {
+    for (is_away_at_first, restarts) in [(false, false), (true, false), (true, true)] {
         let mut cluster = with_markers(3);
         if is_away_at_first {
             cluster.isolate(2);
@@ -418,6 +418,10 @@ fn an_original_does_not_vote_away_what_its_trusted_copy_committed() {
         let original = cluster.run_copy_elsewhere(1);
         cluster.trust_disks = false;
         cluster.run(ms(10_000));
+        if restarts {
+            cluster.start(1);
+            cluster.run(ms(10_000));
+        }
         cluster.cuts.clear();
         cluster.run(ms(1000));
         cluster.isolate(2);

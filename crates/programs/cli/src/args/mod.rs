@@ -80,6 +80,9 @@ pub enum Command {
     Supervise {
         folder: PathBuf,
         numbers: Vec<usize>,
+        /// As for `cluster up`
+        #[arg(long)]
+        replace_lost_disk: bool,
         /// Exit when the process with this id exits
         #[arg(long)]
         die_with: Option<i32>,
@@ -484,6 +487,10 @@ pub enum ClusterCommand {
         size: ClusterSize,
         #[command(flatten)]
         access: AccessArgs,
+        /// State that the workers' folders that are missing are lost for good. This is needed only if another one may be a
+        /// copy or is damaged, and can then lose saved tables
+        #[arg(long)]
+        replace_lost_disk: bool,
     },
     /// Found a cluster from the workers at these addresses, and their --peers. Run it once, by hand. It waits for them to
     /// start, for up to --leader-timeout, and changes nothing if any of them already belongs to a cluster

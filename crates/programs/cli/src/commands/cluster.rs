@@ -24,7 +24,9 @@ const SHARED_MACHINE: &str =
 
 pub async fn execute(command: ClusterCommand) -> Result<()> {
     match command {
-        ClusterCommand::Up { folder, size, access } => up(&folder.cluster, size, &access).await?,
+        ClusterCommand::Up { folder, size, access, replace_lost_disk } => {
+            up(&folder.cluster, size, &access, replace_lost_disk).await?
+        }
         ClusterCommand::Init { target, temporary, without } => init(&target, &without, temporary).await?,
         ClusterCommand::Status(target) => status(&target).await?,
         ClusterCommand::Down(folder) => {
@@ -48,9 +50,9 @@ pub async fn execute(command: ClusterCommand) -> Result<()> {
     Ok(())
 }
 
-async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<()> {
+async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs, replaces_lost_disks: bool) -> Result<()> {
     let began = Instant::now();
-    let started = LocalCluster::up(folder, size, access, ClusterKind::Standing).await?;
+    let started = LocalCluster::up(folder, size, access, ClusterKind::Standing, replaces_lost_disks).await?;
     note(format!(
         "The cluster in {} is up: {} of {}, of which {} started now, in {}.\n{SHARED_MACHINE}",
         folder.display(),

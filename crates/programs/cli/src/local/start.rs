@@ -52,6 +52,7 @@ pub struct StartedCluster {
     /// The risk that the leader last reported.
     pub quorum_risk: Option<QuorumRisk>,
     kind: ClusterKind,
+    replaces_lost_disks: bool,
 }
 
 impl LocalCluster {
@@ -61,6 +62,7 @@ impl LocalCluster {
         size: ClusterSize,
         access: &AccessArgs,
         kind: ClusterKind,
+        replaces_lost_disks: bool,
     ) -> Result<StartedCluster> {
         let _lock = lock_cluster(folder)?;
         let cluster = Self::create_or_grow(folder, size, access)?;
@@ -74,6 +76,7 @@ impl LocalCluster {
             paused: Vec::new(),
             quorum_risk: None,
             kind,
+            replaces_lost_disks,
         };
         match started.start_and_wait().await {
             Err(error) if was_stopped => {
@@ -129,8 +132,17 @@ impl StartedCluster {
             if began.elapsed() > limit {
                 let log =
                     awaited.or(workers.first()).map_or(&self.cluster.folder, |worker| &worker.log).display();
+                let advice = match up.is_empty()
+                    && workers.iter().any(|it| !it.is_elastic && !it.has_joined())
+                {
+                    true => {
+                        ". The others may be waiting for a worker whose folder is missing. If you cannot put it back, start \
+                         the cluster with --replace-lost-disk, which can lose saved tables if another folder is old or damaged"
+                    }
+                    false => "",
+                };
                 let message = format!(
-                    "only {} of {} workers were up after {limit:?}: see {log}",
+                    "only {} of {} workers were up after {limit:?}: see {log}{advice}",
                     up.len(),
                     workers.len()
                 );
@@ -198,6 +210,7 @@ impl StartedCluster {
         command.arg("supervise").arg(&self.cluster.folder).args(workers.iter().map(usize::to_string));
         command
             .args((self.kind != ClusterKind::Standing).then(|| format!("--die-with={}", std::process::id())));
+        command.args(self.replaces_lost_disks.then_some("--replace-lost-disk"));
         command.env_remove(crate::args::settings::VARIABLE);
         // The supervisor gets its own process group, so that Ctrl-C at the terminal does not reach it.
         command.process_group(0).current_dir("/");

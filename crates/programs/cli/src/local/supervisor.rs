@@ -42,21 +42,34 @@ struct Supervisor {
     /// The addresses of the members. Those whose folders belong to the cluster come first.
     seeds: Vec<String>,
     running: HashMap<Pid, SupervisedWorker>,
+    replaces_lost_disks: bool,
     /// The workers that have crashed, ordered by the time of their restart and then by their number.
     crashed: BTreeMap<(Instant, usize), SupervisedWorker>,
 }
 
 /// The supervisor's main loop. For each worker that exits and stays down, it prints the number and the
 /// reason.
-pub fn supervise(folder: &Path, numbers: &[usize], die_with: Option<i32>) -> Result<()> {
+pub fn supervise(
+    folder: &Path,
+    numbers: &[usize],
+    die_with: Option<i32>,
+    replaces_lost_disks: bool,
+) -> Result<()> {
     die_with.map(process::die_with).transpose()?;
     tidewater_sys::set_private_umask();
     let cluster = LocalCluster::open(folder)?;
     let _held = process::lock_shared(&cluster.supervisors_lock())?;
     let program = std::env::current_exe()?;
     let seeds = seed_addresses(&cluster);
-    let mut supervisor =
-        Supervisor { program, cluster, seeds, running: HashMap::new(), crashed: BTreeMap::new() };
+    let replaces_lost_disks = replaces_lost_disks || may_replace_lost_disks(&cluster);
+    let mut supervisor = Supervisor {
+        program,
+        cluster,
+        seeds,
+        replaces_lost_disks,
+        running: HashMap::new(),
+        crashed: BTreeMap::new(),
+    };
     for local in supervisor.cluster.workers().into_iter().filter(|local| numbers.contains(&local.number)) {
         supervisor.start(local, Duration::ZERO);
     }
@@ -69,6 +82,19 @@ pub fn supervise(folder: &Path, numbers: &[usize], die_with: Option<i32>) -> Res
         supervisor.restart_due();
     }
     Ok(())
+}
+
+/// All the data folders are in the cluster's own, so a missing one was deleted, and no snapshot can have rolled back only
+/// some. The others may then go on without it, unless one of them was restored or damaged.
+fn may_replace_lost_disks(cluster: &LocalCluster) -> bool {
+    let members = cluster.active_workers().into_iter().filter(|worker| !worker.is_elastic);
+    let (present, lost): (Vec<_>, Vec<_>) =
+        members.map(|worker| DataFolderLayout::new(&worker.data)).partition(|layout| layout.log().exists());
+    let is_original = |layout| {
+        LogLineage::of(layout).is_ok_and(|lineage| lineage == LogLineage::Original)
+            && layout.read_log().is_ok_and(|log| !log.is_damaged)
+    };
+    !lost.is_empty() && present.iter().all(is_original)
 }
 
 impl Supervisor {
@@ -112,17 +138,6 @@ impl Supervisor {
         }
     }
 
-    /// All the data folders are in the cluster's own, so a missing one was deleted, and no snapshot can have rolled back only
-    /// some. The others may then go on without it, unless one of them was restored or damaged.
-    fn may_replace_disk(&self, local: &LocalWorker) -> bool {
-        let is_original = |worker: &LocalWorker| {
-            let layout = DataFolderLayout::new(&worker.data);
-            !layout.log().exists()
-                || LogLineage::of(&layout).is_ok_and(|lineage| lineage == LogLineage::Original)
-        };
-        !DataFolderLayout::new(&local.data).log().exists() && self.cluster.workers().iter().all(is_original)
-    }
-
     fn spawn(&self, local: &LocalWorker) -> Result<Pid> {
         let log =
             File::options().append(true).create(true).open(&local.log).map_err(invalid_path(&local.log))?;
@@ -130,8 +145,10 @@ impl Supervisor {
         let mut command = Command::new(&self.program);
         command.arg("node").arg("--data").arg(&local.data).arg("--lock-file").arg(&local.lock);
         // No copy of the only worker's folder can be from before the cluster grew, as one of release 0.2 otherwise may.
-        command.args((self.cluster.workers().len() == 1).then_some("--trust-disk"));
-        command.args(self.may_replace_disk(local).then_some("--replace-lost-disk"));
+        let members = self.cluster.workers().into_iter().filter(|it| !it.is_elastic && !it.is_removed());
+        command.args((!local.is_elastic && members.take(2).count() == 1).then_some("--trust-disk"));
+        let is_lost = !local.is_elastic && !DataFolderLayout::new(&local.data).log().exists();
+        command.args((is_lost && self.replaces_lost_disks).then_some("--replace-lost-disk"));
         command.args([
             "--listen",
             &local.address,

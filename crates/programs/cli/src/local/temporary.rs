@@ -58,7 +58,7 @@ impl TemporaryCluster {
     /// started it.
     pub async fn start(&mut self, size: ClusterSize, kind: ClusterKind) -> Result<&LocalCluster> {
         let started =
-            LocalCluster::up(&self.folder.join(CLUSTER), size, &AccessArgs::default(), kind).await?;
+            LocalCluster::up(&self.folder.join(CLUSTER), size, &AccessArgs::default(), kind, false).await?;
         Ok(&self.started.insert(started).cluster)
     }
 }

@@ -94,7 +94,7 @@ pub(crate) async fn apply(
     match outcome {
         Ok(()) => client.confirm_save().await.map(|_| done),
         Err(Error::Failed(failure)) if is_optional && failure.cause == cause => {
-            Ok(format!("Nothing was changed, since {not_done}."))
+            client.confirm_save().await.map(|_| format!("Nothing was changed, since {not_done}."))
         }
         Err(error) => Err(error),
     }

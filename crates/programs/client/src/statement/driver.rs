@@ -70,6 +70,7 @@ impl CheckedQuery {
                 return Err(error);
             };
             if failure.cause == Cause::Exists && self.target.is_some() && self.accepts_existing_table() {
+                frontend.interruptible(client.confirm_save()).await?;
                 let text = "Another client has just created the table, so nothing was saved.";
                 return self.finish(LastStep::Done(text.into()), client, options, frontend).await;
             }
