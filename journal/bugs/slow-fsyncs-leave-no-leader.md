@@ -31,3 +31,8 @@ lost meanwhile, and the cluster resumes when its disks do. Such a disk counts as
   vote still counts.
 - *A longer limit for the whole cluster.* An old disk may hold an older value, and a worker of 0.2.0 always waits 8 s. So the wait must be raised in one release, and
   the limit only in a later one. Every reboot beside a dead member would then take that much longer to rejoin, and slower disks would still fail.
+
+**A later attempt.** The first of those was then built: the limit doubled after each failed term, up to 32 s. In the simulated log, three members with
+fsyncs of 8 s committed after 50 s. But once the disks were fast again, a leader that was paused for 12 s committed an entry with acknowledgements
+of that age, while a restored worker takes its own to have expired after 8 s. So it was undone. A safe form would have voters repeat their answers to
+a fresh nonce once their writes are durable. That needs new messages, and longer limits for stalled disks and requests in the control plane.

@@ -60,7 +60,8 @@ def a_repeated_create_if_not_exists_confirms_the_save(folder):
                 (folder / "slow").touch()
             words = "run", "CREATE TABLE IF NOT EXISTS t AS SELECT 'new' AS v", "--leader-timeout", "3s"
             first = cluster.call(*words)
-            cluster.kill(2)
+            if is_slow:
+                cluster.kill(2)
             second = cluster.call(*words)
         return first.returncode, second.returncode, *recover(folder / "out", cluster.data(2))
 
