@@ -57,7 +57,6 @@ fn collect(
     progress: impl Fn(ByteCount, ByteCount),
 ) -> io::Result<Vec<String>> {
     let mut wanted = BTreeMap::<FileId, FileReplicas>::new();
-    output.add_logs(&Vec::from_iter(sources.iter().flat_map(|source| &source.logs)))?;
     for source in sources {
         for (name, path) in source.replicas.iter().filter(|(name, _)| !output.has_file(name.meta.id)) {
             let replicas =
@@ -74,6 +73,9 @@ fn collect(
         }
         progress(tag.size, total);
     }
+    // The earlier tables go before the logs that may outdate them come, so a run that fails leaves no such mixture.
+    output.clear_tables()?;
+    output.add_logs(&Vec::from_iter(sources.iter().flat_map(|source| &source.logs)))?;
     Ok(warnings)
 }
 
@@ -85,7 +87,6 @@ fn assemble(
     let logs = CollectedLogs::new(output.logs(&mut warnings)?, trusts_copies);
     let committed = logs.committed_catalog();
     let latest = logs.latest_catalog();
-    output.clear_tables()?;
     output.write_definitions(&definitions::script(committed.definitions())?)?;
 
     let committed_files =
