@@ -6,10 +6,10 @@ Bug 957, found by checking the fixes of sampled types with variations.
 
 **Cause.** Only inference knew these doubts.
 
-**Fix.** The scan has the rules for periods and years. The plan lists the columns that must have no ambiguous point, or no rewritten value. A table of up to 8 MiB shows in every row its fractions, and what follows a column's only word.
+**Fix.** The scan has the rules for periods and years. The plan lists the columns that must have no ambiguous point, or no rewritten value, and the few fractions of up to 32 columns that may be versions. A table of up to 8 MiB shows in every row its fractions, and what follows a column's only word.
 
 **Test.** `a_doubtful_value_after_the_sample_fails_as_it_does_in_it` in `tools/reproductions/sampled_types.py`.
 
 **Cost.** `ValueOptions::assumptions` is new in format 13, so its checks start with `cluster finalize`. Columns of instants get one more pass.
 
-**What was rejected.** Failing at every late `1.10` would refuse ordinary prices, and the exact check needs each column's fractions in the plan. So in a larger table, a `1.10` that first comes after the sample still equals `1.1`.
+**What was rejected.** Failing at every late `1.10` would refuse ordinary prices. So in a larger table, `1.1` and `1.10` are still equal if both first come after the sample.

@@ -229,6 +229,7 @@ def a_doubtful_value_after_the_sample_fails_as_it_does_in_it(folder):
         ("2027-01-31", "6.1.7601", "", "max(v)", "unlikely year", 700_000),
         ("2027-01-31", "28.02.2027", "", "max(left(v, 2))", "as text", 700_000),
         ("1.1", "1.10", "", "count(DISTINCT v)", "types=", 60_000),
+        ("1.1", "1.10", "", "count(DISTINCT v)", "versions", 1_500_000),
         ("pending", "9\n1;100", "", "min(v)", "null=pending", 60_000),
     ]:
         plain, doubtful = (
@@ -240,18 +241,18 @@ def a_doubtful_value_after_the_sample_fails_as_it_does_in_it(folder):
 
 @open_bug
 def a_late_version_in_a_large_file_is_not_another(folder):
-    """The version 1.10 is kept apart from 1.1, or refused, although it first comes after the sample of a file of over 8 MiB.
+    """The version 1.10 is kept apart from 1.1, or refused, although both first come after the sample of a file of over 8 MiB.
 
     Bug: 957
     Class: WRONG
     Promise: 12.13
     Takes: a column of versions without `types`.
-    Cause: only inference compares the spellings of fractions (datasource/src/text/spellings.rs).
-    Fix: put a column's few fractions into the plan.
+    Cause: a scan compares a fraction only with those of the sample (datasource/src/text/spellings.rs).
+    Fix: none is known, since two tasks may each see one of them. `sample_rows=all` finds both.
     """
-    t = text(folder, "t.csv", "n,v\n" + "1,1.1\n" * 1_500_000 + "1,1.10\n")
+    t = text(folder, "t.csv", "n,v\n" + "1,0.9\n" * 1_500_000 + "1,1.1\n1,1.10\n")
     got = rows("SELECT count(DISTINCT v) FROM t", t, "--workers", 1)
-    expect(got != ["1"], "two versions count as one")
+    expect(got != ["2"], "two versions count as one")
 
 
 @case
@@ -387,6 +388,24 @@ def the_search_after_the_sample_neither_stops_early_nor_fails(folder):
         (folder / f"u/day={day}").mkdir(parents=True)
         (folder / f"u/day={day}/a.json").write_text(content.replace(', "v": null', ""))
     expect_rows(f"--table=u={folder}/u", ("SELECT id FROM (VALUES (1)) x(id) WHERE EXISTS (SELECT 1 FROM u WHERE u.id = x.id AND day = 1)", ["1"]))
+
+
+@case
+def a_star_of_a_sampled_parquet_struct_keeps_its_fields(folder):
+    """`s.*` pads a CHAR field as `s.code` does, and fails at a field that only an unsampled file has.
+
+    Bug: 968
+    """
+    inner = {"type": "struct", "fields": [{"name": "code", "type": "string", "metadata": {}}]}
+    spark = {"fields": [{"name": "s", "type": inner, "metadata": {"__CHAR_VARCHAR_TYPE_STRING": "struct<code:char(3)>"}}]}
+    (folder / "t").mkdir()
+    for name in "abc":
+        plain = pa.table({"s": [{"code": "a"}]})
+        pq.write_table(plain.replace_schema_metadata({"org.apache.spark.sql.parquet.row.metadata": json.dumps(spark)}), folder / f"t/{name}.parquet")
+    t = f"--table=t={folder}/t#schema_files=2"
+    expect_rows(t, ("SELECT max(length(s.code)) FROM t", ["3"]), ("SELECT max(length(code)) FROM (SELECT s.* FROM t)", ["3"]))
+    pq.write_table(pa.table({"s": [{"code": "a", "late": 1}]}), folder / "t/b.parquet")
+    expect("schema_files=all" in tidewater("run", "SELECT s.* FROM t", t, "--workers", 1).stderr, "the late field is left out")
 
 
 @open_bug

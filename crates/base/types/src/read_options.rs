@@ -96,12 +96,14 @@ pub struct ValueOptions {
     pub assumptions: Vec<(String, Assumption)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Assumption {
     /// It has no number like `1.200`, whose meaning nothing in the table settles.
     NoAmbiguousPoint,
     /// No value has to be rewritten, as `31.01.2027` has. The statement uses it as text.
     NotRewritten,
+    /// These fractions have no other spelling, as `1.10` is of `1.1`. Each is a hash without its last zeros, and a length. They are sorted.
+    OnlySpellings(Vec<(u64, usize)>),
 }
 
 /// What programs write for a missing value. Among numbers, dates or booleans, it can be nothing else.

@@ -187,7 +187,9 @@ impl InputTable {
 
     /// Drops the doubts about columns that do not matter for these uses.
     pub fn settle_doubts(&mut self, uses: &ColumnUses) {
-        Arc::make_mut(&mut self.checks).text.settle(uses);
+        let doubts = &mut Arc::make_mut(&mut self.checks).text;
+        doubts.settle(uses);
+        self.options.values.assumptions.extend(doubts.take_assumptions(uses));
         for field in self.schema.fields().iter().filter(|_| self.format != InputFormat::Parquet) {
             let name = field.name();
             if uses.of(name).contains(&ColumnUse::Printed) && !self.options.stated_columns.contains(name) {
@@ -299,8 +301,13 @@ impl InputTable {
             let is_inside = |outer: &String| format!(".{name}").contains(&format!(".{outer}."));
             !names.iter().any(is_inside) || !is_field(&self.schema, field.name())
         };
-        self.schema =
-            Schema::new(Vec::from_iter(self.schema.fields().iter().filter(is_kept).cloned())).into();
+        let kept = Vec::from_iter(self.schema.fields().iter().filter(is_kept).cloned());
+        if self.format != InputFormat::Parquet {
+            self.schema = Schema::new(kept).into();
+        } else if kept.len() < self.schema.fields().len() {
+            // A footer shows a late field, and a listed one may have a declared type.
+            self.refuse_other_columns();
+        }
     }
 
     pub fn size(&self) -> ByteCount {

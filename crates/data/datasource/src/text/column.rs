@@ -81,7 +81,7 @@ impl ColumnParser {
                 .assumptions
                 .iter()
                 .filter(|it| it.0 == *field.name())
-                .map(|it| it.1)
+                .map(|it| it.1.clone())
                 .collect(),
             leaves: leaves.map(leaf).collect::<Result<_>>()?,
             zone: options.values.time_zone.as_ref().filter(|_| is_instant).map(parse).transpose()?,
@@ -146,7 +146,7 @@ impl ColumnParser {
     }
 
     fn doubts_standard_forms(&self) -> bool {
-        self.assumptions.contains(&Assumption::NoAmbiguousPoint)
+        self.assumptions.iter().any(|it| *it != Assumption::NotRewritten)
             || !self.is_stated && matches!(self.field.data_type(), DataType::Timestamp(_, Some(_)))
     }
 
@@ -156,6 +156,11 @@ impl ColumnParser {
         if self.field.data_type().is_temporal() {
             return values::may_be_period(text)
                 .then_some("may be a period, and not an instant. Give the option types");
+        }
+        if let Some(Assumption::OnlySpellings(known)) = self.assumptions.first() {
+            return spellings::Fractions::is_respelled(text, known).then_some(
+                "is written otherwise in the first rows, as the versions 1.1 and 1.10 are. Give the option types",
+            );
         }
         (text.contains('.') && number(text, Notation::European).is_some()).then_some(
             "has a point that may mark thousands or a fraction. Give PATH#decimal=, or PATH#decimal=.",

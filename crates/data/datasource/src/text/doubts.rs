@@ -7,7 +7,7 @@ use tidewater_types::ColumnUse::{
     self, BesideText, Cast, ComparedWithCode, Converted, Inspected, MatchedAsFloat, Parsed, Printed,
     Returned, Summed,
 };
-use tidewater_types::{ColumnUses, Failure};
+use tidewater_types::{Assumption, ColumnUses, Failure};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TextDoubts {
@@ -15,6 +15,8 @@ pub(crate) struct TextDoubts {
     pub(super) columns: Vec<(String, Doubt)>,
     /// The places of those parts that are inside arrays.
     pub(super) places: HashMap<String, PlaceInArray>,
+    /// The fractions of the columns that a later row could make [`DoubtKind::Respelled`].
+    pub(super) spellings: Vec<(String, Assumption)>,
     pub(super) headers: Vec<DoubtfulHeader>,
 }
 
@@ -147,6 +149,16 @@ impl TextDoubts {
             }
             doubt.kind.matters_for(&own)
         });
+    }
+
+    /// What the scan must check for these uses.
+    pub fn take_assumptions(&mut self, uses: &ColumnUses) -> impl Iterator<Item = (String, Assumption)> {
+        /// Each takes up to 3 KiB of a plan.
+        const MAX_COLUMNS: usize = 32;
+        self.spellings
+            .drain(..)
+            .filter(|(name, _)| DoubtKind::Respelled.matters_for(&uses.of(name)))
+            .take(MAX_COLUMNS)
     }
 
     pub fn settle_named_headers(&mut self, uses: &ColumnUses) {

@@ -234,6 +234,12 @@ impl Typer {
             doubts.push(doubt);
             (DataType::Utf8, Notation::Standard)
         });
+        if data_type.is_numeric()
+            && self.conventions.delimiter.is_some()
+            && !self.stated_types.contains_key(path)
+        {
+            self.checks.text.spellings.extend(evidence.fractions.assumption().map(|it| (path.into(), it)));
+        }
         if let Some(place) = place {
             // `length` and `contains` of an array say nothing about its elements.
             doubts.retain(|doubt| doubt.kind != DoubtKind::Reprinted);

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
+use tidewater_types::Assumption;
 use tidewater_types::Notation::{American, European};
 
 use super::notation::{date_and_time, number};
@@ -81,10 +82,7 @@ impl Fractions {
             return;
         }
         self.has_amounts |= text.starts_with('-') || text.ends_with(".00");
-        self.note(
-            xxhash_rust::xxh3::xxh3_64(text.trim_end_matches('0').as_bytes()),
-            (text.len(), text.len()),
-        );
+        self.note(Self::hash(text), (text.len(), text.len()));
     }
 
     pub fn add(&mut self, other: &Self) {
@@ -97,6 +95,24 @@ impl Fractions {
             let known = self.lengths.entry(number).or_insert((least, greatest));
             *known = (known.0.min(least), known.1.max(greatest));
         }
+    }
+
+    fn hash(text: &str) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(text.trim_end_matches('0').as_bytes())
+    }
+
+    /// What a later value must agree with, if these may be versions.
+    pub fn assumption(&self) -> Option<Assumption> {
+        let mut spellings = Vec::from_iter(self.lengths.iter().map(|(&number, lengths)| (number, lengths.0)));
+        spellings.sort_unstable();
+        let may_be_versions = !self.has_amounts && (1..=Self::MAX_COUNT).contains(&spellings.len());
+        may_be_versions.then_some(Assumption::OnlySpellings(spellings))
+    }
+
+    pub fn is_respelled(text: &str, spellings: &[(u64, usize)]) -> bool {
+        spellings
+            .binary_search_by_key(&Self::hash(text), |it| it.0)
+            .is_ok_and(|at| spellings[at].1 != text.len())
     }
 
     pub fn has_two_spellings(&self) -> bool {
