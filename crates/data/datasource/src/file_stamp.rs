@@ -179,6 +179,8 @@ mod tests {
         for folder in ["original", "copy", "other"] {
             fs::create_dir(at(folder)).unwrap();
             fs::write(at(folder).join("a"), "1").unwrap();
+            // Each copy needs a change time of its own.
+            std::thread::sleep(Duration::from_millis(30));
         }
         symlink("copy", at("t")).unwrap();
         let stamp = ListingTime::default().stamp(&at("original/a").metadata().unwrap());

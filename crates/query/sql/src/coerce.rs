@@ -324,6 +324,18 @@ fn is_long_id(value: &TypedExpr) -> bool {
     is_long_whole(&value.nominal)
 }
 
+/// Converts the strings beside a long id, so that [`unify`] does not check the id. `then` gets each of them.
+fn texts_as_doubles(
+    values: Vec<TypedExpr>,
+    then: fn(TypedExpr) -> Result<TypedExpr>,
+) -> Result<Vec<TypedExpr>> {
+    let has_id = values.iter().any(is_long_id);
+    let convert = |it: TypedExpr| {
+        if has_id && it.storage.is_string() { then(it.cast(&DataType::Float64)?) } else { Ok(it) }
+    };
+    values.into_iter().map(convert).collect()
+}
+
 fn is_long_whole(data_type: &DataType) -> bool {
     matches!(*data_type, DataType::Decimal128(digits, 0) if u32::from(digits) > f64::DIGITS)
 }
@@ -355,7 +367,10 @@ pub fn is_null_marker(word: &TypedExpr, value: &TypedExpr) -> bool {
 }
 
 pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {
-    Ok(unify(vec![left, right])?.try_into().ok().expect("there is one for each operand"))
+    Ok(unify(texts_as_doubles(vec![left, right], Ok)?)?
+        .try_into()
+        .ok()
+        .expect("there is one for each operand"))
 }
 
 /// Casts values that are compared with each other to their common type.
@@ -371,6 +386,8 @@ pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
             }
         }
     }
+    // Rounding changes a comparison only if the text is that large too.
+    let values = texts_as_doubles(values, |text| text.through(kernels::REJECT_ROUNDED))?;
     let prepare = |value: TypedExpr| match value.storage {
         DataType::Interval(_) => value.through(kernels::INTERVAL_LENGTH),
         DataType::Null => TypedExpr::constant(ScalarValue::Boolean(None)),

@@ -33,7 +33,12 @@ pub fn reject_uuid(operands: &[ArrayRef]) -> Result<ArrayRef> {
 pub fn reject_rounded(operands: &[ArrayRef]) -> Result<ArrayRef> {
     const FIRST_INEXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
     let values = convert(&operands[0], &DataType::Float64)?;
-    match values.as_primitive::<Float64Type>().iter().flatten().find(|it| it.abs() >= FIRST_INEXACT) {
+    match values
+        .as_primitive::<Float64Type>()
+        .iter()
+        .flatten()
+        .find(|it| (FIRST_INEXACT..=1e38).contains(&it.abs()))
+    {
         Some(value) => exec_err!(
             "a whole number of about {value:e} is matched with text as a DOUBLE, so different ids could be equal. Cast the \
              number to VARCHAR, or the text to DECIMAL(38,0)"
