@@ -262,6 +262,10 @@ impl Jobs {
         }
     }
 
+    pub(super) fn crowded_filter(&mut self) -> Option<&mut PastWrites> {
+        [&mut self.past_writes, &mut self.past_exports].into_iter().find(|filter| filter.is_crowded())
+    }
+
     pub fn past_writes_size(&self) -> ByteCount {
         self.past_writes.size() + self.past_exports.size()
     }

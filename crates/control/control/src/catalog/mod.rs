@@ -489,6 +489,7 @@ impl Catalog {
         if let Some(size) = self.size_for_past_writes()
             && self.members.cluster_version() >= FormatVersion(13)
         {
+            self.grow_filters(size);
             self.jobs.keep_oldest_export(id, size);
         }
         let Some(job) = self.jobs.end(id, &ending, self.size_for_past_writes()) else { return };
@@ -511,6 +512,17 @@ impl Catalog {
             self.tables.publish(self.version, name, mode, removed_files, table);
         }
         changes.push(CatalogChange::JobEnded(id));
+    }
+
+    /// A filter of old request ids grows only while half of the catalog's budget stays free. That is part of format version 13.
+    fn grow_filters(&mut self, layer: ByteCount) {
+        let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
+        let filters = self.jobs.past_writes_size() + layer;
+        if let Some(filter) = self.jobs.crowded_filter()
+            && (filters + self.tables.footprint(0) + self.definitions.footprint()).0 <= room.0 / 2
+        {
+            filter.add_layer(layer);
+        }
     }
 
     fn size_for_past_writes(&self) -> Option<ByteCount> {
