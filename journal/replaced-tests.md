@@ -208,3 +208,40 @@ A second reader judged the tests that changed between `01bba26e` and `e39ad5f8` 
 | `a_total_after_the_sample_needs_an_option_too` | A bare `Total` in the middle is now refused, and the test requires that |
 
 The test of Spark's dynamic allocation now pauses its query until a second worker has started, [because it had a race](parallel-tests.md#four-tests-that-failed-by-chance). It injects no fault, and had no second reader.
+
+## After 0.3.0
+
+An independent model reviewer judged the tests of `56b0f5d7` that had changed by `ce1a50b3`. It read the code, and ran none of them. It left out the unit tests beside the source.
+
+**These are weaker.**
+
+| Test | What changed | What restores it |
+|---|---|---|
+| The two cases on 400 workers (bugs 830 and 839) | They overloaded the machine, so tests of their causes replaced them. Those check a table of sizes and a decision to split. Neither measures a worker's memory or its share of the rows | The cases from before `c1787f41`, run alone |
+| The two `every_…` comparisons, and the lake tests with Spark | A script has 900 s in place of 180, after three failures. One command's limit was wrong for hundreds of them, and the answers are checked as before. The shared helpers still give each command 180 s. But the tests of changes with Spark got the longer limit too | Give it only to the scripts that reached the old one |
+| The simulator, and the models of consensus and control | Workers start as with `--replace-lost-disk`. That keeps the old demands, but no random fault meets the new default. `an_empty_disk_does_not_vouch_for_an_old_one` does | Seeds without the option, which check only safety |
+| `many_clients_that_open_a_long_table_at_once…` | A table's files must now exist, so it lists one file 12,000 times. The reply is as long, but the leader knows of only one file | Store 12,000 files |
+
+**These follow from a fix, or are as strict.**
+
+| Test | Why |
+|---|---|
+| The sole members of 0.2, in `restarts.rs` and `golden.rs` | They need `--trust-disk` once. A new test requires that a copy does not lead without it (bug 36) |
+| A killed client, in `monitoring/outcomes.py`, `storage/direct.rs` and the history's open jobs | Its outcome is now unknown, and `job wait` must exit with 4 |
+| `a_table_name_means_exactly_one_table`, `two_spellings_in_one_file…`, `the_name_of_an_instant…` | What was ambiguous must now be refused, with its message |
+| `a_bad_argument_stays_refused…` | The refusal is checked without a cluster. On one, the retry must print the rows and leave the files |
+| `split_part` in `input/doubts.rs`, and `concat` of arrays | The first must give the file's text, and `right` takes over its refusal. The second now follows DuckDB |
+| `a_result_that_ends_in_the_client…` | It reads the Delta table through its log, and requires a single commit |
+| `interrupted_commits` | Its old cases set snapshot isolation, and two new ones cover the serializable default |
+| The lost leader in `deploy/pipeline.rs` | Two jobs now precede the merge, so the sixth is the one that was fourth |
+| The waits in `monitoring/team.py`, and for the crowd of jobs | They wait for what they used to assume |
+| `the_page_warns_of_a_job_that_makes_no_progress` | It is new, and its deadline went from 45 s to 90. It injects no fault, and requires the same warning |
+
+**Of the tests that were weak in 0.3.0:**
+
+- **Restored:** the verdicts of `history short`, its late deletes, its prepared INSERT and the drafts of living elastic workers. Exact doubles and required faults in `operators.py`. The optimizer's fuzzer,
+  the list of untested functions, capture groups in huge patterns, and the control plane's fuzzing seeds. Both routes of small queries, and tiny queries as jobs. The cases of bugs 140 and 231,
+  an idle planner's memory, and slow passes, for which only seed 775 is excused.
+- **Partly restored:** the syncs of a replacement have a case, but the other deleted cases have no list of successors. Retries race into a new folder again, but a late one may exit with 1 or 2 although the rows are published.
+- **Not restored:** the pool's places and reserved cores, `opt-level = 0` for the SQL crate, and a copy of a sole member that leads beside a connected majority. The simulator's lost queries, watchdog,
+  merges, drains and count of passes. `laggards <= 1`, the task of Spark's new worker, the crowd's join that spills, the history's old loads and limit, and reproductions that a host skips.
