@@ -320,7 +320,7 @@ fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
 }
 
 /// Whether it is a whole number of more digits than a double keeps. Spark rounds it to one beside a string.
-fn is_long_id(value: &TypedExpr) -> bool {
+pub fn is_long_id(value: &TypedExpr) -> bool {
     is_long_whole(&value.nominal)
 }
 

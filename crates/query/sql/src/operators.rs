@@ -38,6 +38,12 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
             left.nominal
         ),
         Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
+            let is_text_beside_id = |text: &TypedExpr, id| {
+                text.storage.is_string() && text.value().is_none() && coerce::is_long_id(id)
+            };
+            if is_text_beside_id(&left, &right) || is_text_beside_id(&right, &left) {
+                return compare_unless_rounded(left, operator, right);
+            }
             let mut operands = coerce::unify_compared(vec![left, right])?;
             operands.remove(0).binary(operator, operands.remove(0))
         }
@@ -65,6 +71,20 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
         NotILikeMatch => like(left, ILikeMatch, right, None)?.negated_if(true),
         _ => with_datafusion_coercion(left, operator, right),
     }
+}
+
+/// Compares a long id and a string as doubles, as Spark does. It fails where rounding may have made them equal.
+fn compare_unless_rounded(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
+    let text = if left.storage.is_string() { &left } else { &right }.clone().cast(&DataType::Float64)?;
+    let left = left.cast(&DataType::Float64)?;
+    let right = right.cast(&DataType::Float64)?;
+    let is_exact = binary(text.clone().through(kernels::REJECT_ROUNDED)?, Eq, text)?;
+    let check = TypedExpr::case(vec![
+        binary(left.clone(), Eq, right.clone())?,
+        is_exact,
+        TypedExpr::constant(true)?,
+    ])?;
+    binary(check, And, binary(left, operator, right)?)
 }
 
 /// Takes the operator of LIKE or of ILIKE. A bad constant is refused before anything runs.
