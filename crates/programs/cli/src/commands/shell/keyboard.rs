@@ -126,8 +126,15 @@ impl Drop for Keyboard {
 
 fn read_terminal(terminal: &OwnedFd, state: &Mutex<State>, ctrl_c: u8) {
     let mut buffer = [0; MAX_LINE_BYTES];
-    while let Ok(length @ 1..) = retry_on_intr(|| rustix::io::read(terminal, &mut buffer)) {
+    // A terminal that has hung up no longer counts as one.
+    while terminal.is_terminal()
+        && let Ok(length) = retry_on_intr(|| rustix::io::read(terminal, &mut buffer))
+    {
         let mut state = state.lock();
+        if length == 0 {
+            // Ctrl-D ends only the segment, since a later Ctrl-C must still cancel its statements.
+            state.sender = Some(channel().0);
+        }
         for (position, bytes) in buffer[..length].split(|&byte| byte == ctrl_c).enumerate() {
             if position > 0 {
                 state.interrupt();
