@@ -11,9 +11,10 @@ day=$(date --date "${2:?$usage}" +%F)
 here=$(dirname "$0")
 options=("${@:3}")
 
+# A merge of old uploads may bring back shipments that another night has erased, so every night's erasures apply.
 run() {
     tidewater run --table "scans=$lake/scans" --table "journeys=$lake/journeys#format=delta" \
-        --table "uploads=$lake/uploads/$day.jsonl" --table "erasures=$lake/erasures/$day.csv" "${options[@]}" "$@"
+        --table "uploads=$lake/uploads/$day.jsonl" --table "erasures=$lake/erasures/*.csv" "${options[@]}" "$@"
 }
 
 # A cluster refuses one request id for two tables. So lakes that share a cluster each need this file from their start.
@@ -25,7 +26,7 @@ for step in "$here"/night/*.sql; do
     case $step in
         # The lake has this id for earlier nights too. With another, a second run would refund them twice.
         *-refund-delays.sql) request=(--request-id "$day 3-refund-delays.sql$lake_id") ;;
-        # Merging the same uploads again would bring back the shipments that later nights have erased.
+        # Merging the same uploads again would undo later changes to their scans.
         *-merge-late-scans.sql) request=(--request-id "$day merge $uploads_version$lake_id") ;;
         *) request=() ;;
     esac

@@ -80,7 +80,8 @@ def evening(lake: Path, day: str) -> None:
         CREATE OR REPLACE TABLE uploads AS SELECT {{'depot': depot}} AS scanner, received_at, list({scan}) AS batch FROM delayed GROUP BY ALL;
         CREATE OR REPLACE TABLE erasures AS SELECT range * 1000 + day(DATE '{day}') AS shipment_id FROM range(20);
         COPY uploads TO '{lake}/uploads/{day}.jsonl';
-        COPY erasures TO '{lake}/erasures/{day}.csv'""")
+        COPY erasures TO '{lake}/erasures/{day}.csv';
+        CREATE OR REPLACE TABLE erasures AS FROM '{lake}/erasures/*.csv'""")
     refund, merge, erase, *_, journeys = (step.read_text().format(day=day) for step in sorted(Path(__file__).parent.glob("night/*.sql")))
     db.execute(f"{refund}; {merge}; {erase}")
     db.execute(f"CREATE OR REPLACE TABLE journeys AS SELECT *, DATE '{day}' AS day FROM ({journeys.splitlines()[-1]})")
