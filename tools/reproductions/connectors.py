@@ -709,5 +709,116 @@ sys.exit(child.returncode)
         expect("m" in (found := rows(cluster, "SHOW TABLES")), f"the cluster has only {found}")
 
 
+@case
+def ctrl_c_works_after_ctrl_d_on_a_dumb_terminal(folder):
+    """Ctrl-C cancels the statement and drops those that wait, although Ctrl-D was typed ahead.
+
+    Bug: 1028
+    """
+    found = {}
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        rows(cluster, SLOW_TABLES.replace("30000", "50000"))
+        for name, key in ("control", ""), ("ctrl_d", "\x04"):
+            rows(cluster, "DELETE FROM t; CREATE OR REPLACE TABLE keep AS SELECT 1 AS x")
+            with terminal(folder, *cluster, kind="dumb") as shell:
+                shell.send(f"INSERT INTO t {SLOW_COUNT};\r")
+                wait(lambda: any(job["state"] == "running" for job in jobs(cluster)), "the job")
+                shell.send("DELETE FROM keep;\r" + key)
+                time.sleep(0.3)
+                assert any(job["state"] == "running" for job in jobs(cluster))
+                shell.send("\x03")
+                time.sleep(1)
+                shell.send("exit\r")
+                shell.read()
+            found[name] = rows(cluster, "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM keep)")
+    assert found["control"] == ["0,1"], found
+    expect(found["ctrl_d"] == ["0,1"], f"expected no INSERT and no DELETE, and the counts are {found}")
+
+
+def seed_into_lake(folder, cluster, name, column_type, value, declared=None):
+    ok(run(folder, f"CREATE TABLE t (id INT, v {column_type})", "--table", f"t={name}#format=delta", *cluster))
+    rows(cluster, f"CREATE TABLE {name} LOCATION '{folder}/{name}'")
+    files = {f"seeds/{name}.csv": f"id,v\n1,{value}\n"}
+    if declared:
+        files[f"seeds/{name}.yml"] = f"seeds:\n- name: {name}\n  config: {{column_types: {{v: '{declared}'}}}}\n"
+    return dbt(folder, cluster, files, "seed", "-s", name).returncode, rows(cluster, f"SELECT v FROM {name}")
+
+
+@case
+def a_seed_with_column_types_is_not_rounded_by_a_lake_table(folder):
+    """A seed fails if its lake table would round a value, with `column_types` too.
+
+    Bug: 1030
+    """
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        for name, *seed, expected in [
+            ("a", "DECIMAL(5, 1)", "1.25", "DECIMAL(5, 2)", (1, [])),
+            ("b", "DECIMAL(5, 1)", "1.20", "DECIMAL(5, 2)", (0, ["1.2"])),
+            ("c", "DATE", "2027-01-01 10:00:00", "TIMESTAMP", (1, [])),
+            ("d", "TIMESTAMP_NTZ", "2027-01-01 10:00:00+02:00", "TIMESTAMPTZ", (1, [])),
+        ]:
+            expect((found := seed_into_lake(folder, cluster, name, *seed)) == expected, f"expected {expected} for {seed}, and got {found}")
+
+
+@case
+def a_seed_keeps_its_text_in_a_string_column_of_a_lake_table(folder):
+    """A postcode that is seeded into a STRING column keeps its zeros.
+
+    Bug: 1031
+    """
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        control = seed_into_lake(folder, cluster, "a", "STRING", "02134", "STRING")
+        found = seed_into_lake(folder, cluster, "b", "STRING", "02134")
+    assert control == (0, ["02134"]), control
+    expect(found in (control, (1, [])), f"expected 02134 or a refusal, and got {found}")
+
+
+@case
+def dbts_macros_handle_nulls_bad_values_and_floats(folder):
+    """`listagg` skips NULLs before its limit, `safe_cast` gives NULL for a bad value, and the type 'float' has 64 bits.
+
+    Bug: 1033
+    """
+    sql = """SELECT {{ dbt.listagg('v', "'-'", 'order by n', 2) }} AS a, {{ dbt.listagg('nullif(v, v)', "'-'", 'order by n', 2) }} IS NULL AS b,
+        {{ dbt.safe_cast('min(v)', 'INT') }} IS NULL AS c, CAST(16777217 AS {{ api.Column.translate_type('float') }})::BIGINT AS d,
+        CAST(16777217 AS {{ dbt.type_float() }})::BIGINT AS e FROM (VALUES (1, NULL), (2, 'x'), (3, 'y'), (4, 'z')) t(n, v)"""
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        done = dbt(folder, cluster, {"models/m.sql": sql}, "run")
+        expect(done.returncode == 0, done.stdout[-500:])
+        expect((found := rows(cluster, "SELECT * FROM m")) == ["x-y,true,true,16777217,16777217"], f"the model has {found}")
+
+
+@case
+def a_seed_does_not_lose_nanoseconds(folder):
+    """A seed fails if the inferred type would cut its times.
+
+    Bug: 1034
+    """
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        ok(dbt(folder, cluster, {"seeds/s.csv": "v\n2027-01-01T10:00:00.123456000Z\n"}, "seed"))
+        done = dbt(folder, cluster, {"seeds/s.csv": "v\n2027-01-01T10:00:00.123456789Z\n"}, "seed")
+    expect(done.returncode == 1 and "does not hold" in done.stdout, f"expected a refusal, and got {done.stdout[-300:]}")
+
+
+@open_bug
+def a_terminated_shell_gives_ctrl_c_back_to_its_terminal(folder):
+    """After SIGTERM, the shell's terminal has its interrupt key again.
+
+    Bug: 1035
+    Class: PROMISE
+    Promise: a program leaves its terminal as it found it. `stty sane` repairs it.
+    Takes: SIGTERM or SIGQUIT, under a parent that does not restore the terminal
+    Cause: only `Keyboard::drop` (crates/programs/cli/src/commands/shell/keyboard.rs) restores the mode.
+    Fix: restore it at those signals too, in a way that still lets them end a shell that is stopped in the background.
+    """
+    import termios
+
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster, terminal(folder, *cluster) as shell:
+        shell.kill(signal.SIGTERM)
+        shell.read()
+        key = termios.tcgetattr(shell.child_fd)[-1][termios.VINTR]
+    expect(key == b"\x03", f"expected Ctrl-C as the interrupt key, and got {key}")
+
+
 if __name__ == "__main__":
     main()

@@ -3,12 +3,13 @@
 import decimal
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, ClassVar
 
 import agate
-from dbt.adapters.base import BaseRelation, available
+from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.contracts.relation import ComponentName
 from dbt.adapters.sql import SQLAdapter
+from dbt_common.clients import agate_helper
 from dbt_common.exceptions import DbtDatabaseError
 
 from . import seeds
@@ -24,7 +25,12 @@ class TidewaterRelation(BaseRelation):
         return self.path.get_lowered_part(field) == value.lower()
 
 
+class TidewaterColumn(Column):
+    TYPE_LABELS: ClassVar[dict[str, str]] = Column.TYPE_LABELS | {"FLOAT": "DOUBLE"}
+
+
 class TidewaterAdapter(SQLAdapter):
+    Column = TidewaterColumn
     Relation = TidewaterRelation
     ConnectionManager = TidewaterConnections
 
@@ -56,21 +62,26 @@ class TidewaterAdapter(SQLAdapter):
 
     @available
     def publish_seed(self, target: BaseRelation, table: agate.Table, config: Mapping[str, Any]) -> None:
-        types = config.get("column_types", {})
+        declared = config.get("column_types", {})
         names = [self.quote_seed_column(name, config.get("quote_columns")) for name in table.column_names]
         publication = f"CREATE OR REPLACE TABLE {target} AS"
+        stored: dict[str, str] = {}
         if any(path for (path,) in self.execute_macro("tidewater_location", kwargs={"relation": target})):
             # A lake table cannot be replaced, so it keeps its types.
             stored = {column.name.lower(): column.dtype for column in self.get_columns_in_relation(target)}
-            types = {name: stored.get(name.lower(), "STRING") for name in table.column_names}
-            for name, data_type in types.items():
-                seeds.check_fit(name, data_type, table.columns[name].values())
             publication = f"INSERT OVERWRITE {target} ({', '.join(names)})"
-        columns = [
-            f"{names[position]} {types.get(name) or self.convert_type(table, position)}"
-            for position, name in enumerate(table.column_names)
-        ]
-        self.add_query(seeds.load_script(columns, table.rows, publication), abridge_sql_log=True)
+        # The values that dbt has inferred lack leading zeros and nanoseconds.
+        texts = agate_helper.from_csv(table.original_abspath, table.column_names, config.get("delimiter", ","))
+        definitions, columns = [], []
+        for position, name in enumerate(table.column_names):
+            data_type = stored.get(name.lower()) or declared.get(name) or self.convert_type(table, position)
+            written, inferred = texts.columns[position].values(), table.columns[position].values()
+            accepts_rounding = name in declared and (not stored or declared[name].upper() == data_type in ("DOUBLE", "FLOAT"))
+            if not accepts_rounding:
+                seeds.check_fit(name, data_type, inferred if seeds.NUMBER_TYPE.fullmatch(data_type) else written)
+            definitions.append(f"{names[position]} {data_type}")
+            columns.append(written if data_type.startswith(("STRING", "VARCHAR", "CHAR", "BINARY")) else inferred)
+        self.add_query(seeds.load_script(definitions, list(zip(*columns, strict=True)), publication), abridge_sql_log=True)
 
     @available
     def swap_relation(self, old: BaseRelation, new: BaseRelation, backup: BaseRelation) -> None:

@@ -2,8 +2,7 @@
 
 import re
 from collections.abc import Iterator, Sequence
-from datetime import datetime, time
-from decimal import Decimal
+from decimal import Decimal, InvalidOperation
 
 from dbt_common.exceptions import DbtRuntimeError
 
@@ -14,6 +13,9 @@ MAX_ROWS_PER_INSERT = 500
 MAX_BYTES_PER_INSERT = 128 << 10
 FLOAT_DIGITS = 6
 STAGING_TABLE = "__dbt_seed"
+NUMBER_TYPE = re.compile(r"\w*INT|DECIMAL\(\d+, (?P<scale>\d+)\)|DOUBLE|FLOAT")
+TIME_OF_DAY = re.compile(r"\d[Tt ]\s*(?P<clock>\d[\d:]*)(?:[.,](?P<fraction>\d*))?\s*(?P<zone>\S*)")
+SECOND_DIGITS = 6
 
 
 def number_type(name: str, numbers: Sequence[Decimal]) -> str:
@@ -31,21 +33,33 @@ def number_type(name: str, numbers: Sequence[Decimal]) -> str:
 
 
 def check_fit(name: str, data_type: str, values: Sequence[object]) -> None:
-    """Refuses the values that a cast to a lake table's column would round without an error."""
-    for value in values:
-        if _is_rounded(value, data_type):
-            raise DbtRuntimeError(f"The column {name} has the type {data_type}, which does not hold {value}.")
+    """Refuses the values that a cast would round without an error."""
+    for text in (str(value) for value in values if value is not None):
+        if _rounds_number(text, data_type) or _rounds_time(text, data_type):
+            raise DbtRuntimeError(f"The column {name} has the type {data_type}, which does not hold {text}.")
 
 
-def _is_rounded(value: object, data_type: str) -> bool:
-    if isinstance(value, datetime):
-        return data_type == "DATE" and value.time() != time() or data_type == "TIMESTAMP_NTZ" and bool(value.tzinfo)
-    if not isinstance(value, Decimal) or not value.is_finite():
+def _rounds_number(text: str, data_type: str) -> bool:
+    if not (kind := NUMBER_TYPE.fullmatch(data_type)):
+        return False
+    try:
+        value = Decimal(text)
+    except InvalidOperation:
+        return True
+    if not value.is_finite():
         return False
     if data_type in ("DOUBLE", "FLOAT"):
         return Decimal(repr(float(value)) if data_type == "DOUBLE" else f"{value:.{FLOAT_DIGITS}g}") != value
-    exact = re.fullmatch(r"\w*INT|DECIMAL\(\d+, (\d+)\)", data_type)
-    return exact is not None and len(_number_text(value).partition(".")[2]) > int(exact[1] or 0)
+    return len(_number_text(value).partition(".")[2]) > int(kind["scale"] or 0)
+
+
+def _rounds_time(text: str, data_type: str) -> bool:
+    if not data_type.startswith(("DATE", "TIMESTAMP")) or not (time := TIME_OF_DAY.search(text)):
+        return False
+    fraction = (time["fraction"] or "").rstrip("0")
+    if data_type == "DATE":
+        return bool(time["clock"].strip("0:") or fraction)
+    return len(fraction) > SECOND_DIGITS or data_type == "TIMESTAMP_NTZ" and bool(time["zone"])
 
 
 def load_script(columns: Sequence[str], rows: Sequence[Sequence[object]], publication: str) -> str:

@@ -12,7 +12,7 @@
   {% endif %}
 {% endmacro %}
 
-{% macro tidewater__type_float() %} DOUBLE {% endmacro %}
+{% macro tidewater__safe_cast(field, type) %} TRY_CAST({{ field }} AS {{ type }}) {% endmacro %}
 
 {% macro tidewater__date(year, month, day) %} DATE '{{ modules.datetime.date(year, month, day) }}' {% endmacro %}
 
@@ -20,7 +20,9 @@
 
 {% macro tidewater__listagg(measure, delimiter_text, order_by_clause, limit_num) %}
   {% if limit_num %}
-    array_to_string(slice(array_agg({{ measure }} {{ order_by_clause or '' }}), 1, {{ limit_num }}), {{ delimiter_text }})
+    CASE WHEN count({{ measure }}) > 0 THEN array_to_string(
+      slice(array_compact(array_agg({{ measure }} {{ order_by_clause or '' }})), 1, {{ limit_num }}), {{ delimiter_text }}
+    ) END
   {% else %}
     string_agg({{ measure }}, {{ delimiter_text }} {{ order_by_clause or '' }})
   {% endif %}
