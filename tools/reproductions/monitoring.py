@@ -11,7 +11,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from fixtures import operating
+from fixtures import connecting, operating
 from fixtures.operating import REPLACE, add_scans, gateway, nightly, script_environment, unwritten
 from fixtures.retrying import rows, run
 from fixtures.services import parquet
@@ -299,6 +299,72 @@ def a_request_id_dismisses_the_alert_of_an_attempt_without_a_job(folder):
         assert unwritten(fetch) == ["totals"]
         ok(tidewater("job", "dismiss", "--request-id", "night", *cluster))
         expect((found := unwritten(fetch)) == [], f"the alerts {found} are left")
+
+
+@case
+def a_night_that_runs_again_does_not_bring_back_erased_shipments(folder):
+    """When one more upload arrives for a day, night.sh does not bring back what a later night has erased.
+
+    Bug: 1029
+    """
+    here, lake, env = options.project / "examples/pipeline", folder / "lake", connecting.package_variables(folder)
+
+    def call(*words):
+        return subprocess.run(list(map(str, words)), env=env, cwd=folder, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+
+    ok(call(sys.executable, here / "sample_lake.py", "create", lake))
+    with local_cluster(folder, workers=1, memory="512MiB") as cluster:
+        def night(day):
+            return call(here / "night.sh", lake, day, *cluster)
+
+        def left():
+            return connecting.rows(cluster, f"SELECT count(*) FROM '{lake}/scans' WHERE shipment_id = {shipment}")
+
+        for day in "2027-01-02", "2027-01-03":
+            ok(call(sys.executable, here / "sample_lake.py", "evening", lake, day))
+        uploads = lake / "uploads/2027-01-02.jsonl"
+        ok(night("2027-01-02"))
+        [shipment] = connecting.rows(cluster, f"""SELECT min(s.shipment_id) FROM '{lake}/scans' s JOIN (SELECT scan.id AS id, scan.shipment_id AS sid
+            FROM '{uploads}', UNNEST(batch) AS u(scan)) ON id = scan_id AND sid = s.shipment_id WHERE day = DATE '2027-01-02'""")
+        with open(lake / "erasures/2027-01-03.csv", "a") as file:
+            file.write(f"{shipment}\n")
+        ok(night("2027-01-03"))
+        ok(night("2027-01-02"))
+        assert left() == ["0"]
+        more = json.loads(uploads.read_text().splitlines()[0])
+        more["batch"] = [more["batch"][0] | {"id": 987654321012, "shipment_id": 987654321}]
+        with open(uploads, "a") as file:
+            file.write(json.dumps(more) + "\n")
+        code = night("2027-01-02").returncode
+        expect(left() == ["0"], f"night.sh exited with {code}, and the erased shipment {shipment} has {left()} scans again")
+
+
+@case
+def a_statement_that_writes_nothing_does_not_end_an_alert(folder):
+    """An alert stays after a superseded retry, or a change that commits nothing.
+
+    Bug: 1032
+    """
+    (folder / "bad.csv").write_text("z\n0\n")
+    failing = "SELECT 2 AS k, 1 // z AS v FROM 'bad.csv'"
+    with local_cluster(folder, workers=1) as cluster, gateway(folder, cluster) as fetch:
+        flags = "--output", "retried", "--partition-by", "k", "--replace-partitions", *cluster
+        ok(run(folder, "SELECT 1 AS k, 1 AS v", "--detach", "--request-id", "a", *cluster))
+        ok(run(folder, "SELECT 1 AS k, 2 AS v", *flags, "--request-id", "b"))
+        assert run(folder, failing, *flags).returncode == 1
+        changes = {"deleted": "DELETE FROM t WHERE k = 99", "optimized": "OPTIMIZE t", "control": "SELECT * FROM t"}
+        for name in changes:
+            ok(run(folder, "SELECT 1 AS k, 1 AS v", "--output", name, "--output-format", "delta"))
+            assert run(folder, f"INSERT INTO t {failing}", "--table", f"t={name}", *cluster).returncode == 1
+        before, commits = unwritten(fetch), set(folder.glob("*/_delta_log/*.json"))
+        ok(run(folder, "SELECT 1 AS k, 1 AS v", *flags, "--request-id", "a"))
+        for name, sql in changes.items():
+            ok(run(folder, sql, "--table", f"t={name}", *cluster))
+        assert len(before) == 4 and commits == set(folder.glob("*/_delta_log/*.json")), before
+        expect((after := unwritten(fetch)) == before, f"of the alerts {before}, only {after} are left")
+        ok(run(folder, "SELECT 2 AS k, 1 AS v", *flags))
+        ok(run(folder, "DELETE FROM t", "--table", "t=deleted", *cluster))
+        expect(len(after := unwritten(fetch)) == 2, f"after two writes, {after} are left")
 
 
 if __name__ == "__main__":

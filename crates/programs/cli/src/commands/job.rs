@@ -210,10 +210,10 @@ async fn deliver(
     client: &Client,
     interrupts: &Interrupts,
 ) -> Result<()> {
-    if monitor.was_written_before() {
+    let outcome = monitor.deliver(client, interrupts).await;
+    if monitor.has_found_work_done() {
         tracker.set_done_before();
     }
-    let outcome = monitor.deliver(client, interrupts).await;
     if monitor.delivers() {
         outcome::record(tracker, client, outcome::state_after(outcome.as_ref()), interrupts).await;
     }

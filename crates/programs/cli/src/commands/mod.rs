@@ -85,7 +85,8 @@ fn warn_of_quorum_risk(risk: Option<QuorumRisk>) {
     }
 }
 
-async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<()> {
+/// Returns whether a later request has superseded any of the rows.
+async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<bool> {
     let bar = progress::transfer("writing", snapshot.manifest().size());
     let summary = snapshot.export(output, |size| bar.inc(size.0)).await?;
     drop(bar);
@@ -93,7 +94,7 @@ async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<()>
     if summary.was_superseded {
         note("A later request has replaced some of this job's partitions, and they keep its rows.");
     }
-    Ok(())
+    Ok(summary.was_superseded)
 }
 
 async fn print_rows(snapshot: &TableSnapshot, format: Format, max_rows: usize) -> Result<()> {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -58,6 +58,7 @@ pub struct JobMonitor {
     /// Whether this client has listed the job's input itself, after it checked the output.
     has_listed_input: bool,
     may_be_unlogged: bool,
+    was_superseded: AtomicBool,
 }
 
 impl JobMonitor {
@@ -84,6 +85,7 @@ impl JobMonitor {
             intermediate_report: None,
             has_listed_input: false,
             may_be_unlogged: false,
+            was_superseded: AtomicBool::new(false),
         };
         monitor.delivery.report.as_deref().map_or(Ok(()), check_report_path)?;
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
@@ -209,6 +211,11 @@ impl JobMonitor {
     /// Whether the output was complete under the job's id when it was checked.
     pub fn was_written_before(&self) -> bool {
         self.output.as_ref().is_some_and(OutputLocation::is_complete)
+    }
+
+    /// Whether the output already had this request's rows, or a later one's. It then makes up for no other's failure.
+    pub fn has_found_work_done(&self) -> bool {
+        self.was_written_before() || self.was_superseded.load(Ordering::Relaxed)
     }
 
     /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster
@@ -557,7 +564,9 @@ impl JobMonitor {
                 PUBLICATION.record_published();
                 Ok(())
             }
-            outcome => outcome,
+            outcome => {
+                outcome.map(|was_superseded| self.was_superseded.store(was_superseded, Ordering::Relaxed))
+            }
         }
     }
 

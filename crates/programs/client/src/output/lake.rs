@@ -39,6 +39,12 @@ pub(crate) struct WrittenSwap {
 }
 
 impl WrittenSwap {
+    pub fn changes_table(&self) -> bool {
+        matches!(self.swap.intent.operation, TableOperation::Create | TableOperation::AddColumns)
+            || !self.swap.added.is_empty()
+            || !self.swap.removed.is_empty()
+    }
+
     pub async fn discard(&self) {
         let folder = self.folder.clone();
         _ = tokio::task::spawn_blocking(move || remove_folder(&folder)).await;
@@ -157,10 +163,8 @@ impl LakeTarget {
         planner: &Planner,
         record: &PublicationRecord,
     ) -> Result<Option<i64>> {
-        let defines_table =
-            matches!(self.intent.operation, TableOperation::Create | TableOperation::AddColumns);
         // A request that changes nothing is recorded too, since a retry might find rows to change.
-        if swap.added.is_empty() && swap.removed.is_empty() && swap.digest == 0 && !defines_table {
+        if !written.changes_table() && swap.digest == 0 {
             return Ok(None);
         }
         let mut read = read.clone();

@@ -29,7 +29,10 @@ pub(super) enum LakeProgress {
     /// The job that computes its rows has been handed out.
     Rewriting(Box<LakeTarget>),
     /// The text says what happened.
-    Done(String),
+    Done {
+        text: String,
+        has_changed: bool,
+    },
 }
 
 impl CheckedQuery {
@@ -106,7 +109,10 @@ impl CheckedQuery {
         }
         self.lake = match self.intent(&name, &writer)? {
             Some(intent) => LakeProgress::Prepared(LakeTarget::prepare(name, writer, intent).await?.into()),
-            None => LakeProgress::Done(format!("The table {name} exists, so nothing ran.")),
+            None => LakeProgress::Done {
+                text: format!("The table {name} exists, so nothing ran."),
+                has_changed: false,
+            },
         };
         Ok(())
     }
@@ -161,7 +167,11 @@ impl CheckedQuery {
     }
 
     pub(super) fn outcome_in_lake(&self) -> Option<String> {
-        if let LakeProgress::Done(outcome) = &self.lake { Some(outcome.clone()) } else { None }
+        if let LakeProgress::Done { text, .. } = &self.lake { Some(text.clone()) } else { None }
+    }
+
+    pub(super) fn has_left_lake_unchanged(&self) -> bool {
+        matches!(self.lake, LakeProgress::Done { has_changed: false, .. })
     }
 
     pub(super) async fn commit_to_lake(
@@ -183,23 +193,22 @@ impl CheckedQuery {
         }
         let [removed, added] = [written.swap.removed.len(), written.swap.added.len()];
         let rows = self.effect.rows.unwrap_or(written.swap.added.iter().map(|file| file.rows).sum());
-        self.lake =
-            LakeProgress::Done(match target.commit(&written, &self.planner, &client.record).await? {
-                Some(digest) => {
-                    self.check_same_request(digest, self.bound.as_ref())?;
-                    client.record.record_published();
-                    "Another attempt at this request has changed the table.".into()
-                }
-                None => format!(
-                    "Committed to {}. Rows affected: {rows}. Files removed: {removed}, added: {added}.",
-                    target.name
-                ),
-            });
-        if let (LakeProgress::Done(text), Some(note)) =
-            (&mut self.lake, written.export.and_then(|it| it.warning()))
-        {
+        let has_changed = written.changes_table();
+        let mut text = match target.commit(&written, &self.planner, &client.record).await? {
+            Some(digest) => {
+                self.check_same_request(digest, self.bound.as_ref())?;
+                client.record.record_published();
+                "Another attempt at this request has changed the table.".into()
+            }
+            None => format!(
+                "Committed to {}. Rows affected: {rows}. Files removed: {removed}, added: {added}.",
+                target.name
+            ),
+        };
+        if let Some(note) = written.export.and_then(|it| it.warning()) {
             text.extend(["\n", &note]);
         }
+        self.lake = LakeProgress::Done { text, has_changed };
         self.effect.rows = Some(rows);
         Ok(())
     }

@@ -133,7 +133,7 @@ impl CheckedQuery {
             && self.accepts_existing_table()
             && client.record.state() == PublicationState::NothingSent;
         frontend.tracker().set_affected_rows(self.changed_rows());
-        if has_found_table {
+        if has_found_table || self.has_left_lake_unchanged() {
             frontend.tracker().set_done_before();
         }
         if has_found_table && self.identity.repeatable {

@@ -208,7 +208,7 @@ impl QueryRun<'_> {
         if let Some(cluster) = self.args.cluster.as_ref().filter(|_| self.is_recorded)
             && let Some(client) = self.client.clone().or_else(|| self.connect(cluster).ok())
         {
-            if self.monitor.was_written_before() {
+            if self.monitor.has_found_work_done() {
                 self.tracker.set_done_before();
             }
             outcome::record(&self.tracker, &client, outcome::state_after(outcome.as_ref()), interrupts).await;
