@@ -26,7 +26,11 @@ fn write_folder(golden: &Path) {
     let _ = fs::remove_dir_all(golden);
     fs::create_dir_all(golden.parent().unwrap()).unwrap();
     copy_folder(&machines.data(0), golden);
-    fs::remove_file(golden.join("log/ballast")).unwrap();
+    for file in fs::read_dir(golden.join("log")).unwrap().map(Result::unwrap) {
+        if ["ballast", "origin-"].iter().any(|it| file.file_name().to_string_lossy().starts_with(it)) {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
 }
 
 #[test]
