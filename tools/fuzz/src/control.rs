@@ -95,6 +95,11 @@ impl Cluster {
         let requests: Vec<ClientRequest> = decode_untrusted(conversation, MEMORY_CAP).unwrap_or_default();
         for (call_id, request) in (0..).map(CallId).zip(requests).take(MAX_REQUESTS) {
             for worker in &mut self.workers {
+                if let ClientRequest::Publish { id, manifest, .. } = &request {
+                    for file in &manifest.files {
+                        worker.handle(self.now, ControlEvent::FileStored { file: file.id, owner: *id });
+                    }
+                }
                 worker.handle(self.now, ControlEvent::Request { call_id, request: request.clone() });
             }
             self.tick();
