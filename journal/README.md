@@ -318,5 +318,12 @@ The notes on single bugs are in [bugs/](bugs/README.md). These decisions each re
 - [The outcome of a lake commit, and what it checks](lake-commits.md)
 - [One outcome for a statement](one-outcome.md)
 - [The order of requests](order-of-requests.md)
+- [Breaking ties](breaking-ties.md)
+- [One outcome for each write](commit-driver.md)
+- [One rule for when a member may go](one-rule-for-leaving.md)
+- [Typing the parts of a nested column as columns](parts-as-columns.md)
+- [One resolver for the names of tables](resolving-tables.md)
+- [Continuing attempts under a new leader](resuming-attempts.md)
+- [Who reads the shell's terminal](shell-keyboard.md)
 - [Resolving columns](resolving-columns.md)
 - [Finding a text column's uses in the bound plan](uses-of-text-columns.md)

@@ -495,6 +495,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 613 | [A table outlived its schema](table-in-a-dropped-schema.md) |
 | 614 | [RENAME reached a table that `--table` hides](rename-behind-a-flag.md) |
 | 615 | [`LOCATION` mangled `@list.json`](location-of-a-list.md) |
+| 617 | [One unreadable table failed `information_schema.columns`](unreadable-table-hid-all-columns.md) |
 | 618 | [A struct's field in a subquery came from the enclosing query](field-of-the-enclosing-query.md) |
 | 619 | [`public.orders.id` was a column of `staging.orders`](column-of-another-schema.md) |
 | 620 | [A view read the columns of the statement that used it](view-read-the-enclosing-query.md) |
@@ -557,6 +558,10 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 677 | [Structs with other names met in a CASE](structs-with-other-names.md) |
 | 678 | [A cast that rounds up ran before its guard](rounding-cast-before-its-guard.md) |
 | 679 | [A request id lost the declared types of a new table](declared-types-with-a-request-id.md) |
+| 683 | [A lambda could not read an array of some hundred elements](lambda-over-a-long-array.md) |
+| 684 | [`try_divide` failed for text with a fraction, and for an overflow](try-divide-failed.md) |
+| 685 | [`sum`, `avg` and `median` refused durations](sum-of-durations.md) |
+| 686 | [Usual calls of listed functions were refused](usual-calls-refused.md) |
 | 687 | [A replacement discarded its own intent record, and exited with 0](replacement-discards-its-own-intent.md) |
 | 688 | [Outside UTC, a replacement erased the partition of another hour](partition-of-the-wrong-hour.md) |
 | 689 | [The retry of a killed export replaced a later correction](retry-of-a-killed-export-replaces-a-correction.md) |
@@ -599,7 +604,9 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 726 | [A result that nobody received was shown as succeeded](closed-pipe-shown-as-succeeded.md) |
 | 727 | [The request id of a lake change could be used for another request](id-of-a-lake-change-reused.md) |
 | 728 | [The retry of an export whose result was gone failed for good, without advice](no-advice-for-a-result-that-is-gone.md) |
+| 729 | [A lost race spent a request id](request-id-spent-by-a-lost-race.md) |
 | 730 | [After a conflict, an UPDATE waited for every INSERT into its table](update-waited-for-an-insert.md) |
+| 731 | [A slow change of a lake table was starved](slow-lake-change-starved.md) |
 | 732 | [Iceberg's CREATE TABLE IF NOT EXISTS failed in a race](race-to-stage-an-iceberg-table.md) |
 | 733 | [Spark could not read an imported Iceberg table after a change](rewritten-manifest-of-version-1.md) |
 | 734 | [An equality delete applied to rows that were imported later](equality-delete-of-later-imports.md) |
@@ -657,8 +664,15 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 786 | [A collation inside an array or a map was ignored](collation-inside-an-array.md) |
 | 787 | [A collation in an unsampled file was ignored](collation-outside-the-sample.md) |
 | 788 | [Spark's legacy lists of arrays and of maps were misread](legacy-lists-of-lists.md) |
+| 789 | [`cp -p` with another mode mixed two versions of a file](cp-p-with-another-mode.md) |
 | 790 | [A file that Databricks had removed was read](databricks-removal-without-its-files.md) |
+| 791 | [A UUID inside a struct was exported as bytes](parquet-types-of-nested-parts.md) |
+| 792 | [Arrow could not read a table's backup as one dataset](categories-in-a-backup.md) |
+| 793 | [A Parquet column without values was exported as INT](null-type-exported-as-int.md) |
+| 794 | [A table whose lists were all empty could not be changed](table-with-only-empty-lists.md) |
 | 795 | [A JSON object that was stated as a map kept a column for each key](stated-map-kept-its-fields.md) |
+| 796 | [`table put` refused a struct of 200 fields](wide-struct-not-put.md) |
+| 797 | [A `chmod` of the input failed a request for good](touched-input-spent-a-request-id.md) |
 | 798 | [An upload was confirmed with no replica of a file](upload-confirmed-on-restored-disks.md) |
 | 799 | [A new leader counted replicas that a restored disk had lost](new-leader-counted-lost-replicas.md) |
 | 800 | [An empty folder vouched for an old disk](empty-folder-vouched-for-an-old-disk.md) |
@@ -670,8 +684,27 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 806 | [A backup of a sole member of 0.2 led alone](backup-of-a-sole-member-led-after-a-wait.md) |
 | 807 | [A drained worker deleted a log whose vote was still needed](drained-worker-left-with-a-needed-vote.md) |
 | 808 | [The advice to start an empty worker did not end the wait](advice-that-did-not-end-the-wait.md) |
+| 809 | [A drain that began during a save never ended](drain-during-a-first-save.md) |
+| 810 | [One broken link between followers held up a drain](drain-behind-a-broken-link.md) |
+| 811 | [A worker with too little memory could neither join nor exit](worker-too-small-for-the-catalog.md) |
 | 812 | [A removed worker could not restart after its program was replaced](removed-worker-lost-its-program.md) |
+| 813 | [Repair alternated between two targets that could store nothing](repair-alternated-between-bad-targets.md) |
+| 814 | [A join that a restart replayed counted as a replacement](replayed-join-replaced-a-member.md) |
+| 815 | [A removal that had failed later removed a live worker](failed-removal-took-effect-later.md) |
+| 816 | [The scrub never reached the last files of a worker that restarts](scrub-started-from-the-first-file.md) |
+| 817 | [A worker could not restart on a disk that another program had filled](no-restart-on-a-full-disk.md) |
+| 818 | [Two drains were accepted although their replicas did not fit together](two-drains-that-did-not-fit.md) |
+| 819 | [A table with four replicas kept dead members in the cluster](four-replicas-kept-dead-members.md) |
 | 820 | [`recover` brought back a dropped table](dropped-table-was-recovered.md) |
+| 821 | [`recover` left out views, macros, schemas and remembered tables](recover-left-out-definitions.md) |
+| 822 | [A removed worker forgot that it had been asked to stop](removed-worker-forgot-sigterm.md) |
+| 823 | [An executor made a deleted data folder again, without its marker](executor-recreated-the-data-folder.md) |
+| 824 | [`cluster up` started a local worker that the operator had removed](removed-local-worker-was-started.md) |
+| 825 | [One reader kept every later version of a table](reader-kept-later-versions.md) |
+| 826 | [In uneven racks, only the first table was rebalanced](only-the-first-table-was-rebalanced.md) |
+| 827 | [OPTIMIZE did not join files that have different holders](optimize-kept-files-of-other-holders.md) |
+| 828 | [An upload failed for one nearly full disk of three](upload-needed-a-nearly-full-disk.md) |
+| 829 | [A full catalog refused the OPTIMIZE that would have made room](optimize-refused-in-a-full-catalog.md) |
 | 830 | [A hot key took workers over their cap](sizes-of-every-source.md) |
 | 831 | [A dead connection delayed a statement by five minutes](waiting-on-a-forgotten-connection.md) |
 | 832 | [Consecutive shuffles in passes ran for half an hour](passes-that-multiply.md) |
@@ -687,8 +720,10 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 842 | [An answer from S3 that was cut short failed a statement](cut-s3-answer-not-retried.md) |
 | 843 | [A large cluster gave up on S3 sooner than a small one](outage-counted-by-attempts.md) |
 | 844 | [No pass started if no whole run fitted a disk](run-larger-than-a-disk.md) |
+| 845 | [Five medians failed for lack of disk](range-larger-than-a-disk.md) |
 | 846 | [A result that could not fit failed late and without its size](result-larger-than-the-disks.md) |
 | 847 | [A job failed while the holders of a file restarted](holders-that-restart.md) |
+| 848 | [Sorting 1,000 columns ran out of memory](buffers-of-spilled-dictionaries.md) |
 | 849 | [A printed result stayed for ten minutes after an election](release-during-an-election.md) |
 | 850 | [A large broadcast lowered the limit on a row](row-limit-beside-a-broadcast.md) |
 | 851 | [The shell dropped lines that were typed during a statement](shell-type-ahead.md) |
@@ -722,18 +757,26 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 880 | [The Spark plug-in sent keys over an open RPC](spark-keys-over-open-rpc.md) |
 | 881 | [JSON keys in another case gave a row of NULLs](json-keys-in-two-cases.md) |
 | 882 | [Iceberg's default isolation was taken for snapshot isolation](iceberg-is-serializable-by-default.md) |
+| 883 | [A worker with other mounts missed an older folder that was renamed in](renamed-folder-in-a-container.md) |
 | 885 | [The page showed one job of a statement as the statement](page-showed-one-job.md) |
 | 886 | [Two kinds of failed write had no alert](alerts-that-were-missing.md) |
 | 887 | [The page hid a hot window's slow task](page-hid-a-slow-fragment.md) |
 | 888 | [The page's search, columns and forecasts said untrue things](page-untrue-details.md) |
+| 892 | [`kg <> 'NA'` failed on a column of numbers](comparison-with-a-null-marker.md) |
+| 893 | [An archived object or an Iceberg default failed queries that did not need it](unused-objects-and-defaults.md) |
 | 893 | [JDBC knew no decimal's precision or scale](flight-decimal-metadata.md) |
+| 894 | [The filter of old saves filled up](filter-of-old-saves-filled-up.md) |
 | 900 | [The shell went on after Ctrl-C](shell-lost-ctrl-c.md) |
 | 901 | [A new seed was rounded](dbt-seed-digits.md) |
 | 902 | [The gateway listed a committed lake change as failed](gateway-listed-a-commit-as-failed.md) |
 | 903 | [Python called a statement retryable that had saved its table](python-saved-retryable.md) |
 | 904 | [A seed's hook outside the transaction failed](dbt-seed-hook.md) |
 | 905 | [A DELETE dropped a column that was named like a field](column-named-like-a-field.md) |
+| 907 | [Commands for a copy of a local cluster reached the original](copy-of-a-local-cluster.md) |
+| 910 | [A restored table forgot a declared TIMESTAMP or CHAR](restored-table-forgot-its-types.md) |
+| 911 | [`table put` could not restore a value of 8 MiB](long-value-not-put.md) |
 | 912 | [A temporary table that was renamed into `public` stayed temporary](temporary-table-renamed-into-public.md) |
+| 913 | [A direct output could not be published after 10 minutes](direct-output-expired-early.md) |
 | 914 | [CREATE TABLE IF NOT EXISTS recorded no request id if it found its table](request-that-found-its-table.md) |
 | 915 | [A full disk was reported as a bad argument](full-disk-as-a-bad-argument.md) |
 | 916 | [`to_date` ignored its pattern beside `*`](to-date-ignored-its-pattern.md) |
@@ -747,6 +790,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 924 | [Long ids were rounded after `max`, a window or CREATE TABLE AS](long-ids-rounded-after-an-aggregate.md) |
 | 925 | [The rows of a LIMIT after a join depended on the columns that were read](limit-after-a-join.md) |
 | 926 | [A JSON object outside the sample was taken for the enclosing table](late-object-bound-to-the-outer-table.md) |
+| 927 | [Parsing a column changed the winner of a tie](tie-of-a-parsed-column.md) |
 | 928 | [An empty CSV column rounded a union through `-`, `abs` or `max`](empty-column-rounds-through-a-function.md) |
 | 929 | [TRY_CAST ignored `decimal=,` in a column of mostly words](try-cast-among-words.md) |
 | 930 | [A job that wrote straight to its output lost its place in the order](direct-output-lost-its-order.md) |
@@ -759,8 +803,34 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 937 | [A partition given as text was added beside the one that it meant](text-partition-beside-its-value.md) |
 | 938 | [A script's own DELETE counted as another writer's](own-delete-taken-for-a-rival.md) |
 | 939 | [A query into its own table moved partition times that have no offset](copies-moved-local-times.md) |
+| 940 | [`arg_min` took a NULL part of its order for the least](null-part-in-arg-min.md) |
+| 941 | [UUIDs in an array were unequal to their text](nested-uuid-beside-text.md) |
+| 942 | [A comparison after BETWEEN was grouped unlike in Spark](comparison-after-between.md) |
+| 943 | [A saved sum rounded the numbers beside it](saved-sum-rounded-its-neighbours.md) |
+| 944 | [A correlated subquery changed a nested -0, and refused months](outer-values-of-a-subquery.md) |
+| 945 | [CREATE TABLE dropped the length of CHAR(n) and VARCHAR(n)](declared-lengths-dropped.md) |
+| 946 | [A restored table gained a column from a folder above its backup](backup-below-a-dated-folder.md) |
+| 947 | [A declared TIMESTAMP became a local time in a Delta output, and through `to_timestamp`](declared-timestamp-in-a-delta-output.md) |
+| 948 | [A field's name read the column that is named like it](field-read-from-a-dotted-column.md) |
+| 949 | [A view's relative path followed each reader's working folder](relative-path-in-a-view.md) |
+| 950 | [`--output 'x#format=delta'` wrote plain Parquet](options-in-an-output-path.md) |
+| 951 | [The planner crashed on a join with more keys than columns](sample-of-a-key-filter.md) |
+| 952 | [A table with deeper dotted names was saved, and could not be restored](deeper-dotted-names-saved.md) |
 | 955 | [`types=s.x:DOUBLE` was ignored through `SELECT *`](stated-field-ignored-in-its-struct.md) |
 | 956 | [pandas' `All` and sqlcmd's dashes were rows](margins-and-underlines.md) |
+| 957 | [A doubtful value was misread if it came after the sample](doubtful-values-after-the-sample.md) |
+| 958 | [LIKE and `split_part` saw `1.10` as `1.1`](text-of-standard-values.md) |
+| 959 | [Long ids in arrays and structs equalled their neighbours as text](long-ids-inside-arrays.md) |
+| 960 | [A nested duration became a number in a small save or a restore](nested-duration-became-a-number.md) |
+| 961 | [`items[0]['price']` compared quoted numbers as text](doubtful-field-by-another-spelling.md) |
+| 962 | [An empty column changed other expressions when it became a decimal](empty-column-as-a-decimal.md) |
+| 963 | [The new doubts refused ordinary prices and gaps](prices-and-gaps-refused.md) |
+| 964 | [Strings in JSON arrays matched other strings, or were stored as other text](strings-in-arrays-changed.md) |
+| 965 | [`totals=skip` dropped a numbered row of pandas](numbered-row-skipped-as-a-total.md) |
+| 966 | [The search after the sample stopped early, and failed on pruned files](search-after-the-sample.md) |
+| 968 | [`s.*` of a sampled Parquet table did not pad a CHAR field](star-of-a-struct-lost-its-padding.md) |
+| 970 | [`cluster status` dropped a member whose vote still counted](status-dropped-a-member-too-early.md) |
+| 981 | [A tiny export could not refill its output after 10 minutes](tiny-export-could-not-refill.md) |
 | 985 | [The shell ignored Ctrl-C behind a long paste](shell-ctrl-c-behind-paste.md) |
 | 986 | [The shell ignored corrections on a dumb terminal](shell-dumb-terminal.md) |
 | 987 | [`to_pandas(self_destruct=True)` crashed Python](pandas-self-destruct.md) |
@@ -771,6 +841,21 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 992 | [A request id overlooked a new partition that `partitions(t)` reads](partition-that-only-the-listing-reads.md) |
 | 993 | [`partitions(public.t)` and `OPTIMIZE public.t` reached a temporary table](partitions-of-a-hidden-table.md) |
 | 994 | [A retry that could not be planned exited with 2 while the first attempt went on](unplanned-retry-beside-a-running-attempt.md) |
+| 995 | [Two attempts of one millisecond were taken for one](attempts-in-one-millisecond.md) |
+| 996 | [A CREATE that lost its race had two outcomes](create-that-lost-its-race.md) |
+| 997 | [A forgotten export overwrote a correction](forgotten-export-overwrote-a-correction.md) |
+| 998 | [A very late retry of a MERGE exited with 1](late-merge-retry-exited-with-1.md) |
+| 999 | [A running change was not found by its request id](running-change-not-found-by-request-id.md) |
+| 1000 | [An upload was given up just before its rebooted holders were back](upload-gave-up-on-rebooted-holders.md) |
+| 1001 | [A repeated statement that found nothing to do confirmed nothing](repeat-confirmed-nothing.md) |
+| 1002 | [`cluster up` vouched for a damaged log](cluster-up-vouched-for-a-damaged-log.md) |
+| 1003 | [A local cluster needed two starts after damage to a first record](local-log-damaged-in-its-first-record.md) |
+| 1004 | [A log that was damaged in its first record stopped a cluster after a power cut](damaged-first-record-gave-no-answer.md) |
+| 1005 | [`cluster up` could not be told that a folder is lost](cluster-up-could-not-replace-a-disk.md) |
+| 1006 | [A local cluster of 0.2.1 that was drained to one worker did not start](drained-to-one-and-upgraded.md) |
+| 1007 | [`recover` trusted a folder that a move had left behind](recover-trusted-a-folder-left-behind.md) |
+| 1009 | [Collecting again did not make merged outputs current](merged-recovery-never-became-current.md) |
+| 1011 | [A trusted copy stopped announcing its epoch when it restarted](trusted-copy-stopped-announcing.md) |
 | 1020 | [The shell ran a line that a dumb terminal had cut](shell-cut-line.md) |
 | 1021 | [Alerts for lake tables were missing or misnamed](alerts-of-lake-tables.md) |
 | 1022 | [`dbt.type_float()` had 32 bits](dbt-type-float.md) |
@@ -778,9 +863,24 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1024 | [A gateway whose port was busy stayed down](gateway-busy-port.md) |
 | 1025 | [The month-to-date script failed once its ids became text](month-to-date-id-type.md) |
 | 1027 | [`job dismiss --request-id` missed an attempt without a job](dismiss-by-request-id.md) |
+| 1028 | [The shell ignored Ctrl-C after Ctrl-D](shell-ctrl-c-after-ctrl-d.md) |
+| 1029 | [A repeated night brought back erased shipments](night-brought-back-erased-shipments.md) |
+| 1030 | [A lake table rounded a seed that had column_types](dbt-seed-declared-rounding.md) |
+| 1031 | [A seed lost the zeros of its text in a lake table](dbt-seed-text-in-lake.md) |
+| 1032 | [A statement that changed nothing ended an alert](alert-ended-without-a-change.md) |
+| 1033 | [Three of dbt's helpers gave other results than on other databases](dbt-macros-nulls-and-floats.md) |
+| 1034 | [A seed's times lost their nanoseconds](dbt-seed-nanoseconds.md) |
+| 1040 | [Copying a JSON file of sparse structs ran out of memory](sparse-structs.md) |
+| 1060 | [`job wait` forgot a lake change too early](lake-change-forgotten-early.md) |
+| 1061 | [A copy was taken for the table to change](copy-taken-for-the-changed-table.md) |
+| 1062 | [A paused UPDATE reported a lost file](paused-update-reported-a-lost-file.md) |
 | 1080 | [Restoring `Totals` and `totals` left one table](two-spellings-restored-as-one.md) |
 | 1082 | [The retry of 0.3.0's export of a view was told to use a new id](older-export-of-a-view.md) |
 | 1083 | [A Delta table that was restored from its shallow clone was refused](restored-shallow-clone.md) |
 | 1084 | [A NULL struct that `deltalake` had written stopped every change](null-struct-of-deltalake.md) |
 | 1085 | [A disk that filled during a replacement counted as a bad argument](full-disk-during-a-replacement.md) |
+| 1086 | [Passes over equality deletes ran out of memory or time](equality-deletes-in-passes.md) |
+| 1087 | [A partition in text was judged without its neighbours](text-partitions-judged-alone.md) |
+| 1088 | [A late result undid a later RESTORE](late-result-undid-a-restore.md) |
+| 1089 | [A new instant lost its offset, and a time that a MERGE copied gained one](new-instant-lost-its-offset.md) |
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |
