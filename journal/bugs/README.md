@@ -486,6 +486,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 603 | [`'scans'` hid the table `scans`](path-hid-a-table.md) |
 | 604 | [DROP SCHEMA dropped a table of `public`](schema-adopted-a-table.md) |
 | 605 | [The name of an expired temporary table meant a lasting one](expired-temporary-schema.md) |
+| 606 | [A restarted change kept the path that its name no longer meant](restart-kept-a-remembered-path.md) |
 | 607 | [A table of 0.2 was dropped as temporary](old-table-taken-for-temporary.md) |
 | 608 | [`--save` made a second table](save-made-a-second-table.md) |
 | 609 | [`partitions(t)` and a scan of `t` saw different inserts](partitions-before-an-insert.md) |
@@ -558,6 +559,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 677 | [Structs with other names met in a CASE](structs-with-other-names.md) |
 | 678 | [A cast that rounds up ran before its guard](rounding-cast-before-its-guard.md) |
 | 679 | [A request id lost the declared types of a new table](declared-types-with-a-request-id.md) |
+| 682 and 944 | [A correlated subquery changed a nested -0, and refused months](outer-values-of-a-subquery.md) |
 | 683 | [A lambda could not read an array of some hundred elements](lambda-over-a-long-array.md) |
 | 684 | [`try_divide` failed for text with a fraction, and for an overflow](try-divide-failed.md) |
 | 685 | [`sum`, `avg` and `median` refused durations](sum-of-durations.md) |
@@ -807,7 +809,6 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 941 | [UUIDs in an array were unequal to their text](nested-uuid-beside-text.md) |
 | 942 | [A comparison after BETWEEN was grouped unlike in Spark](comparison-after-between.md) |
 | 943 | [A saved sum rounded the numbers beside it](saved-sum-rounded-its-neighbours.md) |
-| 944 | [A correlated subquery changed a nested -0, and refused months](outer-values-of-a-subquery.md) |
 | 945 | [CREATE TABLE dropped the length of CHAR(n) and VARCHAR(n)](declared-lengths-dropped.md) |
 | 946 | [A restored table gained a column from a folder above its backup](backup-below-a-dated-folder.md) |
 | 947 | [A declared TIMESTAMP became a local time in a Delta output, and through `to_timestamp`](declared-timestamp-in-a-delta-output.md) |

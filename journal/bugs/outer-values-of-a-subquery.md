@@ -1,6 +1,6 @@
 # A correlated subquery changed a nested -0, and refused months
 
-Bug 944, with bug 682, found by an independent model tester, as a lead.
+Bugs 682 and 944, found by an independent model tester, the second as a lead.
 
 **How it showed.** An outer `[-0.0]` was `[0.0]` inside, and an outer column of month intervals was refused.
 

@@ -30,7 +30,8 @@ class Case(NamedTuple):
 
 def listed_cases():
     marked = re.compile(rf"^@({'|'.join(ALLOWED_OUTCOMES)})\ndef (\w+)", re.M)
-    return [Case(mark, path.stem, name) for path in sorted(HERE.glob("*.py")) for mark, name in marked.findall(path.read_text())]
+    subjects = sorted(set(HERE.glob("*.py")) - {HERE / "fleet.py"})
+    return [Case(mark, path.stem, name) for path in subjects for mark, name in marked.findall(path.read_text())]
 
 
 def run_case(case, script_arguments):

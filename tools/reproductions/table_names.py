@@ -471,5 +471,22 @@ def restoring_two_spellings_of_a_name_replaces_no_table(folder):
         expect((codes, db.rows("SELECT n FROM totals")) == ([2, 0, 2], ["1"]), f"the puts exited with {codes}")
 
 
+@open_bug
+def a_schema_can_be_created_after_its_table_was_restored(folder):
+    """After `table put sales.orders` has succeeded in a new cluster, the schema `sales` can be created.
+
+    Bug: 1081
+    Class: REFUSAL
+    Promise: 2.2
+    Takes: a restore that puts the tables before it creates their schemas.
+    Cause: without the schema, the dot is part of a name in `public`, which a new schema must not take in. `table put` only warns.
+    Fix: let `table put` create the schema, or refuse an unquoted name without one.
+    """
+    with database(folder) as db:
+        put = tidewater("table", "put", "sales.orders", services.parquet(folder / "orders.parquet", n=[1]), *db.flags)
+        done = db.attempt("CREATE SCHEMA IF NOT EXISTS sales")
+        expect(put.returncode == 2 or done.returncode == 0, said(done))
+
+
 if __name__ == "__main__":
     main()
