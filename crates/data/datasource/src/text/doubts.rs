@@ -140,8 +140,14 @@ impl TextDoubts {
                 // A use of an array does not say which fields of its elements it needs.
                 Some(PlaceInArray::Field(field)) => {
                     let Some(of_field) = uses.by_field.get(field) else {
-                        return own.contains(&ColumnUse::PartsPrinted)
-                            && doubt.kind.matters_for(&[Printed].into());
+                        // These convert every field of a whole value.
+                        let of_whole = own.iter().filter_map(|&it| match it {
+                            ColumnUse::PartsPrinted => Some(Printed),
+                            Printed if uses.by_field.is_empty() => Some(it),
+                            BesideText | MatchedAsFloat => Some(it),
+                            _ => None,
+                        });
+                        return doubt.kind.matters_for(&of_whole.collect());
                     };
                     own.retain(|it| !it.is_written() || *it == ComparedWithCode);
                     own.extend(of_field);

@@ -1,0 +1,255 @@
+"""Values that pass through nested JSON, exports and clusters of mixed releases."""
+
+import json
+import subprocess
+
+from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, released
+
+
+def run(sql, *words, binary=None):
+    where = words if "--cluster" in words else (*words, "--workers", 1, "--cores", 1, "--memory", "256MiB")
+    shown = () if "--output" in words else ("--format", "csv")
+    command = [binary or options.binary, "run", sql, "--time-limit", "60s", *shown, *where]
+    return subprocess.run(list(map(str, command)), stdin=subprocess.DEVNULL, capture_output=True, text=True)
+
+
+def rows(done):
+    return sorted(ok(done).stdout.splitlines()[1:])
+
+
+def table(folder, name, **row):
+    (folder / f"{name}.json").write_text(json.dumps(row) + "\n")
+    return "--table", f"{name}={folder / name}.json"
+
+
+def old_cluster(folder):
+    return LocalCluster(released("0.3.0"), folder / "old", "--workers", 1, "--cores", 1, "--memory", "256MiB")
+
+
+@case
+def a_merge_keeps_the_stored_strings_of_an_array_of_structs(folder):
+    """Appending JSON's [{"z":"8"}] to a stored [{"z":"007"}] must not change '007'.
+
+    Bug: 1100
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        def merged(added):
+            source = table(folder, "s", k=1, o=[{"z": added}])
+            ok(run("CREATE OR REPLACE TABLE t AS SELECT 1 AS k, array(named_struct('z', '007')) AS o", *cluster))
+            run("MERGE INTO t USING s ON s.k = t.k WHEN MATCHED THEN UPDATE SET o = concat(t.o, s.o)", *source, *cluster)
+            return rows(run("SELECT o[0].z FROM t", *cluster))
+
+        assert merged("x") == ["007"]
+        expect((found := merged("8")) == ["007"], f"the stored '007' became {found}")
+
+
+@case
+def arrays_of_structs_with_different_strings_differ(folder):
+    """[{"z":"7"}] is not [{"z":"007"}].
+
+    Bug: 1100
+    """
+    def joined(value):
+        return run("SELECT count(*) FROM a JOIN b ON a.o = b.o", *table(folder, "a", o=[{"z": value}]), *table(folder, "b", o=[{"z": "007"}]))
+
+    assert rows(joined("07")) == ["0"]
+    expect((done := joined("7")).returncode or rows(done) == ["0"], "they are joined")
+
+
+@case
+def an_array_of_structs_is_printed_with_its_strings(folder):
+    """A cast to STRING, or an INSERT into such a column, must keep "13.2.2020" and "NA" or be refused, as it is for a plain array.
+
+    Bug: 1100
+    """
+    def printed(*values):
+        return run("SELECT CAST(o AS STRING) FROM t", *table(folder, "t", o=[{"z": it} for it in values]))
+
+    assert "NA" in ok(printed("NA", "EU")).stdout
+    found = [rows(done) for it in (["13.2.2020"], ["NA", "101"]) if not (done := printed(*it)).returncode and it[0] not in done.stdout]
+    expect(not found, f"they became {found}")
+
+
+@open_bug
+def a_constant_code_survives_beside_quoted_numbers(folder):
+    """'007' must stay '007' in a concat or a UNION with JSON strings.
+
+    Bug: 1101
+    Class: WRONG
+    Promise: 1.1
+    Trigger: the JSON strings are digits. 0.3.0 is right for the arrays, and wrong for the plain column.
+    Cause: probably, a constant in a union's branch or in concat's array counts neither as BesideText nor as ComparedWithCode.
+    Suggested fix: count it, as array_append and coalesce do.
+    """
+    queries = ["SELECT concat(ids, array('007')) FROM t", "SELECT ids FROM t UNION ALL SELECT array('007')", "SELECT id FROM t UNION ALL SELECT '007'"]
+
+    def lost(value):
+        done = [run(sql, *table(folder, "t", id=value, ids=[value])) for sql in queries]
+        return [rows(it) for it in done if not it.returncode and "007" not in str(rows(it))]
+
+    assert not lost("x")
+    expect(not (found := lost("123")), f"they give {found}")
+
+
+@open_bug
+def a_char_is_found_in_its_export(folder):
+    """WHERE c = 'a' must find the 'a' of a CHAR(3) in a Delta --output and in a partition column.
+
+    Bug: 1102
+    Class: WRONG
+    Promise: 1.1
+    Trigger: a table that this build created. 0.3.0 is right, since it does not pad.
+    Cause: the value is padded, and neither a folder nor a new Delta table records its type.
+    Suggested fix: give a new Delta table the type, which layout_of_new_table must then keep. Write partition values of a declared CHAR without their padding.
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run("CREATE TABLE t (k INT, c CHAR(3))", *cluster))
+        ok(run("INSERT INTO t VALUES (1, 'a')", *cluster))
+
+        def found(name, *how):
+            ok(run("SELECT * FROM t", "--output", folder / name, *how, *cluster))
+            return rows(run(f"SELECT k FROM '{folder / name}' WHERE c = 'a'", *cluster))
+
+        assert found("plain") == ["1"]
+        both = found("delta", "--output-format", "delta"), found("parts", "--partition-by", "c")
+        expect(both == (["1"], ["1"]), f"Delta gives {both[0]}, and partitions give {both[1]}")
+
+
+@open_bug
+def both_releases_of_the_client_agree_on_a_char(folder):
+    """A 0.3.0 client must delete the 'a' that a new client inserted, before finalize or after a rollback.
+
+    Bug: 1103
+    Class: WRONG
+    Promise: 27.4, 27.5
+    Trigger: a new client creates a table with a CHAR(3), on a cluster that is not finalized.
+    Cause: 22580cc4 stores the padding, which 0.3.0 compares.
+    Suggested fix: store no padding, since this build's scans add it, or declare no length before finalize.
+    """
+    with old_cluster(folder):
+        cluster = "--cluster", folder / "old"
+
+        def left(declared):
+            ok(run(f"CREATE OR REPLACE TABLE t (k INT, c {declared})", *cluster))
+            ok(run("INSERT INTO t VALUES (1, 'a')", *cluster))
+            ok(run("INSERT INTO t VALUES (2, 'a')", *cluster, binary=released("0.3.0")))
+            ok(run("DELETE FROM t WHERE c = 'a'", *cluster, binary=released("0.3.0")))
+            return rows(run("SELECT k FROM t WHERE c = 'a'", *cluster))
+
+        assert not left("STRING")
+        expect(not (found := left("CHAR(3)")), f"the DELETE exited with 0 and left {found}")
+
+
+@open_bug
+def old_workers_break_a_tie_by_a_parsed_column(folder):
+    """With a new client, 0.3.0's workers must pick the row that either release picks by itself.
+
+    Bug: 1104
+    Class: WRONG
+    Promise: 1.10, 27.5
+    Trigger: a window's tie, a CSV column that is parsed, and a file that is not tiny.
+    Cause: the plan scans "tidewater second read of d" (22580cc4). 0.3.0 takes that for a missing column, which is NULL.
+    Suggested fix: keep the text column as a tie after the typed one, or refuse the second read before finalize.
+    """
+    (folder / "t.csv").write_text("d,g,x\n13.01.2027,1,b\n14.01.2027,1,a\n" + "15.01.2027,2,z\n" * 200_000)
+    sql = f"SELECT x, y FROM (SELECT x, to_date(d, 'dd.MM.yyyy') AS y, row_number() OVER (ORDER BY g) AS r FROM '{folder}/t.csv') WHERE r = 1"
+    with old_cluster(folder):
+        cluster = "--cluster", folder / "old"
+        assert rows(run(sql)) == rows(run(sql, *cluster, binary=released("0.3.0"))) == ["b,2027-01-13"]
+        expect((done := run(sql, *cluster)).returncode or rows(done) == ["b,2027-01-13"], f"they pick {done.stdout.split()[1:]}")
+
+
+@open_bug
+def greatest_does_not_round_long_ids(folder):
+    """greatest of a long id and a string column must keep the id or fail, as coalesce does.
+
+    Bug: 1105
+    Class: WRONG
+    Promise: 1.1 (a variant of 924)
+    Trigger: an id above 2^53 beside a small text. 0.3.0 has it too.
+    Cause: since c261effa, unify_compared checks only the text, but `extreme` returns the compared values.
+    Suggested fix: check the result of `extreme`.
+    """
+    ids = "(VALUES (12345678901234567890, '7'), (12345678901234567891, '7')) AS t(id, s)"
+    assert rows(run(f"SELECT count(DISTINCT greatest(id, 7)) FROM {ids}")) == ["2"]
+    expect((done := run(f"SELECT count(DISTINCT greatest(id, s)) FROM {ids}")).returncode or rows(done) == ["2"], "two ids became one")
+
+
+@open_bug
+def a_new_client_compares_a_decimal_with_text_on_old_workers(folder):
+    """What ran before must run with a new client on 0.3.0's workers.
+
+    Bug: 1106
+    Class: PROMISE
+    Promise: 27.4, 27.5
+    Trigger: most workers are of 0.3.0, and the statement is not tiny.
+    Cause: the plan has reject_rounded or pack. formats.md promises a clear error, and this one blames DataFusion.
+    Suggested fix: plan without them before finalize, or at least have the client advise finishing the upgrade.
+    """
+    (folder / "t.csv").write_text("k\n1\n2\n")
+    queries = ["SELECT k FROM t WHERE CAST(k AS DECIMAL(18,0)) = CAST(k AS STRING)",
+               "SELECT (SELECT count(*) FROM t WHERE k < a.r[0]) AS n FROM (SELECT array(k * 1e0) AS r FROM t) AS a"]
+    with old_cluster(folder):
+        cluster = "--cluster", folder / "old"
+        ok(run(f"CREATE TABLE t AS SELECT * FROM '{folder}/t.csv'", *cluster, binary=released("0.3.0")))
+        assert all(rows(run(sql, *cluster, binary=released("0.3.0"))) for sql in queries)
+        failed = [done.stderr.splitlines()[0] for sql in queries if (done := run(sql, *cluster)).returncode]
+        expect(not failed, str(failed))
+
+
+@open_bug
+def a_new_client_reads_nested_local_dates_on_old_workers(folder):
+    """JSON that both releases read must be read by a new client on 0.3.0's workers.
+
+    Bug: 1106
+    Class: PROMISE
+    Promise: 27.4, 27.5
+    Trigger: an array or a struct has "1/31/2027", or "NA" beside "101".
+    Cause: the client now types such parts, and 0.3.0 cannot parse them. The error blames the file.
+    Suggested fix: tell operators to upgrade the workers first, or keep them text before finalize.
+    """
+    with old_cluster(folder):
+        def read(day, binary=None):
+            return run("SELECT max(l) FROM t", *table(folder, "t", l=[day]), "--cluster", folder / "old", binary=binary)
+
+        assert rows(read("2027-01-31")) and rows(read("1/31/2027", released("0.3.0")))
+        expect(not (done := read("1/31/2027")).returncode, done.stderr[:200])
+
+
+@open_bug
+def a_sum_in_a_delta_output_does_not_round_its_neighbours(folder):
+    """An exported sum of 3.00 is not 3.001, in Delta as in Parquet.
+
+    Bug: 1107
+    Class: WRONG
+    Promise: the changelog's fix of saved or exported sums. 0.3.0 has it too.
+    Trigger: --output-format delta.
+    Cause: Delta's schema lacks the declared type, so Spark's rule for 38 digits applies.
+    Suggested fix: record the declared type in Delta's field metadata.
+    """
+    def compared(name, *how):
+        ok(run("SELECT sum(x) AS d FROM (VALUES (1.00), (2.00)) AS t(x)", "--output", folder / name, *how))
+        return rows(run(f"SELECT d = 3.001 FROM '{folder / name}'"))
+
+    assert compared("plain") == ["false"]
+    expect(compared("delta", "--output-format", "delta") == ["false"], "3.00 = 3.001")
+
+
+@open_bug
+def a_time_in_an_array_is_cut_as_it_is_written(folder):
+    """substr must see the file's text or be refused, in an array as in a column.
+
+    Bug: 1108
+    Class: WRONG
+    Promise: guide/csv-and-json.md ("Their parts are typed as columns are"). 0.3.0 has it too.
+    Trigger: substr or LIKE of an element such as "2027-01-31T09:30:00+02:00".
+    Cause: Typer::type_of drops Reprinted for everything in an array.
+    Suggested fix: keep it if an element, and not the array, is inspected.
+    """
+    t = table(folder, "t", t="2027-01-31T09:30:00+02:00", l=["2027-01-31T09:30:00+02:00"])
+    assert rows(run("SELECT substr(t, 12, 2) FROM t", *t)) == ["09"]
+    expect((done := run("SELECT substr(l[0], 12, 2) AS h FROM t", *t)).returncode or rows(done) == ["09"], f"it gives {done.stdout.split()[1:]}")
+
+
+if __name__ == "__main__":
+    main()
