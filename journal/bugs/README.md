@@ -884,4 +884,6 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1087 | [A partition in text was judged without its neighbours](text-partitions-judged-alone.md) |
 | 1088 | [A late result undid a later RESTORE](late-result-undid-a-restore.md) |
 | 1089 | [A new instant lost its offset, and a time that a MERGE copied gained one](new-instant-lost-its-offset.md) |
+| 1100 | [Strings in an array of structs became numbers beside JSON](unnamed-field-beside-text.md) |
+| 1110 | [A refill followed the receipts' numbers against the order of the requests](receipts-overruled-labels.md) |
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |

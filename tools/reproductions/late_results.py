@@ -210,5 +210,24 @@ def a_late_result_does_not_undo_a_later_restore(folder):
     expect(found == (1, ["good"]), f"expected a refusal, and got {found}")
 
 
+@case
+def a_refill_keeps_a_correction_that_was_written_before_the_older_request(folder):
+    """A repeated request spares a later request's partition, even if the later one was the first to be delivered.
+
+    Bug: 1110
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        def request(name):
+            ok(run(folder, day_one(name), "--output", "out", *BY_DAY, *cluster, "--request-id", name))
+
+        undelivered(folder, cluster, day_one("night"), "--request-id", "night")
+        request("correction")
+        for first, second in ("night", "correction"), ("correction", "night"):
+            shutil.rmtree(folder / "out/day=1")
+            request(first)
+            request(second)
+            expect(values(folder, "out") == ["correction"], f"the correction was lost after {first} and {second}")
+
+
 if __name__ == "__main__":
     main()

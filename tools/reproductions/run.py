@@ -30,7 +30,7 @@ class Case(NamedTuple):
 
 def listed_cases():
     marked = re.compile(rf"^@({'|'.join(ALLOWED_OUTCOMES)})\ndef (\w+)", re.M)
-    subjects = sorted(set(HERE.glob("*.py")) - {HERE / "fleet.py"})
+    subjects = sorted(set(HERE.glob("*.py")) - {HERE / "fleet.py", HERE / "timed.py"})
     return [Case(mark, path.stem, name) for path in subjects for mark, name in marked.findall(path.read_text())]
 
 

@@ -100,6 +100,10 @@ impl LateDelivery {
         Self { order, was_superseded: Arc::default() }
     }
 
+    pub fn is_ranked(&self) -> bool {
+        self.order.is_ranked()
+    }
+
     pub fn submitted_ms(&self) -> u64 {
         self.order.time_ms
     }

@@ -13,7 +13,7 @@ use tidewater_export::{StagedData, StagedFile};
 use tidewater_types::Failure;
 
 use super::intent::{self, Intent, PartitionFiles};
-use super::order::{PartitionAge, may_be_newer};
+use super::order::{LateDelivery, PartitionAge, may_be_newer};
 use super::owner::Owner;
 use super::partitions::{self, Partitions};
 use super::receipts::{Receipts, TableLock};
@@ -141,9 +141,10 @@ impl Replacement<'_> {
             None => PartitionAge::NotNewer,
         };
         if let Some(rerun) = receipts.rerun(self.owner) {
-            match rerun.age_of(old).map_err(failed)? {
-                PartitionAge::Unknown if self.owner.late.is_some() => {}
-                by_receipts => age = by_receipts,
+            // Receipts are numbered by first writes, which may have come in another order than the requests.
+            if age == PartitionAge::Unknown || !self.owner.late.as_ref().is_some_and(LateDelivery::is_ranked)
+            {
+                age = rerun.age_of(old).map_err(failed)?;
             }
             rerun.label(new).map_err(failed)?;
         }

@@ -1,0 +1,207 @@
+"""Cases that wait ten minutes or need a quiet machine, so `run.py` leaves them out."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+from fixtures.changing import SLOW, Database, database, said
+from fixtures.racing import distant, running_jobs, started
+from harness import case, expect, main, ok, options, tidewater, wait
+from steps import machines, start
+
+FILL = "CREATE OR REPLACE TABLE t AS SELECT 1 AS n"
+UPDATE = f"UPDATE t SET n = n + CAST(sign({SLOW}) AS INT)"
+NIGHT = "--request-id", "night"
+
+
+def empty(out):
+    """Does `rm -r out/*`."""
+    for path in out.glob("[!.]*"):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+@contextlib.contextmanager
+def doomed_update(db, *flags, rival=FILL):
+    """Gives the client of an UPDATE and its running last job, whose table has been replaced."""
+    def lasting():
+        earlier = set(running_jobs(db.flags))
+        time.sleep(0.5)
+        return earlier & set(running_jobs(db.flags))
+
+    db.run("CREATE TABLE IF NOT EXISTS big AS SELECT generate_series AS k FROM generate_series(1, 6000000)")
+    db.run(FILL)
+    with started(db.flags, UPDATE, *flags) as client:
+        (job,) = wait(lasting, "the last job")
+        db.run(rival)
+        yield client, job
+
+
+@open_bug
+def job_wait_follows_a_healthy_change_to_its_successor(folder):
+    """`job wait --request-id`, begun during a change's last job, exits with 0 when that change restarts and commits.
+
+    Bug: 1111
+    Class: PROMISE
+    Promise: 9.4, and guide/changes.md ("a new job id, to which both commands follow it")
+    Takes: plain use. It exits with 4 as soon as the first job has lost its race, while the client is alive and goes on to commit.
+    Cause: by reading. The successor has a claim at once, but no statement record until the client submits its next job.
+        `statement_with_claim` (client/src/claims.rs) takes an open claim with no record for an unknown outcome.
+    Fix: pass the statement's record to the successor with the claim, as `InClient`, so that only the client's silence ends it.
+    """
+    with database(folder) as db:
+        def waited(request, rival):
+            with doomed_update(db, "--request-id", request, rival=rival) as (client, _):
+                done = tidewater("job", "wait", "--request-id", request, *db.flags)
+                assert client.wait() == 0 and db.rows("SELECT n FROM t") == ["2"]
+                return done
+
+        ok(waited("control", "SELECT 1"))
+        done = waited("night", FILL)
+        expect(done.returncode == 0, f"the UPDATE exited with 0, and `job wait` with {said(done)}")
+
+
+@open_bug
+def job_wait_knows_a_change_that_was_cancelled_between_its_jobs(folder):
+    """`job wait` for an accepted job that lost its race, and whose request was then cancelled, exits with 1.
+
+    Bug: 1112
+    Class: PROMISE
+    Promise: 9.1, 9.4, and guide/changes.md ("knows its outcome for 8,192 ids")
+    Takes: a killed client, a replacement and `job cancel`. It exits with 2, and says that the job was never accepted or ended long ago.
+    Cause: by reading. `wait_for` (cli/src/commands/job.rs) moves on to the successor. For a revoked claim with no record,
+        `statement_with_claim` (client/src/claims.rs) returns nothing.
+    Fix: report a revoked claim as a cancelled statement, or keep the first job's failure if its successor is unknown.
+    """
+    with database(folder) as db, doomed_update(db, *NIGHT) as (client, job):
+        os.killpg(client.pid, signal.SIGKILL)
+        wait(lambda: job not in running_jobs(db.flags), "the job's end")
+        ok(tidewater("job", "cancel", *NIGHT, *db.flags))
+        waits = [tidewater("job", "wait", *name, *db.flags) for name in ([job], NIGHT)]
+        expect(all(done.returncode == 1 for done in waits), f"expected exit 1, and got {[said(done) for done in waits]}")
+
+
+@racy_bug
+def a_cancel_that_meets_a_lost_race_stops_the_successor(folder):
+    """Once `job cancel --request-id` has said that the job has ended and changed nothing, the request does not commit.
+
+    Bug: 1113
+    Class: PROMISE
+    Promise: guide/changes.md ("stops every attempt that has not begun to commit", "to which both commands follow it")
+    Takes: the last job loses its race between two round trips of `job cancel`. A distant, paused command widens that window. The case is racy.
+    Cause: by reading. `cancel` (cli/src/commands/job.rs) calls `latest_id` only once, and takes any failed job for a cancelled request.
+    Fix: if the job has failed with a conflict, call `latest_id` again and cancel that, as `wait` does.
+    """
+    with machines(folder, 3) as cluster:
+        start(cluster)
+        cluster.ready()
+        db = Database(folder, ("--cluster", ",".join(cluster.addresses)))
+        far = distant(cluster.addresses[cluster.leader()], 0.15)
+
+        def cancelled(request, pause_after):
+            with doomed_update(db, "--request-id", request) as (client, job):
+                cancel = subprocess.Popen([options.binary, "job", "cancel", "--request-id", request, "--cluster", far], stderr=-1, text=True)
+                began = time.monotonic()
+                if pause_after:
+                    time.sleep(pause_after)
+                    cancel.send_signal(signal.SIGSTOP)
+                    wait(lambda: job not in running_jobs(db.flags), "the job's end")
+                    client.send_signal(signal.SIGSTOP)
+                    cancel.send_signal(signal.SIGCONT)
+                told, took = cancel.communicate()[1].strip(), time.monotonic() - began
+                assert cancel.returncode == 0 and db.rows("SELECT n FROM t") == ["1"], told
+                client.send_signal(signal.SIGCONT)
+                return took, told, client.wait(), db.rows("SELECT n FROM t")
+
+        took, _, code, rows = cancelled("control", None)
+        assert (code, rows) == (1, ["1"])
+        for early in 0.8, 0.9, 0.7, 1.0, 0.6, 1.1, 0.8, 1.4:  # The pause must come just before its last round trip.
+            _, told, code, rows = cancelled(f"night{early}", took - early)
+            expect(rows == ["1"], f"`job cancel` exited with 0 and said {told!r}, and then the UPDATE exited with {code} and made n {rows}")
+
+
+@open_bug
+def a_cancel_stops_more_than_16_attempts(folder):
+    """After `job cancel` has said that a request was cancelled, and one attempt has exited with 1, no paused attempt commits.
+
+    Bug: 1114
+    Class: WRONG
+    Promise: 5.3, 9.2, and guide/changes.md ("stops every attempt that has not begun to commit")
+    Takes: 17 attempts at one request, of which the first is paused or cut off and the others may have been killed.
+    Cause: by reading. `Claims::advance` (control/src/catalog/claims.rs) forgets the oldest of over `MAX_ATTEMPTS`, and
+        `check_not_revoked` passes an attempt that it does not know.
+    Fix: give the claim a generation that a revocation raises, which an attempt learns at its first claim and shows afterwards.
+    """
+    with database(folder) as db:
+        db.run("CREATE TABLE big AS SELECT generate_series AS k FROM generate_series(1, 12000000)")
+
+        def outcome(retries):
+            name = "--request-id", f"r{retries}"
+            with doomed_update(db, *name) as (first, job), contextlib.ExitStack() as stack:
+                first.send_signal(signal.SIGSTOP)
+                for n in range(1, retries + 1):
+                    last = stack.enter_context(started(db.flags, UPDATE, *name))
+                    assert "accepted before" in last.stderr.readline()
+                    os.killpg(last.pid, signal.SIGKILL if n < retries else signal.SIGSTOP)
+                wait(lambda: job not in running_jobs(db.flags), "the job's end")
+                assert "was cancelled" in ok(tidewater("job", "cancel", *name, *db.flags)).stderr
+                os.killpg(last.pid, signal.SIGCONT)
+                assert last.wait() == 1
+                first.send_signal(signal.SIGCONT)
+                return first.wait(), db.rows("SELECT n FROM t")
+
+        assert outcome(15) == (1, ["1"])
+        code, rows = outcome(16)
+        expect(rows == ["1"], f"after the cancel and a retry's exit 1, the first attempt exited with {code} and made n {rows}")
+
+
+@open_bug
+def a_late_refill_keeps_the_time_of_its_request(folder):
+    """A tiny export that refills its output after 10 minutes writes the partition that it first wrote, or fails.
+
+    Bug: 1115
+    Class: WRONG
+    Promise: 9.8, 11.18
+    Takes: `rm -r out/*`, and a query with `now()`. The minute stands for `current_date`. The case takes 10.2 minutes.
+    Cause: `refills_locally` (cli/src/commands/run/retries.rs) computes the rows anew. The journal of 981 lists this as a cost.
+    Fix: keep the first try's time with its outcome, or refill locally only a query that does not read the clock.
+    """
+    with database(folder) as db:
+        out = folder / "out"
+        export = "SELECT minute(now()) AS day, 1 AS n", "--output", out, "--partition-by", "day", "--replace-partitions", *NIGHT
+        db.run(*export)
+        first = [path.name for path in out.glob("day=*")]
+        time.sleep(608)
+        empty(out)
+        done = db.attempt(*export)
+        again = [path.name for path in out.glob("day=*")]
+        expect(done.returncode != 0 or again == first, f"the request wrote {first}, and its retry {again}")
+
+
+@open_bug
+def a_late_refill_does_not_block_a_later_request(folder):
+    """A detached correction can be delivered after an older tiny export has refilled its partition.
+
+    Bug: 1116
+    Class: PROMISE
+    Promise: 9.9, 11.18
+    Takes: `rm -r out/*`, and a refill over 10 minutes after its request. An earlier refill holds. The case takes 10.2 minutes.
+    Cause: by reading. A local refill has no `RequestOrder` (client/src/output/order.rs), so its files are judged by their times.
+    Fix: keep the order in the receipt, and label a refill's partitions with it.
+    """
+    with database(folder) as db:
+        to = "--output", folder / "out", "--partition-by", "day", "--replace-partitions"
+        old = "SELECT 2 AS day, 'old' AS who", *to, *NIGHT
+        db.run(*old)
+        time.sleep(608)
+        empty(folder / "out")
+        db.run("SELECT 2 AS day, 'new' AS who", "--detach", "--request-id", "fix")
+        db.run(*old)
+        done = tidewater("job", "wait", "--request-id", "fix", *to, *db.flags)
+        expect(done.returncode == 0, said(done))
+
+
+if __name__ == "__main__":
+    main()
