@@ -9,7 +9,7 @@ import time
 
 from fixtures.changing import SLOW, Database, database, said
 from fixtures.racing import distant, running_jobs, started
-from harness import case, expect, main, ok, options, tidewater, wait
+from harness import expect, main, ok, open_bug, options, racy_bug, tidewater, wait
 from steps import machines, start
 
 FILL = "CREATE OR REPLACE TABLE t AS SELECT 1 AS n"
