@@ -45,3 +45,16 @@ Separate machines have not been timed again. These costs show only in part, or n
 - [An export to a file system is read back](bugs/exported-pages-without-checksums.md) by the client, which matters for a large result.
 - [The plug-in shuffles each result](bugs/spark-overwrite.md), and [reads every footer first](bugs/spark-contradicting-schema.md).
 - [Exact sums in the client](bugs/rounded-sums-in-the-client.md) are many times slower over millions of groups.
+
+## The fixes since 0.3.0
+
+`22aa0ee8` and `56b0f5d7` ran the same rollup in turn, three times each, on 8 cores of an idle AMD EPYC VM: 384 million rows, 20.6 times the memory of 8 workers of 64 MiB,
+in cgroups and with a cold cache. The six results after a lost worker were compared with the reference, and were exact. No worker exceeded its cap.
+
+| | `56b0f5d7` | `22aa0ee8` | Ratio of the medians |
+|---|---|---|---|
+| Clean, seconds | 11.30, 11.27, 12.74 | 10.90, 11.95, 12.53 | 1.06 |
+| With a worker lost | 12.40, 13.41, 15.03 | 12.93, 13.75, 15.82 | 1.03 |
+| Peak memory of a worker, MiB | 44.7 to 44.8 | 45.0 to 45.3 | 1.01 |
+
+Both medians lie within the range of 0.3.0. With a loss the newer build was slower in each pair, but it always ran second, on a machine that was slowing down.
