@@ -16,3 +16,23 @@ from 0.3.0 are not noticed.
 
 **Rejected.** Tolerating any one old log would make exit 0 impossible after the loss of one machine of two or three, which is
 promised.
+
+## A backup that was restored in place
+
+**How it showed.** `rsync --inplace` keeps the log's inode, and skips the unchanged file whose change time was recorded too. `recover` exited
+with 0 and the old table. That change time also made a copy of every folder after `chown -R` ([bug 1010](recover-after-chown.md)).
+
+**Fix.** The marker now names its own inode and birth time, and the log's last record. The worker renames it after each write. A restore must
+create the backup's marker anew, which gives it another birth time. If it leaves the later marker, that names a record which the log lacks.
+
+**Test.** `recover_does_not_vouch_for_a_backup_restored_in_place_without_a_reboot` in `tools/reproductions/vouching.py`, and
+`a_log_that_is_restored_to_any_earlier_write_is_a_copy` in `crates/control/data-folder/src/log_file.rs`, which restores in four ways.
+
+**Cost.** One rename for each write to the log, with no further fsync. A copy of a running worker's folder may find that the marker has vanished.
+
+**Rejected.** A log whose change time is later than its modification time has been restored, but also only given to another owner, and a plain `cp`
+leaves the two equal. The log's length in place of its last record misses a restore across a compaction.
+
+**What no fix can see.** A snapshot of a volume restores every inode, and a backup from 0.3.0 has no marker. Such a folder is, byte for byte, the present folder of a
+cluster that stopped when it was made, for which exit code 0 is promised. The promise therefore excludes them. On a file system without birth times, a restored
+marker may by chance get its old inode number.

@@ -15,3 +15,16 @@ any log.
 like parts of one recovery.
 
 **Rejected.** Comparing commit indexes needs no clock, but would also reject the present log of a member that was only behind.
+
+## A survivor that has not run since (bug 1008)
+
+Found by an independent model tester of the fixes for old disks.
+
+**How it showed.** As above, if the survivor was down from before the rehearsal, so that no collected log had a later write.
+
+**Fix.** A recovery that succeeds is finished. The next collection in its output retires all the earlier ones, with no use of a clock.
+[The options](../recover-success.md#which-runs-add-up) explain what remains, which is bug 1151.
+
+**Test.** The cases of this number in `tools/reproductions/vouching.py`. They also copy the output, and merge outputs of several machines.
+
+**Cost.** A run that adds one more folder after a success exits with 1 unless that folder is enough by itself.

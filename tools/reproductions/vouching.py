@@ -245,7 +245,7 @@ def cluster_up_does_not_vouch_for_a_damaged_log(folder):
     expect(during != ["old"] and after == ["new"], f"'new' was confirmed. A reader got {during}, and with the intact folder back {after}")
 
 
-def recover_after(folder, how):
+def recover_after(folder, how, reboots=True):
     with machines(folder, 3) as cluster:
         start(cluster)
         cluster.ready()
@@ -256,7 +256,8 @@ def recover_after(folder, how):
             sh(f"mv {cluster.data(1)} {folder}/earlier && cp -a {folder}/earlier {cluster.data(1)}")
         else:
             sh(f"cp -a {cluster.data(1)} {folder}/earlier")
-        shutil.rmtree(cluster.markers / "1")
+        if reboots:
+            shutil.rmtree(cluster.markers / "1")
         start(cluster, 1)
         time.sleep(3)
         cluster.ready()
@@ -300,40 +301,102 @@ def recover_does_not_vouch_for_a_backup_restored_in_place(folder):
     expect(found != (0, {"t": "old"}), f"'new' was confirmed, and `recover` gave {found}")
 
 
-@open_bug
-def a_rehearsal_does_not_vouch_for_a_member_that_stayed_down(folder):
-    """`recover` from one folder of three does not exit with 0 in a rehearsal's output, although that member has not run since.
+@case
+def recover_does_not_vouch_for_a_backup_restored_in_place_without_a_reboot(folder):
+    """`recover` knows a backup that was restored in place, although its worker has begun no later epoch.
 
-    Bug: 1008
-    Class: LOSS
-    Promise: 26.4, 26.5 (804 remains; the manual now only warns of it)
-    Cause: sighting.rs takes a log for current until another collected log is written.
-    Fix: a run with --data cannot tell a rehearsal from a merge. Count earlier runs' logs only in a run without --data, or drop
-        them when the same worker's folder is collected a second time.
+    Bug: 805
     """
+    found = recover_after(folder, "in place", reboots=False)
+    expect(found == (1, {}), f"'new' was confirmed, and `recover` gave {found}")
+
+
+@case
+def recover_does_not_vouch_for_the_folder_that_a_move_within_a_machine_left_behind(folder):
+    """`recover` knows the original of a copied folder to be old, although the copy started with the same restart marker.
+
+    Bug: 1150
+    """
+    found = recover_after(folder, "moved", reboots=False)
+    expect(found == (1, {}), f"'new' was confirmed, and `recover` gave {found}")
+
+
+def rehearse(folder, rehearsal):
+    """Runs `rehearsal` on the folders of a stopped cluster, which then saves without the first. Returns that folder."""
     with machines(folder, 3) as cluster:
         start(cluster)
         cluster.ready()
         save(cluster, "old")
         time.sleep(1)
-        cluster.kill(0)
-        wait_until_down(cluster, 0)
-        assert recover(folder / "rescued", *map(cluster.data, range(3))) == (0, {"t": "old"})
+        cluster.kill(0, 1, 2)
+        rehearsal(*map(cluster.data, range(3)))
+        start(cluster, 1, 2)
         save(cluster, "new")
     assert recover(folder / "unused", cluster.data(0)) == (1, {})
-    found = recover(folder / "rescued", cluster.data(0))
-    expect(found[0] != 0, f"'new' was confirmed, and `recover` gave {found}")
+    return cluster.data(0)
+
+
+@case
+def a_rehearsal_does_not_vouch_for_a_member_that_stayed_down(folder):
+    """`recover` from one folder of three does not exit with 0 in a rehearsal's output, although that member has not run since.
+
+    Bug: 1008
+    """
+    def merge(*folders):
+        for data in folders:
+            recover(folder / f"part-{data.name}", data)
+            sh(f"mkdir -p {folder}/merged && cp -a {folder}/part-{data.name}/. {folder}/merged")
+        return recover(folder / "merged")
+
+    def rehearsal(*folders):
+        assert recover(folder / "all", *folders) == recover(folder / "others", *folders[1:]) == merge(*folders) == (0, {"t": "old"})
+        sh(f"cp -a {folder}/all {folder}/copied")
+
+    survivor = rehearse(folder, rehearsal)
+    found = [recover(folder / output, survivor) for output in ("all", "others", "copied")] + [recover(folder / "all"), merge(survivor)]
+    expect(found == [(1, {})] * 5, f"'new' was confirmed, and `recover` gave {found}")
 
 
 @open_bug
+def an_abandoned_recovery_does_not_vouch_for_a_member_that_stayed_down(folder):
+    """`recover` does not exit with 0 and an old table, although the cluster ran again between two parts of one recovery.
+
+    Bug: 1151
+    Class: LOSS
+    Promise: 26.4
+    Takes: a run that exits with 1, a save without the later survivor, the loss of every member that has run since, and the same output.
+    Cause: every byte that the second run can read is as if the cluster had stayed down, and then it must exit with 0 (promise 26.8).
+    Fix: none, unless runs no longer add up. See journal/recover-success.md.
+    """
+    def rehearsal(_, second, __):
+        assert recover(folder / "rescued", second) == (1, {})
+
+    found = recover(folder / "rescued", rehearse(folder, rehearsal))
+    expect(found[0] != 0, f"'new' was confirmed, and `recover` gave {found}")
+
+
+@case
+def a_part_that_succeeded_by_itself_counts_when_it_is_merged(folder):
+    """The manual's loop over machines succeeds although the first machine's folders were enough.
+
+    Bug: 1008
+    """
+    with machines(folder, 3) as cluster:
+        start(cluster)
+        cluster.ready()
+        save(cluster, "new")
+    for _ in range(2):
+        assert recover(folder / "m1", cluster.data(0), cluster.data(1))[0] == 0
+        assert recover(folder / "m2", cluster.data(2))[0] == 1
+        sh(f"mkdir -p {folder}/all && cp -a {folder}/m1/. {folder}/all && cp -a {folder}/m2/. {folder}/all")
+        expect((found := recover(folder / "all")) == (0, {"t": "new"}), f"`recover` gave {found}")
+
+
+@case
 def recover_accepts_the_survivor_after_chown(folder):
     """After the loss of one machine of two, `recover` exports the survivor's tables, although the operator ran `chown -R` to read it.
 
     Bug: 1010
-    Class: PROMISE
-    Promise: 2.2, 26.1
-    Cause: lineage.rs takes a new ctime of `format-8` (chown, chmod, `cp -al`) for a copy. --trust-copies helps, but the message
-        speaks only of copies.
     """
     with machines(folder, 2) as cluster:
         start(cluster)

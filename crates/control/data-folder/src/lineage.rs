@@ -3,13 +3,14 @@
 //! Two kinds of empty file beside the log record that:
 //!
 //! - `cut` is created before a damaged log is cut short, because the rest passes every checksum.
-//! - `origin-ID` identifies the very file that the worker writes, by what no program can copy: its inode number and
-//!   its birth time. A restore that overwrites files in place keeps both, so the name also has the change time of
-//!   the format marker, which the worker never touches. A snapshot of a whole device cannot be told from the original.
+//! - `origin-FILE-RECORD` names itself, by what no program can copy: its inode number and its birth time. It also names
+//!   the log's last record, so it is renamed after each write. A restore, even one that overwrites files in place, must
+//!   create the backup's marker anew, and that then names another file. If it leaves the later marker, that names a
+//!   record which the log lacks. A snapshot of a whole device cannot be told from the original.
 //!
 //! Both kinds of doubt last until the worker has caught up, however often it restarts.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -18,10 +19,12 @@ use std::time::UNIX_EPOCH;
 use tidewater_sys::sync_folder;
 
 use crate::folder::{DataFolderLayout, names_in};
-use crate::format::FORMAT_MARKER;
+use crate::log_file::RecordId;
 
 const CUT_MARKER: &str = "cut";
 const ORIGIN_PREFIX: &str = "origin-";
+/// How often to look for a marker that a running worker keeps renaming.
+const MAX_SEARCHES: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogLineage {
@@ -39,12 +42,16 @@ impl LogLineage {
         if folder.join(CUT_MARKER).try_exists()? {
             return Ok(Self::Cut);
         }
-        let origins = origin_markers(&folder)?;
-        let own = origin_marker(&layout.log())?.into_os_string();
-        let is_own =
-            |marker: &PathBuf| marker.as_os_str().as_encoded_bytes().starts_with(own.as_encoded_bytes());
-        let is_original = origins.is_empty() || origins.iter().any(is_own);
-        Ok(if is_original { Self::Original } else { Self::Copy })
+        for _ in 0..MAX_SEARCHES {
+            let markers = origin_markers(&folder)?;
+            if markers.is_empty() || markers.iter().any(|marker| vouches_for(marker, &layout.log())) {
+                return Ok(Self::Original);
+            }
+            if markers == origin_markers(&folder)? {
+                break;
+            }
+        }
+        Ok(Self::Copy)
     }
 }
 
@@ -53,20 +60,58 @@ pub(crate) fn mark_cut(folder: &Path) -> io::Result<()> {
     sync_folder(folder)
 }
 
-/// Marks a file as original under any name in its folder. The caller syncs the folder.
-pub(crate) fn mark_original(log: &Path) -> io::Result<()> {
-    File::create(origin_marker(log)?).map(drop)
+/// The origin marker of the log that this process writes.
+pub(crate) struct OriginMarker {
+    path: PathBuf,
+    /// The part of the name that identifies the marker itself.
+    stem: String,
 }
 
-/// Removes every marker but the one that [`mark_original`] made for this log.
-pub(crate) fn remove_other_markers(layout: &DataFolderLayout) -> io::Result<()> {
-    let folder = layout.log_folder();
-    let own = origin_marker(&layout.log())?;
-    let origins = origin_markers(&folder)?.into_iter().filter(|marker| *marker != own);
-    origins.chain([folder.join(CUT_MARKER)]).try_for_each(|marker| match fs::remove_file(marker) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed,
-    })
+impl OriginMarker {
+    /// The caller syncs the folder.
+    pub fn create(folder: &Path, last: RecordId) -> io::Result<Self> {
+        let path = folder.join("origin.new");
+        remove_if_present(&path)?;
+        let stem = stem_of(&File::create_new(&path)?.metadata()?);
+        Self { path, stem }.advance(last)
+    }
+
+    /// The record must be durable. The rename need not be, since an earlier name still names a record of the log.
+    pub fn advance(self, last: RecordId) -> io::Result<Self> {
+        let path = self.path.with_file_name(format!("{}{}-{}", self.stem, last.offset, last.checksum));
+        fs::rename(&self.path, &path)?;
+        Ok(Self { path, ..self })
+    }
+
+    pub fn remove_other_markers(&self, folder: &Path) -> io::Result<()> {
+        for other in origin_markers(folder)?.iter().filter(|marker| **marker != self.path) {
+            // A backup made of hard links shares this very file. Only an empty marker counts.
+            let _ = File::options().write(true).open(other).and_then(|file| file.set_len(1));
+            remove_if_present(other)?;
+        }
+        remove_if_present(&folder.join(CUT_MARKER))
+    }
+}
+
+fn vouches_for(marker: &Path, log: &Path) -> bool {
+    let named_record = || {
+        let file = fs::metadata(marker).ok().filter(|file| file.len() == 0)?;
+        let name = marker.file_name()?.to_str()?;
+        let (offset, checksum) = name.strip_prefix(&stem_of(&file))?.split_once('-')?;
+        Some(RecordId { offset: offset.parse().ok()?, checksum: checksum.parse().ok()? })
+    };
+    named_record().is_some_and(|record| record.is_in(log))
+}
+
+fn stem_of(marker: &Metadata) -> String {
+    format!("{ORIGIN_PREFIX}{}-", file_identity(marker))
+}
+
+/// Returns a text that stays the same for one file or folder, and that no copy of it shares.
+pub fn file_identity(file: &Metadata) -> String {
+    // Not every file system keeps a birth time.
+    let birth = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    format!("{}.{}", file.ino(), birth.unwrap_or_default().as_nanos())
 }
 
 fn origin_markers(folder: &Path) -> io::Result<Vec<PathBuf>> {
@@ -75,15 +120,9 @@ fn origin_markers(folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(names.map(|name| folder.join(name)).collect())
 }
 
-/// If the format marker has been lost, this is only the start of the name.
-fn origin_marker(log: &Path) -> io::Result<PathBuf> {
-    let file = fs::metadata(log)?;
-    // Not every file system keeps a birth time.
-    let birth = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-    let changed = match fs::metadata(log.with_file_name(FORMAT_MARKER)) {
-        Ok(marker) => format!("{}.{:09}", marker.ctime(), marker.ctime_nsec()),
-        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-        Err(error) => return Err(error),
-    };
-    Ok(log.with_file_name(format!("{ORIGIN_PREFIX}{}-{}-{changed}", file.ino(), birth.as_nanos())))
+fn remove_if_present(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
 }

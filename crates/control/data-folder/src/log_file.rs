@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::DataFolderLayout;
 use crate::format::{FORMAT_MARKER, mark_format, other_version};
-use crate::lineage::{self, LogLineage};
+use crate::lineage::{self, LogLineage, OriginMarker};
 
 /// The watermark and its checksum.
 const WATERMARK_BYTES: u64 = 16;
@@ -29,6 +29,21 @@ const HEADER_BYTES: u64 = 16;
 /// The size of a ballast file, which is deleted when the disk fills. The log can then record the cleanup that frees
 /// more.
 const BALLAST_BYTES: usize = 256 << 10;
+
+/// Tells a record from every other that its worker has written, since each holds the id of its write.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RecordId {
+    pub offset: u64,
+    pub checksum: u64,
+}
+
+impl RecordId {
+    pub fn is_in(self, log: &Path) -> bool {
+        let mut header = [0; HEADER_BYTES as usize];
+        File::open(log).and_then(|file| file.read_exact_at(&mut header, self.offset)).is_ok()
+            && header[8..] == self.checksum.to_le_bytes()
+    }
+}
 
 /// What a log file holds.
 #[derive(Debug, Default)]
@@ -39,6 +54,7 @@ pub struct LogContents {
     pub is_damaged: bool,
     /// Where the last good record ends.
     end: u64,
+    last_record: RecordId,
 }
 
 impl LogContents {
@@ -64,17 +80,19 @@ impl LogContents {
         reader.read_exact(&mut first_bytes)?;
         let mut saved = None;
         let mut end = WATERMARK_BYTES;
-        while let Some(record) = read_record(&mut reader, length - end)? {
+        let mut last_record = RecordId::default();
+        while let Some((record, checksum)) = read_record(&mut reader, length - end)? {
             let write = format::decode(&record).map_err(|error| match error {
                 FormatError::Unsupported(version) => io::Error::other(Build::CURRENT.refusal(version)),
                 _ => other_version(path),
             })?;
             saved = Some(PersistentState::after(saved, write));
+            last_record = RecordId { offset: end, checksum };
             end += HEADER_BYTES + record.len() as u64;
         }
         // Without a watermark, every byte must be assumed to have been fsynced.
         let durable_end = decode_watermark(first_bytes).unwrap_or(length);
-        Ok(Self { is_damaged: end < durable_end || saved.is_none(), saved, end })
+        Ok(Self { is_damaged: end < durable_end || saved.is_none(), saved, end, last_record })
     }
 }
 
@@ -86,6 +104,7 @@ pub struct LogFile {
     /// Where the last durable record ends.
     end: u64,
     lineage: LogLineage,
+    origin: Option<OriginMarker>,
 }
 
 impl LogFile {
@@ -99,6 +118,7 @@ impl LogFile {
             file: None,
             end: contents.end,
             lineage: LogLineage::Original,
+            origin: None,
         };
         if let Some(saved) = &contents.saved {
             if contents.is_damaged {
@@ -117,8 +137,8 @@ impl LogFile {
             log.advance_watermark();
             layout.mark_member(saved.cluster());
             if log.lineage == LogLineage::Original {
-                // Only a log of an earlier release lacks the marker. A full disk must not stop its upgrade.
-                let _ = lineage::mark_original(&layout.log());
+                // A full disk must not stop the start.
+                let _ = log.mark_original(contents.last_record);
             }
         } else {
             layout.remove_log()?;
@@ -137,9 +157,11 @@ impl LogFile {
             .map_err(io::Error::other)?;
         let (header, body) = record.split_at_mut(HEADER_BYTES as usize);
         header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
-        header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
+        let offset = if write.replaces_all() { WATERMARK_BYTES } else { self.end };
+        let id = RecordId { offset, checksum: xxh3_64(body) };
+        header[8..].copy_from_slice(&id.checksum.to_le_bytes());
         let is_first = self.file.is_none();
-        let result = if write.replaces_all() { self.replace(&record) } else { self.append(&record) };
+        let result = if write.replaces_all() { self.replace(&record, id) } else { self.append(&record) };
         if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
             let _ = fs::remove_file(self.folder.join("ballast"));
         }
@@ -147,11 +169,10 @@ impl LogFile {
             self.layout.mark_member(write.cluster());
         }
         if result.is_ok()
-            && write.is_caught_up()
-            && self.lineage != LogLineage::Original
-            && let Err(error) = self.mark_caught_up()
+            && (write.is_caught_up() || self.lineage == LogLineage::Original)
+            && let Err(error) = self.mark_original(id)
         {
-            tracing::warn!(%error, "could not record that the log has caught up");
+            tracing::warn!(%error, "could not record that the log is current");
         }
         result
     }
@@ -160,11 +181,18 @@ impl LogFile {
         self.lineage
     }
 
-    fn mark_caught_up(&mut self) -> io::Result<()> {
-        lineage::mark_original(&self.layout.log())?;
-        lineage::remove_other_markers(&self.layout)?;
+    fn mark_original(&mut self, last: RecordId) -> io::Result<()> {
+        self.origin = Some(match self.origin.take() {
+            Some(origin) => origin.advance(last)?,
+            None => {
+                let origin = OriginMarker::create(&self.folder, last)?;
+                origin.remove_other_markers(&self.folder)?;
+                File::open(&self.folder)?.sync_all()?;
+                origin
+            }
+        });
         self.lineage = LogLineage::Original;
-        File::open(&self.folder)?.sync_all()
+        Ok(())
     }
 
     fn append(&mut self, record: &[u8]) -> io::Result<()> {
@@ -184,7 +212,7 @@ impl LogFile {
         }
     }
 
-    fn replace(&mut self, record: &[u8]) -> io::Result<()> {
+    fn replace(&mut self, record: &[u8], id: RecordId) -> io::Result<()> {
         let staged = self.folder.join("log.new");
         let end = WATERMARK_BYTES + record.len() as u64;
         let file = File::create(&staged)?;
@@ -192,14 +220,12 @@ impl LogFile {
         file.write_all_at(record, WATERMARK_BYTES)?;
         file.sync_data()?;
         let is_original = self.lineage == LogLineage::Original;
-        if is_original {
-            lineage::mark_original(&staged)?;
-        }
+        // Both logs have a marker until the rename is durable.
+        let origin = is_original.then(|| OriginMarker::create(&self.folder, id)).transpose()?;
         fs::rename(&staged, self.layout.log())?;
         File::open(&self.folder)?.sync_all()?;
-        if is_original {
-            lineage::remove_other_markers(&self.layout)?;
-        }
+        origin.iter().try_for_each(|origin| origin.remove_other_markers(&self.folder))?;
+        self.origin = origin;
         self.file = Some(file);
         self.end = end;
         self.create_ballast();
@@ -226,7 +252,7 @@ fn decode_watermark(bytes: [u8; WATERMARK_BYTES as usize]) -> Option<u64> {
 }
 
 /// Returns `None` unless the remaining `left` bytes start with a complete record whose checksum matches.
-fn read_record(reader: &mut impl Read, left: u64) -> io::Result<Option<Vec<u8>>> {
+fn read_record(reader: &mut impl Read, left: u64) -> io::Result<Option<(Vec<u8>, u64)>> {
     let Some(room) = left.checked_sub(HEADER_BYTES) else { return Ok(None) };
     let mut length = [0; 8];
     let mut checksum = [0; 8];
@@ -238,7 +264,8 @@ fn read_record(reader: &mut impl Read, left: u64) -> io::Result<Option<Vec<u8>>>
     }
     let mut record = vec![0; length as usize];
     reader.read_exact(&mut record)?;
-    Ok((xxh3_64(&record) == u64::from_le_bytes(checksum)).then_some(record))
+    let checksum = u64::from_le_bytes(checksum);
+    Ok((xxh3_64(&record) == checksum).then_some((record, checksum)))
 }
 
 #[cfg(test)]
@@ -290,6 +317,37 @@ mod tests {
             assert_eq!(saved, expected);
             log.write(&write).unwrap();
             expected = Some(PersistentState::after(expected, write));
+        }
+    }
+
+    #[test]
+    fn a_log_that_is_restored_to_any_earlier_write_is_a_copy() {
+        let restores = [
+            "cp -a backup/. log",
+            "cp backup/log log/log",
+            "rm log/origin-* && cp -a backup/. log",
+            "rm log/* && cp -al links/. log",
+        ];
+        let writes = writes();
+        for restore in restores {
+            for (backed_up, later) in (1..writes.len()).map(|count| writes.split_at(count)) {
+                let folder = tempfile::tempdir_in(crate::DEFAULT_RUNTIME_DIR).unwrap();
+                let layout = DataFolderLayout::new(folder.path());
+                let run = |script| {
+                    let mut shell = std::process::Command::new("sh");
+                    assert!(shell.args(["-c", script]).current_dir(&folder).status().unwrap().success());
+                };
+                let mut log = open(&layout).0;
+                backed_up.iter().for_each(|write| log.write(write).unwrap());
+                // Birth times have the resolution of the kernel's tick.
+                run("cp -a log backup && cp -al log links && chmod -R go-rwx . && sleep 0.02");
+                later.iter().for_each(|write| log.write(write).unwrap());
+                assert_eq!(LogLineage::of(&layout).unwrap(), LogLineage::Original);
+                let latest = fs::read(layout.log()).unwrap();
+                run(restore);
+                let is_old = fs::read(layout.log()).unwrap() != latest;
+                assert_eq!(LogLineage::of(&layout).unwrap() == LogLineage::Copy, is_old, "{restore}");
+            }
         }
     }
 

@@ -111,11 +111,14 @@ pub fn open_log(
              are down. If they are lost for good, use `tidewater recover`"
         );
     }
+    // Even a current copy must begin a new epoch, which is all that shows the folder that it came from to be old.
+    let is_copy = file.lineage() == LogLineage::Copy;
     let log = MarkedLog { file, runtime_dir: runtime_dir.into(), marker: OnceCell::new(), departure_marker };
     if let Some(saved) = &contents.saved {
         let marker = log.marker.get_or_init(|| RestartMarker::open(runtime_dir, saved.cluster(), saved.id()));
-        config.is_log_current =
-            !contents.is_damaged && marker.as_ref().is_some_and(|it| it.confirm(saved.last_write()));
+        config.is_log_current = !contents.is_damaged
+            && !is_copy
+            && marker.as_ref().is_some_and(|it| it.confirm(saved.last_write()));
         if !config.is_log_current {
             tracing::info!(
                 "this machine has no record that it wrote this log last, so the log may be an old copy"

@@ -10,7 +10,7 @@
 //!
 //! So the folders need not be on one machine. Runs that share an output folder add up, in any order, and
 //! so do output folders that are copied into one another. But a log proves nothing about what the cluster did after it
-//! was collected, so it no longer counts once another log shows a later write.
+//! was collected, so `sighting` decides which still count.
 
 mod definitions;
 mod logs;
@@ -75,7 +75,9 @@ fn collect(
     }
     // The earlier tables go before the logs that may outdate them come, so a run that fails leaves no such mixture.
     output.clear_tables()?;
-    output.add_logs(&Vec::from_iter(sources.iter().flat_map(|source| &source.logs)))?;
+    if !sources.is_empty() {
+        output.add_logs(&Vec::from_iter(sources.iter().flat_map(|source| &source.logs)))?;
+    }
     Ok(warnings)
 }
 
@@ -138,6 +140,9 @@ fn assemble(
     report.explain_missing_files();
     report.explain_logs();
     uncommitted.into_iter().for_each(|table| report.add_uncommitted(table));
+    if report.errors.is_empty() {
+        output.record_success()?;
+    }
     Ok(report)
 }
 

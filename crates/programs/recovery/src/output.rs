@@ -17,7 +17,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 
-use tidewater_data_folder::LogImage;
+use tidewater_data_folder::{LogImage, file_identity};
 use tidewater_datasource::{ResultWriter, decode_schema};
 use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{HashingWriter, sync_folder};
@@ -117,16 +117,30 @@ impl OutputFolder {
 
     pub fn add_logs(&self, logs: &[&SourceLog]) -> io::Result<()> {
         let folder = self.root.join("logs");
-        for name in Sightings::additions_for(logs) {
-            File::create(folder.join(name))?;
-        }
+        self.record(|sightings, _| sightings.facts_of_collection(logs))?;
         logs.iter().try_for_each(|log| {
             log.image.copy_to(&folder, if log.is_suspect { SUSPECT_LOG_PREFIX } else { LOG_PREFIX })
         })
     }
 
+    /// Records that the recovery is complete, so that its logs do not count towards a later one.
+    pub fn record_success(&self) -> io::Result<()> {
+        self.record(|sightings, output| sightings.facts_of_success(output))
+    }
+
+    /// `facts` is also given an id of this output folder, which no copy of it shares.
+    fn record(&self, facts: impl Fn(&Sightings, &str) -> Vec<String>) -> io::Result<()> {
+        let folder = self.root.join("logs");
+        let id = file_identity(&fs::metadata(&folder)?);
+        for name in facts(&Sightings::parse(&names_in(&folder)?), &id) {
+            File::create(folder.join(name))?;
+        }
+        sync_folder(&folder)
+    }
+
     /// Reads the collected logs. One that cannot be read is left out with a warning.
     pub fn logs(&self, warnings: &mut Vec<String>) -> io::Result<Vec<CollectedLog>> {
+        self.record(|sightings, output| sightings.facts_of_merge(output))?;
         let folder = self.root.join("logs");
         let names = names_in(&folder)?;
         let sightings = Sightings::parse(&names);

@@ -35,7 +35,7 @@ pub enum LogState {
     /// The log was not in any of the data folders, or none of it could be read.
     Absent,
     Damaged,
-    /// The log is from a copy of a data folder, or was collected before the cluster last ran.
+    /// The log is from a copy of a data folder, or was collected before the cluster last ran or for an earlier recovery.
     PossiblyOld,
     Intact,
 }
@@ -126,8 +126,9 @@ impl RecoveryReport {
         if self.workers.iter().any(|worker| worker.log == LogState::PossiblyOld) {
             self.errors.push(format!(
                 "the logs of {} may be old, because they are from copies of data folders, or were collected before \
-                 the cluster last ran. If a copy was made after that, add --trust-copies. With an older one, that \
-                 would hide the loss of confirmed saves. A folder also looks like a copy after chown -R or chmod -R",
+                 the cluster last ran or for an earlier recovery. Collect those folders again if they survive. If a copy \
+                 was made after the cluster last ran, add --trust-copies. With an older one, that would hide the loss of \
+                 confirmed saves",
                 describe(self.workers.iter().filter(|worker| worker.log == LogState::PossiblyOld))
             ));
         }
