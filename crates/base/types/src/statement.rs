@@ -48,6 +48,9 @@ pub struct Statement {
     /// Whether it has had to start again because another statement changed its table.
     #[serde(with = "OptionalSince::<13>")]
     pub has_lost_race: bool,
+    /// Whether the cluster has listed this attempt in the claim, so that it can be revoked.
+    #[serde(with = "OptionalSince::<13>")]
+    pub has_claimed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +166,7 @@ impl Statement {
             attempt: 0,
             claim: None,
             has_lost_race: false,
+            has_claimed: false,
         }
     }
 

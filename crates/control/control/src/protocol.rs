@@ -177,6 +177,8 @@ pub enum ClaimStep {
     Commit,
     /// Comes before a failure is reported, and revokes the other attempts. It is refused if one of them may have committed.
     GiveUp,
+    /// Revokes every attempt, also if the id has passed to a successor. It is refused if one of them may have committed.
+    Cancel,
 }
 
 /// `id` and `as_of` are as in [`ClientRequest::DropTable`].

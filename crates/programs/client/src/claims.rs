@@ -21,6 +21,10 @@ fn is_attempt_without_job(statement: &Statement, id: JobId) -> bool {
         && statement.request_id.as_deref().is_some_and(|request| JobIdentity::new(Some(request)).id != id)
 }
 
+fn cancelled() -> StatementState {
+    StatementState::Failed(Failure::new(FailureKind::Cancelled, "the statement was cancelled"))
+}
+
 impl Client {
     /// Returns the report that users are shown for a job, or for a statement that has no job with its id.
     pub async fn statement_report(&self, id: JobId) -> Result<StatementReport> {
@@ -44,16 +48,23 @@ impl Client {
         }
     }
 
-    /// Like [`Client::statement`], but unless an attempt is running or has succeeded, the request's claim gives the outcome.
+    /// Like [`Client::statement`], but until the request has its last job or has succeeded, its claim gives the outcome.
     pub async fn statement_with_claim(&self, id: JobId) -> Result<Option<Box<Statement>>> {
         let record = self.statement(id).await?;
-        if record.as_ref().is_some_and(|it| it.jobs.contains(&id) || it.error().is_none()) {
+        if record.as_ref().is_some_and(|it| it.jobs.contains(&id) || it.state == StatementState::Succeeded) {
             return Ok(record);
         }
-        let state = match self.request_state(id).await?.claim {
-            None | Some(ClaimState::Revoked) => return Ok(record),
-            Some(ClaimState::Committed) => StatementState::Succeeded,
-            Some(ClaimState::Open) => StatementState::Unknown(
+        let outcome = record.as_ref().map(|it| it.outcome());
+        let state = match (self.request_state(id).await?.claim, outcome) {
+            (None, _) | (Some(ClaimState::Open), Some(None)) => return Ok(record),
+            (Some(ClaimState::Revoked), Some(Some(StatementOutcome::NotApplied(_)))) => return Ok(record),
+            // A revocation does not stop a job that was accepted before it.
+            (Some(ClaimState::Revoked), _) if self.find_job(id).await?.is_some() => {
+                return self.statement(id).await;
+            }
+            (Some(ClaimState::Revoked), _) => cancelled(),
+            (Some(ClaimState::Committed), _) => StatementState::Succeeded,
+            (Some(ClaimState::Open), _) => StatementState::Unknown(
                 "an attempt at this request has begun, and has not reported its end".into(),
             ),
         };
@@ -63,27 +74,25 @@ impl Client {
         })))
     }
 
-    /// Keeps all attempts at a claimed request from committing, and cancels the latest job of the statement `id`. Returns
-    /// `None` if there is no such request, or if it has reached its last job or its commit.
+    /// Keeps all attempts at a claimed request from committing or starting again, and cancels the latest job of the statement
+    /// `id`. Returns `None` if there is no such request, or if it has reached its last job or its commit.
     pub async fn cancel_claim(&self, id: JobId) -> Result<Option<StatementReport>> {
-        let statement = self.statement_with_claim(id).await?.filter(|it| !it.jobs.contains(&id));
-        let Some((claim, statement)) = statement.and_then(|it| Some((it.claim?, it))) else {
-            return Ok(None);
-        };
-        let may_commit = matches!(statement.outcome(), None | Some(StatementOutcome::Unknown(_)));
-        if !may_commit || self.request_state(claim).await?.claim != Some(ClaimState::Open) {
-            return Ok(None);
-        }
-        match self.give_up_request(claim, rand::random()).await {
+        let claim = self.statement(id).await?.filter(|it| it.id == id).and_then(|it| it.claim).unwrap_or(id);
+        match self.claim(ClaimRequest { id: claim, attempt: 0, step: ClaimStep::Cancel }).await {
             Err(Error::Failed(_)) => return Ok(None),
-            given_up => given_up?,
+            revoked => revoked?,
+        };
+        // From here on, no attempt that had begun can move the request to another id.
+        let id = self.latest_id(id).await?;
+        let Some(statement) = self.statement_with_claim(id).await? else { return Ok(None) };
+        if statement.jobs.contains(&id) || !self.is_revoked(statement.claim.unwrap_or(id)).await?
+        {
+            return Ok(None);
         }
         if let Some(&job) = statement.jobs.last() {
             self.leader.call(&ClientRequest::Cancel(job)).await?;
         }
-        let state =
-            StatementState::Failed(Failure::new(FailureKind::Cancelled, "the statement was cancelled"));
-        Ok(Some(StatementReport::without_job(&Statement { state, ..*statement })))
+        Ok(Some(StatementReport::without_job(&Statement { state: cancelled(), ..*statement })))
     }
 
     /// Returns the id that stands for the request now. See [`RequestState::successor`].
@@ -127,16 +136,21 @@ impl Client {
         Ok(ranked.min().filter(|&(rank, _)| rank == 0 || !is_committed).map_or(id, |(_, id)| id))
     }
 
-    /// A cluster records claims only once it has format version 13.
-    pub(crate) async fn claim(&self, request: ClaimRequest) -> Result<()> {
+    /// Returns whether the cluster records claims, which it does once it has format version 13.
+    pub(crate) async fn claim(&self, request: ClaimRequest) -> Result<bool> {
         if !self.has_format_13().await? {
-            return Ok(());
+            return Ok(false);
         }
-        self.leader.call(&ClientRequest::Claim(request.into())).await.map(drop)
+        self.leader.call(&ClientRequest::Claim(request.into())).await.map(|_| true)
     }
 
     /// Keeps the other attempts at a request that have begun from committing. It fails if that is too late.
     pub async fn give_up_request(&self, id: JobId, attempt: u64) -> Result<()> {
-        self.claim(ClaimRequest { id, attempt, step: ClaimStep::GiveUp }).await
+        self.claim(ClaimRequest { id, attempt, step: ClaimStep::GiveUp }).await.map(drop)
+    }
+
+    /// Whether no attempt that has claimed the id can commit any more.
+    pub async fn is_revoked(&self, id: JobId) -> Result<bool> {
+        Ok(self.request_state(id).await?.claim == Some(ClaimState::Revoked))
     }
 }

@@ -138,6 +138,15 @@ impl StatementTracker {
         self.0.lock().statement.claim
     }
 
+    /// See [`Statement::has_claimed`].
+    pub fn has_claimed(&self) -> bool {
+        self.0.lock().statement.has_claimed
+    }
+
+    pub(crate) fn set_claimed(&self) {
+        self.0.lock().statement.has_claimed = true;
+    }
+
     pub fn is_own(&self, record: &Statement) -> bool {
         self.0.lock().statement.is_same_attempt(record)
     }

@@ -4,7 +4,8 @@
 //! all. So each attempt claims the id first, and no different request can use it from then on.
 //!
 //! An attempt that is about to report a failure gives the claim up. That revokes the other attempts, which may only be
-//! paused, since its caller is then free to run the request again under a new id.
+//! paused, since its caller is then free to run the request again under a new id. `job cancel` revokes all of them.
+//! **An attempt that has begun may commit only while the claim lists it as live,** so forgetting one revokes it too.
 //!
 //! A job's outcome never changes. So if the last job loses a race at its commit, the claim passes to a *successor* id, under
 //! which the request starts again.
@@ -20,6 +21,8 @@ use crate::fingerprint::RequestText;
 use crate::protocol::{ClaimRequest, ClaimState, ClaimStep, RequestFingerprint, RequestState};
 
 const MAX_ATTEMPTS: usize = 16;
+/// Stands for the attempts that had begun to commit when the claim ran out of room. It never gives up.
+const FORGOTTEN_ATTEMPTS: u64 = u64::MAX;
 
 /// Oldest first.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -67,9 +70,21 @@ impl Claims {
         }
     }
 
-    pub(super) fn check_not_revoked(&self, id: JobId, attempt: u64) -> Result<(), Failure> {
-        if self.find(id).is_some_and(|claim| claim.attempts.contains(&(attempt, AttemptState::Revoked))) {
-            let message = "another attempt with this request id has reported a failure meanwhile, or the request was cancelled, so this one changed nothing";
+    pub(super) fn state(&self, id: JobId) -> Option<ClaimState> {
+        let claim = self.find(id)?;
+        Some(if claim.is_committed {
+            ClaimState::Committed
+        } else if claim.attempts.iter().all(|&(_, state)| state == AttemptState::Revoked) {
+            ClaimState::Revoked
+        } else {
+            ClaimState::Open
+        })
+    }
+
+    pub(super) fn check_not_revoked(&self, id: JobId, attempt: u64, has_begun: bool) -> Result<(), Failure> {
+        let listed = self.find(id).and_then(|claim| claim.attempts.iter().find(|it| it.0 == attempt));
+        if listed.map_or(has_begun, |&(_, state)| state == AttemptState::Revoked) {
+            let message = "another attempt with this request id has reported a failure meanwhile or taken this one's place, or the request was cancelled, so this one changed nothing";
             return Err(Failure::new(FailureKind::Cancelled, message));
         }
         Ok(())
@@ -95,7 +110,7 @@ impl Claims {
         self.0.retain(|claim| claim.id != id);
     }
 
-    pub(super) fn begin(&mut self, id: JobId, attempt: u64, text: RequestText) {
+    fn begin(&mut self, id: JobId, attempt: u64, text: RequestText) {
         if !self.has(id) {
             if self.0.len() == MAX_NAMED_OUTCOMES {
                 self.0.pop_front();
@@ -114,20 +129,30 @@ impl Claims {
             None => attempts.push((attempt, state)),
         }
         if attempts.len() > MAX_ATTEMPTS {
-            let oldest = attempts.iter().position(|&(_, state)| state != AttemptState::Committing);
-            attempts.remove(oldest.unwrap_or(0));
+            let oldest = |wanted| attempts[..MAX_ATTEMPTS].iter().position(|&(_, state)| state == wanted);
+            match oldest(AttemptState::Revoked).or(oldest(AttemptState::Running)) {
+                Some(oldest) => _ = attempts.remove(oldest),
+                None => _ = attempts.splice(..2, [(FORGOTTEN_ATTEMPTS, AttemptState::Committing)]),
+            }
         }
     }
 
-    /// The id is free again if no other attempt is left.
-    fn give_up(&mut self, id: JobId, attempt: u64) -> Result<(), Failure> {
+    fn revoke(&mut self, id: JobId) -> Result<(), Failure> {
         let Some(Claim { attempts, is_committed, .. }) = self.find_mut(id) else { return Ok(()) };
-        attempts.retain(|&(known, _)| known != attempt);
         if *is_committed || attempts.iter().any(|&(_, state)| state == AttemptState::Committing) {
             return Err(Failure::data("another attempt with the same request id has begun to commit"));
         }
         attempts.iter_mut().for_each(|(_, state)| *state = AttemptState::Revoked);
-        if attempts.is_empty() {
+        Ok(())
+    }
+
+    /// The id is free again if no other attempt is left.
+    fn give_up(&mut self, id: JobId, attempt: u64) -> Result<(), Failure> {
+        let Some(Claim { attempts, .. }) = self.find_mut(id) else { return Ok(()) };
+        attempts.retain(|&(known, _)| known != attempt);
+        let was_last = attempts.is_empty();
+        self.revoke(id)?;
+        if was_last {
             self.remove(id);
         }
         Ok(())
@@ -136,17 +161,8 @@ impl Claims {
 
 impl Catalog {
     pub fn request_state(&self, id: JobId) -> RequestState {
-        let state = |claim: &Claim| {
-            if claim.is_committed {
-                ClaimState::Committed
-            } else if claim.attempts.iter().all(|&(_, state)| state == AttemptState::Revoked) {
-                ClaimState::Revoked
-            } else {
-                ClaimState::Open
-            }
-        };
         RequestState {
-            claim: self.claims.find(id).map(state),
+            claim: self.claims.state(id),
             may_be_old_export: self.jobs.may_be_old_export(id),
             successor: self.jobs.successor(id),
         }
@@ -159,7 +175,7 @@ impl Catalog {
                     if saves_table {
                         self.jobs.check_never_saved(id)?;
                     }
-                    self.claims.check_not_revoked(id, attempt)?;
+                    self.claims.check_not_revoked(id, attempt, false)?;
                     self.claims.begin(id, attempt, request.text());
                 } else {
                     // It follows another attempt's job, and starts again if that loses a race.
@@ -168,7 +184,7 @@ impl Catalog {
                 Ok(())
             }
             ClaimStep::Commit => {
-                self.claims.check_not_revoked(id, attempt)?;
+                self.claims.check_not_revoked(id, attempt, true)?;
                 self.claims.advance(id, attempt, AttemptState::Committing);
                 Ok(())
             }
@@ -183,6 +199,7 @@ impl Catalog {
                 self.jobs.check_never_saved(id)
             }
             ClaimStep::GiveUp => self.claims.give_up(id, attempt),
+            ClaimStep::Cancel => self.claims.revoke(self.jobs.successor(id).unwrap_or(id)),
         }
     }
 }

@@ -420,13 +420,11 @@ impl Catalog {
         self.check_only_swap(&job.destination)?;
         let id = job.id;
         let statement = job.metadata.statement.take();
-        statement.iter().try_for_each(|it| self.claims.check_not_revoked(id, it.attempt))?;
-        let restartable =
-            job.fingerprint.as_ref().filter(|_| job.destination.may_restart).map(|it| it.text());
+        statement.iter().try_for_each(|it| self.claims.check_not_revoked(id, it.attempt, it.has_claimed))?;
+        let may_restart = job.destination.may_restart;
         self.jobs.accept(job, self.version)?;
-        match restartable.zip(statement.as_ref()) {
-            Some((text, statement)) => self.claims.begin(id, statement.attempt, text),
-            None => self.claims.remove(id),
+        if !may_restart {
+            self.claims.remove(id);
         }
         if let Some(statement) = statement {
             self.jobs.note_purpose(id, &statement);
@@ -474,7 +472,7 @@ impl Catalog {
             )
         {
             let restarts =
-                conflict.cause == Cause::Conflict && job.destination.may_restart && job.fingerprint.is_some();
+                conflict.cause == Cause::Conflict && self.claims.state(id) == Some(crate::protocol::ClaimState::Open);
             if conflict.cause == Cause::Exists && job.destination.accepts_existing {
                 ending.discard_output();
                 self.statements.job_found_table(id);
@@ -482,7 +480,9 @@ impl Catalog {
                 ending.fail(Failure { kind: FailureKind::Data, ..conflict });
             }
             if restarts {
-                self.claims.pass(id, self.jobs.pass_request_id(id));
+                let successor = self.jobs.pass_request_id(id);
+                self.claims.pass(id, successor);
+                self.statements.pass(id, successor, &mut self.jobs);
             }
             result = None;
         }

@@ -124,6 +124,7 @@ impl Statements {
             output: told.output.clone(),
             started_ms: told.started_ms,
             attempt: told.attempt,
+            has_claimed: told.has_claimed,
             updated_ms: told.updated_ms,
             due_ms: known.due_ms.or(told.due_ms),
             was_done_before: told.was_done_before,
@@ -157,6 +158,13 @@ impl Statements {
             None => {}
         }
         self.store(Statement { jobs: record.jobs.clone(), ..bounded(&record) }, jobs);
+    }
+
+    /// Opens the record under which a request starts again, so that only its client or that client's silence ends it.
+    pub(super) fn pass(&mut self, id: JobId, successor: JobId, jobs: &mut Jobs) {
+        let Some(record) = self.find(id).cloned() else { return };
+        let state = StatementState::InClient;
+        self.store(Statement { id: successor, claim: Some(successor), jobs: Vec::new(), state, ..record }, jobs);
     }
 
     pub(super) fn job_found_table(&mut self, job: JobId) {

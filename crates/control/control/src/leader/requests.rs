@@ -200,6 +200,9 @@ impl RequestHandler<'_> {
                         cx.catalog.jobs.check_never_saved(request.id)?;
                         RequestAction::IfCurrent(ClientReply::Done)
                     }
+                    ClaimStep::Cancel if cx.catalog.request_state(request.id) == Default::default() => {
+                        RequestAction::IfCurrent(ClientReply::Done)
+                    }
                     _ => propose(cx, &CatalogCommand::Claim(request.clone()), None, None),
                 }
             }

@@ -55,6 +55,22 @@ fn an_attempt_cannot_commit_once_another_has_given_up() {
 }
 
 #[test]
+fn a_cancellation_reaches_an_attempt_that_many_others_have_followed() {
+    let cluster = &mut TestCluster::new(3);
+    assert!((1..40).all(|attempt| claim(cluster, attempt, begin(1))) && claim(cluster, 0, ClaimStep::Cancel));
+    assert!((1..40).all(|attempt| !claim(cluster, attempt, ClaimStep::Commit)));
+    assert!((2..40).all(|attempt| claim(cluster, attempt, ClaimStep::GiveUp)));
+    assert!(!claim(cluster, 1, ClaimStep::Commit));
+}
+
+#[test]
+fn a_commit_stays_in_doubt_however_many_follow_it() {
+    let cluster = &mut TestCluster::new(3);
+    assert!((1..40).all(|it| claim(cluster, it, begin(1)) && claim(cluster, it, ClaimStep::Commit)));
+    assert!((2..40).all(|attempt| !claim(cluster, attempt, ClaimStep::GiveUp)));
+}
+
+#[test]
 fn no_attempt_can_give_up_once_another_has_begun_to_commit() {
     let cluster = &mut TestCluster::new(3);
     for step in [begin(1), ClaimStep::Commit, begin(1)] {

@@ -40,8 +40,9 @@ pub async fn execute(command: JobCommand) -> Result<()> {
 
 async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
     let client = connect(target)?;
+    let cancelled = client.cancel_claim(id).await?;
     let id = client.latest_id(id).await?;
-    let shown = match client.cancel_claim(id).await? {
+    let shown = match cancelled {
         Some(cancelled) => cancelled,
         None => match client.cancel(id).await {
             Ok(report) if report.state == JobState::Failed => StatementReport::new(report, None),
@@ -123,6 +124,7 @@ async fn wait_for(
             );
             return Err(Failure::invalid(message).into());
         }
+        let last_job = statement.as_ref().map_or(id, |it| it.id);
         let to_same_output = statement.filter(|it| tracker.has_output_of(it));
         match prepare_output(&mut monitor, &client).await {
             // The statement's own options for its output are known only once the job has a result.
@@ -148,16 +150,16 @@ async fn wait_for(
         if monitor.delivers() {
             tracker.follow_job(&client, true);
         }
-        let watched = monitor.watch(&client).await;
-        if matches!(watched, Err(Error::Failed(_))) {
-            successor = Some(client.latest_id(id).await?).filter(|&latest| latest != id);
+        let mut watched = monitor.watch(&client).await;
+        if watched.is_ok() && !monitor.delivers() {
+            watched = monitor.follow_statement(&client).await;
+        }
+        if matches!(watched, Err(Error::Failed(_) | Error::NotExported(_))) {
+            successor = Some(client.latest_id(last_job).await?).filter(|&latest| latest != last_job);
         }
         watched?;
         if !job_state.has_ended() {
             prepare_output(&mut monitor, &client).await?;
-        }
-        if !monitor.delivers() {
-            monitor.follow_statement(&client).await?;
         }
         let zone = time_zone_of(monitor.report()).map(String::from);
         monitor.set_time_zone(zone.as_deref());

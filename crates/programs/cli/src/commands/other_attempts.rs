@@ -63,7 +63,7 @@ impl OtherAttempts<'_> {
         // A bad argument and a reused request id stay refused, unless this very request has been accepted meanwhile.
         let is_invalid = matches!(error, Error::Failed(Failure { kind: FailureKind::Invalid, .. }));
         let is_old_save = matches!(error, Error::Failed(Failure { cause: Cause::SavedLongAgo, .. }));
-        if is_old_save || is_invalid && self.new_request.is_none() {
+        if is_old_save || is_invalid && self.new_request.is_none() && !self.tracker.has_claimed() {
             return error;
         }
         let only = self.new_request.filter(|_| is_invalid);
@@ -108,7 +108,8 @@ impl OtherAttempts<'_> {
             None => [client.attempts(request_id).await?, Vec::from_iter(self.earlier.cloned())].concat(),
         };
         let mut attempts = Vec::new();
-        for attempt in listed.into_iter().filter(|it| !self.tracker.is_own(it)) {
+        let is_revoked = client.is_revoked(id).await?;
+        for attempt in listed.into_iter().filter(|it| !(self.tracker.is_own(it) || is_revoked && it.has_claimed)) {
             // An attempt whose latest job has failed gets no further.
             if client.find_job(attempt.listed_id()).await?.is_none_or(|job| job.state != JobState::Failed) {
                 attempts.push(attempt);

@@ -92,11 +92,7 @@ impl CheckedQuery {
         frontend: &mut F,
     ) -> Result<F::Outcome, F::Error> {
         // A retry that only follows another attempt's swap may come to start again, so it must be known by then.
-        if self.swapped_snapshot().is_some()
-            && self.explain_mode() != ExplainMode::Plan
-            && self.identity.repeatable
-            && frontend.interruptible(client.job_fingerprint(self.identity.id)).await?.is_some()
-        {
+        if self.swapped_snapshot().is_some() && self.explain_mode() != ExplainMode::Plan {
             self.claim_request_id(client, options, frontend).await?;
         }
         if let Some(outcome) = frontend.begin(self).await? {
@@ -142,7 +138,8 @@ impl CheckedQuery {
         frontend.finish(self, last).await
     }
 
-    /// A statement that is one job needs no claim, since the cluster records the id with that job.
+    /// A statement that is one job needs no claim, since the cluster records the id with that job. An attempt claims only
+    /// once, however often it starts again, since it could otherwise undo its revocation.
     async fn claim_request_id<F: Frontend>(
         &mut self,
         client: &Client,
@@ -153,8 +150,10 @@ impl CheckedQuery {
             let saves_table = self.destination(options).table.is_some();
             let step = ClaimStep::Begin { request: self.fingerprint(options), saves_table };
             let claim = ClaimRequest { id: self.identity.id, attempt: frontend.tracker().attempt(), step };
-            frontend.interruptible(client.claim(claim)).await?;
-            self.claim = Some(claim);
+            if frontend.interruptible(client.claim(claim)).await? {
+                frontend.tracker().set_claimed();
+                self.claim = Some(claim);
+            }
         }
         Ok(())
     }

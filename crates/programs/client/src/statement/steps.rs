@@ -202,14 +202,10 @@ impl CheckedQuery {
             false => self.restarts += 1,
         }
         let parsed = Self::parse(self.sql.clone(), self.environment.clone(), self.planner.renewed()).await?;
-        let Self { restarts, conflicts, identity, .. } = *self;
+        let Self { restarts, conflicts, identity, claim, needs_job, .. } = *self;
         let earlier_inputs = std::mem::take(&mut self.earlier_inputs);
-        std::mem::replace(
-            self,
-            Self { restarts, conflicts, identity, earlier_inputs, needs_job: self.needs_job, ..parsed },
-        )
-        .close()
-        .await;
+        let fresh = Self { restarts, conflicts, identity, claim, earlier_inputs, needs_job, ..parsed };
+        std::mem::replace(self, fresh).close().await;
         self.bind(Some(client)).await
     }
 

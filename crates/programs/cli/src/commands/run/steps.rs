@@ -163,7 +163,9 @@ impl Frontend for Steps<'_, '_> {
         let lost =
             if query.has_lost_job(failure) { format!(" (job {})", run.name.id) } else { String::new() };
         note(format!("Nothing was published, so the statement starts again: {failure}{lost}"));
-        if has_failed_job && !has_successor {
+        if has_successor {
+            run.tracker.follow_job(client, true);
+        } else if has_failed_job {
             run.name = JobIdentity::new(None);
             run.tracker = run.tracker.restarted(client, run.name.id).await;
             interrupts.guard(run.monitor.restart(run.name.id, query)).await?;
