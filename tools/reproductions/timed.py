@@ -9,7 +9,7 @@ import time
 
 from fixtures.changing import SLOW, Database, database, said
 from fixtures.racing import distant, running_jobs, started
-from harness import expect, main, ok, open_bug, options, racy_bug, tidewater, wait
+from harness import case, expect, main, ok, options, tidewater, wait
 from steps import machines, start
 
 FILL = "CREATE OR REPLACE TABLE t AS SELECT 1 AS n"
@@ -39,17 +39,11 @@ def doomed_update(db, *flags, rival=FILL):
         yield client, job
 
 
-@open_bug
+@case
 def job_wait_follows_a_healthy_change_to_its_successor(folder):
     """`job wait --request-id`, begun during a change's last job, exits with 0 when that change restarts and commits.
 
     Bug: 1111
-    Class: PROMISE
-    Promise: 9.4, and guide/changes.md ("a new job id, to which both commands follow it")
-    Takes: plain use. It exits with 4 as soon as the first job has lost its race, while the client is alive and goes on to commit.
-    Cause: by reading. The successor has a claim at once, but no statement record until the client submits its next job.
-        `statement_with_claim` (client/src/claims.rs) takes an open claim with no record for an unknown outcome.
-    Fix: pass the statement's record to the successor with the claim, as `InClient`, so that only the client's silence ends it.
     """
     with database(folder) as db:
         def waited(request, rival):
@@ -63,17 +57,11 @@ def job_wait_follows_a_healthy_change_to_its_successor(folder):
         expect(done.returncode == 0, f"the UPDATE exited with 0, and `job wait` with {said(done)}")
 
 
-@open_bug
+@case
 def job_wait_knows_a_change_that_was_cancelled_between_its_jobs(folder):
     """`job wait` for an accepted job that lost its race, and whose request was then cancelled, exits with 1.
 
     Bug: 1112
-    Class: PROMISE
-    Promise: 9.1, 9.4, and guide/changes.md ("knows its outcome for 8,192 ids")
-    Takes: a killed client, a replacement and `job cancel`. It exits with 2, and says that the job was never accepted or ended long ago.
-    Cause: by reading. `wait_for` (cli/src/commands/job.rs) moves on to the successor. For a revoked claim with no record,
-        `statement_with_claim` (client/src/claims.rs) returns nothing.
-    Fix: report a revoked claim as a cancelled statement, or keep the first job's failure if its successor is unknown.
     """
     with database(folder) as db, doomed_update(db, *NIGHT) as (client, job):
         os.killpg(client.pid, signal.SIGKILL)
@@ -83,16 +71,11 @@ def job_wait_knows_a_change_that_was_cancelled_between_its_jobs(folder):
         expect(all(done.returncode == 1 for done in waits), f"expected exit 1, and got {[said(done) for done in waits]}")
 
 
-@racy_bug
+@case
 def a_cancel_that_meets_a_lost_race_stops_the_successor(folder):
     """Once `job cancel --request-id` has said that the job has ended and changed nothing, the request does not commit.
 
     Bug: 1113
-    Class: PROMISE
-    Promise: guide/changes.md ("stops every attempt that has not begun to commit", "to which both commands follow it")
-    Takes: the last job loses its race between two round trips of `job cancel`. A distant, paused command widens that window. The case is racy.
-    Cause: by reading. `cancel` (cli/src/commands/job.rs) calls `latest_id` only once, and takes any failed job for a cancelled request.
-    Fix: if the job has failed with a conflict, call `latest_id` again and cancel that, as `wait` does.
     """
     with machines(folder, 3) as cluster:
         start(cluster)
@@ -122,17 +105,11 @@ def a_cancel_that_meets_a_lost_race_stops_the_successor(folder):
             expect(rows == ["1"], f"`job cancel` exited with 0 and said {told!r}, and then the UPDATE exited with {code} and made n {rows}")
 
 
-@open_bug
+@case
 def a_cancel_stops_more_than_16_attempts(folder):
     """After `job cancel` has said that a request was cancelled, and one attempt has exited with 1, no paused attempt commits.
 
     Bug: 1114
-    Class: WRONG
-    Promise: 5.3, 9.2, and guide/changes.md ("stops every attempt that has not begun to commit")
-    Takes: 17 attempts at one request, of which the first is paused or cut off and the others may have been killed.
-    Cause: by reading. `Claims::advance` (control/src/catalog/claims.rs) forgets the oldest of over `MAX_ATTEMPTS`, and
-        `check_not_revoked` passes an attempt that it does not know.
-    Fix: give the claim a generation that a revocation raises, which an attempt learns at its first claim and shows afterwards.
     """
     with database(folder) as db:
         db.run("CREATE TABLE big AS SELECT generate_series AS k FROM generate_series(1, 12000000)")
@@ -157,16 +134,11 @@ def a_cancel_stops_more_than_16_attempts(folder):
         expect(rows == ["1"], f"after the cancel and a retry's exit 1, the first attempt exited with {code} and made n {rows}")
 
 
-@open_bug
+@case
 def a_late_refill_keeps_the_time_of_its_request(folder):
     """A tiny export that refills its output after 10 minutes writes the partition that it first wrote, or fails.
 
     Bug: 1115
-    Class: WRONG
-    Promise: 9.8, 11.18
-    Takes: `rm -r out/*`, and a query with `now()`. The minute stands for `current_date`. The case takes 10.2 minutes.
-    Cause: `refills_locally` (cli/src/commands/run/retries.rs) computes the rows anew. The journal of 981 lists this as a cost.
-    Fix: keep the first try's time with its outcome, or refill locally only a query that does not read the clock.
     """
     with database(folder) as db:
         out = folder / "out"
@@ -180,16 +152,11 @@ def a_late_refill_keeps_the_time_of_its_request(folder):
         expect(done.returncode != 0 or again == first, f"the request wrote {first}, and its retry {again}")
 
 
-@open_bug
+@case
 def a_late_refill_does_not_block_a_later_request(folder):
     """A detached correction can be delivered after an older tiny export has refilled its partition.
 
     Bug: 1116
-    Class: PROMISE
-    Promise: 9.9, 11.18
-    Takes: `rm -r out/*`, and a refill over 10 minutes after its request. An earlier refill holds. The case takes 10.2 minutes.
-    Cause: by reading. A local refill has no `RequestOrder` (client/src/output/order.rs), so its files are judged by their times.
-    Fix: keep the order in the receipt, and label a refill's partitions with it.
     """
     with database(folder) as db:
         to = "--output", folder / "out", "--partition-by", "day", "--replace-partitions"

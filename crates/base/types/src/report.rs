@@ -94,6 +94,9 @@ pub struct JobMetadata {
     /// Whose job it is, as its client says.
     #[serde(with = "OptionalSince::<12>")]
     pub user: Option<String>,
+    /// The statement's `now()`, in microseconds. It is zero if the request may have been tried before this job.
+    #[serde(with = "OptionalSince::<13>")]
+    pub now_us: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -178,6 +178,7 @@ impl Statement {
             due_ms: self.due_ms,
             priority: self.priority,
             user: self.user.clone(),
+            now_us: 0,
             statement: Some(self.into()),
         }
     }

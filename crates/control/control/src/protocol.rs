@@ -149,6 +149,15 @@ pub struct RequestState {
     pub may_be_old_export: bool,
     /// The id that stands for the request now, if the job with this one has lost a race at its commit.
     pub successor: Option<JobId>,
+    pub first_try: Option<FirstTry>,
+}
+
+/// What a retry needs in order to compute an ended job's rows again, and to deliver them in that job's place.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FirstTry {
+    pub accepted: CatalogVersion,
+    /// The statement's `now()`.
+    pub now_us: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -85,8 +85,7 @@ impl Client {
         // From here on, no attempt that had begun can move the request to another id.
         let id = self.latest_id(id).await?;
         let Some(statement) = self.statement_with_claim(id).await? else { return Ok(None) };
-        if statement.jobs.contains(&id) || !self.is_revoked(statement.claim.unwrap_or(id)).await?
-        {
+        if statement.jobs.contains(&id) || !self.is_revoked(statement.claim.unwrap_or(id)).await? {
             return Ok(None);
         }
         if let Some(&job) = statement.jobs.last() {
@@ -100,7 +99,7 @@ impl Client {
         Ok(self.request_state(id).await?.successor.unwrap_or(id))
     }
 
-    pub(crate) async fn request_state(&self, id: JobId) -> Result<RequestState> {
+    pub async fn request_state(&self, id: JobId) -> Result<RequestState> {
         if !self.has_format_13().await? {
             return Ok(RequestState::default());
         }

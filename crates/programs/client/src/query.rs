@@ -50,6 +50,8 @@ pub struct PreparedJob {
     pub(crate) reads: Vec<Option<CatalogVersion>>,
     pub(crate) fingerprint: RequestFingerprint,
     pub(crate) as_of: CatalogVersion,
+    /// See [`JobMetadata::now_us`].
+    pub(crate) now_us: u64,
     pub(crate) statement: Option<(StatementTracker, bool)>,
     /// These keep the files of cluster tables until the job has pinned them.
     pub(crate) snapshots: Vec<TableSnapshot>,
@@ -79,6 +81,7 @@ impl PreparedJob {
             direct_task_size: None,
             plan,
             as_of: client.cluster().await?.as_of,
+            now_us: 0,
             statement: None,
             snapshots: Vec::new(),
             may_skip_log: false,
@@ -103,6 +106,7 @@ impl PreparedJob {
             mut reads,
             fingerprint,
             as_of,
+            now_us,
             statement,
             mut snapshots,
             may_skip_log,
@@ -116,6 +120,7 @@ impl PreparedJob {
             Some((tracker, needs_client)) => tracker.for_job(*needs_client).into_metadata(submitted_ms),
             None => JobMetadata { submitted_ms, ..JobMetadata::default() },
         };
+        let metadata = JobMetadata { now_us, ..metadata };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };
         let as_request = if may_skip_log { ClientRequest::SubmitQuery } else { ClientRequest::Submit };
         submit_when_there_is_room(client, as_request, submission, min_disk, on_wait, cancelled).await?;

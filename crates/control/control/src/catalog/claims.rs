@@ -165,6 +165,7 @@ impl Catalog {
             claim: self.claims.state(id),
             may_be_old_export: self.jobs.may_be_old_export(id),
             successor: self.jobs.successor(id),
+            first_try: self.jobs.first_try(id),
         }
     }
 

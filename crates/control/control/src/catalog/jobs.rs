@@ -27,7 +27,7 @@ use super::past_writes::PastWrites;
 use super::{CommandChunk, JobCompletion, NewJob, refusal};
 use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
 use crate::protocol::{
-    CatalogVersion, LEASE_DURATION, MAX_MESSAGE_BYTES, MAX_OTHER_OUTCOMES, RequestFingerprint,
+    CatalogVersion, FirstTry, LEASE_DURATION, MAX_MESSAGE_BYTES, MAX_OTHER_OUTCOMES, RequestFingerprint,
 };
 
 pub(super) const MAX_NAMED_OUTCOMES: usize = 8192;
@@ -120,6 +120,9 @@ struct RememberedOutcome {
     /// Whether the job is known to have saved no table.
     #[serde(with = "Since::<12>")]
     is_read: bool,
+    /// See [`JobMetadata::now_us`].
+    #[serde(with = "OptionalSince::<13>")]
+    now_us: u64,
 }
 
 /// What a plan takes of the queue, and how much it leaves for the others.
@@ -226,6 +229,11 @@ impl Jobs {
             Some(open) => open.job.fingerprint.as_deref().copied(),
             None => self.find_remembered(id)?.fingerprint.as_deref().copied(),
         }
+    }
+
+    pub(super) fn first_try(&self, id: JobId) -> Option<FirstTry> {
+        let &RememberedOutcome { accepted, now_us, .. } = self.find_remembered(id)?;
+        (now_us != 0).then_some(FirstTry { accepted, now_us })
     }
 
     fn find_remembered(&self, id: JobId) -> Option<&RememberedOutcome> {
@@ -411,6 +419,7 @@ impl Jobs {
             output: ending.output.clone(),
             fingerprint,
             is_read: filter_size.is_some() && job.destination.table.is_none(),
+            now_us: job.metadata.now_us,
         });
         if job.destination.is_direct {
             self.direct_outputs.insert(id);
@@ -468,6 +477,7 @@ impl Jobs {
             output: OutputReport::default(),
             fingerprint: None,
             is_read: false,
+            now_us: 0,
         });
     }
 

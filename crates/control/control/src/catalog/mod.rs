@@ -471,8 +471,8 @@ impl Catalog {
                 files.as_deref().unwrap_or_default(),
             )
         {
-            let restarts =
-                conflict.cause == Cause::Conflict && self.claims.state(id) == Some(crate::protocol::ClaimState::Open);
+            let restarts = conflict.cause == Cause::Conflict
+                && self.claims.state(id) == Some(crate::protocol::ClaimState::Open);
             if conflict.cause == Cause::Exists && job.destination.accepts_existing {
                 ending.discard_output();
                 self.statements.job_found_table(id);

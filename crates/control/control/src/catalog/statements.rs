@@ -164,7 +164,10 @@ impl Statements {
     pub(super) fn pass(&mut self, id: JobId, successor: JobId, jobs: &mut Jobs) {
         let Some(record) = self.find(id).cloned() else { return };
         let state = StatementState::InClient;
-        self.store(Statement { id: successor, claim: Some(successor), jobs: Vec::new(), state, ..record }, jobs);
+        self.store(
+            Statement { id: successor, claim: Some(successor), jobs: Vec::new(), state, ..record },
+            jobs,
+        );
     }
 
     pub(super) fn job_found_table(&mut self, job: JobId) {

@@ -129,7 +129,7 @@ async fn wait_for(
         match prepare_output(&mut monitor, &client).await {
             // The statement's own options for its output are known only once the job has a result.
             Err(Error::Failed(_)) if !job_state.has_ended() && to_same_output.is_some() => {}
-            // A plain export leaves no receipt, and the folder may have the only copy of its rows.
+            // The folder has changed since or has no seal, and may still have the only copy of the rows.
             Err(Error::Failed(in_use))
                 if in_use.cause == Cause::Exists
                     && to_same_output.is_some_and(|it| it.outcome() == Some(StatementOutcome::Applied)) =>
@@ -213,6 +213,11 @@ async fn deliver(
     interrupts: &Interrupts,
 ) -> Result<()> {
     let outcome = monitor.deliver(client, interrupts).await;
+    if outcome.is_ok() && monitor.was_written_before() {
+        note(
+            "The result has been delivered there already. Keep it, since the cluster may have no other copy.",
+        );
+    }
     if monitor.has_found_work_done() {
         tracker.set_done_before();
     }

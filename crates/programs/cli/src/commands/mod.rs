@@ -85,6 +85,9 @@ fn warn_of_quorum_risk(risk: Option<QuorumRisk>) {
     }
 }
 
+const SUPERSEDED: &str =
+    "A later request has replaced some of this job's partitions, and they keep its rows.";
+
 /// Returns whether a later request has superseded any of the rows.
 async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<bool> {
     let bar = progress::transfer("writing", snapshot.manifest().size());
@@ -92,7 +95,7 @@ async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<boo
     drop(bar);
     summary.warning().into_iter().for_each(note);
     if summary.was_superseded {
-        note("A later request has replaced some of this job's partitions, and they keep its rows.");
+        note(SUPERSEDED);
     }
     Ok(summary.was_superseded)
 }

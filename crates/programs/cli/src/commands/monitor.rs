@@ -12,9 +12,9 @@ use arrow::datatypes::SchemaRef;
 use serde::de::IgnoredAny;
 use tidewater_client::InputFingerprint::Files;
 use tidewater_client::{
-    CheckedQuery, Client, JobIdentity, JobOptions, JobStaging, OutputLocation, OutputOptions, OutputRequest,
-    PendingPublication, PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
-    unix_ms,
+    CheckedQuery, Client, FirstTry, JobIdentity, JobOptions, JobStaging, OutputLocation, OutputOptions,
+    OutputRequest, PendingPublication, PreparedJob, PublicationState, ReadTarget, RequestFingerprint,
+    TableSnapshot, unix_ms,
 };
 use tidewater_types::{
     Cause, Failure, FailureKind, JobId, JobReport, JobState, Statement, StatementOutcome, StatementReport,
@@ -238,6 +238,11 @@ impl JobMonitor {
     pub async fn lacks_expired_result(&self, client: &Client) -> Result<bool> {
         let Some(output) = &self.output else { return Ok(false) };
         Ok(output.lacks_expired_result(client, self.id).await?)
+    }
+
+    /// See [`OutputLocation::deliver_as`].
+    pub fn deliver_as(&mut self, client: &Client, first: FirstTry) {
+        self.output.iter_mut().for_each(|output| output.deliver_as(client, first));
     }
 
     /// See [`OutputLocation::is_partly_written`].
@@ -495,7 +500,11 @@ impl JobMonitor {
             }
             (Some(output), None) => {
                 self.note_earlier_write();
-                output.write_batches(schema, batches).await?
+                output.write_batches(schema, batches).await?;
+                if output.was_superseded() {
+                    self.was_superseded.store(true, Ordering::Relaxed);
+                    note(super::SUPERSEDED);
+                }
             }
             (None, format) => {
                 print_batches(schema, batches, format.unwrap_or(Format::Table), usize::MAX).await?

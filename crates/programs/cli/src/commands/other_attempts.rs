@@ -109,7 +109,9 @@ impl OtherAttempts<'_> {
         };
         let mut attempts = Vec::new();
         let is_revoked = client.is_revoked(id).await?;
-        for attempt in listed.into_iter().filter(|it| !(self.tracker.is_own(it) || is_revoked && it.has_claimed)) {
+        for attempt in
+            listed.into_iter().filter(|it| !(self.tracker.is_own(it) || is_revoked && it.has_claimed))
+        {
             // An attempt whose latest job has failed gets no further.
             if client.find_job(attempt.listed_id()).await?.is_none_or(|job| job.state != JobState::Failed) {
                 attempts.push(attempt);

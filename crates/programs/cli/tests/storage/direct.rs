@@ -111,7 +111,6 @@ fn a_job_that_fails_after_staging_files_leaves_nothing() {
 
 #[test]
 fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost() {
-    // This option leaves a receipt, by which the slower clients recognize the output as their job's.
     for retry in race_retries(&["--replace-partitions"]) {
         retry.succeeded();
     }
@@ -119,11 +118,8 @@ fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost(
 
 #[test]
 fn retries_race_to_publish_what_a_job_staged_in_a_new_folder() {
-    let retries = race_retries(&[]);
-    assert!(retries.iter().any(|retry| retry.code == Some(0)), "{retries:?}");
-    // Without a receipt, a client that comes too late cannot know whose files it has found.
-    for late in retries.into_iter().filter(|retry| retry.code != Some(0)) {
-        assert!(matches!(late.code, Some(1 | 2)) && late.stderr.contains("is not empty"), "{late:?}");
+    for retry in race_retries(&[]) {
+        retry.succeeded();
     }
 }
 
@@ -151,6 +147,7 @@ fn race_retries(flags: &[&str]) -> [Outcome; 3] {
     assert!(!names_in(cluster.path("out")).contains(&"rows".into()));
     let wait = [&["job", "wait", &job, "--output", &output, "--partition-by=day"], flags].concat();
     let retries = [(); 3].map(|()| cluster.spawn(&wait)).map(|retry| retry.wait());
+    cluster.run(&wait).succeeded();
     check_rows(&output, &format!("FROM '{input}'"));
     assert_eq!(names_in(cluster.path("out")), ["rows"]);
     assert_eq!(cluster.run_json(&["job", "list"]).as_array().unwrap().len(), 1);

@@ -21,7 +21,7 @@ use super::receipts::{self, Receipts, TableLock};
 use super::replace::Replacement;
 use super::staging::{self, StagingFolder, is_mount_point};
 use super::tasks::OutputLayout;
-use super::{access, intent};
+use super::{access, intent, seal};
 use crate::{Error, Result};
 
 /// An output folder that was available when it was checked. The check leaves nothing behind, so neither does a job
@@ -33,6 +33,7 @@ pub(super) struct LocalFolder {
     replaces_partitions: bool,
     /// What the folder held when it was checked.
     receipts: Receipts,
+    is_sealed: bool,
 }
 
 impl LocalFolder {
@@ -57,7 +58,8 @@ impl LocalFolder {
                 .map_err(unusable)?;
         }
         let receipts = Receipts::list(&path).map_err(unusable)?;
-        if receipts.has_contents && !replaces_partitions && !receipts.is_complete(&owner) {
+        let is_sealed = seal::is_intact(&path, &owner);
+        if receipts.has_contents && !replaces_partitions && !is_sealed && !receipts.is_complete(&owner) {
             return Err(refuse("is not empty: remove it, or choose another").because(Cause::Exists));
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
@@ -74,7 +76,7 @@ impl LocalFolder {
                 &error,
             ));
         }
-        Ok(Self { path, owner, replaces_partitions, receipts })
+        Ok(Self { path, owner, replaces_partitions, receipts, is_sealed })
     }
 
     pub fn path(&self) -> &Path {
@@ -82,7 +84,7 @@ impl LocalFolder {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.receipts.is_complete(&self.owner)
+        self.is_sealed || self.receipts.is_complete(&self.owner)
     }
 
     pub fn is_partly_written(&self) -> bool {
@@ -139,6 +141,7 @@ impl LocalFolder {
         let output = staging.output();
         staging.gather(files).and_then(|()| self.make_publishable(&output, files)).map_err(failed)?;
         let renamed = match fs::rename(&output, target) {
+            Err(_) if output.exists() && seal::is_intact(target, owner) => Ok(()),
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && *replaces_partitions => {
                 return Replacement { table: target, owner, staging: &staging, layout, files }.publish();
             }
@@ -176,6 +179,12 @@ impl LocalFolder {
             partition_folders(output, files).iter().for_each(|partition| order.label(partition));
         }
         if self.replaces_partitions || self.owner.digests().is_some() {
+            receipts::create_first(output, &self.owner)?;
+        } else if self.owner.order.is_some()
+            && seal::apply(output, &self.owner).is_err()
+            && self.owner.late.is_some()
+        {
+            // NFS may have no extended attributes, and it is the late deliveries that are repeated.
             receipts::create_first(output, &self.owner)?;
         }
         access::copy_rights_and_owner(&self.path, output)?;

@@ -23,6 +23,7 @@ mod partitions;
 mod receipts;
 mod replace;
 mod s3;
+mod seal;
 mod staging;
 mod tasks;
 
@@ -136,6 +137,16 @@ impl OutputLocation {
             Storage::Files(FileOutput::S3(folder)) => &mut folder.owner,
             Storage::Delta(table) => &mut table.owner,
         }
+    }
+
+    /// Whether a late delivery has left out a partition, which a later request has replaced.
+    pub fn was_superseded(&self) -> bool {
+        let owner = match &self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => &folder.owner,
+            Storage::Files(FileOutput::S3(folder)) => &folder.owner,
+            Storage::Delta(table) => &table.owner,
+        };
+        owner.late.as_ref().is_some_and(LateDelivery::was_superseded)
     }
 
     /// Whether the owner has written here before, even if its rows have been deleted since.
@@ -395,8 +406,8 @@ impl TableSnapshot {
         let mut output = output.clone();
         let order = self.request_order().await?;
         let owner = output.owner_mut();
-        let late = order.filter(|_| owner.order != order).map(LateDelivery::new);
-        (owner.order, owner.late) = (order, late.clone());
+        owner.late = order.filter(|_| owner.order != order).map(LateDelivery::new);
+        owner.order = order;
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
         output.write(ExportSources::of_snapshot(self).await?, &dispatcher, &progress).await?;
         if let Some(job) = self.direct.clone() {
@@ -406,8 +417,7 @@ impl TableSnapshot {
             })
             .await?;
         }
-        let was_superseded = late.is_some_and(|late| late.was_superseded());
-        Ok(ExportSummary { was_superseded, ..dispatcher.into_summary() })
+        Ok(ExportSummary { was_superseded: output.was_superseded(), ..dispatcher.into_summary() })
     }
 
     /// Whether the plain folder at `output` has the files that the job has staged itself.

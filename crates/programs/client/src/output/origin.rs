@@ -12,11 +12,11 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_control::protocol::ReadTarget;
+use tidewater_control::protocol::{FirstTry, ReadTarget};
 use tidewater_types::{JobId, JobState};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::order::RequestOrder;
+use super::order::{LateDelivery, RequestOrder};
 use super::{OutputLocation, OutputOptions};
 use crate::fingerprint::resolved;
 use crate::provenance::{record_after, with_inputs_of, with_record, without_inputs, without_record};
@@ -101,6 +101,9 @@ impl PreparedJob {
             origin.output =
                 Some(IntendedOutput { path, is_delta, partition_by, replace_partitions, add_columns });
         }
+        if !origin.order.is_ranked() {
+            self.now_us = 0;
+        }
         let schema = &self.plan.result_schema;
         self.plan.result_schema = with_inputs_of(with_record(without_inputs(schema), &origin, MARK), schema);
         Ok(())
@@ -108,6 +111,15 @@ impl PreparedJob {
 }
 
 impl OutputLocation {
+    /// Makes rows that are computed again take their first job's place in the order of requests.
+    pub fn deliver_as(&mut self, client: &Client, first: FirstTry) {
+        let cluster = client.cluster_id().unwrap_or_default().0;
+        let order = RequestOrder { cluster, position: first.accepted.0, time_ms: first.now_us / 1000 };
+        let owner = self.owner_mut();
+        owner.order = Some(order);
+        owner.late = Some(LateDelivery::new(order));
+    }
+
     /// Whether the job's rows have been deleted here since it wrote them, and the cluster no longer has them either.
     pub async fn lacks_expired_result(&self, client: &Client, id: JobId) -> Result<bool> {
         if self.is_complete() || self.is_partly_written() || !self.has_own_receipt().await? {

@@ -89,6 +89,8 @@ pub struct BindRequest {
     /// The names that SHOW TABLES lists.
     pub listing: Vec<String>,
     pub time_zone: Option<String>,
+    /// The value of `now()`, if that is not the present time.
+    pub now_us: Option<u64>,
 }
 
 impl BindRequest {
@@ -118,7 +120,8 @@ pub struct StoredTable {
 #[derive(Serialize, Deserialize)]
 pub struct BoundStatement {
     pub result_schema: Bytes,
-
+    /// The value of `now()`.
+    pub now_us: u64,
     /// One for each table. Those of cluster tables are not used.
     pub fingerprints: Vec<InputFingerprint>,
     /// A digest of what the explicit lists among the tables declare, or zero if there are none.

@@ -1,6 +1,7 @@
 //! One statement's state in the planner process: its tables, its plan, and how far it has run.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -92,10 +93,10 @@ impl PlannerSession {
             }
         }
         let change = PendingChange::of(&request, &mut opened)?;
-        let BindRequest { sql, tables, listing, time_zone, .. } = request;
+        let BindRequest { sql, tables, listing, time_zone, now_us, .. } = request;
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
-        let now = Some(std::time::SystemTime::now());
+        let now = Some(now_us.map_or_else(SystemTime::now, |us| UNIX_EPOCH + Duration::from_micros(us)));
         let mut catalog = PlanningCatalog { listing, time_zone, now, ..PlanningCatalog::default() };
         let own_tables = tables.len();
         let listed = tidewater_sql::listed_partitions(&sql);
@@ -192,9 +193,10 @@ impl PlannerSession {
         let plans = self.plan.prerequisite().into_iter().chain([self.plan.plan()]);
         let reads = Vec::from_iter(plans.flat_map(RelationalPlan::table_reads));
         let scanned = reads.iter().map(|read| &self.tables[read.table].table);
+        let now = self.catalog.now.and_then(|now| now.duration_since(UNIX_EPOCH).ok());
         BoundStatement {
             result_schema: self.result_schema(),
-
+            now_us: now.unwrap_or_default().as_micros() as u64,
             fingerprints: (0..self.tables.len()).map(|table| self.fingerprint(table, &reads)).collect(),
             declarations: self
                 .tables

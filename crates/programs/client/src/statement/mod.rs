@@ -22,7 +22,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use tidewater_control::protocol::ClaimRequest;
+use tidewater_control::protocol::{ClaimRequest, FirstTry};
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
@@ -64,6 +64,8 @@ pub struct CheckedQuery {
     identity: JobIdentity,
     /// The request that the cluster knows under its id. It is fetched only if views or macros may matter.
     first_try: Option<crate::RequestFingerprint>,
+    /// The `now()` of that request, if this try computes its rows again.
+    first_now_us: Option<u64>,
     /// Its claim on that id, once the cluster has it.
     claim: Option<ClaimRequest>,
     effect: ChangeEffect,
@@ -112,6 +114,7 @@ impl CheckedQuery {
             lake_path: None,
             saved_as: None,
             first_try: None,
+            first_now_us: None,
             claim: None,
             tables: Vec::new(),
             bound: None,
@@ -176,6 +179,13 @@ impl CheckedQuery {
             self.try_to_bind(client).await?;
         }
         Ok(())
+    }
+
+    /// Plans a bound query again, with the time of its request's first try.
+    pub async fn bind_as(&mut self, client: &Client, first: FirstTry) -> Result<()> {
+        self.first_now_us = Some(first.now_us);
+        self.planner = self.planner.renewed();
+        self.bind_tables(Some(client)).await
     }
 
     /// Leaves the statement unbound if its table got another path meanwhile, as the two methods that it calls do.
@@ -254,6 +264,7 @@ impl CheckedQuery {
             allowed: self.environment.allowed.clone(),
             time_zone: self.environment.time_zone.clone(),
             listing,
+            now_us: self.first_now_us,
         })
     }
 

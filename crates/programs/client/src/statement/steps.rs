@@ -144,6 +144,7 @@ impl CheckedQuery {
                     reads,
                     fingerprint: self.fingerprint_to_record(options),
                     as_of,
+                    now_us: self.bound().now_us,
                     statement: None,
                     may_skip_log: self.may_skip_log,
                     snapshots: if is_final { self.take_snapshots() } else { Vec::new() },

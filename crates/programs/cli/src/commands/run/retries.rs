@@ -1,6 +1,6 @@
 //! Recognizes a request whose id has been used before.
 
-use tidewater_client::{CheckedQuery, Client, ExplainMode, InputFingerprint, RequestFingerprint};
+use tidewater_client::{CheckedQuery, Client, ExplainMode, InputFingerprint, JobOptions, OutputRequest};
 use tidewater_types::{Failure, FailureKind};
 
 use super::QueryRun;
@@ -31,18 +31,32 @@ impl QueryRun<'_> {
         Ok(true)
     }
 
-    /// Whether a retry should refill an emptied output without its job, as it would without a cluster.
-    pub(super) async fn refills_locally(
-        &self,
+    /// Prepares a retry to refill an emptied output without its job, whose result has expired. It returns false if that is not
+    /// needed, or if the client cannot compute the same rows.
+    pub(super) async fn prepare_refill(
+        &mut self,
         client: &Client,
-        query: &CheckedQuery,
-        retry: RequestFingerprint,
+        query: &mut CheckedQuery,
+        options: &JobOptions,
     ) -> Result<bool> {
-        Ok(query.is_tiny()
-            && self.save.is_none()
-            && self.monitor.lacks_expired_result(client).await?
-            // A retry is also recognized if its input has been emptied.
-            && client.job_fingerprint(self.name.id).await?.is_some_and(|first| first.input == retry.input))
+        if self.save.is_some() || !self.monitor.lacks_expired_result(client).await? {
+            return Ok(false);
+        }
+        let first_try = client.request_state(self.name.id).await?.first_try;
+        if let Some(first) = first_try {
+            query.bind_as(client, first).await?;
+        }
+        let retry = query.fingerprint(options);
+        // A retry is also recognized if its input has been emptied.
+        if !query.is_tiny()
+            || client.job_fingerprint(self.name.id).await?.is_none_or(|it| it.input != retry.input)
+        {
+            return Ok(false);
+        }
+        first_try.inspect(|&first| self.monitor.deliver_as(client, first));
+        query.waive_job();
+        self.check_delivery(query)?;
+        self.monitor.bind_to_request(OutputRequest::Local(retry)).map(|()| true)
     }
 
     /// Takes on the id to which the request id has passed, and returns whether there is one.

@@ -68,10 +68,8 @@ impl Frontend for Steps<'_, '_> {
             }
             let fingerprint = query.fingerprint(options);
             run.is_retry = interrupts.guard(client.recognize(run.name.id, fingerprint)).await?;
-            if run.is_retry && interrupts.guard(run.refills_locally(client, query, fingerprint)).await? {
-                query.waive_job();
-                run.check_delivery(query)?;
-                return run.monitor.bind_to_request(OutputRequest::Local(fingerprint)).map(|()| None);
+            if run.is_retry && interrupts.guard(run.prepare_refill(client, query, options)).await? {
+                return Ok(None);
             }
             if run.is_retry {
                 interrupts.guard(run.monitor.bind_to_accepted_job(client, Some(fingerprint))).await?;
