@@ -420,7 +420,9 @@ impl Catalog {
         self.check_only_swap(&job.destination)?;
         let id = job.id;
         let statement = job.metadata.statement.take();
-        statement.iter().try_for_each(|it| self.claims.check_not_revoked(id, it.attempt, it.has_claimed))?;
+        if let Some(statement) = statement.as_ref().filter(|it| it.id == id) {
+            self.claims.check_not_revoked(id, statement.attempt, statement.has_claimed)?;
+        }
         let may_restart = job.destination.may_restart;
         self.jobs.accept(job, self.version)?;
         if !may_restart {
