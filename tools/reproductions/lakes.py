@@ -236,7 +236,13 @@ def a_delta_file_that_spark_has_removed_is_not_read(folder):
 
         assert ok(after_delete("qualified", file.as_uri())).stdout.split()[1:] == ["1", "3"]
         done = after_delete("plain", str(file))
-    expect(is_refused(done) or done.stdout.split()[1:] == ["1", "3"], f"Spark reads [1, 3], and Tidewater {done.stdout.split()[1:]}")
+        expect(done.stdout.split()[1:] == ["1", "3"], f"Spark reads [1, 3], and Tidewater {done.stdout.split()[1:]}: {said(done)}")
+        ok(run(folder / "plain", "UPDATE t SET id = 4 WHERE id = 3"))
+        found = spark(f"SELECT * FROM delta.`{folder}/plain`"), rows(folder / "plain")
+        expect(found == ([[1], [4]], ["1", "4"]), f"after an UPDATE, Spark and Tidewater read {found}")
+    table = DeltaTable(folder / "plain")
+    table.create_write_transaction([AddAction(str(file), file.stat().st_size, {}, 0, True, '{"numRecords": 2}')], "append", table.schema())
+    expect(rows(folder / "plain") == ["1", "2", "3", "4"], "a file that was added again is not read")
 
 
 @case
@@ -281,6 +287,27 @@ def a_checkpoint_keeps_the_bounds_of_remote_timestamps(folder):
         assert current_rows("near", "2199-12-31") == current_rows("theirs", "9999-12-31", by_spark=True) == [[1]]
         found = current_rows("ours", "9999-12-31")
     expect(found == [[1]], f"after Tidewater's INSERT, Spark's WHERE valid_to > '2027-01-01' should find [[1]], and finds {found}")
+
+
+@case
+def parsed_bounds_of_remote_timestamps_prune_no_rows(folder):
+    """A filter finds 9999-12-31 after Spark's checkpoint of parsed statistics, and after Tidewater's next one, which keeps them.
+
+    Bug: 1120
+    """
+    with spark_session(folder) as spark:
+        for table, more in (folder / "both", ", 'delta.checkpoint.writeStatsAsStruct' = 'true'"), (folder / "one", ""):
+            settings = f"'delta.checkpointInterval' = '1', 'delta.checkpoint.writeStatsAsJson' = 'false'{more}"
+            spark(f"CREATE TABLE delta.`{table}` (id INT, valid_to TIMESTAMP) USING delta TBLPROPERTIES ({settings})")
+            spark(f"INSERT INTO delta.`{table}` VALUES (1, TIMESTAMP '9999-12-31 00:00:00')")
+            current = "SELECT id FROM {} WHERE valid_to > TIMESTAMP '2027-01-01 00:00:00'"
+            expect(rows(table, current.format("t")) == ["1"], "after Spark's checkpoint, the row is not found")
+            ok(run(table, "INSERT INTO t VALUES (2, TIMESTAMP '2026-01-01 00:00:00')"))
+            found = rows(table, current.format("t")), spark(current.format(f"delta.`{table}`"))
+            expect(found == (["1"], [[1]]), f"after Tidewater's checkpoint, it and Spark find {found}")
+            written = [pq.read_table(path)["add"].drop_null().to_pylist() for path in table.glob("_delta_log/*2.checkpoint.parquet")]
+            years = sorted(add["stats_parsed"]["maxValues"]["valid_to"].year for adds in written for add in adds if "stats_parsed" in add)
+            expect(years == [2026, 9999], f"Tidewater's checkpoint has the bounds {years}")
 
 
 @case
@@ -621,7 +648,12 @@ def a_column_of_local_times_can_be_added_to_a_delta_table(folder):
 
     ok(add("control", "2027-03-01 10:00:00Z"))
     done = add("scans", "2027-03-01 10:00:00")
-    expect(done.returncode == 0 or "cast" in done.stderr.lower(), f"expected exit 0 or a remedy, and got exit {done.returncode}: {last_line(done)}")
+    expect(done.returncode == 0, f"exit {done.returncode}: {last_line(done)}")
+    ok(run(folder / "control", "ALTER TABLE t ADD COLUMN at TIMESTAMP_NTZ; INSERT INTO t VALUES (3, NULL, TIMESTAMP '2027-03-01 10:00:00')"))
+    with spark_session(folder) as spark:
+        for name, column in ("scans", "delivered_at"), ("control", "at"):
+            found = spark(f"SELECT typeof({column}), hour({column}) FROM delta.`{folder / name}` WHERE {column} IS NOT NULL")
+            expect(found == [["timestamp_ntz", 10]], f"Spark reads {found}")
 
 
 @case
@@ -725,19 +757,21 @@ def only_times_that_were_read_stay_without_an_offset(folder):
     expect(found == [[9, 3], [9, 9]], f"Spark reads the hours {found}")
 
 
-@open_bug
+@case
 def rows_that_return_from_another_table_keep_times_without_an_offset(folder):
     """Rows that go back into their Delta table through a temporary one keep their times.
 
     Bug: 1090
-    Class: WRONG
-    Promise: 1.1
-    Takes: partitions of instants that were logged outside UTC without an offset, and a session in UTC.
-    Cause: such a time is read as UTC, and the copy does not record that this was a guess.
-    Fix: refuse to read the column until the writer's zone is stated.
     """
-    found = list(hours_after(folder, "CREATE TEMPORARY TABLE k AS SELECT * FROM t; INSERT OVERWRITE t SELECT * FROM k"))
-    expect(found == [[9]], f"Spark reads the hours {found}")
+    returns = [
+        "INSERT OVERWRITE t SELECT * FROM k",
+        "DELETE FROM t; INSERT INTO t SELECT * FROM k",
+        "CREATE TEMPORARY TABLE j AS SELECT id + 1 AS id, at AS seen FROM k; UPDATE j SET id = 5; INSERT INTO t SELECT * FROM j",
+        "INSERT INTO k SELECT 2, at FROM k; MERGE INTO t USING k ON t.id = k.id WHEN NOT MATCHED THEN INSERT *",
+        "INSERT INTO t SELECT id + 1, TIMESTAMPTZ '2027-01-01 03:00:00-06:00' FROM k",
+    ]
+    found = list(hours_after(folder, *(f"CREATE TEMPORARY TABLE k AS SELECT * FROM t; {sql}" for sql in returns)))
+    expect(found == [[9], [9], [9, 9], [9, 9], [9, 3]], f"Spark reads the hours {found}")
 
 
 if __name__ == "__main__":

@@ -334,6 +334,7 @@ fn merge_footers(
     let mut dotted_names = DottedNames::default();
     let mut durations = HashSet::new();
     let mut declared_types = DeclaredTypes::default();
+    let mut partition_types = DeclaredTypes::default();
     let mut collations = BTreeMap::new();
     let mut last_spark_schema = Vec::new();
     for batch in files.chunks(FILES_PER_BATCH) {
@@ -343,6 +344,7 @@ fn merge_footers(
             if let Ok(FooterColumns { annotations, .. }) = &outcome {
                 durations.extend(annotations.durations.iter().cloned());
                 declared_types.add(&annotations.declared_types);
+                partition_types.add(&annotations.partition_types);
                 if previous.is_none() {
                     inferred.spark_types = spark_schema::declared_types(&annotations.spark_schema);
                 }
@@ -393,6 +395,11 @@ fn merge_footers(
             );
             field.metadata_mut().insert(DECLARED_TYPE_KEY, declared);
         }
+    }
+    // The partitions of other writers declare nothing, and may lack their padding.
+    for (column, declared) in partition_types.counts.into_iter().filter(|(_, it)| it.len() == 1) {
+        inferred.spark_types.retain(|(name, _)| *name != column);
+        inferred.spark_types.extend(declared.into_keys().map(|it| (column.clone(), it)));
     }
     Ok(inferred)
 }

@@ -20,7 +20,9 @@ mod types;
 mod widening;
 mod writer;
 
-pub use reader::{Annotations, DECLARED_TYPE_KEY, FileColumn, Footer, MAGIC, ParquetSlice, digits_of};
+pub use reader::{
+    Annotations, DECLARED_TYPE_KEY, FileColumn, Footer, MAGIC, PARTITION_TYPE_PREFIX, ParquetSlice, digits_of,
+};
 pub use stored_as::StoredAs;
 pub use types::{ambiguous_name, cast_to_schema, max_value_len};
 pub use widening::common_type;

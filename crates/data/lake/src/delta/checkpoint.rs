@@ -30,16 +30,15 @@ impl DeltaEngine {
         let engine = &*self.engine;
         // The commit's own snapshot may lack some of the protocol's [features](super::features).
         let snapshot = self.snapshot_at(commit.commit_version()).map_err(KernelError::generic)?;
-        if may_copy_int96(&snapshot) {
-            return Ok(());
-        }
         // A checkpoint would lose the order of such a file's actions, and in time its removal.
         let mut live = Vec::new();
         for files in snapshot.clone().scan_builder().build()?.scan_metadata(engine)? {
             live = files?.visit_scan_files(live, |live, file| live.push(file.path))?;
         }
-        self.check_spellings(&snapshot, &live).map_err(KernelError::generic)?;
-        let checkpoint = with_plain_retention(&snapshot)?.create_checkpoint_writer(engine)?;
+        if !self.superseded_spellings(&snapshot, &live).map_err(KernelError::generic)?.is_empty() {
+            return Ok(());
+        }
+        let checkpoint = with_plain_settings(&snapshot)?.create_checkpoint_writer(engine)?;
         let actions = checkpoint.checkpoint_data(engine)?;
         let state = actions.state();
         let mut batches = actions.map(|it| it?.apply_selection_vector()?.try_into_record_batch());
@@ -58,20 +57,8 @@ impl DeltaEngine {
     }
 }
 
-/// Whether the kernel would copy parsed timestamps from the last checkpoint. Spark stores them as INT96, which the kernel reads as
-/// nanoseconds, so those outside the years 1677 to 2262 would wrap around.
-fn may_copy_int96(snapshot: &Snapshot) -> bool {
-    let is_set = |key: &str, wanted: &str| {
-        snapshot.metadata_configuration().get(key).is_some_and(|value| value.eq_ignore_ascii_case(wanted))
-    };
-    (is_set("delta.checkpoint.writeStatsAsStruct", "true")
-        || is_set("delta.checkpoint.writeStatsAsJson", "false"))
-        && snapshot.log_segment().checkpoint_version.is_some()
-        && snapshot.table_configuration().metadata().schema_string().contains("\"timestamp\"")
-}
-
-/// Respells the periods of retention for the kernel. It understands only `interval N unit`, and takes its default for anything else.
-fn with_plain_retention(snapshot: &Snapshot) -> KernelResult<Arc<Snapshot>> {
+/// Spells out the settings that the kernel would take otherwise than Spark. Of periods, it understands only `interval N unit`.
+fn with_plain_settings(snapshot: &Snapshot) -> KernelResult<Arc<Snapshot>> {
     let table = snapshot.table_configuration();
     let mut metadata = serde_json::to_value(table.metadata())?;
     for (key, value) in snapshot.metadata_configuration() {
@@ -79,6 +66,11 @@ fn with_plain_retention(snapshot: &Snapshot) -> KernelResult<Arc<Snapshot>> {
             let seconds = interval_seconds(value)
                 .ok_or_else(|| KernelError::generic(format!("{key} is not understood")))?;
             metadata["configuration"][key] = format!("interval {seconds} seconds").into();
+        } else if key == "delta.checkpoint.writeStatsAsJson" && value == "false" {
+            // Spark's default is true. With the kernel's, the checkpoint would have no statistics at all.
+            let as_struct = &mut metadata["configuration"]["delta.checkpoint.writeStatsAsStruct"];
+            *as_struct =
+                (!as_struct.as_str().is_some_and(|it| it.eq_ignore_ascii_case("false"))).to_string().into();
         }
     }
     let metadata = serde_json::from_value(metadata)?;

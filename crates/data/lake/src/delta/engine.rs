@@ -4,7 +4,9 @@ use std::path;
 use std::sync::Arc;
 
 use delta_kernel::snapshot::SnapshotRef;
-use delta_kernel::{Engine, KernelError, Snapshot};
+use delta_kernel::{
+    Engine, EvaluationHandler, JsonHandler, KernelError, ParquetHandler, Snapshot, StorageHandler,
+};
 use delta_kernel_default_engine::DefaultEngineBuilder;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
@@ -15,7 +17,8 @@ use tidewater_types::{Failure, FailureKind};
 use url::Url;
 
 use super::counted_commits::CountedCommits;
-use super::escaped_listing::EscapingEngine;
+use super::escaped_listing::EscapingStorage;
+use super::int96::MicrosecondReader;
 use super::restricted_store::RestrictedStore;
 use crate::storage;
 
@@ -27,6 +30,30 @@ pub(crate) struct DeltaEngine {
     pub engine: Arc<dyn Engine>,
     pub allowed: AllowedPaths,
     s3: Option<S3Url>,
+}
+
+struct CorrectedEngine {
+    default: Arc<dyn Engine>,
+    has_escapes: bool,
+}
+
+impl Engine for CorrectedEngine {
+    fn evaluation_handler(&self) -> Arc<dyn EvaluationHandler> {
+        self.default.evaluation_handler()
+    }
+
+    fn storage_handler(&self) -> Arc<dyn StorageHandler> {
+        let storage = self.default.storage_handler();
+        if self.has_escapes { Arc::new(EscapingStorage(storage)) } else { storage }
+    }
+
+    fn json_handler(&self) -> Arc<dyn JsonHandler> {
+        self.default.json_handler()
+    }
+
+    fn parquet_handler(&self) -> Arc<dyn ParquetHandler> {
+        Arc::new(MicrosecondReader(self.default.clone()))
+    }
 }
 
 impl DeltaEngine {
@@ -60,10 +87,8 @@ impl DeltaEngine {
             )));
         }
         let store = Arc::new(CountedCommits(RestrictedStore::wrap(store, s3.as_ref(), allowed)));
-        let mut engine: Arc<dyn Engine> = Arc::new(DefaultEngineBuilder::new(store).build());
-        if url.path().contains("%25") {
-            engine = Arc::new(EscapingEngine(engine));
-        }
+        let default = Arc::new(DefaultEngineBuilder::new(store).build());
+        let engine = Arc::new(CorrectedEngine { default, has_escapes: url.path().contains("%25") });
         Ok(Self { name: name.into(), url, engine, allowed: allowed.clone(), s3 })
     }
 

@@ -6,33 +6,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use delta_kernel::{
-    Engine, EvaluationHandler, FileMeta, FileSlice, JsonHandler, KernelResult, KernelResultIteratorStatic,
-    ParquetHandler, StorageHandler,
-};
+use delta_kernel::{FileMeta, FileSlice, KernelResult, KernelResultIteratorStatic, StorageHandler};
 use url::Url;
 
-pub(super) struct EscapingEngine(pub Arc<dyn Engine>);
-
-struct EscapingStorage(Arc<dyn StorageHandler>);
-
-impl Engine for EscapingEngine {
-    fn evaluation_handler(&self) -> Arc<dyn EvaluationHandler> {
-        self.0.evaluation_handler()
-    }
-
-    fn storage_handler(&self) -> Arc<dyn StorageHandler> {
-        Arc::new(EscapingStorage(self.0.storage_handler()))
-    }
-
-    fn json_handler(&self) -> Arc<dyn JsonHandler> {
-        self.0.json_handler()
-    }
-
-    fn parquet_handler(&self) -> Arc<dyn ParquetHandler> {
-        self.0.parquet_handler()
-    }
-}
+pub(super) struct EscapingStorage(pub Arc<dyn StorageHandler>);
 
 impl StorageHandler for EscapingStorage {
     /// Each file's URL gets its folders from the URL that was listed, which is escaped.

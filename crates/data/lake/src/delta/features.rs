@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::{DataType, Field};
 use delta_kernel::actions::Protocol;
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_configuration::TableConfiguration;
@@ -14,6 +15,7 @@ use delta_kernel::{KernelResult, Snapshot};
 
 /// The first writer version that lists its features.
 const LISTING_VERSION: i32 = 7;
+const LISTING_READER_VERSION: i32 = 3;
 /// The features that earlier versions imply.
 const IMPLIED: [TableFeature; 7] = [
     AppendOnly,
@@ -79,11 +81,33 @@ pub(super) fn without_unused_features(snapshot: SnapshotRef) -> KernelResult<Sna
     let reader_features = protocol.reader_features().map(<[_]>::to_vec);
     let protocol =
         Protocol::try_new(protocol.min_reader_version(), LISTING_VERSION, reader_features, Some(used))?;
-    let narrowed = TableConfiguration::try_new(
+    with_protocol(&snapshot, protocol)
+}
+
+pub(super) fn with_protocol(snapshot: &Snapshot, protocol: Protocol) -> KernelResult<SnapshotRef> {
+    let table = snapshot.table_configuration();
+    let table = TableConfiguration::try_new(
         table.metadata().clone(),
         protocol,
         table.table_root().clone(),
         table.version(),
     )?;
-    Snapshot::new(snapshot.log_segment().clone(), narrowed).map(Arc::new)
+    Snapshot::new(snapshot.log_segment().clone(), table).map(Arc::new)
+}
+
+/// Whether the table can get this column only together with the feature `timestampNtz`.
+pub(super) fn needs_local_times(snapshot: &Snapshot, column: &Field) -> bool {
+    tidewater_nested::leaves(column.data_type()).iter().any(|it| matches!(it, DataType::Timestamp(_, None)))
+        && !snapshot.table_configuration().is_feature_supported(&TimestampWithoutTimezone)
+}
+
+/// Returns the table's protocol with the feature `timestampNtz`.
+pub(super) fn protocol_with_local_times(snapshot: &Snapshot) -> KernelResult<Protocol> {
+    let table = snapshot.table_configuration();
+    let implied = Vec::from_iter(IMPLIED.into_iter().filter(|feature| table.is_feature_supported(feature)));
+    let implied_for_readers = Vec::from_iter(implied.contains(&ColumnMapping).then_some(ColumnMapping));
+    let readers = table.protocol().reader_features().unwrap_or(&implied_for_readers);
+    let writers = table.protocol().writer_features().unwrap_or(&implied);
+    let [readers, writers] = [readers, writers].map(|it| Some([it, &[TimestampWithoutTimezone]].concat()));
+    Protocol::try_new(LISTING_READER_VERSION, LISTING_VERSION, readers, writers)
 }

@@ -4,12 +4,12 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use delta_kernel::KernelResult;
 use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use delta_kernel::schema::StructType;
-use delta_kernel::table_features::TableFeature;
 use tidewater_datasource::{DECLARED_TYPE, StoredAs, StringLength};
 use tidewater_export::with_plain_folder_names;
 use tidewater_types::Failure;
 
 use super::committer::CountingCommitter;
+use super::features::needs_local_times;
 use super::write::{DeltaWriter, UpdateKind};
 use crate::LakeLayout;
 
@@ -121,15 +121,9 @@ impl DeltaWriter {
         }
         kernel_schema(&layout.schema).map_err(|error| self.table.failure(error))?;
         if let Some(snapshot) = &self.snapshot {
-            let has_local_times = |field: &&FieldRef| {
-                tidewater_nested::leaves(field.data_type())
-                    .iter()
-                    .any(|it| matches!(it, DataType::Timestamp(_, None)))
-            };
-            if let Some(field) = result.fields().iter().find(has_local_times)
-                && !snapshot
-                    .table_configuration()
-                    .is_feature_supported(&TableFeature::TimestampWithoutTimezone)
+            // A table of ours would have had the feature if it had begun with the column. Another's is its owner's decision.
+            if let Some(field) = result.fields().iter().find(|it| needs_local_times(snapshot, it))
+                && !self.was_created_by_us()
             {
                 return Err(self.refuse(&format!(
                     "lacks the feature timestampNtz, which the local times of \"{}\" need and older readers refuse. Cast \

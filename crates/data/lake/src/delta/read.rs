@@ -258,7 +258,9 @@ fn list_files(
         files.extend(parallel_map_with(&listed, || (), file)?);
         logged_paths.extend(listed.into_iter().map(|file| file.path));
     }
-    table.check_spellings(snapshot, &logged_paths)?;
+    let superseded = table.superseded_spellings(snapshot, &logged_paths)?;
+    let mut logged_paths = logged_paths.iter();
+    files.retain(|_| logged_paths.next().is_some_and(|path| !superseded.contains(path)));
     files.sort_by_cached_key(InputFile::name);
     match files.windows(2).find(|pair| pair[0].location == pair[1].location) {
         Some(pair) => {

@@ -3,18 +3,16 @@
 //! Spark logs the removal of `/data/a.parquet` as `file:///data/a.parquet`. The kernel pairs the two by their text, and so would
 //! keep the file.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
-use arrow::array::{Array, AsArray};
-use delta_kernel::engine::arrow_data::EngineDataArrowExt;
-use delta_kernel::schema::{DataType, StructField, StructType};
 use delta_kernel::snapshot::SnapshotRef;
-use delta_kernel::{KernelResult, Snapshot};
+use serde_json::Value;
 use tidewater_types::Failure;
 use url::Url;
 
 use super::engine::DeltaEngine;
+use super::read::read_commit;
+use super::removals::Removal;
 
 /// A relative path has no other spelling in Spark.
 fn is_absolute(path: &str) -> bool {
@@ -22,43 +20,62 @@ fn is_absolute(path: &str) -> bool {
 }
 
 impl DeltaEngine {
-    /// `live` has the paths of the snapshot's files, as they are logged.
-    pub(super) fn check_spellings(&self, snapshot: &SnapshotRef, live: &[String]) -> Result<(), Failure> {
-        let mut spellings = BTreeMap::new();
+    /// `live` has the paths of the snapshot's files, as they are logged. Returns those whose files a later commit has removed
+    /// or added again under another spelling.
+    pub(super) fn superseded_spellings(
+        &self,
+        snapshot: &SnapshotRef,
+        live: &[String],
+    ) -> Result<BTreeSet<String>, Failure> {
+        let mut spellings = BTreeMap::<_, BTreeSet<_>>::new();
         for path in live.iter().filter(|path| is_absolute(path)) {
-            spellings.insert(self.locate(path)?, path);
+            spellings.entry(self.locate(path)?).or_default().insert(path.clone());
         }
-        if spellings.is_empty() {
-            return Ok(());
-        }
-        let removed_paths = self.removed_paths(snapshot).map_err(|error| self.failure(error))?;
-        for removed in removed_paths.into_iter().filter(|path| is_absolute(path)) {
-            let added = self.locate(&removed).ok().and_then(|location| spellings.get(&location));
-            if let Some(added) = added.filter(|added| ***added != removed) {
-                return Err(Failure::invalid(format!(
-                    "the Delta table {} adds the file {added} and removes it as {removed}, so engines disagree on its \
-                     rows. Have Spark write a checkpoint, or copy the table with Spark",
-                    self.name
-                )));
+        let mut disputed = BTreeMap::new();
+        if !spellings.is_empty() {
+            let removals = self.removals(snapshot).map_err(|error| self.failure(error))?;
+            for Removal { path, .. } in removals.into_iter().filter(|it| is_absolute(&it.path)) {
+                let Ok(location) = self.locate(&path) else { continue };
+                if spellings.get(&location).is_some_and(|added| added.iter().any(|it| *it != path)) {
+                    disputed.extend(spellings.remove_entry(&location));
+                }
             }
         }
-        Ok(())
+        let mut superseded = BTreeSet::new();
+        let first = snapshot.log_segment().checkpoint_version.map_or(0, |version| version + 1);
+        let mut versions = (0..=snapshot.version()).rev();
+        while let Some(location) = disputed.keys().next() {
+            // A checkpoint keeps no order, but the commits before it may still be there.
+            let commit = match versions.next().map(|version| (version, read_commit(self, version))) {
+                Some((version, commit)) if version >= first || commit.is_ok() => commit?,
+                _ => {
+                    return Err(Failure::invalid(format!(
+                        "the Delta table {} adds and removes the file {location} under different spellings, and its log no \
+                         longer shows in which order. Have Spark write a checkpoint, or copy the table with Spark",
+                        self.name
+                    )));
+                }
+            };
+            for (location, added) in self.files_changed_by(&commit)? {
+                let spellings = disputed.remove(&location).into_iter().flatten();
+                superseded.extend(spellings.filter(|it| Some(it) != added.as_ref()));
+            }
+        }
+        Ok(superseded)
     }
 
-    fn removed_paths(&self, snapshot: &Snapshot) -> KernelResult<Vec<String>> {
-        let action = StructType::try_new([StructField::nullable("path", DataType::STRING)])?;
-        let schema = Arc::new(StructType::try_new([StructField::nullable("remove", action)])?);
-        let mut paths = Vec::new();
-        for batch in snapshot.log_segment().read_actions(&*self.engine, schema)? {
-            let batch = batch?.actions.try_into_record_batch()?;
-            let removals = batch.column(0).as_struct();
-            let logged = removals.column(0).as_string::<i32>().iter().enumerate();
-            paths.extend(
-                logged
-                    .filter(|(row, _)| removals.is_valid(*row))
-                    .filter_map(|(_, path)| path.map(String::from)),
-            );
+    /// Returns the locations that a commit names by absolute paths, each with the path under which it adds that file, if it does.
+    fn files_changed_by(&self, commit: &[u8]) -> Result<BTreeMap<String, Option<String>>, Failure> {
+        let mut files = BTreeMap::new();
+        for action in serde_json::Deserializer::from_slice(commit).into_iter::<Value>() {
+            let action = action.map_err(|error| self.failure(error.into()))?;
+            let path_of = |kind: &str| action[kind]["path"].as_str().filter(|path| is_absolute(path));
+            if let Some(path) = path_of("add") {
+                files.insert(self.locate(path)?, Some(path.into()));
+            } else if let Some(path) = path_of("remove") {
+                files.entry(self.locate(path)?).or_default();
+            }
         }
-        Ok(paths)
+        Ok(files)
     }
 }

@@ -1,5 +1,7 @@
 //! Delta's part of a [swap of files](crate::change).
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::Schema;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::snapshot::SnapshotRef;
@@ -67,7 +69,7 @@ impl SwapTarget for DeltaWriter {
             self.begin_update(snapshot, kind, &committer).map_err(|error| self.table.failure(error))?;
         let removed = self.remove_files(snapshot, swap, &mut update)?;
         let sources = |column: &String| match swap.intent.operation {
-            Insert | Overwrite | Merge if swap.scanned_columns.contains(column) => None,
+            Insert | Overwrite | Merge if swap.guessed_times.contains(column) => None,
             Insert | Overwrite => Some(&[][..]),
             _ => Some(&removed[..]),
         };
@@ -94,7 +96,9 @@ impl DeltaWriter {
             false => self.select_files(snapshot, is_removed, |entries| update.remove_files(entries)),
         };
         let found = found.map_err(|error| self.table.failure(error))?;
-        if found.len() != swap.removed.len() {
+        // A file may be there under [several spellings](super::respelled_paths).
+        let locations = BTreeSet::from_iter(found.keys().filter_map(|path| self.table.locate(path).ok()));
+        if locations.len() != swap.removed.len() {
             return Err(self.refuse("no longer has a file that this statement has rewritten"));
         }
         self.check_kept_paths(snapshot, &found).map(|()| removed)

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use delta_kernel::KernelResult;
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
@@ -17,13 +16,14 @@ use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::transaction::create_table::{CreateTableTransaction, create_table};
 use delta_kernel::transaction::data_layout::DataLayout;
 use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation};
+use delta_kernel::{KernelError, KernelResult};
 use tidewater_datasource::AllowedPaths;
 use tidewater_types::{Failure, TableOperation};
 
 use super::add_actions::{NewFiles, is_lost_by_vacuum};
 use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
-use super::features::unsupported_feature;
+use super::features::{needs_local_times, protocol_with_local_times, unsupported_feature, with_protocol};
 use super::layout::kernel_schema;
 use super::partition_set::PartitionSet;
 use crate::change::SwapTarget;
@@ -66,6 +66,8 @@ pub struct DeltaCommit<'a> {
     pub statistics: &'a WrittenStatistics,
     /// Whether the session is in UTC, in which a partition's time without an offset is then taken to be.
     pub is_in_utc: bool,
+    /// Whether the rows have times that a log had without an offset, although the query may not read this table.
+    pub has_guessed_times: bool,
     /// Is called with the path and the modification time, in milliseconds, of each file that the commit would remove.
     pub check_replaced: &'a dyn Fn(&str, i64) -> Result<(), Failure>,
     /// If the rows are delivered late, the commit fails for a partition that has had rows deleted since this time.
@@ -190,6 +192,11 @@ impl DeltaWriter {
         update.and_then(|update| update.write_state()).map(drop).map_err(failure)
     }
 
+    pub(super) fn was_created_by_us(&self) -> bool {
+        super::read::actions_of(&self.table, 0)
+            .any(|it| it["commitInfo"]["engineInfo"].as_str().is_some_and(|it| it.starts_with("Tidewater/")))
+    }
+
     pub fn exists(&self) -> bool {
         self.snapshot.is_some()
     }
@@ -263,7 +270,9 @@ impl DeltaWriter {
             }
         }
         self.check_kept_paths(snapshot, &removed)?;
-        if commit.is_in_utc && (commit.appends_to_input || commit.if_partition_changed.is_some()) {
+        if commit.has_guessed_times
+            || commit.is_in_utc && (commit.appends_to_input || commit.if_partition_changed.is_some())
+        {
             added.local_times = self.local_times_to_keep(snapshot, &added, |_| None)?;
         }
         latest.send(update, committer, record, &added)
@@ -355,10 +364,17 @@ impl DeltaWriter {
     ) -> KernelResult<Transaction> {
         let changes_rows =
             !matches!(kind.operation, UpdateTableOperation::Optimize | UpdateTableOperation::AlterTable);
-        let mut builder = snapshot.clone().update_table(kind.operation, ENGINE_INFO, changes_rows);
         let columns = kind.columns.into_iter().flat_map(|columns| columns.fields().iter());
         let missing =
             Vec::from_iter(columns.filter(|it| snapshot.schema().field(it.name()).is_none()).cloned());
+        let mut snapshot = snapshot.clone();
+        if missing.iter().any(|column| needs_local_times(&snapshot, column)) {
+            // The writer's own snapshot lacks the features that the table does not use.
+            let logged = self.table.snapshot_at(snapshot.version()).map_err(KernelError::generic)?;
+            committer.set_protocol(protocol_with_local_times(&logged)?);
+            snapshot = with_protocol(&snapshot, protocol_with_local_times(&snapshot)?)?;
+        }
+        let mut builder = snapshot.update_table(kind.operation, ENGINE_INFO, changes_rows);
         if kind.is_blind_append && missing.is_empty() {
             builder = builder.with_blind_append();
         }

@@ -23,8 +23,13 @@ const ARROW_SCHEMA_COPIES: usize = 3;
 /// The key in a field's metadata under which SQL records what the field's type does not say. A file's Arrow schema keeps it.
 pub const DECLARED_TYPE_KEY: &str = "tidewater.declared_type";
 
+/// With a column's name after it, this is the key in a schema's metadata for the declared type of a partition column.
+pub const PARTITION_TYPE_PREFIX: &str = "tidewater.partition_type.";
+
 #[derive(Default, PartialEq)]
 pub struct Annotations {
+    /// The partition columns that have a [`PARTITION_TYPE_PREFIX`], with its value.
+    pub partition_types: Vec<(String, String)>,
     /// The columns that have a [`DECLARED_TYPE_KEY`], with its value.
     pub declared_types: Vec<(String, String)>,
     /// The paths of the columns, and of the parts of columns, that hold durations.
@@ -98,6 +103,10 @@ impl Annotations {
             let declared =
                 |it: &FieldRef| Some((it.name().clone(), it.metadata().get(DECLARED_TYPE_KEY)?.into()));
             self.declared_types = arrow.fields().iter().filter_map(declared).collect();
+            let of_partition = |(key, value): (&String, &String)| {
+                Some((key.strip_prefix(PARTITION_TYPE_PREFIX)?.into(), value.clone()))
+            };
+            self.partition_types = arrow.metadata().iter().filter_map(of_partition).collect();
             self.arrow_types = Some(arrow.fields().iter().map(|it| it.data_type().clone()).collect());
         }
         Ok(())

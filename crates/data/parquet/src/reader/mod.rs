@@ -33,7 +33,7 @@ use tidewater_fileio::{
 };
 use tidewater_types::ReadOptions;
 
-pub use self::annotations::{Annotations, DECLARED_TYPE_KEY, digits_of};
+pub use self::annotations::{Annotations, DECLARED_TYPE_KEY, PARTITION_TYPE_PREFIX, digits_of};
 use self::codec::{Codec, WINDOW_MEMORY};
 use self::column::ColumnReader;
 use self::field::FieldReader;

@@ -139,14 +139,14 @@ impl LakeTarget {
             }
             let statistics =
                 WrittenStatistics::read(&root, &added, &layout).inspect_err(|_| remove_folder(&folder))?;
-            let ChangeEffect { removed_files: removed, read, scanned_columns, .. } = effect;
+            let ChangeEffect { removed_files: removed, read, guessed_times, .. } = effect;
             let swap = FileSwap {
                 intent,
                 layout,
                 id: commit_id(job),
                 digest,
                 reads_table: read.is_some(),
-                scanned_columns,
+                guessed_times,
                 removed,
                 added,
                 statistics,

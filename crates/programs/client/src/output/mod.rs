@@ -33,7 +33,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
-use tidewater_datasource::{PathOpener, is_utc};
+use tidewater_datasource::{PARTITION_TYPE_PREFIX, PathOpener, is_utc};
 use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
 use tidewater_s3::S3Url;
 use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
@@ -294,7 +294,8 @@ impl OutputLocation {
             Storage::Files(output) => {
                 output.write(result, &task_layout, dispatcher, progress, record).await.map(drop)
             }
-            Storage::Delta(table) => {
+            Storage::Delta(mut table) => {
+                table.has_guessed_times = crate::planner::guessed_times::has_guessed_times(&result.schema);
                 let new = table.new_data_folder();
                 // An upload cannot be completed under another name.
                 let of_job = result.staged.as_ref().and_then(|(job, _)| direct::s3_folder(job));
@@ -358,7 +359,14 @@ impl OutputLocation {
             layout = existing.conform(layout)?;
         }
         let mut fields = Vec::from_iter(layout.schema.fields().iter().map(|field| field.as_ref().clone()));
+        let mut metadata = schema.metadata().clone();
         for (level, &column) in layout.partition_columns.iter().enumerate() {
+            if let Some(length) = tidewater_sql::char_length(&fields[column]) {
+                metadata.insert(
+                    format!("{PARTITION_TYPE_PREFIX}{}", fields[column].name()),
+                    format!("char({length})"),
+                );
+            }
             if let Some(existing) = &existing {
                 fields[column] =
                     existing.conform_time(level, self.time_zone.as_deref().is_some_and(is_utc))?;
@@ -366,7 +374,7 @@ impl OutputLocation {
                 fields[column] = with_offset_in_names(fields[column].clone());
             }
         }
-        Ok(OutputLayout { schema: Schema::new_with_metadata(fields, schema.metadata().clone()), ..layout })
+        Ok(OutputLayout { schema: Schema::new_with_metadata(fields, metadata), ..layout })
     }
 }
 
