@@ -7,68 +7,17 @@ import signal
 import subprocess
 import time
 
-from fixtures.changing import SLOW, Database, database, said
+from fixtures.changing import Database, database, said
 from fixtures.racing import distant, running_jobs, started
+from fixtures.restarting import NIGHT, UPDATE, doomed_update
 from harness import case, expect, main, ok, options, tidewater, wait
 from steps import machines, start
-
-FILL = "CREATE OR REPLACE TABLE t AS SELECT 1 AS n"
-UPDATE = f"UPDATE t SET n = n + CAST(sign({SLOW}) AS INT)"
-NIGHT = "--request-id", "night"
 
 
 def empty(out):
     """Does `rm -r out/*`."""
     for path in out.glob("[!.]*"):
         shutil.rmtree(path) if path.is_dir() else path.unlink()
-
-
-@contextlib.contextmanager
-def doomed_update(db, *flags, rival=FILL):
-    """Gives the client of an UPDATE and its running last job, whose table has been replaced."""
-    def lasting():
-        earlier = set(running_jobs(db.flags))
-        time.sleep(0.5)
-        return earlier & set(running_jobs(db.flags))
-
-    db.run("CREATE TABLE IF NOT EXISTS big AS SELECT generate_series AS k FROM generate_series(1, 6000000)")
-    db.run(FILL)
-    with started(db.flags, UPDATE, *flags) as client:
-        (job,) = wait(lasting, "the last job")
-        db.run(rival)
-        yield client, job
-
-
-@case
-def job_wait_follows_a_healthy_change_to_its_successor(folder):
-    """`job wait --request-id`, begun during a change's last job, exits with 0 when that change restarts and commits.
-
-    Bug: 1111
-    """
-    with database(folder) as db:
-        def waited(request, rival):
-            with doomed_update(db, "--request-id", request, rival=rival) as (client, _):
-                done = tidewater("job", "wait", "--request-id", request, *db.flags)
-                assert client.wait() == 0 and db.rows("SELECT n FROM t") == ["2"]
-                return done
-
-        ok(waited("control", "SELECT 1"))
-        done = waited("night", FILL)
-        expect(done.returncode == 0, f"the UPDATE exited with 0, and `job wait` with {said(done)}")
-
-
-@case
-def job_wait_knows_a_change_that_was_cancelled_between_its_jobs(folder):
-    """`job wait` for an accepted job that lost its race, and whose request was then cancelled, exits with 1.
-
-    Bug: 1112
-    """
-    with database(folder) as db, doomed_update(db, *NIGHT) as (client, job):
-        os.killpg(client.pid, signal.SIGKILL)
-        wait(lambda: job not in running_jobs(db.flags), "the job's end")
-        ok(tidewater("job", "cancel", *NIGHT, *db.flags))
-        waits = [tidewater("job", "wait", *name, *db.flags) for name in ([job], NIGHT)]
-        expect(all(done.returncode == 1 for done in waits), f"expected exit 1, and got {[said(done) for done in waits]}")
 
 
 @case
