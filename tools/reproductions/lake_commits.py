@@ -15,6 +15,49 @@ from fixtures.services import answer, part, rest_catalog, rows, slow_input, tmpf
 from harness import case, expect, local_cluster, main, ok, options, sh, tidewater, wait
 
 
+def repeated_commits(folder, *faults):
+    """Changes 1 to 2 in a table for each fault: whether the commit is applied, whether the table is then renamed, and the
+    status of the reply, which is that of a proxy's repetition. Yields each exit code, with the table's rows."""
+    with database(folder) as db, Catalog(folder) as catalog:
+        def answer(method, path, body):
+            if catalog.awaited not in body:
+                return catalog.send(method, path, body)
+            catalog.answer = catalog.send
+            if is_applied:
+                assert catalog.send(method, path, body)[0] == 200
+            if is_renamed:
+                catalog.post("tables/rename", source={"namespace": ["db"], "name": name}, destination={"namespace": ["db"], "name": name + "_old"})
+            return status, b""
+
+        for number, fault in enumerate(faults):
+            name, (is_applied, is_renamed, status) = f"t{number}", fault
+            db.having(t=catalog.table(name)).run("CREATE TABLE t AS SELECT 1 AS id")
+            catalog.answer = answer
+            done = db.having(t=catalog.table(name)).attempt("UPDATE t SET id = id + 1")
+            read = db.having(t=catalog.table(name + "_old" * is_renamed)).attempt("SELECT sum(id) AS n FROM t", "--format", "csv")
+            yield done.returncode, read.stdout.split()[1:] or said(read)
+
+
+@case
+def a_repeated_commit_keeps_its_files_although_the_table_is_renamed(folder):
+    """An Iceberg table stays readable if a proxy sends a commit twice, and the table is renamed just after.
+
+    Bug: 1122
+    """
+    found = list(repeated_commits(folder, (True, False, 409), (True, True, 409)))
+    expect(found == [(0, ["2"]), (4, ["2"])], f"the exit codes and the rows: {found}")
+
+
+@case
+def a_commit_keeps_its_files_if_its_repetition_is_refused(folder):
+    """An Iceberg table stays readable if a proxy sends a commit twice, and the token expires in between.
+
+    Bug: 1123
+    """
+    found = list(repeated_commits(folder, (False, False, 401), (True, False, 401), (True, False, 302), (True, True, 404)))
+    expect(found == [(1, ["1"]), (0, ["2"]), (0, ["2"]), (4, ["2"])], f"the exit codes and the rows: {found}")
+
+
 @case
 def a_redirected_commit_is_not_taken_for_a_success(folder):
     """An INSERT that exits with 0 is in its Iceberg table, also if the catalog's address redirects to another.

@@ -54,6 +54,8 @@ pub(crate) enum Reply {
     Confirmed,
     /// Its position is taken, which may be by this very commit if something on the way has sent it twice.
     Conflict(SentCommit),
+    /// Another try would not help. This too may be the reply to a repetition of a commit that has been applied.
+    Refused(SentCommit, Failure),
     Failed(SentCommit, Failure),
 }
 
@@ -64,6 +66,8 @@ pub(crate) struct SentCommit {
     pub position: i64,
     /// Whether it may take effect after its reply, as a request that has timed out may.
     pub may_be_in_flight: bool,
+    /// Whether it went over a network, where a proxy may have sent it twice.
+    pub is_remote: bool,
 }
 
 /// What a table's history has at a position.
@@ -108,6 +112,10 @@ pub(crate) fn commit<T: TableHistory>(
             Ok(Reply::Conflict(sent)) => {
                 tries.add(sent);
                 tries.count_lost_race();
+            }
+            Ok(Reply::Refused(sent, failure)) => {
+                tries.add(sent);
+                tries.final_failure = Some(failure);
             }
             Ok(Reply::Failed(sent, failure)) => {
                 tries.add(sent);
@@ -168,7 +176,7 @@ impl Tries {
         if let Some(sent) = &self.unsettled {
             let is_replaced = sent.table.is_some() && sent.table != latest.uuid();
             let position = match is_replaced {
-                true if sent.may_be_in_flight => return Err(Rejection::Redefined),
+                true if sent.is_remote => return Err(Rejection::Redefined),
                 true => Position::OtherCommit,
                 false => latest.commit_at(sent.position, record)?,
             };
@@ -190,7 +198,7 @@ impl Tries {
             (None, rejection) => CommitOutcome::NotApplied(rejection),
             (Some(_), Rejection::Failed(failure)) => CommitOutcome::Unknown(failure),
             (Some(_), _) => CommitOutcome::Unknown(Failure::data(
-                "it got no reply, and another writer has changed the table since",
+                "it was not confirmed, and another writer has changed the table since",
             )),
         }
     }
@@ -236,7 +244,7 @@ mod tests {
             if !std::mem::take(&mut is_first) {
                 return Err(Rejection::Overtaken);
             }
-            let sent = SentCommit { table: table.uuid(), position: 0, may_be_in_flight };
+            let sent = SentCommit { table: table.uuid(), position: 0, may_be_in_flight, is_remote: true };
             table.borrow_mut().extend(after);
             Ok(Reply::Failed(sent, Failure::data("no reply")))
         })
@@ -248,6 +256,7 @@ mod tests {
         assert_eq!(outcome(&["own", "other"], true), CommitOutcome::Applied);
         assert_eq!(outcome(&["other"], true), not_applied);
         assert_eq!(outcome(&[], false), not_applied);
+        assert!(matches!(outcome(&["replaced"], false), CommitOutcome::Unknown(_)));
         for after in [&[][..], &["expired", "other"], &["replaced"]] {
             assert!(matches!(outcome(after, true), CommitOutcome::Unknown(_)), "{after:?}");
         }
@@ -259,7 +268,12 @@ mod tests {
         let outcome = commit(&&history, RECORD, |table| {
             let position = table.borrow().len() as i64;
             table.borrow_mut().push(if position == i64::from(MAX_LOST_RACES) { "own" } else { "other" });
-            Ok(Reply::Conflict(SentCommit { table: table.uuid(), position, may_be_in_flight: true }))
+            Ok(Reply::Conflict(SentCommit {
+                table: table.uuid(),
+                position,
+                may_be_in_flight: true,
+                is_remote: true,
+            }))
         });
         assert_eq!(outcome, CommitOutcome::Applied);
     }

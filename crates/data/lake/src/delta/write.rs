@@ -313,6 +313,7 @@ impl DeltaWriter {
             table: self.uuid(),
             position: self.next_version(),
             may_be_in_flight: self.table.is_in_s3(),
+            is_remote: self.table.is_in_s3(),
         }
     }
 

@@ -39,6 +39,7 @@ pub(super) struct RestTable {
 pub(super) enum CommitReply {
     Confirmed,
     Conflict,
+    Refused(Failure),
     /// The commit may have taken effect, or may yet.
     Unconfirmed(Failure),
 }
@@ -100,7 +101,7 @@ impl RestTable {
         Ok(super::metadata_file::parse(json.get().into(), &origin, reference)?.into())
     }
 
-    /// Sends a commit that adds this snapshot, once. It fails only if that has had no effect.
+    /// Sends a commit that adds this snapshot, once. It fails only before it has sent anything.
     pub fn commit(&self, request: &Value, snapshot_id: &Value) -> Result<CommitReply, Failure> {
         let reply = self.call("change", async |session: &Session| {
             Ok(session.post(self.table_url(session), request).await)
@@ -117,9 +118,11 @@ impl RestTable {
         let failure = self.failure("change", &error);
         match error {
             CallError::Status(StatusCode::CONFLICT, _) => Ok(CommitReply::Conflict),
-            CallError::Status(StatusCode::MOVED_PERMANENTLY | StatusCode::FOUND, _) => Err(failure),
+            CallError::Status(StatusCode::MOVED_PERMANENTLY | StatusCode::FOUND, _) => {
+                Ok(CommitReply::Refused(failure))
+            }
             CallError::Status(status, _) if status.is_client_error() && !error.is_transient() => {
-                Err(Failure::data(failure.message))
+                Ok(CommitReply::Refused(Failure::data(failure.message)))
             }
             _ => Ok(CommitReply::Unconfirmed(failure)),
         }

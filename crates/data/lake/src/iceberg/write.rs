@@ -194,10 +194,12 @@ impl SwapTarget for IcebergWriter {
             table: self.uuid(),
             position: table.next_sequence_number(),
             may_be_in_flight,
+            is_remote: true,
         };
         Ok(match self.catalog.commit(&json!({"requirements": requirements, "updates": updates}), id)? {
             CommitReply::Confirmed => Reply::Confirmed,
             CommitReply::Conflict => Reply::Conflict(sent(false)),
+            CommitReply::Refused(failure) => Reply::Refused(sent(false), failure),
             CommitReply::Unconfirmed(failure) => Reply::Failed(sent(true), failure),
         })
     }
