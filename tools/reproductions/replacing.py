@@ -296,5 +296,17 @@ def a_partition_in_text_is_not_added_beside_its_own_value(folder):
         expect(done.returncode == 0, last_line(done))
 
 
+@case
+def a_new_partition_has_the_decimals_of_the_others(folder):
+    """A folder stays readable after a result with another decimal scale has added partitions to it.
+
+    Bug: 1124
+    """
+    for value in "CAST(1.5 AS DECIMAL(5, 1))", "CAST(2.5 AS DECIMAL(5, 3))", "30":
+        ok(tidewater("run", f"SELECT {value} AS p, 1 AS n", "--output", folder / "out", "--partition-by", "p", "--replace-partitions"))
+    done = tidewater("run", f"SELECT p FROM '{folder}/out' ORDER BY p", "--format", "csv")
+    expect(done.stdout.split() == ["p", "1.5", "2.5", "30.0"], done.stdout + done.stderr)
+
+
 if __name__ == "__main__":
     main()

@@ -57,6 +57,8 @@ pub(super) struct Partitions<'a> {
     inferred: Folders,
     /// For each level, whether some folder is plainly text, so that readers take all for text.
     is_text: Vec<bool>,
+    /// For each level of numbers, how many decimals all its folders have. Readers infer no type if those differ.
+    decimals: Vec<Option<usize>>,
 }
 
 impl<'a> Partitions<'a> {
@@ -70,7 +72,15 @@ impl<'a> Partitions<'a> {
         let is_text = Vec::from_iter((0..columns.len()).map(is_text));
         let inferred =
             folders.iter().map(|(keys, folder)| (inferred(keys, &is_text), folder.clone())).collect();
-        Ok(Self { table, columns, folders, inferred, is_text })
+        let decimals = |level: usize| {
+            let numbers = folders
+                .iter()
+                .filter(|(keys, _)| matches!(keys.get(level..), Some([PartitionKey::Number { .. }])));
+            let mut counts = numbers.map(|(_, folder)| split_fraction(&folder.to_string_lossy()).1.len());
+            counts.next().filter(|&first| counts.all(|it| it == first))
+        };
+        let decimals = Vec::from_iter((0..columns.len()).map(decimals));
+        Ok(Self { table, columns, folders, inferred, is_text, decimals })
     }
 
     /// See [`columns::conform`].
@@ -83,11 +93,14 @@ impl<'a> Partitions<'a> {
     pub fn place_of(&self, partition: &Path) -> Result<PathBuf, Failure> {
         let mut keys = Vec::new();
         let mut place = PathBuf::new();
-        for (name, column) in partition.iter().zip(&self.columns) {
+        for (level, (name, column)) in partition.iter().zip(&self.columns).enumerate() {
             let key = parse_partition_folder(&name.to_string_lossy())
                 .and_then(|(_, value)| PartitionKey::parse(value.as_deref(), column));
             keys.extend(key);
-            place.push(self.folders.get(&keys).and_then(|it| it.file_name()).unwrap_or(name));
+            match (self.folders.get(&keys).and_then(|it| it.file_name()), self.decimals[level]) {
+                (None, Some(decimals)) => place.push(with_decimals(&name.to_string_lossy(), decimals)),
+                (existing, _) => place.push(existing.unwrap_or(name)),
+            }
         }
         if keys.len() != self.columns.len() || keys.len() != partition.iter().count() {
             return Err(Failure::data(format!("{} names no partition", partition.display())));
@@ -176,6 +189,18 @@ impl<'a> Partitions<'a> {
                 || !self.has_time(level, !has_offset)
         })
     }
+}
+
+/// Splits a path that ends in a folder like `price=1.50` at that value's decimal point, if it has one.
+fn split_fraction(folder: &str) -> (&str, &str) {
+    let is_fraction = |(_, digits): &(&str, &str)| digits.bytes().all(|it| it.is_ascii_digit());
+    folder.rsplit_once('.').filter(is_fraction).unwrap_or((folder, ""))
+}
+
+/// Only zeros are added or dropped, so a value that needs more decimals keeps them.
+fn with_decimals(folder: &str, decimals: usize) -> String {
+    let (whole, fraction) = split_fraction(folder);
+    format!("{whole}.{:0<decimals$}", fraction.trim_end_matches('0')).trim_end_matches('.').into()
 }
 
 fn inferred(keys: &[PartitionKey], is_text: &[bool]) -> Vec<PartitionKey> {
