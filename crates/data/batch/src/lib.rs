@@ -6,6 +6,7 @@
 //! An operator runs on one thread, within the memory of its [`Workspace`]. Whatever it takes in or puts out is first
 //! cut into batches of a small share of that memory.
 
+mod block_list;
 mod builder;
 mod column;
 mod generate;
@@ -17,6 +18,7 @@ mod spill;
 mod value;
 mod workspace;
 
+pub use block_list::BlockList;
 pub use builder::RowsBuilder;
 pub use column::{Column, NO_ROW, Strings, Values, nulls_unless};
 pub use generate::{generate, generated_rows};
@@ -24,6 +26,6 @@ pub use hash::hash_rows;
 pub use page_vec::PageVec;
 pub use rows::{Rows, batch_of};
 pub use sizes::{RowSizes, SizeLimit};
-pub use spill::{Block, BlockId, SpillFile};
+pub use spill::{Block, SpillFile};
 pub use value::{Order, Value};
 pub use workspace::{MAX_BATCH_ROWS, Sink, Workspace};

@@ -17,7 +17,7 @@ use crate::value::Value;
 use crate::workspace::Workspace;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-const CHECKSUM_BYTES: usize = size_of::<u64>();
+pub(crate) const CHECKSUM_BYTES: usize = size_of::<u64>();
 
 pub struct SpillFile {
     file: DirectFile,
@@ -34,10 +34,10 @@ pub struct Block {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct BlockId {
-    offset: u64,
-    bytes: u32,
-    rows: u32,
+pub(crate) struct BlockId {
+    pub offset: u64,
+    pub bytes: u32,
+    pub rows: u32,
 }
 
 impl SpillFile {
@@ -53,23 +53,40 @@ impl SpillFile {
         Ok(Self { file, checksums: BlockChecksums::for_new_file(), layout: rows.take(&[]), size: 0 })
     }
 
-    pub fn write(&mut self, rows: &Rows, workspace: &Workspace) -> Result<BlockId, TaskError> {
-        let mut pages = Block::of(rows).pages;
+    pub(crate) fn write(&mut self, rows: &Rows, workspace: &Workspace) -> Result<BlockId, TaskError> {
+        self.append(Block::of(rows), workspace)
+    }
+
+    /// Writes a block that has no rows.
+    pub(crate) fn write_bytes(&mut self, bytes: &[u8], workspace: &Workspace) -> Result<BlockId, TaskError> {
+        let mut pages = PageBuffer::new(bytes.len() + CHECKSUM_BYTES);
+        let (data, padding) = pages.split_at_mut(bytes.len());
+        data.copy_from_slice(bytes);
+        padding.fill(0);
+        self.append(Block { pages, count: 0 }, workspace)
+    }
+
+    fn append(&mut self, Block { mut pages, count }: Block, workspace: &Workspace) -> Result<BlockId, TaskError> {
         let (data, checksum) = pages.split_last_chunk_mut().expect("a block is at least a page");
         *checksum = self.checksums.compute(self.size, data).to_le_bytes();
         self.file.write_temporary(self.size, &pages).map_err(disk_error)?;
         workspace.count_spill(pages.len());
-        let id = BlockId { offset: self.size, bytes: pages.len() as u32, rows: rows.count as u32 };
+        let id = BlockId { offset: self.size, bytes: pages.len() as u32, rows: count as u32 };
         self.size += pages.len() as u64;
         Ok(id)
     }
 
-    pub fn read(&self, id: BlockId) -> Result<Rows, TaskError> {
+    pub(crate) fn read(&self, id: BlockId) -> Result<Rows, TaskError> {
+        Ok(Block { pages: self.read_bytes(id)?, count: id.rows as usize }.rows(&self.layout))
+    }
+
+    /// The result includes the block's padding.
+    pub(crate) fn read_bytes(&self, id: BlockId) -> Result<PageBuffer, TaskError> {
         let mut pages = PageBuffer::new(id.bytes as usize);
         self.file.read(id.offset..id.offset + u64::from(id.bytes), &mut pages).map_err(disk_error)?;
         let (data, checksum) = pages.split_last_chunk().expect("a block is at least a page");
         self.checksums.verify(id.offset, data, u64::from_le_bytes(*checksum)).map_err(disk_error)?;
-        Ok(Block { pages, count: id.rows as usize }.rows(&self.layout))
+        Ok(pages)
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_batch::{BlockId, Column, Rows, SpillFile, Value};
+use tidewater_batch::{BlockList, Column, Rows, SpillFile, Value};
 use tidewater_types::TaskError;
 
 use crate::matcher::{Emitter, Matcher};
@@ -16,7 +16,7 @@ struct Passes<'a> {
     probe: &'a Partitions,
     partition: usize,
     /// The states that the last pass left for each block of probe rows.
-    states: Option<(SpillFile, Vec<BlockId>)>,
+    states: Option<(SpillFile, BlockList)>,
 }
 
 pub fn join(
@@ -43,13 +43,14 @@ impl Passes<'_> {
         let mut matcher = Matcher::new(out.plan, Arc::new(table));
         let earlier = self.states.take();
         if !is_last && out.plan.tracks(&out.plan.probe) {
-            self.states = Some((SpillFile::like(&as_rows(Vec::new()), out.workspace)?, Vec::new()));
+            self.states = Some((SpillFile::like(&as_rows(Vec::new()), out.workspace)?, BlockList::default()));
         }
-        for (number, block) in self.probe.read(self.partition).enumerate() {
+        let mut earlier = earlier.iter().flat_map(|(file, blocks)| blocks.read_all(file));
+        for block in self.probe.read(self.partition) {
             let block = block?;
             out.workspace.report_progress();
-            let mut states = match &earlier {
-                Some((file, blocks)) => u8::unwrap(&file.read(blocks[number])?.columns[0].values).to_vec(),
+            let mut states = match earlier.next() {
+                Some(states) => u8::unwrap(&states?.columns[0].values).to_vec(),
                 None => vec![0; block.count],
             };
             let mut rest = &mut states[..];
@@ -62,7 +63,7 @@ impl Passes<'_> {
                 }
             }
             if let Some((file, blocks)) = &mut self.states {
-                blocks.push(file.write(&as_rows(states), out.workspace)?);
+                blocks.push(file, &as_rows(states), out.workspace)?;
             }
         }
         matcher.finish(out)

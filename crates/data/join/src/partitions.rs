@@ -1,7 +1,7 @@
 //! Divides the rows of one input by the hash of their keys, and spills them.
 
 use tidewater_batch::{
-    BlockId, MAX_BATCH_ROWS, PageVec, RowSizes, Rows, RowsBuilder, SpillFile, Workspace, hash_rows,
+    BlockList, MAX_BATCH_ROWS, PageVec, RowSizes, Rows, RowsBuilder, SpillFile, Workspace, hash_rows,
 };
 use tidewater_types::TaskError;
 
@@ -30,9 +30,9 @@ pub struct Partitions {
     pub parts: Vec<Partition>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Partition {
-    pub blocks: Vec<BlockId>,
+    blocks: BlockList,
     pub rows: usize,
     pub bytes: usize,
 }
@@ -55,7 +55,7 @@ impl Scheme {
 
 impl Partitions {
     pub fn read(&self, partition: usize) -> impl Iterator<Item = Result<Rows, TaskError>> {
-        self.parts[partition].blocks.iter().map(|&block| self.file.read(block))
+        self.parts[partition].blocks.read_all(&self.file)
     }
 }
 
@@ -63,7 +63,7 @@ impl Partitioner {
     pub fn new(plan: &Plan, input: &Input, scheme: Scheme, workspace: &Workspace) -> Result<Self, TaskError> {
         let file = SpillFile::like(&input.layout, workspace)?;
         Ok(Self {
-            partitions: Partitions { scheme, file, parts: vec![Partition::default(); scheme.count] },
+            partitions: Partitions { scheme, file, parts: (0..scheme.count).map(|_| Partition::default()).collect() },
             keys: plan.partition_keys(input).to_vec(),
             buffer: RowsBuilder::like(&input.layout),
         })
@@ -102,7 +102,7 @@ impl Partitioner {
             let members = &order[std::mem::replace(&mut start, end)..end];
             for piece in sizes.pieces(members.len(), workspace.block_limit(), |at| members[at] as usize) {
                 let Some(block) = intercept(number, rows.take(&members[piece]))? else { continue };
-                partition.blocks.push(self.partitions.file.write(&block, workspace)?);
+                partition.blocks.push(&mut self.partitions.file, &block, workspace)?;
                 partition.rows += block.count;
                 partition.bytes += block.bytes();
             }

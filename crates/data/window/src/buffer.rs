@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tidewater_batch::{Block, BlockId, Column, Rows, SpillFile, Value, Workspace};
+use tidewater_batch::{Block, BlockList, Column, Rows, SpillFile, Value, Workspace};
 use tidewater_types::{Failure, TaskError};
 
 /// Stands for a missing row among the positions of rows.
@@ -19,25 +19,20 @@ const MAX_CACHE_BYTES: usize = 1 << 20;
 pub struct RowBuffer<'a> {
     source: Source<'a>,
     workspace: Workspace<'a>,
+    /// The chunks that are not on disk.
     chunks: VecDeque<Chunk>,
     fetched_rows: u64,
     /// Chunks with the positions of their first rows, in the order of their loading.
     cache: VecDeque<(u64, Rows)>,
     cache_bytes: usize,
     block_bytes: usize,
-    file: Option<SpillFile>,
-    spilled_chunks: usize,
+    spilled: Option<(SpillFile, BlockList)>,
 }
 
 struct Chunk {
-    start: u64,
-    place: Place,
-}
-
-enum Place {
-    CacheOnly,
-    Memory(Box<Block>),
-    Disk(BlockId),
+    positions: Range<u64>,
+    /// It has none until it first leaves the cache.
+    block: Option<Box<Block>>,
 }
 
 impl<'a> RowBuffer<'a> {
@@ -53,8 +48,7 @@ impl<'a> RowBuffer<'a> {
             cache: VecDeque::new(),
             cache_bytes: 0,
             block_bytes: 0,
-            file: None,
-            spilled_chunks: 0,
+            spilled: None,
         }
     }
 
@@ -65,18 +59,18 @@ impl<'a> RowBuffer<'a> {
             let Some(rows) = (self.source)()? else { return Ok(None) };
             let start = self.fetched_rows;
             self.fetched_rows += rows.count as u64;
-            self.chunks.push_back(Chunk { start, place: Place::CacheOnly });
+            self.chunks.push_back(Chunk { positions: start..self.fetched_rows, block: None });
             self.add_to_cache(start, rows)?;
         }
-        let Chunk { start, ref place } =
-            self.chunks[self.index_of(position).expect("the row has not been released")];
-        if let Some(cached) = self.cache.iter().rposition(|(other, _)| *other == start) {
-            return Ok(Some((start, &self.cache[cached].1)));
+        let has_row = |(start, rows): &(u64, Rows)| position.wrapping_sub(*start) < rows.count as u64;
+        if let Some(cached) = self.cache.iter().rposition(has_row) {
+            let (start, rows) = &self.cache[cached];
+            return Ok(Some((*start, rows)));
         }
-        let rows = match (place, &self.file) {
-            (Place::Memory(block), _) => block.rows(&self.cache[0].1),
-            (Place::Disk(block), Some(file)) => file.read(*block)?,
-            _ => unreachable!("a chunk gets a place when it leaves the cache"),
+        let (start, rows) = match (self.index_of(position).map(|index| &self.chunks[index]), &self.spilled) {
+            (Some(Chunk { positions, block: Some(block) }), _) => (positions.start, block.rows(&self.cache[0].1)),
+            (None, Some((file, blocks))) => blocks.read_at(file, position)?,
+            _ => unreachable!("a chunk is in the cache or in a block until it is released"),
         };
         self.add_to_cache(start, rows)?;
         Ok(self.cache.back().map(|(start, rows)| (*start, rows)))
@@ -104,21 +98,22 @@ impl<'a> RowBuffer<'a> {
 
     /// The rows before this one will not be read again.
     pub fn release_before(&mut self, position: u64) {
-        for chunk in self.chunks.drain(..self.index_of(position).unwrap_or(0)) {
-            match chunk.place {
-                Place::CacheOnly => {}
-                Place::Memory(block) => self.block_bytes -= block.bytes(),
-                Place::Disk(_) => self.spilled_chunks -= 1,
-            }
+        // The latest chunk stays.
+        let position = position.min(self.fetched_rows.saturating_sub(1));
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.positions.end <= position) {
+            self.block_bytes -= chunk.block.map_or(0, |block| block.bytes());
         }
-        while self.cache.len() > 1 && self.index_of(self.cache[0].0).is_none() {
-            self.cache_bytes -= self.cache.pop_front().map_or(0, |(_, rows)| rows.bytes());
+        while self.cache.len() > 1
+            && let Some((_, rows)) = self.cache.pop_front_if(|(start, rows)| *start + rows.count as u64 <= position)
+        {
+            self.cache_bytes -= rows.bytes();
         }
-        self.file.take_if(|_| self.spilled_chunks == 0);
+        self.spilled.take_if(|(_, blocks)| blocks.end() <= position);
     }
 
     fn index_of(&self, position: u64) -> Option<usize> {
-        self.chunks.partition_point(|chunk| chunk.start <= position).checked_sub(1)
+        let index = self.chunks.partition_point(|chunk| chunk.positions.end <= position);
+        self.chunks.get(index)?.positions.contains(&position).then_some(index)
     }
 
     /// Evicts the oldest chunks to make room.
@@ -129,24 +124,21 @@ impl<'a> RowBuffer<'a> {
             && let Some((start, evicted)) = self.cache.pop_front()
         {
             self.cache_bytes -= evicted.bytes();
-            let Some(index) =
-                self.index_of(start).filter(|&at| matches!(self.chunks[at].place, Place::CacheOnly))
-            else {
+            let Some(index) = self.index_of(start).filter(|&at| self.chunks[at].block.is_none()) else {
                 continue;
             };
-            self.chunks[index].place =
-                if self.block_bytes + evicted.bytes() + max_cache_bytes < self.workspace.memory() {
-                    let block = Block::of(&evicted);
-                    self.block_bytes += block.bytes();
-                    Place::Memory(block.into())
-                } else {
-                    let file = match &mut self.file {
-                        Some(file) => file,
-                        none => none.insert(SpillFile::like(&evicted, &self.workspace)?),
-                    };
-                    self.spilled_chunks += 1;
-                    Place::Disk(file.write(&evicted, &self.workspace)?)
+            if self.block_bytes + evicted.bytes() + max_cache_bytes < self.workspace.memory() {
+                let block = Block::of(&evicted);
+                self.block_bytes += block.bytes();
+                self.chunks[index].block = Some(block.into());
+            } else {
+                let (file, blocks) = match &mut self.spilled {
+                    Some(spilled) => spilled,
+                    none => none.insert((SpillFile::like(&evicted, &self.workspace)?, BlockList::default())),
                 };
+                blocks.push_at(file, start, &evicted, &self.workspace)?;
+                self.chunks.remove(index);
+            }
         }
         self.cache.push_back((start, rows));
         Ok(())

@@ -78,6 +78,14 @@ fn columns() -> [ColumnDef; 3] {
 }
 
 fn check(case: &str, expected_rows: i64, run: impl FnOnce(&Workspace, &mut Sink) -> Result<(), TaskError>) {
+    let (rows, peaks) = measure(MEMORY, run);
+    println!("{case}: {peaks:?}");
+    assert_eq!(rows, expected_rows, "{case}");
+    assert!(peaks[0] + peaks[1] <= MEMORY, "{case} took {peaks:?} bytes of heap and of pages");
+}
+
+/// Returns the number of rows, and the peaks of the heap and of the pages.
+fn measure(memory: usize, run: impl FnOnce(&Workspace, &mut Sink) -> Result<(), TaskError>) -> (i64, [usize; 2]) {
     let temp_dir = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     tidewater_sys::retain_free_pages(0, Some(0));
     let before = HEAP_BYTES.load(Relaxed);
@@ -87,12 +95,9 @@ fn check(case: &str, expected_rows: i64, run: impl FnOnce(&Workspace, &mut Sink)
         rows += batch.num_rows() as i64;
         Ok(())
     };
-    run(&Workspace::new(MEMORY, temp_dir.path(), || {}), sink).unwrap();
+    run(&Workspace::new(memory, temp_dir.path(), || {}), sink).unwrap();
     // The two peaks need not have come at the same time, so their sum is an upper bound.
-    let peaks = [PEAK_HEAP_BYTES.load(Relaxed) - before, tidewater_sys::page_ceiling()];
-    println!("{case}: {peaks:?}");
-    assert_eq!(rows, expected_rows, "{case}");
-    assert!(peaks[0] + peaks[1] <= MEMORY, "{case} took {peaks:?} bytes of heap and of pages");
+    (rows, [PEAK_HEAP_BYTES.load(Relaxed) - before, tidewater_sys::page_ceiling()])
 }
 
 fn join(
@@ -135,8 +140,38 @@ fn aggregate(name: &str, argument: usize, distinct: bool) -> WindowFunction {
     })
 }
 
+/// With so small a budget, a block has only a few rows, and a small input has as many blocks as a huge one usually does.
+fn check_that_the_heap_does_not_grow_with_the_spilled_blocks() {
+    const TINY_MEMORY: usize = 64 << 10;
+    type Operator = fn(Input, &Workspace, &mut Sink) -> Result<(), TaskError>;
+    let operators: [(_, Operator); 3] = [
+        ("a join", |input, ws, sink| join(JoinType::Full, input, Input { rows: 4, ..input }, ws, sink)),
+        ("a sort", |input, workspace, sink| {
+            let mut sorter = Sorter::new(schema_of(&columns()), &[], workspace)?;
+            input.push_to(&mut |batch| sorter.push(batch))?;
+            sorter.finish()?.try_for_each(|batch| sink(&batch?))
+        }),
+        ("a window", |input, workspace, sink| {
+            let spec = window(&[aggregate("sum", NUMBER, false)], Frame::WHOLE_PARTITION, None);
+            let mut window = Window::new(&spec, &columns(), workspace)?;
+            input.push_to(&mut |batch| window.push(batch))?;
+            window.finish(sink)
+        }),
+    ];
+    for (name, operator) in operators {
+        let [small, large] = [4_000, 32_000].map(|rows| {
+            let input = Input { rows, text_bytes: 600, outlier_bytes: 0 };
+            let (_, [heap, _]) = measure(TINY_MEMORY, |workspace, sink| operator(input, workspace, sink));
+            heap
+        });
+        println!("{name}: {small} and {large}");
+        assert!(large < small + 2 * TINY_MEMORY, "the heap of {name} grew from {small} to {large} bytes");
+    }
+}
+
 #[test]
 fn every_operator_stays_within_its_budget() {
+    check_that_the_heap_does_not_grow_with_the_spilled_blocks();
     let narrow = Input { rows: 600_000, text_bytes: 0, outlier_bytes: 0 };
     let wide = Input { rows: 8_000, text_bytes: 4_000, outlier_bytes: 0 };
     let with_outlier = Input { rows: 8_000, text_bytes: 1, outlier_bytes: 100_000 };
