@@ -250,6 +250,12 @@ impl WorkerBudget {
         self.take_from_tasks(if self.must_unmap_code { WORKER_CODE_BYTES } else { 0 })
     }
 
+    /// Returns the sum of the budgets.
+    pub fn cap(&self) -> ByteCount {
+        let tasks = ByteCount(self.task.0 * u64::from(self.slots));
+        self.process + self.frames + self.serving + self.store + self.runs + tasks
+    }
+
     /// Returns the budget for the first try of a task. It is never less than [`Self::reduced_task`].
     pub fn usual_task(&self) -> ByteCount {
         ByteCount(self.task.0 - self.task_headroom.0.min(self.task.0 / 3))

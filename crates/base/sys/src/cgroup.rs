@@ -52,13 +52,25 @@ pub fn available_memory() -> Option<u64> {
     available_memory_under(Path::new("/"))
 }
 
+/// Returns the tightest limit of this process's cgroups, if they have one.
+pub fn cgroup_memory_limit() -> Option<u64> {
+    folders(Path::new("/")).iter().filter_map(|(folder, version)| limit(folder, version)).min()
+}
+
+fn limit(folder: &Path, version: &CgroupVersion) -> Option<u64> {
+    version.limits.iter().filter_map(|name| number(&folder.join(name))).min()
+}
+
+fn number(file: &Path) -> Option<u64> {
+    fs::read_to_string(file).ok()?.trim().parse().ok()
+}
+
 fn available_memory_under(root: &Path) -> Option<u64> {
     let on_host = field(&root.join("proc/meminfo"), "MemAvailable:").map(|kib| kib << 10);
     let in_cgroups = folders(root).into_iter().filter_map(|(folder, version)| {
-        let number = |name: &str| fs::read_to_string(folder.join(name)).ok()?.trim().parse::<u64>().ok();
-        let limit = version.limits.iter().filter_map(|name| number(name)).min()?;
+        let limit = limit(&folder, version)?;
         let cache = version.cache.iter().filter_map(|name| field(&folder.join("memory.stat"), name)).sum();
-        Some(limit.saturating_sub(number(version.usage).unwrap_or(0).saturating_sub(cache)))
+        Some(limit.saturating_sub(number(&folder.join(version.usage)).unwrap_or(0).saturating_sub(cache)))
     });
     in_cgroups.chain(on_host).min()
 }

@@ -27,7 +27,7 @@ mod tcp;
 mod uring;
 
 pub use cancel::CancellationToken;
-pub use cgroup::available_memory;
+pub use cgroup::{available_memory, cgroup_memory_limit};
 pub use disk_meter::{DISK_METER_BYTES, DiskStats};
 pub use file::{
     ALIGN, DirectFile, DiskSpace, align_down, align_up, disk_space, reserve_disk, reserved_disk, sync_folder,

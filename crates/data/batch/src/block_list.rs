@@ -38,7 +38,12 @@ impl BlockList {
         self.end
     }
 
-    pub fn push(&mut self, file: &mut SpillFile, rows: &Rows, workspace: &Workspace) -> Result<(), TaskError> {
+    pub fn push(
+        &mut self,
+        file: &mut SpillFile,
+        rows: &Rows,
+        workspace: &Workspace,
+    ) -> Result<(), TaskError> {
         self.push_at(file, self.end, rows, workspace)
     }
 
@@ -87,7 +92,8 @@ impl BlockList {
     }
 
     fn find(&self, file: &SpillFile, position: u64) -> Result<Entry, TaskError> {
-        let search = |node: &[Entry]| node[..node.partition_point(|it| it.first_row <= position)].last().copied();
+        let search =
+            |node: &[Entry]| node[..node.partition_point(|it| it.first_row <= position)].last().copied();
         let mut leaf = self.cached_leaf.lock().expect("a panic ends the task");
         if let Some(entry) = search(&leaf).filter(|it| position - it.first_row < it.block.rows.into()) {
             return Ok(entry);

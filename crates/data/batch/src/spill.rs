@@ -66,7 +66,11 @@ impl SpillFile {
         self.append(Block { pages, count: 0 }, workspace)
     }
 
-    fn append(&mut self, Block { mut pages, count }: Block, workspace: &Workspace) -> Result<BlockId, TaskError> {
+    fn append(
+        &mut self,
+        Block { mut pages, count }: Block,
+        workspace: &Workspace,
+    ) -> Result<BlockId, TaskError> {
         let (data, checksum) = pages.split_last_chunk_mut().expect("a block is at least a page");
         *checksum = self.checksums.compute(self.size, data).to_le_bytes();
         self.file.write_temporary(self.size, &pages).map_err(disk_error)?;

@@ -43,7 +43,9 @@ pub use crate::partition::{
     PartitionValues, check_partition_columns, has_offset_in_names, with_offset_in_names,
     with_plain_folder_names,
 };
-pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea, StagingLimits};
+pub use crate::staging::{
+    ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea, StagingLimits, avoid_tmpfs,
+};
 use crate::staging::{Place, Stager};
 pub use crate::transform::computed_column;
 

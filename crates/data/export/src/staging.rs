@@ -9,6 +9,7 @@ use std::io::{self, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{Access, Advice, AtFlags, Mode, OFlags};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,15 @@ use crate::{FileName, PartitionValues, StagedFile};
 pub const STAGING_PREFIX: &str = ".tidewater-staged-";
 /// The start of the name of a file in a staging folder.
 pub const ATTEMPT_PREFIX: &str = "attempt-";
+
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+
+static AVOIDS_TMPFS: AtomicBool = AtomicBool::new(false);
+
+/// Makes this process leave an output in tmpfs to the client. Its pages would stay charged to the writer's cgroup.
+pub fn avoid_tmpfs() {
+    AVOIDS_TMPFS.store(true, Ordering::Relaxed);
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StagingArea {
@@ -99,6 +109,13 @@ impl Place {
                 }
                 rustix::fs::accessat(&folder, ".", Access::WRITE_OK, AtFlags::empty())
                     .map_err(|error| write_error(error.into()))?;
+                let is_in_tmpfs =
+                    || rustix::fs::fstatfs(&folder).is_ok_and(|it| it.f_type as u64 == TMPFS_MAGIC);
+                if AVOIDS_TMPFS.load(Ordering::Relaxed) && is_in_tmpfs() {
+                    let message =
+                        "the output folder is in tmpfs, whose files would count against the worker's cgroup";
+                    return Err(TaskError::UnsuitableWorker(Failure::data(message)));
+                }
                 Ok(Self::Folder(folder.into()))
             }
             StagingArea::S3(url) => {

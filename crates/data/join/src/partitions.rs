@@ -63,7 +63,11 @@ impl Partitioner {
     pub fn new(plan: &Plan, input: &Input, scheme: Scheme, workspace: &Workspace) -> Result<Self, TaskError> {
         let file = SpillFile::like(&input.layout, workspace)?;
         Ok(Self {
-            partitions: Partitions { scheme, file, parts: (0..scheme.count).map(|_| Partition::default()).collect() },
+            partitions: Partitions {
+                scheme,
+                file,
+                parts: (0..scheme.count).map(|_| Partition::default()).collect(),
+            },
             keys: plan.partition_keys(input).to_vec(),
             buffer: RowsBuilder::like(&input.layout),
         })

@@ -30,7 +30,12 @@ struct MergeInput {
 
 impl SortedRun {
     pub fn new(layout: &Rows, level: u32, workspace: &Workspace) -> Result<Self, TaskError> {
-        Ok(Self { file: SpillFile::like(layout, workspace)?, blocks: BlockList::default(), merge_bytes: 0, level })
+        Ok(Self {
+            file: SpillFile::like(layout, workspace)?,
+            blocks: BlockList::default(),
+            merge_bytes: 0,
+            level,
+        })
     }
 
     pub fn push(&mut self, block: &Rows, workspace: &Workspace) -> Result<(), TaskError> {
@@ -42,7 +47,11 @@ impl SortedRun {
 
 impl Merge {
     pub fn new(runs: Vec<SortedRun>) -> Self {
-        Self(runs.into_iter().map(|run| MergeInput { run, rows_read: 0, block: Rows::default(), position: 0 }).collect())
+        Self(
+            runs.into_iter()
+                .map(|run| MergeInput { run, rows_read: 0, block: Rows::default(), position: 0 })
+                .collect(),
+        )
     }
 
     pub fn memory_bytes(&self) -> usize {

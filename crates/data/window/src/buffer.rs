@@ -68,7 +68,9 @@ impl<'a> RowBuffer<'a> {
             return Ok(Some((*start, rows)));
         }
         let (start, rows) = match (self.index_of(position).map(|index| &self.chunks[index]), &self.spilled) {
-            (Some(Chunk { positions, block: Some(block) }), _) => (positions.start, block.rows(&self.cache[0].1)),
+            (Some(Chunk { positions, block: Some(block) }), _) => {
+                (positions.start, block.rows(&self.cache[0].1))
+            }
             (None, Some((file, blocks))) => blocks.read_at(file, position)?,
             _ => unreachable!("a chunk is in the cache or in a block until it is released"),
         };
@@ -104,7 +106,8 @@ impl<'a> RowBuffer<'a> {
             self.block_bytes -= chunk.block.map_or(0, |block| block.bytes());
         }
         while self.cache.len() > 1
-            && let Some((_, rows)) = self.cache.pop_front_if(|(start, rows)| *start + rows.count as u64 <= position)
+            && let Some((_, rows)) =
+                self.cache.pop_front_if(|(start, rows)| *start + rows.count as u64 <= position)
         {
             self.cache_bytes -= rows.bytes();
         }

@@ -85,7 +85,10 @@ fn check(case: &str, expected_rows: i64, run: impl FnOnce(&Workspace, &mut Sink)
 }
 
 /// Returns the number of rows, and the peaks of the heap and of the pages.
-fn measure(memory: usize, run: impl FnOnce(&Workspace, &mut Sink) -> Result<(), TaskError>) -> (i64, [usize; 2]) {
+fn measure(
+    memory: usize,
+    run: impl FnOnce(&Workspace, &mut Sink) -> Result<(), TaskError>,
+) -> (i64, [usize; 2]) {
     let temp_dir = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     tidewater_sys::retain_free_pages(0, Some(0));
     let before = HEAP_BYTES.load(Relaxed);

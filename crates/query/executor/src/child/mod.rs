@@ -53,6 +53,10 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     let ExecutorSetup { memory, allowed, temp_dir, disk_reserve } = child::receive(&mut socket, usize::MAX)?;
     tidewater_s3::use_one_thread();
     tidewater_sys::reserve_disk(disk_reserve);
+    // A larger limit is not meant for this worker alone, and may well cover the client too.
+    if tidewater_sys::cgroup_memory_limit().is_some_and(|limit| limit / 2 < memory.cap().0) {
+        tidewater_export::avoid_tmpfs();
+    }
     process::configure_allocator(1, memory.retained_heap().as_usize());
 
     let channel = Arc::new(WorkerChannel::new(socket, shared, SharedLayout::new(&memory)));
