@@ -3,6 +3,9 @@
 import json
 import re
 import shutil
+import signal
+import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,8 +14,8 @@ from fixtures import computing, querying, spilling
 from fixtures.computing import SMALL, table
 from fixtures.networking import Store, ask, forgotten_connections, gateway
 from fixtures.racing import run
-from fixtures.services import SLOW, random_keys, s3, said, slow_input, small_disks
-from harness import case, expect, local_cluster, main, ok, open_bug, racy_bug, sh, tidewater, wait
+from fixtures.services import SLOW, memory_cgroup, oom_kills, random_keys, s3, said, slow_input, small_disks, tmpfs
+from harness import case, expect, local_cluster, main, ok, open_bug, options, racy_bug, sh, tidewater, wait
 from steps import background, eventually, holders, last_line, machines, numbers, replicas, rollup, rows, scans, show, small_table, start
 
 
@@ -468,6 +471,58 @@ def a_long_row_may_be_sorted_beside_a_large_broadcast(folder):
         expect(done.returncode == 0, f"expected the same rows as with 100 values, but got exit code {done.returncode}: {last_line(done)}")
 
 
+@case
+def an_export_to_tmpfs_does_not_fill_the_cgroups_of_the_workers(folder):
+    """Workers in cgroups of exactly their cap lose no process to an export to tmpfs.
+
+    Bug: 890
+    """
+    table = random_keys(folder)
+    with tmpfs(folder / "memory", "1g"), memory_cgroup(folder.name, 64 << 20) as group:
+        (confined := folder / "confined").write_text(f'#!/bin/sh\necho $$ > {group}/cgroup.procs && exec {options.binary} "$@"\n')
+        confined.chmod(0o755)
+        with machines(folder, 1) as cluster:
+            start(cluster, binary=confined)
+            cluster.ready()
+            ok(cluster.call("run", "SELECT * FROM t", *table, "--save", "saved", timeout=300))
+            outputs = {folder / "memory/direct": ("run", "SELECT * FROM saved", "--output"), folder / "memory/got": ("table", "get", "saved")}
+            for output, words in outputs.items():
+                done = cluster.call(*words, output, timeout=300)
+                expect(oom_kills(group) == 0, f"the kernel killed {oom_kills(group)} of the worker's processes, and the export gave {said(done)}")
+                assert ok(done) and duckdb.sql(f"SELECT count(*) FROM '{output}/*.parquet'").fetchall() == [(9_000_000,)]
+
+
+@case
+def slow_planning_on_a_busy_cluster_is_no_reason_to_refuse_a_job(folder):
+    """A job is accepted although the cluster has forgotten thousands of others while it was planned.
+
+    Bug: 1180
+    """
+    with Store(folder) as store, local_cluster(folder, env=store.env) as cluster:
+        duckdb.sql(f"COPY (SELECT hash(i) AS k FROM range(400000) t(i)) TO '{store.bucket}/t.parquet' (ROW_GROUP_SIZE 400000)")
+        words = "run", "SELECT count(DISTINCT k) AS n FROM t", "--table=t=s3://lake/t.parquet", "--save", "n", "--detach", "--planning-timeout", "1h"
+        is_sampling, may_answer = threading.Event(), threading.Event()
+
+        def hold_the_first_page(chunk):
+            if re.search(rb"range: bytes=[04]-", chunk, re.I):
+                is_sampling.set()
+                may_answer.wait()
+
+        store.fault = hold_the_first_page
+        with subprocess.Popen([options.binary, *words, *cluster], stdout=-1, stderr=-1, text=True, env=store.env) as client:
+            try:
+                wait(is_sampling.is_set, "the planner to take its sample")
+                client.send_signal(signal.SIGSTOP)
+                may_answer.set()
+                statement = "CREATE OR REPLACE VIEW v{} AS SELECT 1 AS n;"
+                list(ThreadPoolExecutor(8).map(lambda n: ok(tidewater("run", statement.format(n) * 530, *cluster, timeout=900)), range(8)))
+                time.sleep(5)
+            finally:
+                client.send_signal(signal.SIGCONT)
+            error = client.communicate(timeout=300)[1]
+        expect(client.returncode == 0, f"expected the job to be accepted, got exit {client.returncode}: {error.strip()[-200:]}")
+
+
 @open_bug
 def a_hot_partition_that_the_sample_misses_is_divided(folder):
     """No task gets all the rows of a window's hot partition, although its rows are at the ends of their row groups.
@@ -502,7 +557,7 @@ def a_rollup_ends_while_workers_keep_restarting_without_their_runs(folder):
     Promise: 4.1
     Takes: a restart without runs about twelve times in the time that the job usually needs.
     Cause: each loss maps whole splits again, however few ranges still need them (journal/ending-under-steady-losses.md).
-    Fix: recompute only the unfinished ranges, or copy the map's runs while losses follow each other.
+    Fix: none is known. Recomputing only the unfinished ranges would tolerate somewhat more losses.
     """
     table = scans(folder, 20_000_000)
     with machines(folder, 8) as cluster:

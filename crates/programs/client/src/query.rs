@@ -52,6 +52,8 @@ pub struct PreparedJob {
     pub(crate) as_of: CatalogVersion,
     /// See [`JobMetadata::now_us`].
     pub(crate) now_us: u64,
+    /// When the client learnt that version.
+    pub(crate) as_of_time: Instant,
     pub(crate) statement: Option<(StatementTracker, bool)>,
     /// These keep the files of cluster tables until the job has pinned them.
     pub(crate) snapshots: Vec<TableSnapshot>,
@@ -80,6 +82,7 @@ impl PreparedJob {
             min_disk: plan.peak_disk,
             direct_task_size: None,
             plan,
+            as_of_time: Instant::now(),
             as_of: client.cluster().await?.as_of,
             now_us: 0,
             statement: None,
@@ -107,6 +110,7 @@ impl PreparedJob {
             fingerprint,
             as_of,
             now_us,
+            as_of_time,
             statement,
             mut snapshots,
             may_skip_log,
@@ -123,7 +127,8 @@ impl PreparedJob {
         let metadata = JobMetadata { now_us, ..metadata };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };
         let as_request = if may_skip_log { ClientRequest::SubmitQuery } else { ClientRequest::Submit };
-        submit_when_there_is_room(client, as_request, submission, min_disk, on_wait, cancelled).await?;
+        submit_when_there_is_room(client, as_request, submission, as_of_time, min_disk, on_wait, cancelled)
+            .await?;
         if let Some((tracker, needs_client)) = statement {
             tracker.follow_job(client, needs_client);
         }
@@ -136,16 +141,21 @@ async fn submit_when_there_is_room(
     client: &Client,
     as_request: fn(JobSubmission) -> ClientRequest,
     mut submission: JobSubmission,
+    mut renewed: Instant,
     min_disk: ByteCount,
     mut on_wait: impl FnMut(Duration),
     cancelled: impl Future<Output = ()>,
 ) -> Result<()> {
     let mut cancelled = pin!(cancelled);
     let started = Instant::now();
-    let mut renewed = started;
     let mut is_in_doubt = false;
     let mut is_overtaken = false;
     let refusal = loop {
+        // The cluster may forget thousands of jobs during planning or the wait. This one is not among them if every try was refused.
+        if !is_in_doubt && renewed.elapsed() >= VERSION_RENEWAL_INTERVAL {
+            submission.as_of = client.cluster().await?.as_of;
+            renewed = Instant::now();
+        }
         let request = as_request(submission.clone());
         match client.leader.call_noting_doubt(&request, &mut is_in_doubt).await {
             Ok(ClientReply::Done) => return Ok(()),
@@ -180,11 +190,6 @@ async fn submit_when_there_is_room(
         on_wait(started.elapsed());
         if timeout(QUEUE_POLL_INTERVAL, &mut cancelled).await.is_ok() {
             break Failure::new(FailureKind::Cancelled, "cancelled while it waited for room in the queue");
-        }
-        // The cluster may forget thousands of jobs during the wait. This one is not among them if every try was refused.
-        if !is_in_doubt && renewed.elapsed() >= VERSION_RENEWAL_INTERVAL {
-            submission.as_of = client.cluster().await?.as_of;
-            renewed = Instant::now();
         }
     };
     Err(if is_in_doubt { Error::RetryRefused(refusal) } else { refusal.into() })

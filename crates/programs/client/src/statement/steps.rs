@@ -87,6 +87,7 @@ impl CheckedQuery {
         }
         let target = if self.has_jobs() { PlanningTarget::of(client).await? } else { Default::default() };
         let as_of = target.as_of;
+        let as_of_time = tokio::time::Instant::now();
         let progress = self.guard(self.planner.advance(self.request(target, options)?)).await?;
         Ok(match progress {
             PlannerProgress::Rows { schema } => {
@@ -145,6 +146,7 @@ impl CheckedQuery {
                     fingerprint: self.fingerprint_to_record(options),
                     as_of,
                     now_us: self.bound().now_us,
+                    as_of_time,
                     statement: None,
                     may_skip_log: self.may_skip_log,
                     snapshots: if is_final { self.take_snapshots() } else { Vec::new() },
