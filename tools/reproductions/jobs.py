@@ -21,6 +21,14 @@ def follow(cluster, job, seconds, every_turn=lambda: None):
     return report, time.monotonic() - began
 
 
+def jobs_after_a_moment_of(cluster, client):
+    """Lets a client run for far less time than a job takes, and lists the jobs. The client stays stopped, however long that takes."""
+    os.killpg(client.pid, signal.SIGCONT)
+    time.sleep(0.02)
+    os.killpg(client.pid, signal.SIGSTOP)
+    return json.loads(ok(cluster.call("job", "list", "--json")).stdout)
+
+
 def lose_the_holders_of_a_shared_percentile(folder, workers):
     """Kills the largest minority, starting with the holders of a file that later stages read."""
     table = scans(folder, 1_000_000)
@@ -136,8 +144,7 @@ def a_percentile_survives_the_loss_of_a_minority_between_its_two_jobs(folder):
         cluster.ready()
         client = spawn(cluster, "run", sql, *table, "--format", "csv", "--leader-timeout", "90s")
         try:
-            first = wait(lambda: json.loads(ok(cluster.call("job", "list", "--json")).stdout), "the first job")[0]["id"]
-            os.killpg(client.pid, signal.SIGSTOP)
+            first = wait(lambda: jobs_after_a_moment_of(cluster, client), "the first job", 300)[0]["id"]
             wait(lambda: show(cluster, first).get("job_state") == "succeeded", "the first job to succeed")
             assert len(json.loads(ok(cluster.call("job", "list", "--json")).stdout)) == 1, "the client was stopped too late"
             holders = {}

@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct FaultState {
     /// How many faults are under way.
     pub active: usize,
+    /// The latest time at which one was.
+    pub last_active: Option<Duration>,
     /// Set once all faults have ended, after which no job may fail.
     pub are_over: bool,
     /// Set once every job has ended. Lasting faults wait for this.

@@ -1,18 +1,22 @@
 //! The history of the clients' requests and replies, and of the files that they created.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use tidewater_control::protocol::CatalogVersion;
-use tidewater_types::{FileId, JobId, JobState, TableManifest};
+use tidewater_types::{FileId, JobId, JobInput, JobPlan, JobSplits, JobState, TableManifest};
 
 use crate::inserts::Write;
 use crate::workload::Content;
 
 #[derive(Default)]
 pub struct History {
+    /// A hash of each task that has ever been finished.
+    pub finished_tasks: BTreeSet<u64>,
+    splits: Vec<(Vec<JobInput>, Rc<JobSplits>)>,
     pub files: BTreeMap<FileId, FileRecord>,
     pub jobs: BTreeMap<JobId, JobRecord>,
     pub changes: Vec<Change>,
@@ -101,5 +105,18 @@ impl History {
 
     pub fn changes_by(&mut self, owner: JobId) -> impl Iterator<Item = &mut Change> {
         self.changes.iter_mut().filter(move |change| change.owner == owner)
+    }
+}
+
+impl History {
+    /// Every task would otherwise decode its job's whole list of files.
+    pub fn splits_of(&mut self, plan: &JobPlan) -> Rc<JobSplits> {
+        let known =
+            self.splits.iter().rfind(|(inputs, _)| *inputs == plan.inputs).map(|(_, splits)| splits.clone());
+        known.unwrap_or_else(|| {
+            let splits = Rc::new(JobSplits::new(&plan.inputs));
+            self.splits.push((plan.inputs.clone(), splits.clone()));
+            splits
+        })
     }
 }

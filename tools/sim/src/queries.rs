@@ -1,6 +1,6 @@
 //! Clients that run small queries of every priority, which the leader may keep out of its log.
 //!
-//! The cluster may lose such a query. One that it does not lose must have exactly the rows of the version that its client
+//! A fault may lose such a query. Any other must have exactly the rows of the version that its client
 //! opened, although the client gives up its lease at once and others replace or drop the table.
 
 use std::time::Duration;
@@ -15,23 +15,28 @@ use crate::clients::{Client, TABLES};
 use crate::executor::Sim;
 use crate::workload::{self, Content};
 
+/// A fault may still cause an election for this long after it has ended.
+const MAX_AFTERMATH: Duration = Duration::from_secs(5);
+
 pub struct Analyst {
     sim: Sim,
     client: Client,
+    query_began: Duration,
 }
 
 impl Analyst {
     pub fn new(sim: Sim) -> Self {
-        Self { client: Client::new(sim.clone()), sim }
+        Self { client: Client::new(sim.clone()), sim, query_began: Duration::ZERO }
     }
 
     pub async fn run_workload(&mut self, until: Duration) {
         while self.sim.now() < until {
             let id = JobId(self.sim.world().random.random());
             self.sim.world().history.queries.insert(id);
+            self.query_began = self.sim.now();
             let expected = self.submit(id).await;
             match self.wait_for_end(id).await {
-                None => self.sim.world().recorder.count("small queries lost or refused", id),
+                None => self.record_loss("small queries lost or refused", id),
                 Some(JobReport { error: Some(failure), .. }) => self.check_failure(id, &failure),
                 Some(_) => self.fetch_result(id, &expected).await,
             }
@@ -89,7 +94,20 @@ impl Analyst {
         }
     }
 
+    fn record_loss(&self, what: &'static str, id: JobId) {
+        let world = &mut *self.sim.world();
+        world.recorder.count(what, id);
+        if world.faults.last_active.is_none_or(|at| at + MAX_AFTERMATH < self.query_began) {
+            world
+                .recorder
+                .violate(Invariant::Ends, format!("there was no fault, but {id} is among the {what}"));
+        }
+    }
+
     fn check_failure(&self, id: JobId, failure: &Failure) {
+        if failure.cause == Cause::QueryLost {
+            self.record_loss("small queries lost or refused", id);
+        }
         let world = &mut *self.sim.world();
         let lacked_input = world.history.jobs.get(&id).is_some_and(|job| job.lacked_input);
         let has_cause = failure.cause == Cause::QueryLost || lacked_input || world.may_have_lost_majority();
@@ -110,7 +128,7 @@ impl Analyst {
                 self.check_result(id, "small queries logged after all", &manifest, expected);
                 self.client.request(ClientRequest::Close { version, reader }).await;
             }
-            _ => self.sim.world().recorder.count("unlogged results lost", id),
+            _ => self.record_loss("unlogged results lost", id),
         }
         self.client.request(ClientRequest::Release(id)).await;
     }

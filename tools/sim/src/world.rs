@@ -94,6 +94,9 @@ impl World {
         let ((now, _), event) = self.queue.pop_first().expect("the driver always has a pending timer");
         self.now = now;
         self.recorder.advance_to(now);
+        if self.faults.active > 0 {
+            self.faults.last_active = Some(now);
+        }
         event
     }
 
