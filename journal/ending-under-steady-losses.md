@@ -82,3 +82,20 @@ Runs that are partly in memory are lost, which on a large worker is most of them
 - Copying a stage at any price, once losses had cost it all its tasks a second time, showed no gain and was dropped. On 8 workers of a busy machine, with up to twelve restarts in a clean
   run's time, jobs took 2.9, 3.1 and 6.1 times that with it, and 1.2, 3.7 and 4.1 without. With up to seven they took 1.3, 1.8 and 2.3, against 1.1, 1.5 and 2.7. This is bug 889, which is open:
   `a_rollup_ends_while_workers_keep_restarting_without_their_runs` in `tools/reproductions/limits.py` sometimes shows it.
+
+## Where the limit lies
+
+The scheduler's `night` model shows bug 889 every time. Its readers stop while any source is missing, so it is harsher than real workers. These are times over the clean night's. The losses stop at 10.
+
+| Share of 8 workers lost in a clean night's time | 0.6 | 0.75 | 0.9 | 1.2 | 0.6 of 20 workers | 0.75 of 20 |
+|---|---|---|---|---|---|---|
+| As it is | 2.0 | 2.7 | 7.5 | no end | 6.4 | no end |
+| The map's runs are always copied | no end | no end | no end | no end | no end | no end |
+| Every waiting reader is preempted | 2.0 | 2.5 | 6.5 | no end | no end | no end |
+| No task is split | 2.0 | 2.9 | 8.3 | no end | 7.7 | no end |
+| A recomputation writes only the unfinished ranges, modelled as saving up to half of its time | 1.7 | 2.2 | 3.2 | no end | 3.8 | no end |
+
+Where there is no end, the slots spend most of their time mapping lost splits again. Even the last option, which was the planned next step, only moves the limit, because a split must still be read. None was kept.
+
+Eight real workers ended the rollup in 2.3, 2.6 and 3.0 times the clean time with a restart every twelfth of it. With one every thirtieth, a run that the processors limited took 2.8 times as long. One on links of 8 MB/s
+did not end in ten, because a worker lived about as long as one task. The bug stays open, and `expected_failure_a_job_ends_although_every_worker_loses_its_runs_within_its_usual_time` shows it.

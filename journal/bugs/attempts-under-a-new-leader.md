@@ -8,6 +8,8 @@ Bug 833, found by an independent model tester of the known issues.
 
 **Fix.** A worker offers its running attempts to a new leader, which [continues those that it could have started itself](../resuming-attempts.md).
 
-**Test.** `a_long_task_ends_although_the_leader_keeps_changing` in `tools/reproductions/limits.py`.
+**Test.** `a_long_task_ends_although_the_leader_keeps_changing` in `tools/reproductions/limits.py`, and those in `crates/control/scheduler/tests/faults/resuming.rs`.
 
-**Cost.** One more event in format 13. Fragments, waves, passes, and reduce tasks whose input died with the leader still start again.
+**Cost.** One more event in format 13.
+
+**Still open.** Fragments, waves and passes start again. `expected_failure_a_pass_that_outlasts_each_leader_ends` shows it.

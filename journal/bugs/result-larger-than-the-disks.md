@@ -7,9 +7,10 @@ Bug 846, found by an independent model tester of the known issues.
 **Cause.** Nothing compared the result and its replicas with the disks.
 
 **Fix.** When a task that writes files fits no disk, and files take half of the job's space, the scheduler projects the rest of them. If they cannot fit, the job fails at once with both sizes.
+A stage that reads ranges of a hash is projected sooner, from the smallest of 16 or more finished tasks. That is compared with the space that the job would have without the other jobs.
 
-**Test.** `a_save_whose_replicas_cannot_fit_is_refused_before_it_runs` in `tools/reproductions/limits.py`.
+**Test.** `a_save_whose_replicas_cannot_fit_is_refused_before_it_runs` in `tools/reproductions/limits.py`, and `a_result_that_cannot_fit_fails_before_it_has_filled_the_disks` in `crates/control/scheduler/tests/faults/passes.rs`.
 
-**Cost.** The disks still fill for a moment.
+**Cost.** The disks still fill for a moment if the result nearly fits, has few tasks, or comes from a scan or a sort. The first tasks of those say nothing certain about the rest: a filter may match only the first files.
 
 **What failed.** Refusing from the planner's estimate was ruled out: a sample does not bound the number of groups, so jobs that fit would be refused.

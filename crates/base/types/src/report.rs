@@ -134,7 +134,7 @@ pub struct RedoneReport {
     pub speculative_attempts: u64,
     /// The workers that died, restarted or became unreachable.
     pub lost_workers: Vec<String>,
-    /// When each worker was declared lost, in seconds after the job's acceptance. For some that is the end of the
+    /// When each worker was last declared lost, in seconds after the job's acceptance. For some that is the end of the
     /// job.
     pub lost_at_s: BTreeMap<String, f64>,
 }

@@ -23,7 +23,7 @@ use crate::{batching, holders, waves};
 pub struct Adoption {
     /// The runs that were made from each batch, by its stage, its part of the previous level, and its coverage.
     candidates: BTreeMap<(usize, u32, Coverage), Vec<ReportedRun>>,
-    /// The running attempts that have been reported, until the scheduler has started.
+    /// The running attempts that have been reported, until they are continued or cancelled.
     ongoing: Vec<(WorkerIdx, OngoingAttempt)>,
 }
 
@@ -129,28 +129,32 @@ impl Adoption {
         self.ongoing.retain(|(_, ongoing)| ongoing.attempt != attempt);
     }
 
-    /// Continues each reported attempt that this leader could have started itself, and cancels the others.
+    /// Continues each reported attempt that this leader could have started itself, and cancels those that it never could. An
+    /// attempt whose input has been lost may have read it already, so it runs on until it ends or that input is back.
     pub fn resume_attempts(&mut self, execution: &mut Execution, now: Duration) {
-        for (worker, OngoingAttempt { attempt, stage, ranges, coverage, replica_targets }) in
-            std::mem::take(&mut self.ongoing)
-        {
+        self.ongoing.retain_mut(|(worker, ongoing)| {
+            let worker = *worker;
             let Execution { graph, workers, attempts, .. } = &*execution;
-            let are_usable = workers[worker].is_usable()
-                && replica_targets
-                    .iter()
-                    .all(|&id| workers.find(id).is_some_and(|it| workers[it].is_usable()));
-            let can_run = |&task: &TaskId| {
-                matches!(graph.state(task), TaskState::Ready | TaskState::Running)
-                    && graph.has_inputs(task)
+            let may_run = |&task: &TaskId| {
+                matches!(graph.state(task), TaskState::Blocked | TaskState::Ready | TaskState::Running)
+                    && workers[worker].is_usable()
                     && !attempts.is_running_on(task, worker)
                     && graph.input_pass(task.stage).or(graph.output_pass(task.stage, &None)).is_none()
                     && waves::next_wave(execution, task).is_none()
             };
-            match identify(graph, stage, ranges, &coverage).filter(|task| are_usable && can_run(task)) {
-                Some(task) => execution.add_attempt(task, worker, attempt, replica_targets, false, now),
-                None => execution.decline_attempt(workers[worker].id, attempt),
+            let task = identify(graph, ongoing.stage, ongoing.ranges, &ongoing.coverage).filter(may_run);
+            let Some(task) = task.filter(|_| execution.drop_unusable_targets(worker, ongoing)) else {
+                execution.decline_attempt(execution.workers[worker].id, ongoing.attempt);
+                return false;
+            };
+            let lacks_input =
+                execution.graph.state(task) == TaskState::Blocked || !execution.graph.has_inputs(task);
+            if !lacks_input {
+                let targets = std::mem::take(&mut ongoing.replica_targets);
+                execution.add_attempt(task, worker, ongoing.attempt, targets, false, now);
             }
-        }
+            lacks_input
+        });
     }
 
     /// Keeps a disjoint set of the candidates' batches, greedily, starting with those that have the most

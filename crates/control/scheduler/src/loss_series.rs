@@ -13,12 +13,15 @@ pub struct LossSeries {
     count: u32,
     first: Duration,
     last: Duration,
+    /// This includes the earlier series.
+    pub total: u32,
 }
 
 impl LossSeries {
     pub fn record(&mut self, now: Duration) {
+        self.total += 1;
         if self.count == 0 || (self.count > 1 && self.expected(now) == 0) {
-            *self = Self { count: 1, first: now, last: now };
+            *self = Self { count: 1, first: now, last: now, total: self.total };
         } else if now >= self.last + MIN_GAP_BETWEEN_LOSSES {
             self.count += 1;
             self.last = now;

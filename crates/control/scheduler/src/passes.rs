@@ -37,12 +37,18 @@ const MAX_NARROWED_SHARE: f64 = 0.8;
 const MAX_DISKS_FILLED_BY_TASK: usize = 4;
 /// The time of a pass is projected from the median of at least this many, so that one fault does not decide it.
 const MIN_TIMED_PASSES: usize = 3;
+/// A stage's files are projected before any disk is full from the smallest of at least this many tasks.
+const MIN_TASKS_TO_PROJECT_FILES: u32 = 16;
 
 #[derive(Debug)]
 pub struct DiskSpace {
     last_pass: PassId,
     /// The most space that the job has been offered. What is free now is less by the job's own runs.
     offered: Option<ByteCount>,
+    /// The most that it could have had without the other jobs.
+    max_space: Option<ByteCount>,
+    /// What its runs and files took at the last review.
+    held: ByteCount,
     /// Whether `offered` includes what the job held at the first offer. Under a new leader, that can be most of its space.
     counts_adopted_runs: bool,
     /// The share of `offered` which it counts on. It falls when the disks fill all the same, and recovers with each pass.
@@ -74,6 +80,8 @@ impl DiskSpace {
         Self {
             last_pass: PassId { term, serial: 0 },
             offered: None,
+            max_space: None,
+            held: ByteCount(0),
             counts_adopted_runs: false,
             trust: 1.0,
             full: BTreeSet::new(),
@@ -86,6 +94,14 @@ impl DiskSpace {
 
     pub fn offer(&mut self, space: ByteCount) {
         self.offered = self.offered.max(Some(space));
+    }
+
+    pub fn set_max_space(&mut self, space: ByteCount) {
+        self.max_space = self.max_space.max(Some(space));
+    }
+
+    pub fn held(&self) -> ByteCount {
+        self.held
     }
 
     pub fn disk_filled(&mut self, task: TaskId, worker: WorkerIdx) {
@@ -168,6 +184,34 @@ impl DiskSpace {
         Err(Failure::new(FailureKind::Faults, message))
     }
 
+    /// Fails before the disks are full, if a stage's files could not fit although no further task wrote more than the least so
+    /// far. Only the ranges of a hash are alike enough for that.
+    pub fn check_projected_files(&self, graph: &TaskGraph, files: &ResultTracker) -> Result<(), Failure> {
+        let Some(space) = self.max_space.filter(|it| self.held.0 as f64 >= MIN_FILL_TO_PROJECT * it.0 as f64)
+        else {
+            return Ok(());
+        };
+        for (number, stage) in graph.stages().iter().enumerate() {
+            let is_projected =
+                stage.node().consumer.is_none() && stage.shape().is_splittable && !stage.is_complete();
+            if !is_projected || stage.done() < MIN_TASKS_TO_PROJECT_FILES {
+                continue;
+            }
+            let done = stage.tasks().filter(|&task| stage.state(task) == TaskState::Done);
+            let least =
+                done.map(|task| files.required_bytes(TaskId::whole(number, task))).min().unwrap_or_default();
+            let needed = ByteCount(least.0.saturating_mul(stage.tasks().end.into()));
+            if needed > space {
+                let message = format!(
+                    "the job's files need at least {needed} with their replicas, and the workers' disks have room for at most \
+                     {space}: drop a table, or add disk space or workers"
+                );
+                return Err(Failure::new(FailureKind::Faults, message));
+            }
+        }
+        Ok(())
+    }
+
     fn tasks_that_fit_no_disk(&self, execution: &Execution) -> impl Iterator<Item = TaskId> {
         let fits_no_disk = |full: &[WorkerIdx]| {
             let workers = execution.workers.iter().filter(|it| it.state().serves_runs()).count();
@@ -206,6 +250,7 @@ impl DiskSpace {
         let sizes = ExchangeSize::all(graph);
         let file_bytes = files.stored_bytes(0..graph.stage_count()).0 as f64;
         let held = file_bytes + sizes.iter().map(|it| it.held).sum::<f64>();
+        self.held = ByteCount(held as u64);
         let expected = file_bytes + sizes.iter().map(|it| it.expected).sum::<f64>();
         if !std::mem::replace(&mut self.counts_adopted_runs, true) {
             *offered += ByteCount(held as u64);

@@ -79,6 +79,13 @@ impl ResultTracker {
         files.map(|file| ByteCount(file.size.0.saturating_mul(file.holders.len() as u64))).sum()
     }
 
+    /// The size of a task's files in the fewest replicas that the job would accept.
+    pub fn required_bytes(&self, task: TaskId) -> ByteCount {
+        let bytes: ByteCount =
+            self.files_of(task.stage, task.index..task.index + 1).map(|file| file.size).sum();
+        if self.needs_two_replicas() && task.stage == self.last_stage { bytes + bytes } else { bytes }
+    }
+
     /// Returns the files that the task with this index reads.
     pub fn input_of(&self, stage: &StageNode, index: u32) -> MaterializedInput {
         let scanned = stage.scanned.into_iter().flat_map(|stage| self.files_of(stage, index..index + 1));

@@ -253,7 +253,7 @@ impl Leader {
         for worker in
             self.expected.extract_if(.., |&worker| self.sessions.liveness.down_since(worker).is_some())
         {
-            self.jobs.worker_missed(worker);
+            self.jobs.worker_missed(cx, worker);
         }
         if self.confirming.is_none() && !self.version_queries.is_empty() {
             self.confirming = cx.confirm().map(|round| (round, mem::take(&mut self.version_queries)));

@@ -99,6 +99,8 @@ pub struct TestCluster {
     pub tolerated_plans: BTreeMap<JobId, ByteCount>,
     /// Every attempt fails on a worker whose memory cap has been set below this.
     pub needed_memory: ByteCount,
+    /// Every attempt fails to read this file.
+    pub unreadable_file: Option<FileId>,
     pub bytes_sent: usize,
     /// How long each byte occupies its sender's link. The next field is the longest wait of any message for a
     /// link.
@@ -366,6 +368,9 @@ impl TestCluster {
         stage: StageKind,
         time: Duration,
     ) -> Result<TaskOutput, TaskError> {
+        if let Some(file) = self.unreadable_file {
+            return Err(TaskError::FileUnreadable { file, detail: "no holder answers".into() });
+        }
         for peer in
             task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied())
         {

@@ -1,6 +1,6 @@
 //! Tests of jobs: fair sharing, admission, and what survives the loss of workers and leaders.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, ReadTarget};
 use tidewater_control::{ControlEvent, WorkerResources};
@@ -744,4 +744,27 @@ fn workers_with_new_records_return_through_a_change_of_leader_and_with_a_bare_ma
         cluster.wait_until_up(others.len() + 1);
         cluster.finish(job);
     }
+}
+
+#[test]
+fn a_job_waits_for_the_holders_of_a_file_each_time_that_they_are_away_and_seldom_tries_meanwhile() {
+    let mut cluster = TestCluster::new(7);
+    cluster.fetch_delay = 3600 * SECOND;
+    let file = cluster.put("t", 1).files.remove(0);
+    let holders = Vec::from_iter(file.holders.iter().map(|&id| cluster.index_of(id)));
+    cluster.unreadable_file = Some(file.id);
+    let job = cluster.scan("t", 100);
+    for outage in 0..3 {
+        let started = cluster.started.len();
+        holders.iter().for_each(|&holder| cluster.crash(holder));
+        cluster.run_for(80 * SECOND);
+        let mut attempts = BTreeMap::<_, u32>::new();
+        cluster.started[started..].iter().for_each(|task| *attempts.entry(task.key()).or_default() += 1);
+        assert!(attempts.into_values().max().unwrap() < 30);
+        holders.iter().for_each(|&holder| cluster.restart(holder));
+        cluster.wait_until_up(7);
+        assert_eq!(cluster.report(ClientRequest::Job(job)).error, None, "in outage {outage}");
+    }
+    cluster.unreadable_file = None;
+    assert_eq!(cluster.finish(job).state, JobState::Succeeded);
 }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, Coverage, JobPlan, Redirect, StoredFile, WorkerId};
+use tidewater_types::{AttemptId, Coverage, JobPlan, OngoingAttempt, Redirect, StoredFile, WorkerId};
 
 pub use self::attempts::{Attempts, RunningAttempt};
 pub use self::batch_inputs::BatchInputs;
@@ -187,6 +187,24 @@ impl Execution {
     /// Cancels an attempt of an earlier leader that has not been added.
     pub fn decline_attempt(&mut self, worker: WorkerId, attempt: AttemptId) {
         self.actions.push_back(SchedulerAction::Cancel(worker, attempt));
+    }
+
+    /// Tells such an attempt to go on without its unusable replica targets. Returns false if that would leave one replica.
+    pub fn drop_unusable_targets(&mut self, worker: WorkerIdx, ongoing: &mut OngoingAttempt) -> bool {
+        let workers = &self.workers;
+        let is_unusable = |id: &mut WorkerId| workers.find(*id).is_none_or(|it| !workers[it].is_usable());
+        let dropped = Vec::from_iter(ongoing.replica_targets.extract_if(.., is_unusable));
+        let owner = workers[worker].id;
+        let has_enough =
+            dropped.is_empty() || ongoing.replica_targets.len() + usize::from(!owner.is_elastic()) >= 2;
+        for target in dropped.into_iter().filter(|_| has_enough) {
+            self.actions.push_back(SchedulerAction::Redirect(
+                owner,
+                ongoing.attempt,
+                Redirect::DropTarget(target),
+            ));
+        }
+        has_enough
     }
 
     /// Forgets a running attempt. The caller must then update its task's state.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_types::{AttemptId, Failure, FailureKind, TaskError, WorkerId};
 
-use super::{FailedAttempt, FaultTracker};
+use super::{FailedAttempt, FaultTracker, hold_for_retry};
 use crate::exclusion::Symptom;
 use crate::execution::Execution;
 use crate::ids::{TaskId, WorkerIdx};
@@ -19,6 +19,9 @@ const FAILURES_PER_LONG_WAIT: usize = 4;
 
 /// How long a task waits for an object store or for the holders of a file, however many attempts that takes.
 const MAX_OUTAGE: Duration = Duration::from_secs(300);
+
+/// A task that waits for the holders of a file pauses for half of its wait so far, up to this. Thousands may be waiting.
+const MAX_PAUSE_FOR_HOLDERS: Duration = Duration::from_secs(10);
 
 /// An attempt finds only one lost run. Once a task has found them on this many live workers, the loss is probably
 /// widespread, and recomputing all of its inputs at once is faster than finding the rest one by one.
@@ -104,15 +107,20 @@ impl FaultTracker {
     ) -> Result<(), Failure> {
         let &FailedAttempt { task, worker, started } = failed;
         execution.workers[worker].back_off(now);
-        let is_outage = match error {
-            TaskError::FileUnreadable { file, .. } => self.awaited_files.contains(file),
-            _ => true,
+        let (is_outage, max_pause) = match error {
+            TaskError::FileUnreadable { file, .. } => {
+                (self.awaited_files.contains(file), MAX_PAUSE_FOR_HOLDERS)
+            }
+            _ => (true, Duration::ZERO),
         };
         let error = &error.to_string();
         if is_outage {
             let outage = self.retries.record_outage(task, now);
             if outage < MAX_OUTAGE {
-                return self.retry(execution, task, worker, FailureCause::InputUnavailable, error, now);
+                let backoff =
+                    self.count_failure(execution, task, worker, FailureCause::InputUnavailable, error, now)?;
+                hold_for_retry(execution, task, now + (outage / 2).min(max_pause).max(backoff));
+                return Ok(());
             }
             let task = self.job.describe(&execution.graph, task);
             let message = format!(

@@ -95,6 +95,9 @@ impl FaultTracker {
             }
             None => "none of its tasks had a slot".into(),
         };
+        if let losses @ 2.. = execution.losses.total {
+            text += &format!(". Workers were lost {losses} times, and their work had to be redone");
+        }
         if let Some((task, worker, error)) = &self.last_failure {
             text += &format!(". The last to fail was {}: {error}", name(task.parent(), *worker));
         }
@@ -367,6 +370,21 @@ impl FaultTracker {
         error: &str,
         now: Duration,
     ) -> Result<(), Failure> {
+        let backoff = self.count_failure(execution, task, worker, cause, error, now)?;
+        hold_for_retry(execution, task, now + backoff);
+        Ok(())
+    }
+
+    /// Returns the backoff before the task's next attempt.
+    fn count_failure(
+        &mut self,
+        execution: &Execution,
+        task: TaskId,
+        worker: WorkerIdx,
+        cause: FailureCause,
+        error: &str,
+        now: Duration,
+    ) -> Result<Duration, Failure> {
         self.exclusions
             .take_new()
             .into_iter()
@@ -383,8 +401,7 @@ impl FaultTracker {
         if failures == MAX_TASK_FAILURES / 2 {
             self.exclusions.pardon_once(now);
         }
-        hold_for_retry(execution, task, now + backoff(failures - 1));
-        Ok(())
+        Ok(backoff(failures - 1))
     }
 
     /// Records a crash, and returns whether it was new.

@@ -316,6 +316,7 @@ impl JobScheduler {
         if execution.has_started {
             waves::record_waits(execution, task, worker, &output.stats);
             batching::publish_run(execution, task, output.stats.run_bytes.0, now);
+            self.adoption.resume_attempts(execution, now);
             if is_recomputation {
                 preemption::preempt_waiting_readers(execution, now);
             }

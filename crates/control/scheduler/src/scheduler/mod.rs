@@ -185,6 +185,16 @@ impl JobScheduler {
         self.space.offer(space);
     }
 
+    /// Says how much space the job could have in all if the others ended.
+    pub fn set_max_space(&mut self, space: ByteCount) {
+        self.space.set_max_space(space);
+    }
+
+    /// Returns about how much space the job's runs and files take.
+    pub fn held_space(&self) -> ByteCount {
+        self.space.held()
+    }
+
     /// Says whether a holder of an input file is expected back. Meanwhile, failures to read the file use up no retries.
     pub fn set_file_awaited(&mut self, file: FileId, is_awaited: bool) {
         match is_awaited {
@@ -210,6 +220,7 @@ impl JobScheduler {
         if let Err(failure) = self.faults.tick(&mut self.execution, now) {
             return self.fail(failure);
         }
+        self.adoption.resume_attempts(&mut self.execution, now);
         self.assign_retries(now);
         batching::close_idle_batches(&mut self.execution, now);
         self.make_room(now);
@@ -324,7 +335,9 @@ impl JobScheduler {
     }
 
     fn make_room(&mut self, now: Duration) {
-        if let Err(failure) = self.space.check_room_for_files(&self.execution, &self.result) {
+        let room = self.space.check_room_for_files(&self.execution, &self.result);
+        if let Err(failure) = room.and(self.space.check_projected_files(&self.execution.graph, &self.result))
+        {
             return self.fail(failure);
         }
         let was_full = self.space.is_full(&self.execution);

@@ -103,6 +103,7 @@ pub struct SimCluster {
     pub has_oversize_tasks: bool,
     /// The size of the runs of maps and merges. Those of reduce tasks are always 1 MiB.
     pub map_run_bytes: ByteCount,
+    pub file_size: ByteCount,
     /// How long a copy takes at least.
     pub copy_ms: u64,
     /// The holder and the target of each copy that has been made.
@@ -179,6 +180,7 @@ impl SimCluster {
             corrupts_files: false,
             has_oversize_tasks: true,
             map_run_bytes: ByteCount::mib(1),
+            file_size: ByteCount(1),
             copy_ms: 10,
             copies: Vec::new(),
             skips: 0,
@@ -634,7 +636,7 @@ impl SimCluster {
             [WorkerId(worker as u64)].into_iter().chain(task.replica_targets.iter().copied()).collect();
         // The model stores the file's range in its row count, and marks a corrupt file with a size of zero.
         let is_corrupt = self.corrupts_files && !is_last && hash(task.attempt).is_multiple_of(16);
-        let size = ByteCount(u64::from(!is_corrupt));
+        let size = if is_corrupt { ByteCount(0) } else { self.file_size };
         let file = StoredFile { id: FileId(value), size, rows: position.into(), holders };
         let files = if task.output_tag().is_none() { vec![file] } else { Vec::new() };
         Ok((TaskOutput::new(task, coverage, files, stats), value))

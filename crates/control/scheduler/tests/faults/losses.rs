@@ -8,6 +8,7 @@ use tidewater_types::{
     TaskStats, WorkerId,
 };
 
+use crate::cluster::{Fault, SimCluster};
 use crate::common::{exchange, member, plan, table};
 use crate::external_table;
 
@@ -309,4 +310,15 @@ fn a_worker_that_maps_the_files_of_others_is_not_taken_for_weak() {
         }
     }
     assert_eq!(Vec::from_iter(script.scheduler.weak_paces()), []);
+}
+
+#[test]
+fn a_job_that_losses_take_to_its_time_limit_says_so() {
+    let members = Vec::from_iter((0..4).map(|id| member(id, id, 1)));
+    let mut plan = plan(external_table(&members, 400), vec![exchange(4, &[])]);
+    plan.time_limit_s = Some(20);
+    let mut cluster = SimCluster::new(1, &members, plan);
+    (1..4).for_each(|worker| cluster.plan_fault(2_000 * worker as u64, Fault::Restart(worker)));
+    let failure = cluster.run().unwrap_err();
+    assert!(failure.message.contains("Workers were lost 3 times"), "{failure}");
 }

@@ -122,3 +122,20 @@ fn a_new_leader_counts_the_runs_that_it_adopts_as_part_of_the_space() {
         run(Some(clean_ms * fifth / 5));
     }
 }
+
+#[test]
+fn a_result_that_cannot_fit_fails_before_it_has_filled_the_disks() {
+    let members = Vec::from_iter((0..8).map(|id| member(id, id, 1)));
+    let run = |space_mib| {
+        let hashed = Exchange { is_splittable: true, ..exchange(200, &[]) };
+        let mut cluster = SimCluster::new(1, &members, plan(external_table(&members, 8), vec![hashed]));
+        (cluster.file_size, cluster.has_oversize_tasks) = (ByteCount::mib(1), false);
+        cluster.offered_space = Some(ByteCount::mib(space_mib));
+        cluster.scheduler.set_max_space(ByteCount::mib(space_mib));
+        (cluster.run(), cluster.scheduler.held_space())
+    };
+    run(700).0.unwrap();
+    let (outcome, held) = run(300);
+    assert!(outcome.unwrap_err().message.contains("at least 400"));
+    assert!(held < ByteCount::mib(100), "{held}");
+}

@@ -1,7 +1,13 @@
 //! Attempts that continue under a new leader.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_scheduler::{JobScheduler, SchedulerAction};
+use tidewater_types::{ByteCount, JobId, OngoingAttempt, Redirect, StageId, TaskStats, WorkerId};
+
 use crate::cluster::{Fault, SimCluster};
-use crate::common::{exchange, member, plan};
+use crate::common::{exchange, member, plan, succeed};
 use crate::{external_table, seeds};
 
 #[test]
@@ -33,4 +39,52 @@ fn resumed_attempts_never_change_the_answer_of_a_graph() {
             );
         }
     }
+}
+
+#[test]
+fn a_reduce_task_goes_on_although_the_old_leader_held_an_input_and_a_replica() {
+    let members = Vec::from_iter((0..3).map(|id| member(id, id, 1)));
+    let [old_leader, reader, other] = [0, 1, 2].map(WorkerId);
+    let plan = Arc::new(plan(external_table(&members, 1), vec![exchange(1, &[])]));
+    let now = Duration::ZERO;
+    let mut first = JobScheduler::new(JobId(1), 1, plan.clone(), &members, now);
+    let map = first.next_task(old_leader, false, now).unwrap();
+    first.attempt_succeeded(old_leader, succeed(old_leader, map, TaskStats::default()), now);
+    let reduce = first.next_task(reader, false, now).unwrap();
+
+    for is_mapped_again_first in [false, true] {
+        let mut second = JobScheduler::new(JobId(1), 2, plan.clone(), &members, now);
+        second.worker_lost(old_leader, now);
+        second.resume(reader, OngoingAttempt::of(&reduce).unwrap(), now);
+        let map = second.next_task(other, false, now).unwrap();
+        assert_eq!(map.stage, StageId(0));
+        let mapped = succeed(other, map, TaskStats::default());
+        if is_mapped_again_first {
+            second.attempt_succeeded(other, mapped.clone(), now);
+            assert!(second.next_task(other, false, now).is_none());
+        }
+        second.tick(now);
+        let actions = std::iter::from_fn(|| second.poll_action());
+        assert_eq!(
+            Vec::from_iter(actions.filter(|action| !matches!(action, SchedulerAction::Wake(_)))),
+            [SchedulerAction::Redirect(reader, reduce.attempt, Redirect::DropTarget(old_leader))]
+        );
+        second.attempt_succeeded(reader, succeed(reader, reduce.clone(), TaskStats::default()), now);
+        second.attempt_succeeded(other, mapped, now);
+        assert!(second.outcome().unwrap().is_ok());
+    }
+}
+
+/// This is what remains of bug 833. A new leader drops the runs of an earlier leader's pass.
+#[test]
+#[should_panic(expected = "only when the leaders stopped changing")]
+fn expected_failure_a_pass_that_outlasts_each_leader_ends() {
+    let members = Vec::from_iter((0..8).map(|id| member(id, id, 1)));
+    let mut cluster =
+        SimCluster::new(1, &members, plan(external_table(&members, 400), vec![exchange(64, &[])]));
+    (cluster.offers_attempts, cluster.has_late_reports, cluster.offers_only_free_space) = (true, false, true);
+    (cluster.offered_space, cluster.disk_size) = (Some(ByteCount::mib(200)), Some(ByteCount::mib(200)));
+    (1..100).for_each(|turn| cluster.plan_fault(8_000 * turn, Fault::NewLeader));
+    cluster.run().unwrap();
+    assert!(cluster.now_ms < 790_000, "it ended only when the leaders stopped changing");
 }

@@ -126,6 +126,14 @@ fn a_job_keeps_moving_through_steady_losses() {
     assert!(slowdown < 1.6, "{slowdown}");
 }
 
+/// This is bug 889. Mapping the lost splits again takes nearly all of the slots' time.
+#[test]
+#[should_panic(expected = "only when the losses stopped")]
+fn expected_failure_a_job_ends_although_every_worker_loses_its_runs_within_its_usual_time() {
+    let slowdown = slowdown_by_steady_losses(NightModel::as_planned(8, 0), 1.2);
+    assert!(slowdown < 4.0, "it ended only when the losses stopped");
+}
+
 #[test]
 #[ignore = "prints a table, and checks nothing"]
 fn table_of_recoveries() {

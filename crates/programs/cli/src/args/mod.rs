@@ -327,7 +327,8 @@ pub struct PlanOverrideArgs {
     /// rows are compressed, and blocks are also sorted if a stated link or disk is slow. `true` always does both
     #[arg(long, value_name = "true|false")]
     pub compress: Option<bool>,
-    /// Fail the job if it runs for longer than this. The default grows with the job's work, and EXPLAIN shows it
+    /// Fail the job if it runs for longer than this under one leader, not counting its waits for other jobs. The default
+    /// grows with the job's work, and EXPLAIN shows it
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub time_limit: Option<Duration>,
 }

@@ -169,7 +169,13 @@ pub(super) fn offer_space(cx: &ControlContext, sessions: &Sessions, running: &mu
     let reserved = running.values().map(unused).fold(0, u64::saturating_add);
     let free = sessions.free_disk(cx).0;
     let memory: ByteCount = cx.workers().map(|it| WorkerBudget::new(it.memory, it.cores).runs).sum();
+    let held: ByteCount = running.values().map(|job| job.schedule.held_space()).sum();
+    // The members that are down may return with as much free disk as the others have.
+    let members = cx.catalog.members.count();
+    let present = members.saturating_sub(sessions.liveness.probably_dead().count()).max(1);
+    let max_space = ByteCount((free as f64 * members as f64 / present as f64 + held.0 as f64) as u64);
     for job in running.values_mut() {
+        job.schedule.set_max_space(max_space);
         let disk = free.saturating_sub(reserved - unused(job)).max(unused(job).min(free));
         job.schedule.offer_space(ByteCount(disk) + memory);
     }

@@ -15,7 +15,7 @@ use crate::protocol::CatalogVersion;
 /// A job that cannot read a file waits for its holders until they have been away for this long.
 const MAX_HOLDER_ABSENCE: Duration = Duration::from_secs(90);
 
-/// Whether a holder of this input file has only just gone away. Each leader times an absence anew, so the job's logged record
+/// Whether a holder of this input file has only just gone away. Each leader times an absence anew, so the job's own record
 /// of the loss limits the wait too.
 fn is_holder_expected(
     cx: &ControlContext,
@@ -25,10 +25,9 @@ fn is_holder_expected(
     file: FileId,
 ) -> bool {
     let is_expected = |holder: WorkerId| {
-        let lost_at_s = job.inherited.lost_at_s.get(&holder.to_string()).copied().unwrap_or(0.0);
         !sessions.get(holder).is_some_and(Session::is_ready)
             && sessions.liveness.down_since(holder).is_none_or(|since| cx.uptime < since + MAX_HOLDER_ABSENCE)
-            && cx.age(id).as_secs_f64() < lost_at_s + MAX_HOLDER_ABSENCE.as_secs_f64()
+            && cx.age(id).as_secs_f64() < job.latest_loss_s(holder) + MAX_HOLDER_ABSENCE.as_secs_f64()
     };
     let versions = cx.open_job(id).into_iter().flat_map(|open| open.job.reads.iter().flatten());
     let mut files = versions.flat_map(|&version| cx.catalog.tables.files_of(version));

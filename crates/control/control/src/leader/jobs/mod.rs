@@ -143,6 +143,7 @@ impl JobManager {
             job.attempts =
                 job.attempts.saturating_sub(session.attempts.iter().filter(|(of, _)| of == id).count());
             job.update_schedule(|schedule| schedule.worker_lost(worker, cx.uptime));
+            job.record_loss(worker, cx.age(*id));
             // The check must start again, because the scheduler has removed this worker from the result's
             // holders.
             job.replica_check = None;
@@ -150,8 +151,9 @@ impl JobManager {
     }
 
     /// Records the loss of a worker that was alive under the previous leader and never reported to this one.
-    pub fn worker_missed(&mut self, worker: WorkerId) {
-        for job in self.running.values_mut() {
+    pub fn worker_missed(&mut self, cx: &ControlContext, worker: WorkerId) {
+        for (&id, job) in &mut self.running {
+            job.record_loss(worker, cx.age(id));
             job.inherited.add(RedoneReport { lost_workers: vec![worker.to_string()], ..Default::default() });
         }
     }

@@ -38,6 +38,8 @@ pub(super) struct RunningJob {
     /// the last one.
     pub inherited: RedoneReport,
     pub next_redone_record: Duration,
+    /// The job's age when this leader last lost each member. The report leaves out those that the job did not need.
+    lost_members: BTreeMap<WorkerId, f64>,
     /// The job's age when its scheduler was created.
     pub timed_from: Duration,
     /// The work that earlier leaders assigned, as the workers remember it.
@@ -72,6 +74,7 @@ impl RunningJob {
             replica_check: None,
             inherited: open.redone.clone(),
             next_redone_record: cx.uptime,
+            lost_members: BTreeMap::new(),
             timed_from: cx.age(id),
             earlier_counts: AttemptCounts::default(),
             earlier_timeline: Timeline::default(),
@@ -114,6 +117,19 @@ impl RunningJob {
         let mut redone = self.inherited.clone();
         redone.add(self.schedule.redone());
         redone
+    }
+
+    pub fn record_loss(&mut self, worker: WorkerId, age: Duration) {
+        self.inherited.lost_at_s.entry(worker.to_string()).and_modify(|at_s| *at_s = age.as_secs_f64());
+        if !worker.is_elastic() {
+            self.lost_members.insert(worker, age.as_secs_f64());
+        }
+    }
+
+    /// Returns the job's age when it last lost this member, or zero if it never had it.
+    pub fn latest_loss_s(&self, member: WorkerId) -> f64 {
+        let logged = || self.inherited.lost_at_s.get(&member.to_string());
+        self.lost_members.get(&member).or_else(logged).copied().unwrap_or(0.0)
     }
 
     pub fn timestamp_losses(&mut self, id: JobId, age: Duration) {
