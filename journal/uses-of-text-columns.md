@@ -1,5 +1,7 @@
 # Finding a text column's uses in the bound plan
 
+[One type for each column](one-type-for-a-column.md) has since replaced most of this design.
+
 **The problem.** Whether a doubt about a CSV or JSON column mattered was decided by counting names in the syntax. The count mixed
 tables (bug 764), knew 21 functions (765), and could not see a join (761) or a union (762).
 

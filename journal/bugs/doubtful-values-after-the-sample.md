@@ -12,4 +12,8 @@ Bug 957, found by checking the fixes of sampled types with variations.
 
 **Cost.** `ValueOptions::assumptions` is new in format 13, so its checks start with `cluster finalize`. Columns of instants get one more pass.
 
-**What was rejected.** Failing at every late `1.10` would refuse ordinary prices. So in a larger table, `1.1` and `1.10` are still equal if both first come after the sample.
+**What was rejected.** Failing at every late `1.10` would refuse ordinary prices.
+
+**A wrong guess.** We thought that nothing could keep `1.1` and `1.10` apart if both come after the sample, since two tasks may each see one. But tasks need not
+compare values if all allow a number the same one spelling. So if the statement groups or matches by the column, a new fraction may end in zeros only to reach the
+fewest places in the sample. `a_late_version_in_a_large_file_is_not_another` shows that. It refuses a key such as `4.5` after a sample of only `9.99` and `19.99`.

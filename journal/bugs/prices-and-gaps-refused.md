@@ -12,4 +12,4 @@ Bug 963, found by an independent model tester of the input fixes.
 
 **Cost.** None.
 
-**What was rejected.** Allowing `SELECT *` or `max` of such a column, or a last row with `Total` in a later column. Each would bring back a wrong answer, and the refusal names its option.
+**A wrong guess.** At first `SELECT *` and `max` of such a column stayed refused. They now are only for a pair like 1.1 and 1.10. Any other pair fails just a statement that groups or matches by the column.

@@ -10,6 +10,6 @@ Bug 784, found by an independent model tester of the known issues.
 
 **Test.** `two_version_numbers_are_not_one_number` in `tools/reproductions/files.py`. `crates/programs/cli/tests/input/doubts.rs` has variations.
 
-**Cost.** Prices that are typed as both 1.5 and 1.50 need `types` for anything but arithmetic.
+**Cost.** Prices that are typed as both 1.5 and 1.50 need `types` to be grouped or matched. Bug 963 narrowed the rule to that.
 
 **What was rejected.** Making the column text would sort prices wrongly.

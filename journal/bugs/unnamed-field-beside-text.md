@@ -6,10 +6,10 @@ Bug 1100, found by an independent model tester of the fixes to input.
 
 **Cause.** The doubts of a field that the statement does not name were dropped.
 
-**Fix.** They are kept if the whole value meets text, or is printed.
+**Fix.** Strings inside arrays stay text. See [one type for each column](../one-type-for-a-column.md).
 
-**What failed.** Counting every print refused `concat(l[0].n, …)` for a doubt about another field.
+**What failed.** The first fix kept the doubts if the whole value met text or was printed. It missed a printed array if the statement also named a field.
 
 **Test.** The cases of this bug in `tools/reproductions/passed_values.py`.
 
-**Cost.** Such a statement needs `types`. Printing a whole array goes unnoticed if the statement also names a field.
+**Cost.** Quoted numbers in an array need a cast or `types` to be added up or ordered.

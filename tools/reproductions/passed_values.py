@@ -63,23 +63,18 @@ def an_array_of_structs_is_printed_with_its_strings(folder):
     Bug: 1100
     """
     def printed(*values):
-        return run("SELECT CAST(o AS STRING) FROM t", *table(folder, "t", o=[{"z": it} for it in values]))
+        return run("SELECT CAST(o AS STRING), o[0].n FROM t", *table(folder, "t", o=[{"n": 1, "z": it} for it in values]))
 
     assert "NA" in ok(printed("NA", "EU")).stdout
     found = [rows(done) for it in (["13.2.2020"], ["NA", "101"]) if not (done := printed(*it)).returncode and it[0] not in done.stdout]
     expect(not found, f"they became {found}")
 
 
-@open_bug
+@case
 def a_constant_code_survives_beside_quoted_numbers(folder):
     """'007' must stay '007' in a concat or a UNION with JSON strings.
 
     Bug: 1101
-    Class: WRONG
-    Promise: 1.1
-    Trigger: the JSON strings are digits. 0.3.0 is right for the arrays, and wrong for the plain column.
-    Cause: probably, a constant in a union's branch or in concat's array counts neither as BesideText nor as ComparedWithCode.
-    Suggested fix: count it, as array_append and coalesce do.
     """
     queries = ["SELECT concat(ids, array('007')) FROM t", "SELECT ids FROM t UNION ALL SELECT array('007')", "SELECT id FROM t UNION ALL SELECT '007'"]
 
@@ -140,16 +135,11 @@ def both_releases_of_the_client_agree_on_a_char(folder):
         expect(not (found := left("CHAR(3)")), f"the DELETE exited with 0 and left {found}")
 
 
-@open_bug
+@case
 def old_workers_break_a_tie_by_a_parsed_column(folder):
     """With a new client, 0.3.0's workers must pick the row that either release picks by itself.
 
     Bug: 1104
-    Class: WRONG
-    Promise: 1.10, 27.5
-    Trigger: a window's tie, a CSV column that is parsed, and a file that is not tiny.
-    Cause: the plan scans "tidewater second read of d" (22580cc4). 0.3.0 takes that for a missing column, which is NULL.
-    Suggested fix: keep the text column as a tie after the typed one, or refuse the second read before finalize.
     """
     (folder / "t.csv").write_text("d,g,x\n13.01.2027,1,b\n14.01.2027,1,a\n" + "15.01.2027,2,z\n" * 200_000)
     sql = f"SELECT x, y FROM (SELECT x, to_date(d, 'dd.MM.yyyy') AS y, row_number() OVER (ORDER BY g) AS r FROM '{folder}/t.csv') WHERE r = 1"
@@ -235,16 +225,11 @@ def a_sum_in_a_delta_output_does_not_round_its_neighbours(folder):
     expect(compared("delta", "--output-format", "delta") == ["false"], "3.00 = 3.001")
 
 
-@open_bug
+@case
 def a_time_in_an_array_is_cut_as_it_is_written(folder):
     """substr must see the file's text or be refused, in an array as in a column.
 
     Bug: 1108
-    Class: WRONG
-    Promise: guide/csv-and-json.md ("Their parts are typed as columns are"). 0.3.0 has it too.
-    Trigger: substr or LIKE of an element such as "2027-01-31T09:30:00+02:00".
-    Cause: Typer::type_of drops Reprinted for everything in an array.
-    Suggested fix: keep it if an element, and not the array, is inspected.
     """
     t = table(folder, "t", t="2027-01-31T09:30:00+02:00", l=["2027-01-31T09:30:00+02:00"])
     assert rows(run("SELECT substr(t, 12, 2) FROM t", *t)) == ["09"]

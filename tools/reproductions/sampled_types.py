@@ -5,7 +5,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 REFUSED = "refused"
 
@@ -239,20 +239,17 @@ def a_doubtful_value_after_the_sample_fails_as_it_does_in_it(folder):
         expect(doubtful.returncode in (1, 2) and advice in doubtful.stderr, f"with {late} after {usual}: {doubtful}")
 
 
-@open_bug
+@case
 def a_late_version_in_a_large_file_is_not_another(folder):
     """The version 1.10 is kept apart from 1.1, or refused, although both first come after the sample of a file of over 8 MiB.
 
     Bug: 957
-    Class: WRONG
-    Promise: 12.13
-    Takes: a column of versions without `types`.
-    Cause: a scan compares a fraction only with those of the sample (datasource/src/text/spellings.rs).
-    Fix: none is known, since two tasks may each see one of them. `sample_rows=all` finds both.
     """
     t = text(folder, "t.csv", "n,v\n" + "1,0.9\n" * 1_500_000 + "1,1.1\n1,1.10\n")
     got = rows("SELECT count(DISTINCT v) FROM t", t, "--workers", 1)
-    expect(got != ["2"], "two versions count as one")
+    expect("may hold versions" in got, f"expected a failure at 1.10, got {got}")
+    prices = text(folder, "t.csv", "n,v\n" + "1,0.90\n" * 1_500_000 + "1,1.25\n1,1.10\n")
+    assert rows("SELECT count(DISTINCT v) FROM t", prices, "--workers", 1) == ["3"]
 
 
 @case
@@ -265,7 +262,9 @@ def text_functions_see_standard_values_as_they_are_written(folder):
     for sql, wanted in [
         ("SELECT split_part(v, '.', 2), length(v), iso LIKE '%T10%', b LIKE 'T%' FROM t", ["10,4,true,true"]),
         ("SELECT hour(strptime(iso, '%Y-%m-%dT%H:%M:%S')) FROM t", ["10"]),
-        ("SELECT hour(iso) FROM t WHERE iso LIKE '%T10%'", REFUSED),
+        ("SELECT hour(iso) FROM t WHERE iso LIKE '%T10%'", ["10"]),
+        ("SELECT max(iso) LIKE '%T10%' FROM t", REFUSED),
+        ("SELECT substring_index(iso, 'T', 1), substr(to_date(iso), 1, 7) FROM t", ["2027-01-31,2027-01"]),
         ("SELECT hour(plain), CAST(v AS VARCHAR) FROM t WHERE plain LIKE '% 10%'", ["10,1.1"]),
     ]:
         got = rows(sql, t)
@@ -340,7 +339,8 @@ def ordinary_prices_and_gaps_are_not_refused(folder):
 
     Bug: 963
     """
-    expect_rows(text(folder, "t.csv", "n,p\n1,12.5\n2,12.50\n"), ("SELECT count(p), max(p::DECIMAL(4, 2)) FROM t WHERE p > 3", ["2,12.50"]))
+    expect_rows(text(folder, "t.csv", "n,p\n1,12.5\n2,12.50\n"), ("SELECT count(p), max(p::DECIMAL(4, 2)) FROM t WHERE p > 3", ["2,12.50"]),
+                ("SELECT * FROM t ORDER BY p, n", ["1,12.5", "2,12.5"]), ("SELECT max(p) FROM t", ["12.5"]))
     expect_rows(text(folder, "t.csv", "n,p\n1,12.5\n2,12.50\n3,3.00\n"), ("SELECT max(p) FROM t", ["12.5"]))
     gaps = [{"tags": [1], "o": {"to": {"n": 2}}, "m": {"a": 1}}, {"tags": "", "o": {"to": "N/A"}, "m": "{x} hi"}]
     expect_rows(text(folder, "t.json", "\n".join(map(json.dumps, gaps))),
@@ -358,12 +358,16 @@ def strings_in_arrays_are_not_silently_changed(folder):
     expect_rows(
         text(folder, "t.json", json.dumps(row)),
         ("SELECT array_contains(ids, '123'), concat(stops[0].n, '00') FROM t", ["true,100"]),
-        *((f"SELECT {value} FROM t", REFUSED) for value in (
-            "array_contains(ids, '0123')", "exists(ids, x -> x = '0123')", "array_union(ids, ['007'])", "max(id) = '0123'",
-            "CAST(stops AS ARRAY<STRUCT<n INT, zip STRING, day STRING>>)", "CAST(codes AS ARRAY<STRING>)",
-            "to_date(stops[0].day, 'MM.dd.yyyy')")),
-        ("SELECT count(*) FROM t LATERAL VIEW explode(ids) e AS x WHERE x = '0123'", REFUSED),
-        ("SELECT count(*) FROM (SELECT explode(stops) s FROM t) WHERE s.zip = '0123'", REFUSED))
+        ("SELECT array_contains(ids, '0123'), exists(ids, x -> x = '0123') FROM t", ["false,false"]),
+        ("SELECT array_join(array_union(ids, ['007']), ' '), array_join(CAST(codes AS ARRAY<STRING>), ' ') FROM t", ["123 45 007,101 NA"]),
+        ("SELECT CAST(stops AS ARRAY<STRUCT<n INT, zip STRING, day STRING>>)[0].day FROM t", ["31.01.2027"]),
+        ("SELECT to_date(stops[0].day, 'dd.MM.yyyy'), element_at(codes, 2) FROM t", ["2027-01-31,NA"]),
+        *((f"SELECT {value} FROM t", REFUSED) for value in ("max(id) = '0123'", "array_max(ids)", "max(stops[0].day)")),
+        ("SELECT count(*) FROM t LATERAL VIEW explode(ids) e AS x WHERE x = '0123'", ["0"]),
+        ("SELECT count(*) FROM (SELECT explode(stops) s FROM t) WHERE s.zip = '0123'", ["0"]))
+    t = f"--table=t={folder}/t.json"
+    expect("is not a time like" in rows("SELECT to_date(stops[0].day, 'MM.dd.yyyy') AS d FROM t", t), "the pattern was ignored")
+    expect_rows(t + "#types=ids.element:BIGINT,stops.element.day:DATE", ("SELECT array_max(ids), stops[0].day FROM t", ["123,2027-01-31"]))
 
 
 @case
@@ -408,20 +412,72 @@ def a_star_of_a_sampled_parquet_struct_keeps_its_fields(folder):
     expect("schema_files=all" in tidewater("run", "SELECT s.* FROM t", t, "--workers", 1).stderr, "the late field is left out")
 
 
-@open_bug
+@case
 def a_doubt_about_one_field_spares_the_others(folder):
     """A field that `s.*` passes on, and that nothing then uses, fails no statement.
 
     Bug: 967
-    Class: REFUSAL
-    Promise: 12.15
-    Takes: `s.*` of a JSON object with a doubtful field. `types` for that field avoids it.
-    Cause: since the fix of bug 773, `read_structs_whole` makes `s.*` a use of every field.
-    Fix: keep the fields listed, and let the scan check the object's keys.
     """
     t = text(folder, "t.json", '{"s": {"n": 1, "price": "1.50"}}')
     assert rows("SELECT sum(s.n) FROM t", t, "--workers", 1) == ["1"]
     expect_rows(t, ("SELECT sum(n) FROM (SELECT s.* FROM t)", ["1"]))
+
+
+@case
+def a_column_keeps_its_type_beside_a_function_of_its_text(folder):
+    """`day` is a DATE whether or not the statement also cuts it, and the cut sees the file's text through joins, unions and a MERGE.
+
+    Bug: 1240
+    """
+    t = text(folder, "t.csv", "n;day\n1;31.01.2027\n2;01.02.2027\n3;NA\n")
+    ranked = "SELECT * FROM t QUALIFY row_number() OVER (PARTITION BY n ORDER BY day) = 1"
+    expect_rows(
+        t,
+        ("SELECT day, split_part(day, '.', 1) FROM t ORDER BY n", ["2027-01-31,31", "2027-02-01,01", ","]),
+        ("SELECT unix_timestamp(day, 'MM.dd.yyyy') FROM t WHERE n = 2", ["1798848000"]),
+        ("SELECT max(left(day, 2)), max(day) FROM (SELECT * FROM t UNION ALL SELECT * FROM t)", ["31,2027-02-01"]),
+        (f"WITH u AS ({ranked}) SELECT left(a.day, 2), left(b.day, 5) FROM u a JOIN u b ON a.n = 2 * b.n", ["01,31.01"]))
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("run", "CREATE TABLE m (n INT, day DATE, part STRING)", *cluster))
+        ok(tidewater("run", f"MERGE INTO m USING ({ranked}) s ON s.n = m.n WHEN NOT MATCHED THEN INSERT VALUES (s.n, s.day, left(s.day, 5))", t, *cluster))
+        got = rows("SELECT * FROM m WHERE n = 1", *cluster)
+    expect(got == ["1,2027-01-31,31.01"], f"the MERGE stored {got}")
+
+
+@case
+def no_constant_code_is_taken_for_a_quoted_id(folder):
+    """The JSON string "45" never meets '045' as a number, wherever that constant stands.
+
+    Bug: 1101
+    """
+    expect_rows(
+        text(folder, "t.json", '{"id": "45", "n": 1}'),
+        ("SELECT id, lpad(id, 4, '00'), id LIKE '045' FROM t WHERE n = '01' AND id = '45'", ["45,0045,false"]),
+        *((sql, REFUSED) for sql in (
+            "SELECT id FROM t EXCEPT SELECT '045'", "SELECT n FROM t WHERE id = (SELECT '045')",
+            "SELECT id FROM t UNION ALL SELECT lpad('45', 3, '0')", "SELECT lag(id, 1, '045') OVER (ORDER BY n) FROM t")))
+
+
+@case
+def a_last_row_named_all_or_total_is_data_unless_it_adds_up(folder):
+    """The category `All` and the brand `Total` need no option in the last row, and a real total there still does.
+
+    Bug: 1241
+    """
+    def total(content, options=""):
+        return rows("SELECT sum(n) FROM t", text(folder, "t.csv", content, options), "--workers", 1, "--split-size", "1MiB")
+
+    stations, many = "city;brand;n\nOslo;Shell;1.000,5\nAlta;Esso;20\n", "city;brand;n\n" + "Oslo;Shell;2\n" * 700_000
+    for content, options, wanted in [
+        ("group,n\nMen,10\nWomen,20\nAll,5\n", "", "35"),
+        ("group,n\nWomen,10\nMen,20\nAll,15\n", "", "45"),
+        ("group,n\nMen,10\nAll,5\nTotal,15\n", "#totals=skip", "15"),
+        (stations + "Molde;Total;30\n", "", "1050.5"),
+        (many + "Molde;Total;30\n", "", "1400030"),
+    ]:
+        expect((got := total(content, options)) == [wanted], f"expected {wanted} for {content[-40:]!r}, got {got}")
+    for content in "group,n\nMen,10\nWomen,20\nAll,15\n", stations + "Both;Total;1.021\n", many + "Oslo;Total;1400000\n":
+        expect(isinstance(got := total(content), str), f"expected a refusal for {content[-40:]!r}, got {got}")
 
 
 if __name__ == "__main__":

@@ -4,26 +4,24 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ColumnUse {
-    /// Its values reach the result unchanged.
+    /// Its values reach the result.
     Returned,
     /// The statement has a cast of it.
     Cast,
-    /// It is given to a function that takes text apart, such as `replace` or `strptime`.
+    /// Its text is given to a function that takes it apart, such as `replace` or `strptime`.
     Parsed,
-    /// Its characters are searched, cut or counted, as by LIKE or `substr`.
-    Inspected,
-    /// It is compared with a string such as `'0123'`, which a BIGINT would not keep.
-    ComparedWithCode,
-    /// It is an operand of arithmetic, a sum, an average or a plain count, or is compared with a number.
-    Summed,
-    /// The statement names it for anything else, such as a group or an order.
+    /// It is an operand of anything else, or a key.
     Computed,
+    /// It is grouped, or tested for equality with anything but a constant number.
+    Matched,
+    /// It is sorted, or compared by size with anything but a constant number.
+    Ordered,
+    /// A function such as LIKE or `substr` gets its printed values, because the file's text is not at hand.
+    Inspected,
+    /// Likewise, a function with a pattern of dates gets its values, and so ignores that pattern.
+    ReadAsDate,
     /// Its values become text, with or without a cast in the statement.
     Printed,
-    /// It, or what is computed from it, is read by a pattern of dates.
-    ReadAsDate,
-    /// A cast of a whole nested value turns some of its parts into text.
-    PartsPrinted,
     /// Its values are given another type than text.
     Converted,
     /// Floating-point numbers are made of its values.
@@ -34,32 +32,43 @@ pub enum ColumnUse {
     MatchedAsFloat,
 }
 
-impl ColumnUse {
-    /// Whether a statement spells it out. The other uses follow from the columns' types.
-    pub fn is_written(self) -> bool {
-        self <= Self::Computed
-    }
+/// How a text file writes a column whose type is inferred.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spelling {
+    /// As a cast reads it, like `1.50` or `2027-01-31T09:30Z`.
+    Standard,
+    /// Like `1,5` or `31.01.2027`.
+    Local,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct ColumnUses {
     /// The names, in lower case, by which the statement refers to the columns of any table.
     pub named: HashSet<String>,
-    pub by_column: HashMap<String, BTreeSet<ColumnUse>>,
-    /// The uses of the fields that it takes out of any struct value, by their names in lower case.
-    pub by_field: HashMap<String, BTreeSet<ColumnUse>>,
+    /// By the path, in lower case, of a column or of a part of one.
+    pub by_path: HashMap<String, BTreeSet<ColumnUse>>,
 }
 
 impl ColumnUses {
     /// Those of a plain copy of these columns.
     pub fn of_copy<'a>(columns: impl IntoIterator<Item = &'a String>) -> Self {
-        let returned = |name: &String| (name.clone(), BTreeSet::from([ColumnUse::Returned]));
-        Self { by_column: columns.into_iter().map(returned).collect(), ..Self::default() }
+        let mut uses = Self::default();
+        columns.into_iter().for_each(|name| uses.add(name, ColumnUse::Returned));
+        uses
+    }
+
+    pub fn add(&mut self, path: &str, kind: ColumnUse) {
+        self.by_path.entry(path.to_lowercase()).or_default().insert(kind);
+    }
+
+    pub fn add_to_all(&mut self, kind: ColumnUse) {
+        self.by_path.values_mut().for_each(|uses| _ = uses.insert(kind));
     }
 
     /// A use of a struct is a use of each of its fields.
-    pub fn of(&self, column: &str) -> BTreeSet<ColumnUse> {
-        let names = column.match_indices('.').map(|(dot, _)| &column[..dot]).chain([column]);
-        names.filter_map(|name| self.by_column.get(name)).flatten().copied().collect()
+    pub fn of(&self, path: &str) -> BTreeSet<ColumnUse> {
+        let path = path.to_lowercase();
+        let names = path.match_indices('.').map(|(dot, _)| &path[..dot]).chain([&*path]);
+        names.filter_map(|name| self.by_path.get(name)).flatten().copied().collect()
     }
 }

@@ -38,7 +38,7 @@ mod wave;
 pub mod zone_rules;
 
 pub use cause::Cause;
-pub use column_uses::{ColumnUse, ColumnUses};
+pub use column_uses::{ColumnUse, ColumnUses, Spelling};
 pub use coverage::{Coverage, CoverageOverlap};
 pub use definitions::{
     Definition, NameAction, NameChange, NameScope, Namespace, ObjectKind, TEMPORARY_PREFIX,
@@ -64,7 +64,7 @@ pub use priority::Priority;
 pub use quorum::QuorumRisk;
 pub use read_options::{
     AllowedColumns, Assumption, ColumnMapping, CsvOptions, NULL_MARKERS, Notation, ReadOptions, RowPolicy,
-    SECOND_READ_PREFIX, ValueOptions,
+    ValueOptions,
 };
 pub use report::{
     CoverageReport, ExchangeCoverageReport, ExcludedWorkerReport, HotKey, InputReport, JobMetadata,

@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{OptionalSince, Since};
 
-/// A scan of text takes a name with this prefix for the column without it. So it can read one column in two types.
-pub const SECOND_READ_PREFIX: &str = "tidewater second read of ";
-
 /// The default suits a cluster table, whose files all have exactly the table's columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadOptions {
@@ -102,8 +99,13 @@ pub enum Assumption {
     NoAmbiguousPoint,
     /// No value has to be rewritten, as `31.01.2027` has. The statement uses it as text.
     NotRewritten,
-    /// These fractions have no other spelling, as `1.10` is of `1.1`. Each is a hash without its last zeros, and a length. They are sorted.
-    OnlySpellings(Vec<(u64, usize)>),
+    /// No fraction has two spellings, as `1.10` and `1.1` are.
+    OnlySpellings {
+        /// Each is the hash of a number without its last zeros, and its decimal places. They are sorted.
+        known: Vec<(u64, usize)>,
+        /// If this is set, any other fraction ends in zeros only in order to have this many places.
+        min_places: Option<usize>,
+    },
 }
 
 /// What programs write for a missing value. Among numbers, dates or booleans, it can be nothing else.

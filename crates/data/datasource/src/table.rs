@@ -12,7 +12,7 @@ use tidewater_parquet::StoredAs;
 use tidewater_parquet::parts::{inner_parts, is_within};
 use tidewater_types::{
     Assumption, ByteCount, CharColumn, ColumnUse, ColumnUses, Failure, InputFile, InputFormat, JobInput,
-    PartitionColumns, ReadOptions,
+    PartitionColumns, ReadOptions, Spelling,
 };
 
 use crate::read_files::{find_in_footers, read_all};
@@ -75,6 +75,8 @@ pub struct DeferredChecks {
     /// The columns of text files, and the parts of such columns, that are taken for text because no value of theirs was seen.
     pub(crate) untyped_columns: Vec<String>,
     pub(crate) text: text::TextDoubts,
+    /// See [`InputTable::spellings`].
+    pub(crate) spellings: HashMap<String, Spelling>,
     /// Whether every file is known to have exactly the table's columns.
     pub(crate) has_identical_files: bool,
     /// Whether the files may have columns that the table lacks, because its schema comes from a sample.
@@ -183,10 +185,11 @@ impl InputTable {
         Arc::make_mut(&mut self.checks).text.settle_named_headers(uses);
     }
 
-    /// A statement that parses a column of numbers or dates, and otherwise only returns it, gets its original text.
-    pub fn read_parsed_columns_as_text(&mut self, uses: &ColumnUses) {
-        let parsed = Arc::make_mut(&mut self.checks).text.take_parsed(uses);
-        self.set_types(|field| parsed.contains(field.name()), &DataType::Utf8);
+    /// The columns whose values may print otherwise than the files have them. A scan can read each as text too.
+    pub fn spellings(&self) -> HashMap<String, Spelling> {
+        let mut spellings = self.checks.spellings.clone();
+        spellings.retain(|name, _| !self.partition_columns.names.contains(name));
+        spellings
     }
 
     /// Drops the doubts about columns that do not matter for these uses.
@@ -196,7 +199,8 @@ impl InputTable {
         self.options.values.assumptions.extend(doubts.take_assumptions(uses));
         for field in self.schema.fields().iter().filter(|_| self.format != InputFormat::Parquet) {
             let name = field.name();
-            if uses.of(name).contains(&ColumnUse::Printed) && !self.options.stated_columns.contains(name) {
+            let as_text = [ColumnUse::Printed, ColumnUse::Inspected, ColumnUse::ReadAsDate].into();
+            if !uses.of(name).is_disjoint(&as_text) && !self.options.stated_columns.contains(name) {
                 self.options.values.assumptions.push((name.clone(), Assumption::NotRewritten));
             }
         }
@@ -207,9 +211,14 @@ impl InputTable {
         self.checks.text.check_headers()
     }
 
-    /// Fails if a statement names a column that is text only because no other type holds all of its values.
-    pub fn check_named_columns(&self, uses: &ColumnUses) -> Result<(), Failure> {
-        self.checks.text.check_columns(|name| uses.named.contains(&name.to_lowercase()))
+    /// Fails if a statement names a column that is text only because no other type holds all of its values. If it `needs_text`,
+    /// it fails instead for one that is not.
+    pub fn check_named_columns(&self, uses: &ColumnUses, needs_text: bool) -> Result<(), Failure> {
+        let is_text =
+            |name: &str| self.schema.field_with_name(name).is_ok_and(|it| it.data_type().is_string());
+        self.checks
+            .text
+            .check_columns(|name| uses.named.contains(&name.to_lowercase()) && is_text(name) != needs_text)
     }
 
     /// Changes the type of some columns that have no values. Returns whether there are any.
@@ -221,12 +230,8 @@ impl InputTable {
     ) -> bool {
         let mut untyped = self.checks.untyped_columns.clone();
         untyped.retain(|name| is_wanted(name));
-        self.set_types(|it| it.data_type() == from && untyped.contains(it.name()), to)
-    }
-
-    fn set_types(&mut self, applies: impl Fn(&Field) -> bool, data_type: &DataType) -> bool {
-        let retyped = |field: &FieldRef| match applies(field) {
-            true => Arc::new(Field::new(field.name(), data_type.clone(), true)),
+        let retyped = |field: &FieldRef| match field.data_type() == from && untyped.contains(field.name()) {
+            true => Arc::new(Field::new(field.name(), to.clone(), true)),
             false => field.clone(),
         };
         let schema = Arc::new(Schema::new(Vec::from_iter(self.schema.fields().iter().map(retyped))));

@@ -65,7 +65,7 @@ fn plan_over(
         rows: None,
         char_columns: Vec::new(),
         refused_columns: Vec::new(),
-        retyped_columns: Vec::new(),
+        spellings: Default::default(),
         name: name.clone(),
         schema: open(name).schema,
         size: open(name).files[0].size,

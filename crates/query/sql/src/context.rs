@@ -115,8 +115,7 @@ pub struct Context {
     pub outer_aggregates: RefCell<Vec<ast::Expr>>,
     /// The names without a table that were found in an enclosing query, because no nearer table has such a column.
     pub outer_names: RefCell<std::collections::BTreeSet<String>>,
-    /// The casts of strings that the statement spells out, as they were lowered.
-    pub written_casts: RefCell<std::collections::HashSet<tidewater_expr::ScalarExpr>>,
+    pub noting: std::cell::Cell<crate::column_uses::notes::Noting>,
 }
 
 impl Context {
@@ -138,7 +137,7 @@ impl Context {
             next_id: Cell::new(0),
             outer_aggregates: RefCell::default(),
             outer_names: RefCell::default(),
-            written_casts: RefCell::default(),
+            noting: Default::default(),
             char_lengths: RefCell::default(),
             functions: RefCell::default(),
             options,
@@ -161,7 +160,7 @@ impl Context {
             rows: None,
             char_columns: Vec::new(),
             refused_columns: Vec::new(),
-            retyped_columns: Vec::new(),
+            spellings: Default::default(),
         });
     }
 

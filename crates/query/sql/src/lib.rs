@@ -25,6 +25,7 @@ mod define;
 mod dialect;
 mod emit;
 mod expand;
+mod file_text;
 mod functions;
 mod insert;
 mod lower;
@@ -68,7 +69,7 @@ pub use self::partitions::listed_partitions;
 pub use self::statement::{
     ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
-pub use self::statement_plan::{StatementPlan, add_written_uses};
+pub use self::statement_plan::StatementPlan;
 pub use self::table_ref::{TableName, TableRef};
 pub use self::text::{Placeholders, is_complete_script, split_script, statements_of};
 pub use self::wildcards::{names_assumed_absent, starred_names, tables_read_whole};
@@ -99,7 +100,7 @@ pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
             rows: None,
             char_columns: Vec::new(),
             refused_columns: Vec::new(),
-            retyped_columns: Vec::new(),
+            spellings: Default::default(),
         };
         let catalog =
             PlanningCatalog { tables: tables.into_iter().map(table).collect(), ..PlanningCatalog::default() };

@@ -17,7 +17,9 @@ use tidewater_expr::{Operation, types};
 use crate::algebra::scalars;
 use crate::clock::Clock;
 use crate::coerce::{self, OnFailure};
+use crate::column_uses::notes::Note;
 use crate::context::{Context, WITHOUT_ZONE};
+use crate::file_text::{FileTexts, Reading, reads_dates};
 use crate::functions::lambdas;
 use crate::names::display_name;
 use crate::operators::{self, binary, negative};
@@ -32,6 +34,7 @@ const TAKE_PLAIN_STRINGS: [&str; 9] =
 /// Lowers one expression.
 pub struct ExprLowerer<'a> {
     context: &'a Context,
+    file_texts: &'a FileTexts,
     /// The value of each column that the expression reads, by its name.
     operands: HashMap<String, TypedExpr>,
     /// The number of nodes so far, before lowering.
@@ -41,11 +44,19 @@ pub struct ExprLowerer<'a> {
 }
 
 impl<'a> ExprLowerer<'a> {
-    pub fn over(context: &'a Context, operands: HashMap<String, TypedExpr>) -> Self {
-        Self { context, operands, written_nodes: Cell::new(0), variables: RefCell::default() }
+    pub fn over(
+        context: &'a Context,
+        file_texts: &'a FileTexts,
+        operands: HashMap<String, TypedExpr>,
+    ) -> Self {
+        Self { context, file_texts, operands, written_nodes: Cell::new(0), variables: RefCell::default() }
     }
 
     pub fn lower(&self, expr: &Expr) -> Result<TypedExpr> {
+        self.context.noting.get().add_if_code(self.lower_node(expr)?)
+    }
+
+    fn lower_node(&self, expr: &Expr) -> Result<TypedExpr> {
         count_nodes(&self.written_nodes, 1)?;
         let is_null = |value: &Expr| TypedExpr::apply(Operation::IsNull, vec![self.lower(value)?]);
         let is = |value: &Expr, operator, truth: bool| {
@@ -68,14 +79,8 @@ impl<'a> ExprLowerer<'a> {
             Expr::IsFalse(value) => is(value, Operator::IsNotDistinctFrom, false),
             Expr::IsNotTrue(value) => is(value, Operator::IsDistinctFrom, true),
             Expr::IsNotFalse(value) => is(value, Operator::IsDistinctFrom, false),
-            Expr::Cast(to) => {
-                let operand = self.lower(&to.expr)?;
-                let is_of_text = tidewater_nested::leaves(&operand.storage).iter().any(|it| it.is_string());
-                let result = cast(operand, &to.field, OnFailure::Error)?;
-                self.context.written_casts.borrow_mut().extend(is_of_text.then(|| result.scalar.clone()));
-                Ok(result)
-            }
-            Expr::TryCast(to) => cast(self.lower(&to.expr)?, &to.field, OnFailure::Null),
+            Expr::Cast(to) => self.written_cast(&to.expr, &to.field, OnFailure::Error),
+            Expr::TryCast(to) => self.written_cast(&to.expr, &to.field, OnFailure::Null),
             Expr::Negative(value) => negative(self.lower(value)?),
             Expr::Between(Between { expr, negated, low, high }) => {
                 let value = self.lower(expr)?;
@@ -94,7 +99,7 @@ impl<'a> ExprLowerer<'a> {
             }
             Expr::Like(like) => self.like(like),
             Expr::Case(case) => self.case(case),
-            Expr::ScalarFunction(call) => self.call(call),
+            Expr::ScalarFunction(call) => self.call(call, None),
             _ => not_impl_err!("{}", display_name(expr)),
         }
     }
@@ -103,9 +108,45 @@ impl<'a> ExprLowerer<'a> {
         exprs.into_iter().map(|expr| self.lower(expr)).collect()
     }
 
+    fn written_cast(&self, operand: &Expr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
+        let operand = self.lower_node(operand)?;
+        self.context.noting.get().add(Note::Cast, &operand, cast(operand.clone(), to, on_failure)?)
+    }
+
+    fn read(&self, value: TypedExpr, reading: Reading) -> Result<TypedExpr> {
+        self.file_texts.argument(value, reading, self.context.noting.get())
+    }
+
+    /// `of_caller` says how the function's result is read, if it only passes its argument on.
+    fn arguments(
+        &self,
+        function: &functions::ScalarFunction,
+        args: &[Expr],
+        of_caller: Option<Reading>,
+    ) -> Result<Vec<TypedExpr>> {
+        let reading =
+            |at| of_caller.or(Reading::of(function.names[0], at, args.len(), function.takes_text(at)));
+        let lower = |(position, argument): (usize, &Expr)| match argument {
+            Expr::ScalarFunction(inner) if inner.name() == "local_as_utc" => {
+                self.call(inner, reading(position))
+            }
+            _ => self.lower(argument),
+        };
+        let values = args.iter().enumerate().map(lower).collect::<Result<Vec<_>>>()?;
+        if values.iter().any(|value| value.storage.is_nested()) {
+            return Ok(values);
+        }
+        let read = |(position, value)| match reading(position) {
+            Some(reading) => self.read(value, reading),
+            None => Ok(value),
+        };
+        values.into_iter().enumerate().map(read).collect()
+    }
+
     fn like(&self, like: &Like) -> Result<TypedExpr> {
         let operator = if like.case_insensitive { Operator::ILikeMatch } else { Operator::LikeMatch };
-        operators::like(self.lower(&like.expr)?, operator, self.lower(&like.pattern)?, like.escape_char)?
+        let text = |expr| self.read(self.lower(expr)?, Reading::Characters);
+        operators::like(text(&like.expr)?, operator, text(&like.pattern)?, like.escape_char)?
             .negated_if(like.negated)
     }
 
@@ -173,7 +214,11 @@ impl<'a> ExprLowerer<'a> {
         })
     }
 
-    fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<TypedExpr> {
+    fn call(
+        &self,
+        ScalarFunction { func, args }: &ScalarFunction,
+        reading: Option<Reading>,
+    ) -> Result<TypedExpr> {
         match functions::ScalarFunction::named(func.name()) {
             _ if func.name() == lambdas::VARIABLE => {
                 let known = self
@@ -198,12 +243,15 @@ impl<'a> ExprLowerer<'a> {
                 _ => plan_err!("{} takes an array or a map, and a lambda such as x -> x > 0", func.name()),
             },
             Some(function) => {
-                let arguments = self.lower_all(args)?;
+                let arguments = self.arguments(function, args, reading)?;
                 let result = function.lower(arguments.clone(), &self.context.now)?;
                 match (0..arguments.len())
                     .any(|position| self.needs_value(function, &arguments, position, &result))
                 {
                     true => plan_err!("{} needs a constant in place of the subquery", func.name()),
+                    false if arguments.len() == 1 && reads_dates(function.names[0]) => {
+                        self.context.noting.get().add(Note::Cast, &arguments[0], result)
+                    }
                     false => Ok(result),
                 }
             }

@@ -1,6 +1,6 @@
 //! What a statement does, and the tables that it is planned against.
 
-use arrow::datatypes::{FieldRef, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{ByteCount, CharColumn, NameChange, TableOperation};
 
@@ -137,6 +137,6 @@ pub struct TableInfo {
     pub char_columns: Vec<CharColumn>,
     /// The columns that fail every statement which reads them, as when their types conflict between files.
     pub refused_columns: Vec<String>,
-    /// The columns that are text only because the statement parses them, each with its usual type.
-    pub retyped_columns: Vec<FieldRef>,
+    /// The columns of a text file whose fields a function of text gets as they are written.
+    pub spellings: std::collections::HashMap<String, tidewater_types::Spelling>,
 }

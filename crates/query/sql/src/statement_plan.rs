@@ -5,11 +5,12 @@ use datafusion_common::{DataFusionError, Result, ScalarValue};
 use datafusion_expr::{LogicalPlan, LogicalPlanBuilder, Subquery, lit};
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::relation::RelationalPlan;
-use tidewater_types::{ColumnUses, Failure};
+use tidewater_types::{ColumnUse, ColumnUses, Failure};
 
 use crate::algebra::{Columns, Plan};
 use crate::change::{AFFECTED_FILES, ChangeStep};
-use crate::column_uses::{implied, written};
+use crate::column_uses::notes::Noting;
+use crate::column_uses::trace;
 use crate::context::Context;
 use crate::declared::{self, DeclaredType, declare_like};
 use crate::emit::emit;
@@ -123,13 +124,23 @@ impl StatementPlan {
         }
     }
 
-    /// Adds the conversions that the columns' types imply to the uses of each of the catalog's tables. Returns the number of
-    /// places in which the statement may round an exact number to a double.
-    pub fn add_implied_uses(&self, tables: &mut [ColumnUses]) -> Result<usize, Failure> {
+    /// Adds what the statement does with the columns of each of the catalog's tables. Returns the number of places in which it
+    /// may round an exact number to a double.
+    pub fn add_uses(&self, tables: &mut [ColumnUses]) -> Result<usize, Failure> {
         let UntypedStatement { context, plan, result_names, .. } = &self.statement;
-        let translated = self.statement.translate(plan, Purpose::Result(result_names));
-        let (plan, output, _) = translated.map_err(|error| planning_failure(&error))?;
-        Ok(implied::add_uses(context, &plan, &output.rel, tables))
+        let mut trace_with = |noting| {
+            context.noting.set(noting);
+            let translated = self.statement.translate(plan, Purpose::Result(result_names));
+            context.noting.set(Noting::Nothing);
+            translated.map(|(plan, output, _)| trace::add_uses(&plan, &output, tables))
+        };
+        if let Ok(roundings) = trace_with(Noting::All) {
+            return Ok(roundings);
+        }
+        let roundings = trace_with(Noting::AllButCodes).map_err(|error| planning_failure(&error))?;
+        // Any of the codes may have become a number.
+        tables.iter_mut().for_each(|uses| uses.add_to_all(ColumnUse::BesideText));
+        Ok(roundings)
     }
 
     /// See [`Context::outer_names`].
@@ -152,18 +163,6 @@ impl StatementPlan {
         }
         Ok(())
     }
-}
-
-/// Binds a statement, and adds what it says of their columns to the uses of each of the catalog's tables. The calling thread
-/// must be fit for [`StatementPlan::new`].
-pub fn add_written_uses(
-    sql: &str,
-    catalog: PlanningCatalog,
-    tables: &mut [ColumnUses],
-) -> Result<(), Failure> {
-    UntypedStatement::new(sql, catalog)
-        .and_then(|statement| written::add_uses(&statement.context, &statement.plan, tables))
-        .map_err(|error| planning_failure(&error))
 }
 
 impl UntypedStatement {

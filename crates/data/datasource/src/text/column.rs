@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use tidewater_fileio::{Result, ScanError};
 use tidewater_nested::json::{JsonReader, Misfit, RawValue, text_of};
 use tidewater_parquet::parts::parts;
-use tidewater_types::{Assumption, Notation, ReadOptions, SECOND_READ_PREFIX, ValueOptions};
+use tidewater_types::{Assumption, Notation, ReadOptions, ValueOptions};
 
 use super::evidence::abbreviated;
 use super::notation::{is_missing, number, standardize};
@@ -49,10 +49,6 @@ fn element_bytes(data_type: &DataType) -> usize {
 
 impl ColumnParser {
     pub fn new(field: &FieldRef, options: &ReadOptions) -> Result<Self> {
-        if let Some(name) = field.name().strip_prefix(SECOND_READ_PREFIX) {
-            let first = Self::new(&field.as_ref().clone().with_name(name).into(), options)?;
-            return Ok(Self { is_lenient: true, ..first });
-        }
         let notations = &options.values.notations;
         let notation = options.find_column(notations.iter().map(|it| it.0.as_str()), field.name());
         let is_instant = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));
@@ -157,9 +153,9 @@ impl ColumnParser {
             return values::may_be_period(text)
                 .then_some("may be a period, and not an instant. Give the option types");
         }
-        if let Some(Assumption::OnlySpellings(known)) = self.assumptions.first() {
-            return spellings::Fractions::is_respelled(text, known).then_some(
-                "is written otherwise in the first rows, as the versions 1.1 and 1.10 are. Give the option types",
+        if let Some(Assumption::OnlySpellings { known, min_places }) = self.assumptions.first() {
+            return spellings::Fractions::is_respelled(text, known, *min_places).then_some(
+                "has more or fewer last zeros than the first rows, so the column may hold versions such as 1.1 and 1.10. Give the option types",
             );
         }
         (text.contains('.') && number(text, Notation::European).is_some()).then_some(

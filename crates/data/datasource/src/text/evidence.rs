@@ -77,6 +77,9 @@ pub(super) struct ColumnEvidence {
     /// Whether it has any field that would not be NULL as text.
     pub has_fields: bool,
     pub has_bare_values: bool,
+    pub has_strings: bool,
+    /// Whether it has an empty field or a marker, other than the one that the option `null` gives.
+    pub has_gaps: bool,
     /// Whether even the standard notation has to rewrite a value, as it does `31.01.2027`.
     pub has_rewritten_dates: bool,
     /// Whether a Boolean, a time or a timestamp would be printed otherwise, as `TRUE` and `2027-01-31T09:30Z` would.
@@ -110,8 +113,10 @@ impl ColumnEvidence {
         if is_missing(text, options) {
             let marker = NULL_MARKERS.iter().position(|it| *it == text).filter(|_| options.null.is_none());
             self.null_markers |= marker.map_or(0, |bit| 1 << bit);
+            self.has_gaps |= options.null.as_deref() != Some(text);
             return;
         }
+        self.has_strings |= syntax == Syntax::JsonString;
         if syntax == Syntax::JsonContainer
             && let Ok(value) = serde_json::from_str(text)
         {
@@ -215,6 +220,8 @@ impl ColumnEvidence {
         self.shapes.iter_mut().zip(other.shapes).for_each(|(own, other)| *own += other);
         self.null_markers |= other.null_markers;
         self.has_bare_values |= other.has_bare_values;
+        self.has_strings |= other.has_strings;
+        self.has_gaps |= other.has_gaps;
         other.containers.iter().for_each(|theirs| self.containers.get_or_insert_default().add(theirs));
         self.fractions.add(&other.fractions);
         self.has_padded_fractions |= other.has_padded_fractions;
@@ -282,6 +289,14 @@ impl ColumnEvidence {
     /// Whether it has values like `1.200` and `950`. A program that writes 1.2 that way would write `950.000`.
     pub fn is_unevenly_padded(&self) -> bool {
         self.has_padded_fractions && self.has_whole_numbers
+    }
+
+    /// Whether a cast to this type could not read some of its fields, as `31.01.2027` or the JSON string `"NA"`.
+    pub fn is_rewritten_as(&self, data_type: &DataType) -> bool {
+        let has_quoted_markers = !self.has_bare_values && self.null_markers != 0;
+        self.has_rewritten_dates
+            || has_quoted_markers
+            || self.type_in(Notation::Standard).as_ref() != Some(data_type)
     }
 
     /// Whether values of this type may print otherwise than they are written, although their notation is the standard one.

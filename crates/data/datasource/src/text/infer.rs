@@ -12,12 +12,12 @@ use tidewater_types::{
 };
 
 use super::csv::{self, CsvRows, FirstLine, StatedOptions};
-use super::doubts::{DoubtKind, DoubtfulHeader, PlaceInArray, TextDoubts};
+use super::doubts::{DoubtfulHeader, TextDoubts};
 use super::evidence::{ColumnEvidence, MIN_ROWS_PER_FILE, Sampling};
 use super::json::{self, JsonRows};
 use super::notation::is_date_format;
 use super::rows::{TextRows, unless_too_large};
-use super::verdict::Conventions;
+use super::verdict::{self, Conventions};
 use crate::merge::{MergedColumn, SchemaMerger, name_matching};
 use crate::read_files::read_all;
 use crate::spec::TableSpec;
@@ -140,8 +140,9 @@ impl TextInference {
         }
         let listed = columns.iter().map(|it| it.name.to_lowercase()).collect();
         let mut typer = Typer { conventions, stated_types, listed, checks, values: options.values };
-        let field =
-            |it: &MergedColumn<_>| Field::new(&it.name, typer.type_of(&it.name, &it.column_type, None), true);
+        let field = |it: &MergedColumn<_>| {
+            Field::new(&it.name, typer.type_of(&it.name, &it.column_type, false), true)
+        };
         let fields = columns.iter().map(field).collect();
         options.values = typer.values;
         Ok((fields, options, typer.checks))
@@ -205,7 +206,7 @@ impl TextInference {
     }
 }
 
-/// Gives each column a type, and each part of one by the same rules. It records what those types assume.
+/// Gives each column a type, and each part of one. It records what those types assume.
 struct Typer {
     conventions: Conventions,
     stated_types: HashMap<String, DataType>,
@@ -216,19 +217,27 @@ struct Typer {
 }
 
 impl Typer {
-    fn type_of(&mut self, path: &str, evidence: &ColumnEvidence, place: Option<PlaceInArray>) -> DataType {
+    fn type_of(&mut self, path: &str, evidence: &ColumnEvidence, is_in_array: bool) -> DataType {
         if evidence.has_several_depths() {
             self.checks.conflicts.push((path.into(), Failure::data(ambiguous_name(path))));
         }
         let mut doubts = Vec::new();
         let reading = if let Some(stated) = self.stated_types.get(path) {
             self.conventions.notation_for(path, evidence, stated).map(|it| (stated.clone(), it))
-        } else if let Some(nested) = self.nested_type(path, evidence, &place) {
+        } else if let Some(nested) = self.nested_type(path, evidence, is_in_array) {
             return nested;
         } else {
             self.checks.untyped_columns.extend(evidence.is_empty().then(|| path.into()));
-            let inferred = self.conventions.infer(path, evidence);
-            inferred.inspect(|(data_type, _)| doubts = self.conventions.limits(path, evidence, data_type))
+            let inferred = match is_in_array {
+                true => verdict::infer_in_array(path, evidence),
+                false => self.conventions.infer(path, evidence),
+            };
+            inferred.inspect(|(data_type, _)| {
+                doubts = self.conventions.limits(path, evidence, data_type);
+                self.checks
+                    .spellings
+                    .extend(verdict::spelling(evidence, data_type).map(|it| (path.into(), it)));
+            })
         };
         let (data_type, notation) = reading.unwrap_or_else(|doubt| {
             doubts.push(doubt);
@@ -237,13 +246,9 @@ impl Typer {
         if data_type.is_numeric()
             && self.conventions.delimiter.is_some()
             && !self.stated_types.contains_key(path)
+            && evidence.fractions.may_be_versions()
         {
-            self.checks.text.spellings.extend(evidence.fractions.assumption().map(|it| (path.into(), it)));
-        }
-        if let Some(place) = place {
-            // `length` and `contains` of an array say nothing about its elements.
-            doubts.retain(|doubt| doubt.kind != DoubtKind::Reprinted);
-            self.checks.text.places.insert(path.into(), place);
+            self.checks.text.fractions.push((path.into(), evidence.fractions.clone()));
         }
         self.checks.text.columns.extend(doubts.into_iter().map(|doubt| (path.into(), doubt)));
         if notation != Notation::Standard {
@@ -258,23 +263,14 @@ impl Typer {
     }
 
     /// A field that the table lists as a column is typed as that column, whose type later replaces the one here.
-    fn nested_type(
-        &mut self,
-        path: &str,
-        evidence: &ColumnEvidence,
-        place: &Option<PlaceInArray>,
-    ) -> Option<DataType> {
+    fn nested_type(&mut self, path: &str, evidence: &ColumnEvidence, is_in_array: bool) -> Option<DataType> {
         let nested = evidence.containers.as_ref().filter(|_| evidence.values() == 0)?;
         nested.data_type(|step, part| {
-            let place = match nested.is_array() {
-                true => place.clone().or(Some(PlaceInArray::Element)),
-                false => place.as_ref().map(|_| PlaceInArray::Field(step.to_lowercase())),
-            };
             let path = format!("{path}.{step}");
             if self.listed.contains(&path.to_lowercase()) {
                 DataType::Null
             } else {
-                self.type_of(&path, part, place)
+                self.type_of(&path, part, is_in_array || nested.is_array())
             }
         })
     }

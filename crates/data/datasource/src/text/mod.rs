@@ -20,7 +20,6 @@ mod types;
 mod values;
 mod verdict;
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BinaryArray, BinaryBuilder, BooleanArray, Scalar};
@@ -68,8 +67,6 @@ pub(crate) fn find_split_points(
 pub(crate) struct TextSlice {
     rows: Box<dyn TextRows>,
     parsers: Vec<ColumnParser>,
-    /// For each wanted column, its position among the fields of `rows`.
-    positions: Vec<usize>,
     options: ValueOptions,
     /// For each wanted column, whether an empty field is NULL even if that is not the file's marker for NULL.
     is_empty_null: Vec<bool>,
@@ -94,21 +91,12 @@ impl TextSlice {
             .iter()
             .map(|field| ColumnParser::new(field, options))
             .collect::<Result<Vec<_>>>()?;
-        let mut names = Vec::new();
-        let mut known = HashMap::new();
-        let mut position_of = |name: &String| {
-            *known.entry(name.clone()).or_insert_with(|| {
-                names.push(name.clone());
-                names.len() - 1
-            })
-        };
-        let positions = Vec::from_iter(parsers.iter().map(|parser| position_of(parser.field.name())));
+        let names = Vec::from_iter(wanted.fields().iter().map(|field| field.name().clone()));
         let is_empty_null =
             |field: &Field| format == InputFormat::Csv && *field.data_type() != DataType::Utf8;
         Ok(Self {
             rows: open_rows(file, slice.clone(), &names, format, options, budget)?,
             parsers,
-            positions,
             options: options.values.clone(),
             is_empty_null: wanted.fields().iter().map(|field| is_empty_null(field)).collect(),
             defaults: vec![None; wanted.fields().len()],
@@ -152,14 +140,12 @@ impl SliceReader for TextSlice {
         while row_starts.len() < BATCH_ROWS && bytes < self.batch_bytes && self.rows.advance()? {
             row_starts.push(self.rows.row_start());
             for (column, text) in texts.iter_mut().enumerate() {
-                let field = self
-                    .rows
-                    .field(self.positions[column])
-                    .filter(|it| !(it.is_empty() && self.is_empty_null[column]));
+                let field =
+                    self.rows.field(column).filter(|it| !(it.is_empty() && self.is_empty_null[column]));
                 text.append_option(field);
                 bytes += self.parsers[column].parsed_bytes(field.unwrap_or_default());
                 if let Some(default) = &self.defaults[column] {
-                    is_missing[column].push(!self.rows.has_column(self.positions[column]));
+                    is_missing[column].push(!self.rows.has_column(column));
                     bytes += default.as_ref().map_or(0, String::len);
                 }
             }

@@ -63,61 +63,95 @@ pub(super) fn is_unlikely(value: &str) -> bool {
     date.is_some_and(|date| !LIKELY_YEARS.contains(&&date[..4]) && !END_DATES.contains(&date))
 }
 
-/// The distinct fractions of a column that has few, as a column of versions has. Each is kept without its trailing zeros,
-/// with the least and the greatest length at which it was written.
-#[derive(Clone, Default)]
+/// The distinct fractions of a column that has few, as a column of versions has, by their [hashes](Fraction::hash).
+#[derive(Clone, Debug, Default)]
 pub(super) struct Fractions {
-    lengths: HashMap<u64, (usize, usize)>,
+    numbers: HashMap<u64, Places>,
     /// Whether one is like `-1.5` or `3.00`, as no version is.
     has_amounts: bool,
+}
+
+/// The decimal places with which one number is written.
+#[derive(Clone, Copy, Debug)]
+struct Places {
+    least: usize,
+    greatest: usize,
+    /// Whether it ends in `.1` or `.10`, which is where versions are first taken for each other.
+    is_tenth: bool,
+}
+
+struct Fraction<'a> {
+    text: &'a str,
+    digits: &'a str,
+}
+
+impl<'a> Fraction<'a> {
+    fn parse(text: &'a str) -> Option<Self> {
+        let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+        let (whole, digits) = text.trim_start_matches('-').split_once('.')?;
+        (is_digits(whole) && is_digits(digits)).then_some(Self { text, digits })
+    }
+
+    fn is_amount(&self) -> bool {
+        self.text.starts_with('-') || self.digits == "00"
+    }
+
+    /// It leaves out the last zeros.
+    fn hash(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.text.trim_end_matches('0').as_bytes())
+    }
 }
 
 impl Fractions {
     const MAX_COUNT: usize = 256;
 
     pub fn observe(&mut self, text: &str) {
-        let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
-        let parts = text.trim_start_matches('-').split_once('.');
-        if !parts.is_some_and(|(whole, fraction)| is_digits(whole) && is_digits(fraction)) {
-            return;
-        }
-        self.has_amounts |= text.starts_with('-') || text.ends_with(".00");
-        self.note(Self::hash(text), (text.len(), text.len()));
+        let Some(fraction) = Fraction::parse(text) else { return };
+        self.has_amounts |= fraction.is_amount();
+        let places = fraction.digits.len();
+        let is_tenth = matches!(fraction.digits, "1" | "10");
+        self.note(fraction.hash(), Places { least: places, greatest: places, is_tenth });
     }
 
     pub fn add(&mut self, other: &Self) {
         self.has_amounts |= other.has_amounts;
-        other.lengths.iter().for_each(|(&number, &lengths)| self.note(number, lengths));
+        other.numbers.iter().for_each(|(&number, &places)| self.note(number, places));
     }
 
-    fn note(&mut self, number: u64, (least, greatest): (usize, usize)) {
-        if self.lengths.len() <= Self::MAX_COUNT {
-            let known = self.lengths.entry(number).or_insert((least, greatest));
-            *known = (known.0.min(least), known.1.max(greatest));
+    fn note(&mut self, number: u64, places: Places) {
+        if self.numbers.len() <= Self::MAX_COUNT {
+            let known = self.numbers.entry(number).or_insert(places);
+            known.least = known.least.min(places.least);
+            known.greatest = known.greatest.max(places.greatest);
+            known.is_tenth &= places.is_tenth;
         }
     }
 
-    fn hash(text: &str) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(text.trim_end_matches('0').as_bytes())
+    pub fn may_be_versions(&self) -> bool {
+        !self.has_amounts && (1..=Self::MAX_COUNT).contains(&self.numbers.len())
     }
 
-    /// What a later value must agree with, if these may be versions.
-    pub fn assumption(&self) -> Option<Assumption> {
-        let mut spellings = Vec::from_iter(self.lengths.iter().map(|(&number, lengths)| (number, lengths.0)));
-        spellings.sort_unstable();
-        let may_be_versions = !self.has_amounts && (1..=Self::MAX_COUNT).contains(&spellings.len());
-        may_be_versions.then_some(Assumption::OnlySpellings(spellings))
+    /// With `of_any`, this and [`Self::assumption`] are about every number, and otherwise only about those like 1.1.
+    pub fn has_two_spellings(&self, of_any: bool) -> bool {
+        self.may_be_versions()
+            && self.numbers.values().any(|it| it.least != it.greatest && (of_any || it.is_tenth))
     }
 
-    pub fn is_respelled(text: &str, spellings: &[(u64, usize)]) -> bool {
-        spellings
-            .binary_search_by_key(&Self::hash(text), |it| it.0)
-            .is_ok_and(|at| spellings[at].1 != text.len())
+    /// What a later value must agree with. Since all tasks allow a number the same one spelling, no two can pass unseen.
+    pub fn assumption(&self, of_any: bool) -> Assumption {
+        let known = self.numbers.iter().filter(|it| of_any || it.1.is_tenth);
+        let mut known = Vec::from_iter(known.map(|(&number, places)| (number, places.least)));
+        known.sort_unstable();
+        let min_places = known.iter().map(|it| it.1).min().filter(|_| of_any);
+        Assumption::OnlySpellings { known, min_places }
     }
 
-    pub fn has_two_spellings(&self) -> bool {
-        !self.has_amounts
-            && self.lengths.len() <= Self::MAX_COUNT
-            && self.lengths.values().any(|(least, greatest)| least != greatest)
+    pub fn is_respelled(text: &str, known: &[(u64, usize)], min_places: Option<usize>) -> bool {
+        let Some(fraction) = Fraction::parse(text).filter(|it| !it.is_amount()) else { return false };
+        let places = match known.binary_search_by_key(&fraction.hash(), |it| it.0) {
+            Ok(position) => Some(known[position].1),
+            Err(_) => min_places.map(|it| it.max(fraction.digits.trim_end_matches('0').len())),
+        };
+        places.is_some_and(|it| it != fraction.digits.len())
     }
 }

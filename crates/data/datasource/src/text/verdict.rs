@@ -4,8 +4,8 @@
 //! Anything else is a *doubt*, which fails only the statements that read the column.
 
 use arrow::datatypes::DataType;
-use tidewater_types::NULL_MARKERS;
 use tidewater_types::Notation::{self, American, European, Standard};
+use tidewater_types::{NULL_MARKERS, Spelling};
 
 use super::doubts::{Doubt, DoubtKind};
 use super::evidence::ColumnEvidence;
@@ -94,10 +94,8 @@ impl Conventions {
     /// Returns what a statement must not do with a column that [`Self::infer`] has given this type.
     pub fn limits(&self, name: &str, column: &ColumnEvidence, data_type: &DataType) -> Vec<Doubt> {
         let is_text = *data_type == DataType::Utf8;
-        let has_quoted_markers = !column.has_bare_values && column.null_markers != 0;
-        let is_rewritten = column.has_rewritten_dates
-            || has_quoted_markers
-            || column.type_in(Standard).as_ref() != Some(data_type);
+        let is_rewritten = column.is_rewritten_as(data_type);
+        let is_of_csv_numbers = data_type.is_numeric() && self.delimiter.is_some();
         let has_stated_notation = self.stated_numbers.is_some() || self.has_date_format;
         let limits = [
             (
@@ -128,8 +126,13 @@ impl Conventions {
                 "has long numbers, which the query would round in order to match them with strings or doubles",
             ),
             (
-                data_type.is_numeric() && self.delimiter.is_some() && column.fractions.has_two_spellings(),
+                is_of_csv_numbers && column.fractions.has_two_spellings(true),
                 DoubtKind::Respelled,
+                "writes one number in two ways, as the versions 1.2 and 1.20 do, and the query would take them for equal",
+            ),
+            (
+                is_of_csv_numbers && column.fractions.has_two_spellings(false),
+                DoubtKind::Versions,
                 "writes one number in two ways, as the versions 1.1 and 1.10 do",
             ),
         ];
@@ -248,6 +251,34 @@ impl Conventions {
                 ),
             )),
         }
+    }
+}
+
+/// Returns the type of a part of a JSON array. Its strings stay text, unless all are dates or times in the standard form.
+pub(super) fn infer_in_array(path: &str, part: &ColumnEvidence) -> Result<(DataType, Notation), Doubt> {
+    let keeps_strings = |it: &DataType| !part.has_strings || it.is_temporal() && !part.has_rewritten_dates;
+    match part.type_in(Standard).filter(keeps_strings) {
+        Some(data_type) if !part.has_gaps && part.containers.is_none() => Ok((data_type, Standard)),
+        _ if part.is_of_quantities() => Err(Doubt {
+            kind: DoubtKind::Unordered,
+            message: format!(
+                "\"{path}\" has strings that look like numbers or dates, and the query would order them as text. Cast them, \
+                 or state their type, as in PATH#types={path}:DOUBLE or PATH#types={path}:VARCHAR"
+            ),
+        }),
+        _ => Ok((DataType::Utf8, Standard)),
+    }
+}
+
+/// Returns how a column of this type is written, unless each of its values has only one form.
+pub(super) fn spelling(column: &ColumnEvidence, data_type: &DataType) -> Option<Spelling> {
+    match data_type {
+        DataType::Utf8 => None,
+        // "NA" beside "101" may be a code, which the column's text would have as NULL.
+        _ if data_type.is_numeric() && !column.has_bare_values => None,
+        _ if column.is_rewritten_as(data_type) => Some(Spelling::Local),
+        DataType::Int64 | DataType::Decimal128(_, 0) | DataType::Date32 => None,
+        _ => Some(Spelling::Standard),
     }
 }
 

@@ -409,7 +409,7 @@ impl BoundTable {
             rows: estimates_rows.then(|| self.estimated_rows()).flatten(),
             char_columns: self.table.char_columns.clone(),
             refused_columns: self.table.refused_columns(),
-            retyped_columns: Vec::new(),
+            spellings: self.table.spellings(),
         }
     }
 

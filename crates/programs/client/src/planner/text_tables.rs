@@ -23,19 +23,12 @@ pub(super) fn plan_over(
         return StatementPlan::new(sql, catalog.clone());
     }
     let named = tidewater_sql::column_names(sql)?;
-    let mut uses = vec![ColumnUses { named, ..ColumnUses::default() }; inputs.len()];
+    let uses = vec![ColumnUses { named, ..ColumnUses::default() }; inputs.len()];
     inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.settle_headers(uses));
-    tidewater_sql::add_written_uses(sql, catalog.clone(), &mut uses)
-        .map_err(|failure| with_likely_cause(failure, inputs, &uses))?;
-    for ((input, uses), info) in inputs.iter_mut().zip(&uses).zip(&mut catalog.tables) {
-        input.table.read_parsed_columns_as_text(uses);
-        let fields = info.schema.fields().iter().zip(input.table.schema.fields());
-        info.retyped_columns = fields.filter(|(usual, own)| usual != own).map(|it| it.0.clone()).collect();
-    }
-    let planned = Trial::best(sql, catalog, inputs, &uses);
-    let all_uses = planned.as_ref().map_or(&uses, |trial| &trial.uses);
-    inputs.iter_mut().zip(all_uses).for_each(|(input, uses)| input.table.settle_doubts(uses));
-    planned.map(|trial| trial.plan).map_err(|failure| with_likely_cause(failure, inputs, &uses))
+    let trial =
+        Trial::best(sql, catalog, inputs, &uses).map_err(|it| with_likely_cause(it, inputs, &uses))?;
+    inputs.iter_mut().zip(&trial.uses).for_each(|(input, uses)| input.table.settle_doubts(uses));
+    Ok(trial.plan)
 }
 
 /// A plan for one choice of types for the columns that have no values.
@@ -52,15 +45,15 @@ impl Trial {
         sql: &str,
         catalog: &mut PlanningCatalog,
         inputs: &mut [BoundTable],
-        written: &[ColumnUses],
+        named: &[ColumnUses],
     ) -> Result<Self, Failure> {
         let mut try_now = |inputs: &[BoundTable]| {
             for (input, info) in inputs.iter().zip(&mut catalog.tables) {
                 info.schema = input.table.schema.clone();
             }
             let plan = StatementPlan::new(sql, catalog.clone())?;
-            let mut uses = written.to_vec();
-            plan.add_implied_uses(&mut uses).map(|roundings| Self { plan, uses, roundings })
+            let mut uses = named.to_vec();
+            plan.add_uses(&mut uses).map(|roundings| Self { plan, uses, roundings })
         };
         let retype = |inputs: &mut [BoundTable], uses: &[ColumnUses], kind: Option<ColumnUse>, from, to| {
             inputs.iter_mut().zip(uses).fold(false, |any, (input, uses)| {
@@ -69,7 +62,7 @@ impl Trial {
             })
         };
         let mut trial = try_now(inputs).or_else(|failure| {
-            let has_changed = retype(inputs, written, None, DataType::Utf8, DataType::Null);
+            let has_changed = retype(inputs, named, None, DataType::Utf8, DataType::Null);
             has_changed.then(|| try_now(inputs).ok()).flatten().ok_or(failure)
         })?;
         while retype(inputs, &trial.uses, Some(ColumnUse::Converted), DataType::Utf8, DataType::Null) {
@@ -81,11 +74,10 @@ impl Trial {
             return Ok(trial);
         }
         let Some(exact) = try_now(inputs).ok().filter(|it| it.roundings < trial.roundings) else {
-            retype(inputs, written, None, NARROWEST_NUMBER, DataType::Null);
+            retype(inputs, named, None, NARROWEST_NUMBER, DataType::Null);
             return try_now(inputs);
         };
-        let mut has_use = |kind| retype(inputs, &exact.uses, Some(kind), NARROWEST_NUMBER, DataType::Null);
-        if has_use(ColumnUse::BesideText) || has_use(ColumnUse::ComparedWithCode) {
+        if retype(inputs, &exact.uses, Some(ColumnUse::BesideText), NARROWEST_NUMBER, DataType::Null) {
             return Err(Failure::invalid(
                 "a column has no values, and the query uses it both as a number and as text. State its type, as in \
                  PATH#types=COLUMN:VARCHAR",
@@ -104,7 +96,7 @@ fn with_likely_cause(mut failure: Failure, inputs: &[BoundTable], uses: &[Column
             Err(Failure::invalid(format!("{} is empty, so its table has no columns", table.files[0].name())))
         }
         true => table.check_headers(),
-        false => table.check_named_columns(uses),
+        false => table.check_named_columns(uses, failure.message.contains("strptime cannot")),
     };
     if let Err(doubt) = inputs.iter().zip(uses).try_for_each(likely_cause) {
         failure.message = format!("{failure}\n{doubt}");

@@ -79,6 +79,7 @@ impl Plan {
         let renaming = Renaming(defined.into_iter().map(|old| (old, self.add_column_like(old))).collect());
         let mut copy = rel.clone();
         renaming.tree(&mut copy);
+        self.file_texts.add_renamed(&renaming);
         (copy, renaming)
     }
 }

@@ -7,6 +7,7 @@ use datafusion_common::Result;
 use tidewater_expr::{ColumnDef, Operation, ScalarExpr, SerializedType};
 
 use super::{ColumnId, Columns, Definition, Rel, Term, failures, scalars};
+use crate::file_text::FileTexts;
 
 /// A position in [`Plan::subplans`].
 pub type SubplanId = usize;
@@ -20,6 +21,7 @@ pub struct Plan {
     pub constants: HashMap<ColumnId, SubplanId>,
     /// The columns that the readers of each subplan need. Pruning finds them.
     pub read_columns: HashMap<SubplanId, Columns>,
+    pub file_texts: FileTexts,
 }
 
 impl Plan {

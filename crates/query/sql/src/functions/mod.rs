@@ -119,6 +119,14 @@ impl ScalarFunction {
         self.lowering.is_some()
     }
 
+    pub(crate) fn takes_text(&self, position: usize) -> bool {
+        self.parameter(position) == Parameter::Text
+    }
+
+    fn parameter(&self, position: usize) -> Parameter {
+        self.parameters[position.min(self.parameters.len() - 1)]
+    }
+
     pub(crate) fn lower(&self, args: Vec<TypedExpr>, now: &ScalarValue) -> Result<TypedExpr> {
         let result = self.lower_without_clock(args.clone(), now)?;
         Ok((self.clock)(&args).given_to(crate::parts::with_durations_of(&args, result)))
@@ -128,8 +136,8 @@ impl ScalarFunction {
         if let Some(lower) = self.of_arrays.filter(|_| args.iter().any(|it| it.storage.is_nested())) {
             return lower(Call { name: self.names[0], args, now });
         }
-        let parameter = |position: usize| self.parameters[position.min(self.parameters.len() - 1)];
-        let args = args.into_iter().enumerate().map(|(position, value)| argument(value, parameter(position)));
+        let args =
+            args.into_iter().enumerate().map(|(position, value)| argument(value, self.parameter(position)));
         let call = Call { name: self.names[0], args: args.collect::<Result<_>>()?, now };
         let is_whole = matches!(
             (call.name, call.args.len()),

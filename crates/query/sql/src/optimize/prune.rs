@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use arrow::datatypes::DataType;
+
 use crate::algebra::{Columns, Plan, Rel, SubplanId, scalars};
 
 pub fn statement(plan: &mut Plan, root: &mut Rel, needed: &Columns) {
@@ -25,7 +27,8 @@ pub fn read_only_for_ties(plan: &Plan, root: &Rel, needed: &Columns) -> TableCol
     let mut other_root = root.clone();
     other_plan.subplans.iter_mut().chain([&mut other_root]).for_each(forget_ties);
     statement(&mut other_plan, &mut other_root, needed);
-    &scanned_columns(plan, root) - &scanned_columns(&other_plan, &other_root)
+    let for_ties = &scanned_columns(plan, root) - &scanned_columns(&other_plan, &other_root);
+    for_ties.into_iter().map(|(table, name, _)| (table, name)).collect()
 }
 
 fn forget_ties(rel: &mut Rel) {
@@ -37,12 +40,17 @@ fn forget_ties(rel: &mut Rel) {
     rel.inputs_mut().into_iter().for_each(forget_ties);
 }
 
-fn scanned_columns(plan: &Plan, root: &Rel) -> TableColumns {
+/// The type tells a column from its [text](crate::file_text).
+fn scanned_columns(plan: &Plan, root: &Rel) -> BTreeSet<(usize, String, DataType)> {
     let subplans = plan.subplans_below(root).into_iter().map(|subplan| &plan.subplans[subplan]);
-    let mut scanned = TableColumns::new();
+    let mut scanned = BTreeSet::new();
     for operator in subplans.chain([root]).flat_map(Rel::operators) {
         if let Rel::Scan { table, columns } = operator {
-            scanned.extend(columns.iter().map(|&column| (*table, plan.name(column).into())));
+            scanned.extend(
+                columns
+                    .iter()
+                    .map(|&column| (*table, plan.name(column).into(), plan.data_type(column).clone())),
+            );
         }
     }
     scanned

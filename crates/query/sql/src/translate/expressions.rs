@@ -102,7 +102,8 @@ impl Translator<'_> {
         let name = alias.map_or_else(|| display_name(&expr), String::from);
         let lower = || {
             let operands = operands.into_iter().map(|(id, operand)| Ok((id, readable(&operand)?)));
-            ExprLowerer::over(self.context, operands.collect::<Result<_>>()?).lower(&expr)
+            ExprLowerer::over(self.context, &self.plan.file_texts, operands.collect::<Result<_>>()?)
+                .lower(&expr)
         };
         let typed = match clause {
             Some(clause) => {

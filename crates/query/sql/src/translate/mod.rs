@@ -5,6 +5,7 @@
 
 mod aggregates;
 mod expressions;
+mod file_texts;
 mod frames;
 mod generators;
 mod guards;
@@ -178,6 +179,9 @@ impl<'a> Translator<'a> {
             definitions
                 .push(Definition { column: self.plan.add_column(name, typed.storage), scalar: typed.scalar });
         }
+        if matches!(purpose, Purpose::StoredSource(_)) {
+            definitions.extend(self.texts_to_store(&values));
+        }
         let columns = definitions.iter().map(|it| it.column).collect();
         Ok(Output { rel: rel.map(definitions), columns, order, declared_types })
     }
@@ -231,6 +235,7 @@ impl<'a> Translator<'a> {
             values.push(Value { typed, name: field.name().clone() });
         }
         let Some(known) = self.context.known_rows.get(&table) else {
+            columns.extend(self.scanned_texts(table, &values));
             return Ok(Rows::unordered(Rel::Scan { table, columns }, values));
         };
         let row = |row| {

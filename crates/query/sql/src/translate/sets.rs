@@ -27,7 +27,7 @@ impl Translator<'_> {
         self.union(branches)
     }
 
-    pub(super) fn union(&mut self, mut inputs: Vec<Rows>) -> Result<Rows> {
+    pub(super) fn union_of_values(&mut self, mut inputs: Vec<Rows>) -> Result<Rows> {
         let mut values = inputs[0].values.clone();
         // An unreadable column is left out. Only a query that uses it is refused.
         let positions =

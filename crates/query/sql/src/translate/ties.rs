@@ -12,7 +12,6 @@ use datafusion_expr::LogicalPlan;
 use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::{FrameBound, Ranking, WindowCall, WindowFunction};
 use tidewater_nested::is_field;
-use tidewater_types::SECOND_READ_PREFIX;
 
 use super::{Rows, Translator};
 use crate::algebra::{ColumnId, Columns, Plan, Rel, SubplanId, scalars};
@@ -136,19 +135,10 @@ impl SourceFinder<'_> {
             || self.plan.can_fail(scalar)
     }
 
-    /// What remains of a struct that cannot be read are the fields that its table lists. A column that only this statement reads
-    /// as text is read once more, in the type that it has for all others.
-    fn add_scan(&mut self, table: usize, columns: &mut Vec<ColumnId>, sources: &mut Sources) {
-        let TableInfo { schema, refused_columns, retyped_columns, .. } = &self.tables[table];
-        for usual in retyped_columns {
-            let named = |name: &str| columns.iter().copied().find(|&it| self.plan.name(it) == name);
-            let second_name = format!("{SECOND_READ_PREFIX}{}", usual.name());
-            let (text, known) = (named(usual.name()), named(&second_name));
-            let typed = known.unwrap_or_else(|| {
-                *columns.push_mut(self.plan.add_column(&second_name, usual.data_type().clone()))
-            });
-            sources.add(text, [typed]);
-        }
+    /// What remains of a struct that cannot be read are the fields that its table lists.
+    fn add_scan(&self, table: usize, columns: &[ColumnId], sources: &mut Sources) {
+        let TableInfo { schema, refused_columns, .. } = &self.tables[table];
+        let columns = &columns[..schema.fields().len()];
         let is_refused = |&column: &ColumnId| {
             let name = self.plan.name(column);
             is_unreadable(self.plan.data_type(column))

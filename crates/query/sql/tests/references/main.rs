@@ -132,7 +132,7 @@ fn plan(expression: &str, zone: &str, table: &RecordBatch) -> Result<AggregateQu
         rows: None,
         char_columns: Vec::new(),
         refused_columns: Vec::new(),
-        retyped_columns: Vec::new(),
+        spellings: Default::default(),
     };
     let catalog =
         PlanningCatalog { tables: vec![table], time_zone: Some(zone.into()), ..PlanningCatalog::default() };

@@ -23,7 +23,7 @@ pub(super) use self::options::{StatedOptions, take_options};
 use self::records::RecordReader;
 pub(super) use self::sample::{detect_options, sample};
 pub(super) use self::split::find_split_points;
-use self::totals::Label;
+use self::totals::{Label, LastSlice, may_be_total};
 use super::evidence::Syntax;
 use super::rows::TextRows;
 use super::stream::TextStream;
@@ -33,6 +33,10 @@ const ESCAPED_NULL: &[u8] = b"\\N";
 
 const SEEMS_A_TOTAL: &str =
     "it seems to hold the totals of other rows. Give PATH#totals=skip or PATH#totals=keep";
+
+/// For a row that `totals=skip` does not leave out.
+const MAY_BE_A_TOTAL: &str = "it may be the total of a group, or a row whose name has such a word. Give \
+                              PATH#totals=keep, and leave out the totals with WHERE";
 
 /// Returns a file's column names, and leaves `records` before the first row. An empty file has no columns.
 fn read_names(records: &mut RecordReader, options: &CsvOptions) -> Result<Vec<String>> {
@@ -79,7 +83,8 @@ pub(super) struct CsvRows {
     totals: RowPolicy,
     /// Whether a row has been read, here or by an earlier slice.
     has_rows: bool,
-    ends_file: bool,
+    /// It is set if these rows end their file, and its last row must be checked.
+    last_slice: Option<LastSlice>,
     /// The start of the current row, unless it is the first of the file.
     later_row: Option<u64>,
     /// The start of the first row, if it is a total. That is an error once a second row follows.
@@ -118,7 +123,11 @@ impl CsvRows {
         let mut rows =
             Self::new(records, header, names.len(), columns.iter().map(find).collect(), csv, &options.values);
         rows.has_rows = slice.start > header_end + "\r\n".len() as u64;
-        rows.ends_file = slice.end >= file.size;
+        if slice.end >= file.size && csv.totals != RowPolicy::Keep {
+            let options = CsvOptions { column_names: Vec::new(), ..*csv };
+            rows.last_slice =
+                Some(LastSlice { file: file.clone(), bytes: slice, options, budget: budget.clone() });
+        }
         Ok(rows)
     }
 
@@ -144,7 +153,7 @@ impl CsvRows {
             empty_rows,
             totals,
             has_rows: false,
-            ends_file: true,
+            last_slice: None,
             later_row: None,
             first_total: None,
         }
@@ -166,17 +175,9 @@ impl CsvRows {
             };
         }
         let has_gaps = || (0..fields).any(|index| self.records.field(index).is_empty());
-        let label = match self.totals {
-            RowPolicy::Keep => None,
-            RowPolicy::Skip => self.label_anywhere(),
-            RowPolicy::Refuse => self.label(),
-        };
+        let label = if self.totals == RowPolicy::Keep { None } else { self.label() };
         match (self.totals, label) {
-            (RowPolicy::Skip, Some(Label::Qualified)) => {
-                return Err("it may be the total of a group, or a row whose name has such a word. Give \
-                            PATH#totals=keep, and leave out the totals with WHERE"
-                    .into());
-            }
+            (RowPolicy::Skip, Some(Label::Qualified)) => return Err(MAY_BE_A_TOTAL.into()),
             (RowPolicy::Skip, Some(_)) => return Ok(false),
             (_, Some(Label::Subtotal)) => return Err(SEEMS_A_TOTAL.into()),
             (_, Some(Label::Total)) if self.has_rows => return Err(SEEMS_A_TOTAL.into()),
@@ -210,21 +211,13 @@ impl CsvRows {
             && is_first(self.records.field(0))
     }
 
-    fn refuse_total(&self, start: u64) -> ScanError {
-        self.stream().with_line_number(start, ScanError::InvalidData(SEEMS_A_TOTAL.into()))
-    }
-
-    /// The label in a later column may well be data, so it never lets a row be skipped.
-    fn label_anywhere(&self) -> Option<Label> {
-        let fields = (0..self.records.fields).map(|index| self.records.field(index).trim_ascii());
-        let is_plain = |label| matches!(label, Label::Total | Label::Subtotal);
-        self.label().or_else(|| fields.filter_map(Label::of).any(is_plain).then_some(Label::Qualified))
+    fn refuse(&self, start: u64, message: &str) -> ScanError {
+        self.stream().with_line_number(start, ScanError::InvalidData(message.into()))
     }
 
     /// The label in the first field that is not empty, apart from an index without a name.
     fn label(&self) -> Option<Label> {
-        let mut fields =
-            (0..self.records.fields).map(|index| self.records.field(index).trim_ascii()).peekable();
+        let mut fields = self.records.trimmed_fields().peekable();
         let index = fields.next_if(|index| {
             self.header.first().is_some_and(Vec::is_empty) && index.iter().all(u8::is_ascii_digit)
         });
@@ -240,11 +233,9 @@ impl CsvRows {
 impl TextRows for CsvRows {
     fn advance(&mut self) -> Result<bool> {
         while self.records.advance()? {
-            let invalid =
-                |message| self.stream().with_line_number(self.records.start, ScanError::InvalidData(message));
-            if self.is_row().map_err(invalid)? {
+            if self.is_row().map_err(|message| self.refuse(self.records.start, &message))? {
                 if let Some(start) = self.first_total {
-                    return Err(self.refuse_total(start));
+                    return Err(self.refuse(start, SEEMS_A_TOTAL));
                 }
                 let is_checked = self.totals == RowPolicy::Refuse && !self.has_rows;
                 self.first_total =
@@ -253,13 +244,13 @@ impl TextRows for CsvRows {
                 return Ok(true);
             }
         }
-        match self.later_row {
-            Some(start)
-                if self.ends_file && self.totals == RowPolicy::Refuse && self.label_anywhere().is_some() =>
-            {
-                Err(self.refuse_total(start))
-            }
-            _ => Ok(false),
+        let Some((start, slice)) = self.later_row.zip(self.last_slice.take()) else { return Ok(false) };
+        if self.totals == RowPolicy::Refuse && self.label().is_some() {
+            Err(self.refuse(start, SEEMS_A_TOTAL))
+        } else if may_be_total(&self.records) && slice.has_total_at(start, self.width)? {
+            Err(self.refuse(start, MAY_BE_A_TOTAL))
+        } else {
+            Ok(false)
         }
     }
 

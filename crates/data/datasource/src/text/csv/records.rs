@@ -73,6 +73,10 @@ impl RecordReader {
         (0..self.fields).map(|index| self.field(index).to_vec()).collect()
     }
 
+    pub fn trimmed_fields(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.fields).map(|index| self.field(index).trim_ascii())
+    }
+
     pub fn field(&self, index: usize) -> &[u8] {
         &self.bytes[index.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[index]]
     }

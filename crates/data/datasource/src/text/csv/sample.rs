@@ -5,8 +5,8 @@ use tidewater_types::{CsvOptions, Notation, RowPolicy};
 
 use super::delimiter::{check_delimiter, choose_delimiter, detect_delimiter};
 use super::records::{RecordReader, skip_preamble};
-use super::totals::RunningSums;
-use super::{CsvRows, StatedOptions, header, read_names, unique_names};
+use super::totals::{EXACT_SUM, RowsAbove};
+use super::{CsvRows, MAY_BE_A_TOTAL, SEEMS_A_TOTAL, StatedOptions, header, read_names, unique_names};
 use crate::text::evidence::{ColumnEvidence, Sampling, Syntax};
 use crate::text::infer::FileSample;
 use crate::text::rows::{TextRows, unless_too_large};
@@ -108,14 +108,14 @@ pub(in crate::text) fn sample(
     let mut evidence = vec![ColumnEvidence::default(); width];
     let mut second_line = Vec::new();
     let mut last_total = None;
-    let mut sums = RunningSums::new(width);
+    let mut above = RowsAbove::new(width, true);
     let mut recurs = vec![false; width];
     let mut row = 0;
     while sampling.covers(row, reader.stream().position()) {
         if !unless_too_large(reader.advance())? {
             match last_total.filter(|_| row > 1 && !stated.totals) {
                 Some(start) if evidence.iter().any(ColumnEvidence::is_of_quantities) => {
-                    return Err(reader.refuse_total(start));
+                    return Err(reader.refuse(start, SEEMS_A_TOTAL));
                 }
                 _ => break,
             }
@@ -130,12 +130,13 @@ pub(in crate::text) fn sample(
                     recurs[column] |= reader.header.get(column).is_some_and(|name| name == field);
                 }
             }
-            if !stated.totals
-                && sums.is_total((0..width).map(|column| reader.records.field(column).trim_ascii()))
-            {
-                return Err(reader.refuse_total(reader.row_start()));
+            last_total = reader.label().map(|_| reader.row_start());
+            let keeps_totals = stated.totals && options.totals == RowPolicy::Keep;
+            if !keeps_totals && above.are_summed_by(&reader.records, EXACT_SUM) {
+                let message = if last_total.is_some() { SEEMS_A_TOTAL } else { MAY_BE_A_TOTAL };
+                return Err(reader.refuse(reader.row_start(), message));
             }
-            last_total = reader.label_anywhere().map(|_| reader.row_start());
+            above.add(&reader.records);
         }
         row += 1;
     }

@@ -1,4 +1,16 @@
 //! Recognizes the rows in which a report adds up other rows, by their labels.
+//!
+//! `All`, or a label in a later column, is as often a category or a brand. Such a row is judged by its numbers.
+
+use std::ops::Range;
+
+use tidewater_fileio::{OpenFile, Result, ScanMemory};
+use tidewater_types::CsvOptions;
+use tidewater_types::Notation::{American, European};
+
+use super::records::RecordReader;
+use crate::text::notation::number;
+use crate::text::stream::TextStream;
 
 #[rustfmt::skip]
 const WORDS: &[&str] = &[
@@ -17,7 +29,7 @@ pub(super) enum Label {
     Total,
     /// `total` or `sum`, which any list of words has.
     Word,
-    /// `Oslo Total`, the name `Total Logistics`, or the `All` of pandas' margins.
+    /// `Oslo Total`, or the name `Total Logistics`.
     Qualified,
 }
 
@@ -32,35 +44,118 @@ impl Label {
         } else if is_total(label) {
             Some(if label[0].is_ascii_lowercase() { Self::Word } else { Self::Total })
         } else {
-            (label == b"All" || ends.into_iter().any(is_total)).then_some(Self::Qualified)
+            ends.into_iter().any(is_total).then_some(Self::Qualified)
         }
     }
 }
 
-/// The sum of each column over the rows so far.
-pub(super) struct RunningSums {
-    sums: Vec<f64>,
+/// How far a total may be from the sum of its rows. A report may round each row, but that is allowed for only in the last
+/// one, since any of the others could come near by chance.
+pub(super) const EXACT_SUM: f64 = 1e-9;
+const ROUNDED_SUM: f64 = 0.01;
+
+/// What pandas calls the margins of a pivot table.
+const MARGIN: &[u8] = b"All";
+
+/// Whether the current record has a label in any column.
+pub(super) fn may_be_total(record: &RecordReader) -> bool {
+    record.trimmed_fields().any(|field| field == MARGIN || Label::of(field).is_some())
+}
+
+/// The numbers of one column, as one notation reads them.
+#[derive(Clone, Copy)]
+struct Numbers {
+    sum: f64,
+    min: f64,
+    max: f64,
+}
+
+/// What a total of the rows so far would hold.
+pub(super) struct RowsAbove {
+    /// Two for each column.
+    numbers: Vec<Numbers>,
     rows: usize,
+    starts_file: bool,
+    /// The first field of the last row, for as long as those fields are sorted and none is a [`MARGIN`].
+    sorted_key: Option<Vec<u8>>,
 }
 
-impl RunningSums {
-    pub fn new(columns: usize) -> Self {
-        Self { sums: vec![0.0; columns], rows: 0 }
+impl RowsAbove {
+    pub fn new(columns: usize, starts_file: bool) -> Self {
+        let none = Numbers { sum: 0.0, min: f64::INFINITY, max: f64::NEG_INFINITY };
+        Self { numbers: vec![none; 2 * columns], rows: 0, starts_file, sorted_key: Some(Vec::new()) }
     }
 
-    /// Adds a row, and returns whether it has a label, and in some column the sum of the rows above it.
-    pub fn is_total<'a>(&mut self, mut fields: impl Iterator<Item = &'a [u8]> + Clone) -> bool {
-        const TOLERANCE: f64 = 1e-9;
-        let mut has_sum = false;
-        for (sum, field) in self.sums.iter_mut().zip(fields.clone()) {
-            let text =
-                str::from_utf8(field).ok().filter(|it| it.ends_with(|last: char| last.is_ascii_digit()));
-            let number = text.and_then(|it| it.replace(',', ".").parse::<f64>().ok()).unwrap_or_default();
-            // An index counts 0, 1, 2, 3, and so has one such sum by chance.
-            has_sum |= (*sum - number).abs() < number.abs() * TOLERANCE && number > self.rows as f64 + 1.0;
-            *sum += number;
+    pub fn add(&mut self, record: &RecordReader) {
+        for (above, number) in self.numbers.iter_mut().zip(numbers_of(record)) {
+            if let Some(it) = number {
+                *above = Numbers { sum: above.sum + it, min: above.min.min(it), max: above.max.max(it) };
+            }
         }
+        let key = record.field(0);
+        let follows = |last: &Vec<u8>| &last[..] <= key || last.len() < key.len() && key[0].is_ascii_digit();
+        self.sorted_key =
+            self.sorted_key.take().filter(|it| key != MARGIN && follows(it)).map(|_| key.into());
         self.rows += 1;
-        has_sum && self.rows > 2 && fields.any(|field| Label::of(field).is_some())
+    }
+
+    /// Whether the current record has a label, and in some column the sum of these rows, to within this share of it.
+    pub fn are_summed_by(&self, record: &RecordReader, tolerance: f64) -> bool {
+        let is_sum = |(above, number): (Numbers, f64)| {
+            let excess = (number.abs() - above.sum.abs()) / number.abs();
+            // An index counts 0, 1, 2, 3, and so has one such sum by chance.
+            number.abs() > self.rows as f64 + 1.0
+                && excess > -tolerance
+                && (excess < tolerance || !self.starts_file)
+        };
+        self.rows > 1 && may_be_total(record) && self.beside(record).any(is_sum)
+    }
+
+    /// pandas sorts a pivot table, and its margin may also be a mean or an extreme.
+    fn have_margin(&self, record: &RecordReader) -> bool {
+        let fits = |(above, it): (Numbers, f64)| it == above.sum || (above.min..=above.max).contains(&it);
+        record.field(0) == MARGIN && self.sorted_key.is_some() && self.beside(record).all(fits)
+    }
+
+    fn beside(&self, record: &RecordReader) -> impl Iterator<Item = (Numbers, f64)> {
+        self.numbers.iter().zip(numbers_of(record)).filter_map(|(&above, number)| Some((above, number?)))
+    }
+}
+
+fn numbers_of(record: &RecordReader) -> impl Iterator<Item = Option<f64>> {
+    record.trimmed_fields().flat_map(|field| {
+        let text = str::from_utf8(field).ok().filter(|it| it.ends_with(|last: char| last.is_ascii_digit()));
+        [American, European].map(|notation| number(text?, notation)?.parse().ok())
+    })
+}
+
+/// The slice at the end of a file. A scan adds up no rows, so it reads them again if the last one may be their total.
+pub(super) struct LastSlice {
+    pub file: OpenFile,
+    pub bytes: Range<u64>,
+    pub options: CsvOptions,
+    pub budget: ScanMemory,
+}
+
+impl LastSlice {
+    /// Whether the row at this offset sums up those before it.
+    pub fn has_total_at(&self, start: u64, width: usize) -> Result<bool> {
+        let Self { file, bytes, options, budget } = self;
+        let stream = TextStream::open(file, bytes.clone(), budget)?;
+        let mut records = match bytes.start {
+            0 => RecordReader::at_start(stream, options, budget)?,
+            _ => RecordReader::new(stream, options, budget),
+        };
+        if bytes.start == 0 && options.has_header {
+            records.advance_past_blank_lines()?;
+        }
+        let mut above = RowsAbove::new(width, bytes.start == 0);
+        while records.advance_past_blank_lines()? {
+            if records.start >= start {
+                return Ok(above.are_summed_by(&records, ROUNDED_SUM) || above.have_margin(&records));
+            }
+            above.add(&records);
+        }
+        Ok(false)
     }
 }
