@@ -52,6 +52,7 @@ impl Machines {
             reported_write: None,
             may_have_voted: false,
             is_disk_old: false,
+            is_disk_declared_lost: false,
             is_off: true,
             is_gone: false,
             hung: 0,
@@ -137,6 +138,8 @@ pub struct Machine {
     /// Whether the disk lacks something that its worker has acted on, and no recovery query has made up for
     /// that yet.
     pub is_disk_old: bool,
+    /// Whether the operator starts its worker with `--replace-lost-disk`.
+    pub is_disk_declared_lost: bool,
     /// A machine without a process refuses connections. One that is off does not answer at all.
     pub is_off: bool,
     /// Whether the machine was drained or destroyed, so that nothing starts it again.

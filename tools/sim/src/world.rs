@@ -12,7 +12,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidewater_consensus::{Consensus, ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
-use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
+use tidewater_control::{
+    CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, ReplayedCatalog, WorkerResources,
+};
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileId, JobId, Member, WorkerId};
 
@@ -251,8 +253,9 @@ impl World {
         let peers = (0..listed).filter(|&peer| !self.machines[peer].member.id.is_elastic());
         let peers = peers.map(|peer| peer.to_string()).chain(seed).collect();
         let mut config = ConsensusConfig::new(self.machines[at].member.clone(), peers, pid.incarnation);
-        // The operator knows of every disk that a fault wipes.
-        config.replaces_lost_disk = true;
+        config.replaces_lost_disk = !self.scenario.has_wary_operator
+            || self.machines[at].is_disk_declared_lost
+            || self.has_bug(InjectedBug::EmptyFolderVouches);
         config.trust_disk = self.has_bug(InjectedBug::OldDiskVotes);
         let last_write = self.machines[at].disk.log.as_ref().map(PersistentState::last_write);
         config.is_log_current =
@@ -549,17 +552,26 @@ impl World {
         let leader = self.machines.leader().and_then(|(leader, _)| self.machines[leader].process.as_ref());
         let was_down = leader.zip(id).is_some_and(|(leader, id)| leader.dead.contains(&id));
         self.kill(at);
+        let mut files = self.machines[at].disk.files.keys().copied();
+        let leaked = drained.then(|| files.find(|&file| !was_down || self.is_in_table(file))).flatten();
         let machine = &mut self.machines[at];
         machine.disk.log = None;
         machine.unsynced.clear();
         if drained {
             machine.is_gone = true;
-            if let Some(file) = machine.disk.files.keys().next().filter(|_| !was_down) {
+            if let Some(file) = leaked {
                 self.recorder
                     .violate(Invariant::NoLeaks, format!("machine {at} was drained, and left with {file}"));
             }
         }
         self.start_with_seed(at, informant);
+    }
+
+    /// Whether the most up-to-date log on any disk lists this file.
+    pub fn is_in_table(&self, file: FileId) -> bool {
+        let logs = self.machines.iter().filter_map(|machine| machine.disk.log.as_ref());
+        let newest = logs.max_by_key(|log| log.last_term_and_index());
+        newest.is_some_and(|log| ReplayedCatalog::new(log, u64::MAX).files().any(|listed| listed == file))
     }
 
     /// Whether a majority may have been unavailable, in which case a refusal or a failure is allowed.

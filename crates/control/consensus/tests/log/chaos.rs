@@ -109,10 +109,17 @@ impl Chaos {
 }
 
 fn check(seed: u64, removes: bool, keeps_markers: bool) {
-    check_with_disks(seed, removes, keeps_markers, false);
+    check_with_disks(seed, removes, keeps_markers, false, false);
 }
 
-fn check_with_disks(seed: u64, removes: bool, keeps_markers: bool, has_slow_disks: bool) {
+/// With `is_operator_late`, workers get `--replace-lost-disk` only after the faults.
+fn check_with_disks(
+    seed: u64,
+    removes: bool,
+    keeps_markers: bool,
+    has_slow_disks: bool,
+    is_operator_late: bool,
+) {
     let size = 2 + seed as usize % 6;
     let mut chaos = Chaos {
         cluster: RaftCluster::growable(size, seed),
@@ -122,6 +129,7 @@ fn check_with_disks(seed: u64, removes: bool, keeps_markers: bool, has_slow_disk
         has_slow_disks,
     };
     chaos.cluster.keeps_markers = keeps_markers;
+    chaos.cluster.replaces_lost_disks = !is_operator_late;
     chaos.cluster.network_fault_rate = [0.0, 0.01, 0.1][seed as usize / 6 % 3];
     for _ in 0..60 {
         if has_slow_disks {
@@ -137,8 +145,12 @@ fn check_with_disks(seed: u64, removes: bool, keeps_markers: bool, has_slow_disk
     chaos.has_slow_disks = false;
     let cluster = &mut chaos.cluster;
     (cluster.network_fault_rate, cluster.cuts) = (0.0, Default::default());
+    cluster.replaces_lost_disks = true;
     for index in 0..cluster.machines.len() {
         cluster.machines[index].write_time = ms(0);
+        if is_operator_late && cluster.machines[index].disk.is_none() {
+            cluster.kill(index);
+        }
         if cluster.machines[index].process.is_none() {
             cluster.start(index);
         }
@@ -175,7 +187,13 @@ fn the_log_never_forks_when_processes_restart_and_folders_are_copied() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
 fn the_log_never_forks_when_writes_take_seconds() {
-    check_each_seed(|seed| check_with_disks(seed, seed / 18 % 2 == 1, seed / 36 % 2 == 1, true));
+    check_each_seed(|seed| check_with_disks(seed, seed / 18 % 2 == 1, seed / 36 % 2 == 1, true, false));
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
+fn the_log_never_forks_while_nobody_vouches_for_an_empty_disk() {
+    check_each_seed(|seed| check_with_disks(seed, seed / 18 % 2 == 1, seed / 36 % 2 == 1, false, true));
 }
 
 fn check_seeds(removes: bool, keeps_markers: bool) {

@@ -23,8 +23,6 @@ pub struct RaftMachine {
     pub disk: Option<PersistentState>,
     /// The restart marker, which names the last write.
     pub marker: Option<WriteId>,
-    /// Whether an empty disk only seems so. Otherwise the operator says that the earlier one is lost.
-    pub is_unmounted: bool,
     pub write_time: Duration,
     pub paused_until: Duration,
     pub cores: u32,
@@ -59,6 +57,8 @@ pub struct RaftCluster {
     /// The probability that a message is lost, and also that it is duplicated, and that it is delayed.
     pub network_fault_rate: f64,
     pub trust_disks: bool,
+    /// Whether workers start as with `--replace-lost-disk`.
+    pub replaces_lost_disks: bool,
     /// Whether a start restarts only the process. If not, it reboots the machine.
     pub keeps_markers: bool,
     pub committed: Vec<u64>,
@@ -115,6 +115,7 @@ impl RaftCluster {
             cuts: BTreeSet::new(),
             network_fault_rate: 0.0,
             trust_disks: false,
+            replaces_lost_disks: false,
             keeps_markers: false,
             committed: Vec::new(),
             messages: 0,
@@ -143,7 +144,7 @@ impl RaftCluster {
         let peers = (0..self.founders).map(address_of).collect();
         let mut config = ConsensusConfig::new(me, peers, self.random.random());
         (config.trust_disk, config.snapshot_threshold) = (self.trust_disks, ByteCount::kib(2));
-        config.replaces_lost_disk = !machine.is_unmounted;
+        config.replaces_lost_disk = self.replaces_lost_disks;
         config.build = machine.build.unwrap_or(config.build);
         config.is_log_current =
             self.keeps_markers && machine.marker == machine.disk.as_ref().map(PersistentState::last_write);

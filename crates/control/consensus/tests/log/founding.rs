@@ -45,6 +45,7 @@ fn workers_found_nothing_until_they_are_asked() {
 #[test]
 fn emptied_founders_found_nothing_while_every_other_member_is_off() {
     let mut cluster = RaftCluster::grown(3, 7, 1);
+    cluster.replaces_lost_disks = true;
     cluster.commit(ms(100));
     (0..7).for_each(|index| cluster.kill(index));
     cluster.run(ms(1000));
@@ -116,6 +117,7 @@ fn requests_that_share_a_worker_never_found_two_clusters() {
 fn a_repeated_request_ends_a_founding_that_a_power_cut_interrupted_at_any_point() {
     for (size, delay) in [1, 2, 3, 5].into_iter().flat_map(|size| (0..30).map(move |delay| (size, delay))) {
         let mut cluster = empty_workers(size, delay);
+        cluster.replaces_lost_disks = true;
         cluster.init(0..size);
         cluster.run(ms(10 * delay));
         (0..size).for_each(|index| cluster.kill(index));
@@ -125,4 +127,20 @@ fn a_repeated_request_ends_a_founding_that_a_power_cut_interrupted_at_any_point(
         cluster.run_until("healthy", ms(20_000), RaftCluster::is_healthy);
         assert_eq!(count_clusters(&cluster), 1);
     }
+}
+
+/// This shows a known bug. See journal/bugs/power-cut-during-init.md.
+#[test]
+fn expected_failure_an_interrupted_founding_ends_although_no_disk_is_declared_lost() {
+    let mut cluster = empty_workers(3, 1);
+    cluster.machines.iter_mut().for_each(|machine| machine.write_time = ms(100));
+    cluster.init(0..3);
+    cluster.run_until("founded", ms(2000), |cluster| cluster.machines[0].disk.is_some());
+    (1..3).for_each(|index| cluster.restart_with(index, None));
+    cluster.restart_with(0, cluster.machines[0].disk.clone());
+    cluster.init(0..3);
+    assert_eq!(cluster.try_commit(ms(60_000)), None);
+    cluster.replaces_lost_disks = true;
+    (1..3).for_each(|index| cluster.restart_with(index, None));
+    cluster.commit(ms(10_000));
 }

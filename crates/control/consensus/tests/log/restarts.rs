@@ -41,6 +41,7 @@ fn recovery_from_a_power_cut_needs_a_majority_and_one_more() {
 #[test]
 fn three_survive_a_power_cut_that_takes_a_disk_with_it() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
+    cluster.replaces_lost_disks = true;
     cluster.commit(ms(100));
     cut_power(&mut cluster);
     cluster.machines[0].disk = None;
@@ -90,7 +91,6 @@ fn an_empty_disk_does_not_vouch_for_an_old_one() {
     cluster.kill(0);
     let intact = cluster.machines[0].disk.take();
     cluster.cuts.clear();
-    cluster.machines[0].is_unmounted = true;
     cluster.start(0);
     assert_eq!(cluster.try_commit(ms(60_000)), None);
     cluster.restart_with(0, intact);
@@ -183,6 +183,7 @@ fn an_old_disk_does_not_recover_among_empty_disks() {
 fn every_worker_may_restart_at_any_point_of_the_replacement_of_a_disk() {
     for delay in 0..40 {
         let mut cluster = RaftCluster::bootstrap(3, delay);
+        cluster.replaces_lost_disks = true;
         cluster.commit(ms(100));
         cluster.restart_with(2, None);
         cluster.run(ms(10 * delay));
@@ -299,6 +300,7 @@ fn a_cluster_comes_back_from_a_power_cut_in_which_a_minority_changed_addresses()
 #[test]
 fn a_joiner_with_the_longest_log_does_not_hold_up_an_election() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
+    cluster.replaces_lost_disks = true;
     let joiner = cluster.add();
     cluster.run_until("admitted", ms(2000), |cluster| cluster.process(1).membership().len() == 4);
     cluster.cuts.extend([(0, 1), (0, 2)]);

@@ -110,6 +110,8 @@ pub struct TestCluster {
     pub stalled_links: BTreeMap<(usize, usize), Duration>,
     /// Whether a worker's seeds are all the machines, as a name in DNS would give them, and not only the founders.
     pub has_current_seeds: bool,
+    /// Whether workers start as with `--replace-lost-disk`.
+    pub replaces_lost_disks: bool,
     founders: usize,
     is_temporary: bool,
     /// The program of a machine whose disk names none, if it is not this one.
@@ -191,11 +193,10 @@ impl TestCluster {
         let seeds = if self.has_current_seeds { self.machines.len() } else { self.founders };
         let mut config = ConsensusConfig::new(me, (0..seeds).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
+        config.replaces_lost_disk = self.replaces_lost_disks;
         config.is_log_current = self.machines[index].disk.is_log_current;
         let Disk { log, build, source_hash, files, .. } = self.machines[index].disk.clone();
         config.build = build.or(self.default_build).unwrap_or(Build::CURRENT);
-        // The operator knows of every disk that a test wipes.
-        let config = ConsensusConfig { replaces_lost_disk: true, ..config };
         let control = match self.machines[index].disk.is_elastic {
             true => ControlPlane::elastic(config, self.now),
             false => ControlPlane::new(config, log, self.now),

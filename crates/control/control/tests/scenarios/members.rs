@@ -163,6 +163,7 @@ fn a_cluster_that_has_just_said_it_is_up_survives_its_founder() {
 fn a_temporary_cluster_that_has_just_grown_to_three_survives_a_power_cut_that_takes_a_disk() {
     for lost in 0..3 {
         let mut cluster = TestCluster::temporary(2);
+        cluster.replaces_lost_disks = true;
         cluster.add();
         cluster.machines.iter_mut().for_each(|machine| machine.write_delay = 500 * MS);
         cluster.wait_until_up(3);
