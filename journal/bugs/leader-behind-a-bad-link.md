@@ -38,3 +38,19 @@ after the death in a simulated idle cluster. Clients get no answer during the el
 **What remains.** If every link is congested, endless changes of leader would let no long task end. So the fourth leader within 5 min declares deaths as before, as
 `expected_failure_no_live_worker_is_declared_dead_if_one_leader_after_another_is_congested` shows. So does a leader with only a few late connections, which it cannot tell
 from faults of those workers. The workers behind the saturated link are themselves still declared dead after 3 s of silence.
+
+## More patience did not help
+
+Counting other bytes as a sign of life can only postpone a death, so the attempt did that directly. A worker that had refuted its death within five minutes
+got 24 s in place of 3. Twelve workers ran the rollup of 4 million rows twice, with a reduce-side merge, behind token buckets with queues of 1 s. Each row is one trial, on a busy machine.
+
+| Links | Build | First job | Second job | Deaths declared |
+|---|---|---|---|---|
+| One follower's at 150 kbit/s | Unchanged | 3 s | 3 s | 1 |
+| All at 400 kbit/s | Unchanged | Exit 4 after 30 s | 49 s | 22, by 8 leaders |
+| All at 400 kbit/s | Patient | Exit 4 after 30 s | Not ended after 500 s | 207, by 12 leaders |
+| All at 400 kbit/s | Unchanged, with `--network-rate 30KiB` | Exit 4 after 30 s | Exit 4 after 31 s | 31, by 8 leaders |
+
+So it was undone. One saturated worker costs little, since the job goes on without it. When all are saturated, Raft's own heartbeats are late too, and each new leader has
+forgotten whom to be patient with. Patience also breaks the promise of 5 s for a worker that is paused and later dies. A fix has to keep the shuffle out of the link's queue, by slowing
+it when heartbeats are late. That was not built.

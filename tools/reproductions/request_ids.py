@@ -8,7 +8,7 @@ import time
 
 from fixtures.changing import database, parquet, said
 from fixtures.racing import rows, run, running_jobs, started
-from harness import case, expect, local_cluster, main, ok, open_bug, released, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, released, sh, tidewater, wait
 
 ZERO = "(SELECT count(*) FROM range(9000000) AS r(i) WHERE md5(CAST(i AS STRING)) = '')"
 
@@ -231,16 +231,11 @@ def an_update_that_is_paused_while_it_plans_starts_again(folder):
         expect(not errors, f"{len(errors)} of 60 failed, and n is {db.rows('SELECT n FROM t')}: {sorted(set(errors))[:3]}")
 
 
-@open_bug
+@case
 def a_request_id_survives_the_recovery_of_its_table(folder):
     """After `recover` and `table put`, the retry of an INSERT adds no rows.
 
     Bug: 884
-    Class: PROMISE
-    Promise: 5.1
-    Takes: a lost cluster, and a retry against the one that its tables were loaded into.
-    Cause: only the catalog has the request ids, and `recover` exports only the tables.
-    Fix: export the ids of saves and their filter beside the tables, and let `table put` add them to the new cluster's filter.
     """
     insert = "INSERT INTO t VALUES (1)", "--request-id", "night"
     for name in "old", "new":
@@ -253,8 +248,9 @@ def a_request_id_survives_the_recovery_of_its_table(folder):
     with local_cluster(folder / "new") as cluster:
         ok(tidewater("table", "put", "t", folder / "saved/tables/t", *cluster))
         run(cluster, *insert)
+        ok(run(cluster, "INSERT INTO t VALUES (2)", "--request-id", "next night"))
         found = rows(cluster, "SELECT n FROM t")
-        expect(found == ["0", "1"], f"after the retry, the table has {found}")
+        expect(found == ["0", "1", "2"], f"after the retry, the table has {found}")
 
 
 if __name__ == "__main__":

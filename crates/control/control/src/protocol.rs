@@ -16,6 +16,7 @@ use tidewater_types::{
     TableManifest, TableState, WorkerId, abbreviated,
 };
 
+pub use crate::catalog::WriteFilterPiece;
 pub use crate::fingerprint::{InputDetails, InputFingerprint, RequestFingerprint};
 pub use crate::names::{CatalogEntry, CatalogExcerpt, NameLookup, is_same_name};
 pub use crate::version::CatalogVersion;
@@ -139,6 +140,9 @@ pub enum ClientRequest {
     /// Returns [`ClientReply::RequestState`] for an id that comes from a request id.
     #[serde(serialize_with = "Since::<13>::variant")]
     RequestState(JobId),
+    /// Makes the cluster refuse request ids that have saved tables in a recovered one. Returns [`ClientReply::Done`].
+    #[serde(serialize_with = "Since::<13>::variant")]
+    InheritWrites(WriteFilterPiece),
 }
 
 /// What the cluster knows of a request id, besides the job that has it.

@@ -5,7 +5,7 @@ use tidewater_types::{Definition, FileId, JobId, TableManifest};
 
 use crate::catalog::Catalog;
 use crate::decode_from_log;
-use crate::protocol::CatalogVersion;
+use crate::protocol::{CatalogVersion, WriteFilterPiece};
 
 #[derive(Debug, Default)]
 pub struct ReplayedCatalog(Catalog);
@@ -41,6 +41,11 @@ impl ReplayedCatalog {
     /// The views, macros, schemas and remembered tables, in the order of their names.
     pub fn definitions(&self) -> Vec<(String, Definition)> {
         self.0.definitions.matching(None)
+    }
+
+    /// A filter of every request id that has saved a table.
+    pub fn write_filter(&self) -> Vec<WriteFilterPiece> {
+        self.0.jobs.write_filter()
     }
 
     pub fn has_table(&self, name: &str) -> bool {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidewater_control::protocol::{
     ClientReply, ClientRequest, ClusterStatus, JobSummary, Overview, RequestFingerprint, TableSummary,
+    WriteFilterPiece,
 };
 use tidewater_rpc::Credentials;
 use tidewater_storage::ReplicaClient;
@@ -181,6 +182,14 @@ impl Client {
             Err(Error::NoMajority { leader_timeout, .. }) => Err(Error::SaveUnconfirmed { leader_timeout }),
             Err(error) => Err(error),
         }
+    }
+
+    /// Makes the cluster refuse request ids that have saved tables in a recovered one.
+    pub async fn inherit_writes(&self, pieces: Vec<WriteFilterPiece>) -> Result<()> {
+        for piece in pieces {
+            self.leader.call(&ClientRequest::InheritWrites(piece)).await?;
+        }
+        Ok(())
     }
 
     /// Deletes a job's unnamed result, which would otherwise stay until it expires. This is best effort, but outlasts an election.

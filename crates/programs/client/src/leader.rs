@@ -110,6 +110,14 @@ pub(crate) fn may_have_forgotten(since: CatalogVersion, now: CatalogVersion) -> 
     now.0.saturating_sub(since.0) >= MAX_OTHER_OUTCOMES as u64
 }
 
+/// Sleeps in steps, so that a pause of this process uses up only one of them. The cluster is not to blame for such time.
+async fn sleep_while_running(time: Duration) {
+    const STEPS: u32 = 10;
+    for _ in 0..STEPS {
+        sleep(time / STEPS).await;
+    }
+}
+
 impl LeaderClient {
     pub fn new(
         addresses: Vec<String>,
@@ -212,7 +220,8 @@ impl LeaderClient {
         }
         let mut rejection = self.rejection.subscribe();
         let outcome = tokio::select! {
-            outcome = timeout(self.leader_timeout, self.retry_until_answered(request, is_in_doubt)) => outcome,
+            reply = self.retry_until_answered(request, is_in_doubt) => Ok(reply),
+            () = sleep_while_running(self.leader_timeout) => Err(()),
             Ok(()) = rejection.changed() => Ok(ClientReply::Refused(rejection.borrow().clone())),
         };
         match outcome {

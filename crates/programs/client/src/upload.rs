@@ -17,8 +17,8 @@ use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
-    AllowedPaths, FileOpener, PathOpener, ResultWriter, build_input, encode_schema, is_exported_file_name,
-    pad_chars, scan, without_null_types,
+    AllowedPaths, FileOpener, PathOpener, ResultWriter, TableSpec, build_input, encode_schema,
+    is_exported_file_name, pad_chars, scan, without_null_types,
 };
 use tidewater_sql::{declare_char, declare_like};
 use tidewater_sys::{CancellationToken, ScratchFile};
@@ -116,7 +116,7 @@ async fn upload_declared(
             tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
         table.char_columns.retain(|column| !column.is_field);
         let mut columns = tidewater_nested::top_level(&table.schema).fields().to_vec();
-        if is_backup(&path, &table.files) {
+        if is_backup(&TableSpec::parse(&path)?.path, &table.files) {
             columns.retain(|column| !table.partition_columns.names.contains(column.name()));
         }
         let schema = with_chars(
@@ -165,8 +165,10 @@ async fn upload_declared(
 
 /// Whether `path` is the folder of an export without partitions. A folder above it, such as `day=2027-01-09`, is then no part of the table.
 fn is_backup(path: &str, files: &[InputFile]) -> bool {
-    let given =
-        PathBuf::from_iter(Path::new(path).components().filter(|it| matches!(it, Component::Normal(_))));
+    let below_last_parent = path.rsplit("../").next().unwrap_or(path);
+    let given = PathBuf::from_iter(
+        Path::new(below_last_parent).components().filter(|it| matches!(it, Component::Normal(_))),
+    );
     let is_part = |file: &InputFile| {
         file.name()
             .rsplit_once('/')

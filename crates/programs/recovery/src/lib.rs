@@ -16,6 +16,7 @@ mod definitions;
 mod logs;
 mod output;
 mod report;
+mod request_ids;
 mod sighting;
 mod source;
 
@@ -24,11 +25,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use tidewater_control::protocol::CatalogVersion;
-use tidewater_types::{ByteCount, Failure, FailureKind, FileId, TableManifest};
+use tidewater_types::{ByteCount, Failure, FailureKind, FileId, TableManifest, format};
 
 use crate::logs::CollectedLogs;
 use crate::output::{CommitStatus, OutputFolder};
 pub use crate::report::{LogState, MissingFile, RecoveredTable, RecoveryReport, UnlistedFiles, WorkerLog};
+pub use crate::request_ids::request_ids_beside;
+use crate::request_ids::{REQUEST_IDS_FILE, UNCONFIRMED_REQUEST_IDS_FILE};
 use crate::source::{FileReplicas, SourceFolder};
 
 /// Collects `data_folders` into `output`, and assembles every table that can be. As each file is
@@ -89,7 +92,9 @@ fn assemble(
     let logs = CollectedLogs::new(output.logs(&mut warnings)?, trusts_copies);
     let committed = logs.committed_catalog();
     let latest = logs.latest_catalog();
-    output.write_definitions(&definitions::script(committed.definitions())?)?;
+    output.write("definitions.sql", definitions::script(committed.definitions())?.as_bytes())?;
+    output.write(REQUEST_IDS_FILE, &format::encode_oldest(&committed.write_filter()))?;
+    output.write(UNCONFIRMED_REQUEST_IDS_FILE, &format::encode_oldest(&latest.write_filter()))?;
 
     let committed_files =
         BTreeMap::from_iter(committed.tables().map(|(_, version, manifest)| (version, manifest.files.len())));

@@ -7,9 +7,10 @@
 //! tables/NAME/                 each table's newest committed version, as hard links into files/
 //! unconfirmed/NAME/            a newer version that may or may not have been committed
 //! definitions.sql              the committed schemas, remembered tables, macros and views
+//! tidewater-request-ids*       the request ids of the writes
 //! ```
 //!
-//! The last three are rebuilt by every run. Each file and each table appears whole, by a rename.
+//! The last four are rebuilt by every run. Each file and each table appears whole, by a rename.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
@@ -18,7 +19,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 
 use tidewater_data_folder::{LogImage, file_identity};
-use tidewater_datasource::{ResultWriter, decode_schema};
+use tidewater_datasource::{ResultWriter, decode_schema, is_table_format_folder};
 use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{HashingWriter, sync_folder};
 use tidewater_types::{ClusterId, Failure, FileId, JobId, TableManifest};
@@ -162,11 +163,11 @@ impl OutputFolder {
         Ok(logs)
     }
 
-    pub fn write_definitions(&self, script: &str) -> io::Result<()> {
+    pub fn write(&self, name: &str, contents: &[u8]) -> io::Result<()> {
         let mut temp = temp_builder(0o666).tempfile_in(&self.root)?;
-        temp.write_all(script.as_bytes())?;
+        temp.write_all(contents)?;
         temp.as_file().sync_all()?;
-        temp.persist(self.root.join("definitions.sql"))?;
+        temp.persist(self.root.join(name))?;
         sync_folder(&self.root)
     }
 
@@ -297,9 +298,12 @@ fn only_cluster<'a>(mut found: impl Iterator<Item = (ClusterId, &'a Path)>) -> R
     }
 }
 
-/// A table's name may be any text, so all but plain characters are percent-encoded.
+/// A table's name may be any text, so all but plain characters are percent-encoded. So are the underscores of a name
+/// such as `_delta_log`, which would make readers refuse the folder and its neighbours.
 fn folder_name(table: &str) -> String {
+    let is_reserved = is_table_format_folder(table);
     let encode = |byte: u8| match byte {
+        b'_' if is_reserved => "%5F".into(),
         b'a'..=b'z' | b'A'..=b'Z' | b'0'..=b'9' | b'_' | b'-' => char::from(byte).to_string(),
         _ => format!("%{byte:02X}"),
     };

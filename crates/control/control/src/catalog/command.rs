@@ -13,7 +13,7 @@ use tidewater_types::{
 
 use super::ReplicaMove;
 use crate::crash::CrashReport;
-use crate::protocol::{CatalogVersion, ClaimRequest, NameRequest, RequestFingerprint};
+use crate::protocol::{CatalogVersion, ClaimRequest, NameRequest, RequestFingerprint, WriteFilterPiece};
 
 /// Clients retry their requests, so every command must be idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,6 +82,8 @@ pub(crate) enum CatalogCommand {
     ChangeName(Box<NameRequest>),
     #[serde(serialize_with = "Since::<13>::variant")]
     Claim(Box<ClaimRequest>),
+    #[serde(serialize_with = "Since::<13>::variant")]
+    InheritWrites(WriteFilterPiece),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -164,6 +166,7 @@ impl CatalogCommand {
                 | Self::RecordStatement(_)
                 | Self::DismissAlertsOf(_)
                 | Self::Claim(_)
+                | Self::InheritWrites(_)
         )
     }
 }

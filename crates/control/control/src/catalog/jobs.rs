@@ -23,7 +23,7 @@ use tidewater_types::{
     Statement, StatementState, TableState, WorkerId,
 };
 
-use super::past_writes::PastWrites;
+use super::past_writes::{PastWrites, WriteFilterPiece};
 use super::{CommandChunk, JobCompletion, NewJob, refusal};
 use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
 use crate::protocol::{
@@ -274,6 +274,23 @@ impl Jobs {
         [&mut self.past_writes, &mut self.past_exports].into_iter().find(|filter| filter.is_crowded())
     }
 
+    /// Returns a filter of every request id that has saved a table.
+    pub fn write_filter(&self) -> Vec<WriteFilterPiece> {
+        let recent = self.named.iter().chain(&self.older_writes).filter(|entry| self.is_write(entry));
+        self.past_writes.pieces_with(&Vec::from_iter(recent.map(|entry| entry.id)))
+    }
+
+    /// The inherited layers may take `limit` together, and a new one no more than `free`.
+    pub(super) fn inherit_writes(
+        &mut self,
+        piece: &WriteFilterPiece,
+        limit: ByteCount,
+        free: ByteCount,
+    ) -> Result<(), Failure> {
+        let left = ByteCount(limit.0.saturating_sub(self.past_writes.inherited_size().0));
+        self.past_writes.inherit(piece, left.min(free))
+    }
+
     pub fn past_writes_size(&self) -> ByteCount {
         self.past_writes.size() + self.past_exports.size()
     }
@@ -318,8 +335,8 @@ impl Jobs {
 
     pub fn check_never_saved(&self, id: JobId) -> Result<(), Failure> {
         if self.past_writes.may_have(id) {
-            let message = "a job with this request id has almost certainly saved a table, too long ago for its outcome to be kept, so \
-                 nothing ran now. Use a new request id only if this request should run in addition to it";
+            let message = "a job with this request id has almost certainly saved a table, too long ago for its outcome to be kept or \
+                 before a recovery, so nothing ran now. Use a new request id only if this request should run in addition to it";
             return Err(Failure::invalid(message).because(Cause::SavedLongAgo));
         }
         Ok(())

@@ -37,6 +37,7 @@ pub(crate) use self::definitions::Definitions;
 pub(crate) use self::jobs::{Jobs, OpenJob, Outcome, PlanSize};
 pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
+pub use self::past_writes::WriteFilterPiece;
 pub(crate) use self::statements::{Statements, bounded};
 pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
 pub(crate) use self::unlogged::Unlogged;
@@ -47,6 +48,8 @@ const RESULT_RESERVE_DIVISOR: u64 = 8;
 /// The filter of past writes takes the catalog's budget divided by this, up to a limit. That is part of format version 12.
 const PAST_WRITES_DIVISOR: u64 = 8;
 const MAX_PAST_WRITES_SIZE: ByteCount = ByteCount::mib(4);
+/// The request ids of recovered clusters may take the catalog's budget divided by this. That is part of format version 13.
+const INHERITED_WRITES_DIVISOR: u64 = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
@@ -152,6 +155,11 @@ impl Catalog {
                 return self.change_name(*request);
             }
             CatalogCommand::Claim(request) => self.claim(*request),
+            CatalogCommand::InheritWrites(piece) => {
+                let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
+                let free = ByteCount(room.0.saturating_sub(self.footprint().0));
+                self.jobs.inherit_writes(&piece, ByteCount(room.0 / INHERITED_WRITES_DIVISOR), free)
+            }
             CatalogCommand::Release(job) => {
                 self.tables.release(job);
                 Ok(())

@@ -206,6 +206,12 @@ impl RequestHandler<'_> {
                     _ => propose(cx, &CatalogCommand::Claim(request.clone()), None, None),
                 }
             }
+            ClientRequest::InheritWrites(piece) => {
+                if piece.is_too_long() {
+                    return Err(Failure::invalid("a piece of the recovered request ids is too long"));
+                }
+                propose(cx, &CatalogCommand::InheritWrites(piece.clone()), None, None)
+            }
             &ClientRequest::RequestState(id) => {
                 RequestAction::IfCurrent(ClientReply::RequestState(cx.catalog.request_state(id)))
             }

@@ -76,6 +76,11 @@ pub fn is_catalog_data_file(path: &Path) -> bool {
     check_data_file(&path.to_string_lossy()).is_err()
 }
 
+/// Returns whether a folder's name alone shows a table format, whatever it holds.
+pub fn is_table_format_folder(name: &str) -> bool {
+    is_hive_acid_folder(name) || MARKERS.iter().any(|it| it.folder == name && it.required_file.is_none())
+}
+
 fn is_iceberg_metadata(name: &str) -> bool {
     name.ends_with(".metadata.json")
         || name.ends_with(".metadata.json.gz")

@@ -1,7 +1,7 @@
 //! `tidewater table`.
 
 use serde_json::json;
-use tidewater_client::{OutputLocation, ReadTarget, TableSnapshot, TableSummary, upload_files};
+use tidewater_client::{Client, OutputLocation, ReadTarget, TableSnapshot, TableSummary, upload_files};
 use tidewater_types::{ByteCount, NameScope, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
@@ -23,6 +23,12 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             let destination = client.destination(&name, replicas.replicas).await?;
             if let (NameScope::DefaultSchema, Some((prefix, _))) = (destination.scope, name.split_once('.')) {
                 note(format!("warning: there is no schema {prefix}, so the dot is part of a name in public"));
+            }
+            // The table matters more than its request ids, so it is loaded in any case.
+            if let Err(error) = inherit_request_ids(&client, &path).await {
+                note(format!(
+                    "warning: not all recovered request ids were loaded, so a retry may write again: {error}"
+                ));
             }
             let (manifest, risk) = upload_files(&client, destination, &path, stored).await?;
             drop(bar);
@@ -67,6 +73,10 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             Ok(())
         }
     }
+}
+
+async fn inherit_request_ids(client: &Client, path: &str) -> Result<()> {
+    Ok(client.inherit_writes(tidewater_recovery::request_ids_beside(path)?).await?)
 }
 
 fn report(done: &str, name: &str, manifest: &TableManifest, target: &ClusterArgs) -> Result<()> {

@@ -14,7 +14,15 @@ use tidewater_audit::trial::Trial;
 
 use crate::{LOAD, assert_no_violations, common, layout, start};
 
-const NO_FSYNC: &str = "int fsync(int file) { return 0; } int fdatasync(int file) { return 0; }";
+/// Skips every fsync once the file that `SKIP_FSYNC` names exists.
+const NO_FSYNC: &str = r#"
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int unless_skipped(long call, int file) { return access(getenv("SKIP_FSYNC"), F_OK) ? syscall(call, file) : 0; }
+int fsync(int file) { return unless_skipped(SYS_fsync, file); }
+int fdatasync(int file) { return unless_skipped(SYS_fdatasync, file); }
+"#;
 
 /// Writes a script that replaces the program. In `line`, TIDEWATER stands for the real program.
 fn wrapper(folder: &Path, line: &str) -> PathBuf {
@@ -39,16 +47,11 @@ fn restart(trial: &mut Trial, machines: &[usize]) {
     machines.iter().for_each(|&machine| trial.testbed.start(machine).unwrap());
 }
 
-fn power_cut(mut trial: Trial, founds_again: bool) -> CheckReport {
+fn power_cut(mut trial: Trial) -> CheckReport {
     trial.workload.save_two(0).unwrap();
     kill(&mut trial, Fault::PowerLoss, &[0, 1, 2]);
     (0..3).for_each(|machine| trial.testbed.lose_power(machine).unwrap());
     restart(&mut trial, &[0, 1, 2]);
-    if founds_again {
-        // Workers that have lost everything only wait, and a read shows the loss only if a cluster answers it. The
-        // command may fail if they have kept something.
-        let _ = trial.testbed.target().found();
-    }
     await_recovery(&mut trial.testbed, &trial.workload.caller).unwrap();
     trial.workload.read_all().unwrap();
     trial.conclude().unwrap()
@@ -57,17 +60,24 @@ fn power_cut(mut trial: Trial, founds_again: bool) -> CheckReport {
 #[test]
 fn a_skipped_fsync_is_caught() {
     let (trial, folder) = start(&layout(3), LOAD);
-    assert_no_violations(&power_cut(trial, false), folder);
+    assert_no_violations(&power_cut(trial), folder);
 
     let plant = common::scratch();
     fs::write(plant.path().join("plant.c"), NO_FSYNC).unwrap();
-    let built =
-        Command::new("cc").args(["-shared", "-o", "plant.so", "plant.c"]).current_dir(&plant).status();
+    let built = Command::new("cc")
+        .args(["-shared", "-fPIC", "-o", "plant.so", "plant.c"])
+        .current_dir(&plant)
+        .status();
     assert!(built.unwrap().success());
-    let line = format!("LD_PRELOAD='{}/plant.so' exec TIDEWATER \"$@\"", plant.path().display());
+    let line = format!(
+        "LD_PRELOAD='{0}/plant.so' SKIP_FSYNC='{0}/skip' exec TIDEWATER \"$@\"",
+        plant.path().display()
+    );
     let (trial, _folder) =
         start(&TestbedOptions { program: wrapper(plant.path(), &line), ..layout(3) }, LOAD);
-    let report = power_cut(trial, true);
+    // A read shows the loss only if a cluster answers it, so the founding must survive.
+    fs::write(plant.path().join("skip"), "").unwrap();
+    let report = power_cut(trial);
     assert!(report.breaks(Promise::Saved), "{report}");
 }
 
