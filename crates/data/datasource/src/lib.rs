@@ -63,8 +63,8 @@ pub use table::{DeferredChecks, FileStatistics, InputTable, LakeVersion, build_i
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
 pub use tidewater_parquet::{
-    PARTITION_TYPE_PREFIX, ResultWriter, StoredAs, WRITER_BYTES_PER_COLUMN, ambiguous_name, cast_to_schema,
-    max_value_len,
+    DECLARED_TYPE_KEY, PARTITION_TYPE_PREFIX, ResultWriter, StoredAs, WRITER_BYTES_PER_COLUMN,
+    ambiguous_name, cast_to_schema, max_value_len,
 };
 
 #[test]

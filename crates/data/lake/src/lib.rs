@@ -11,6 +11,7 @@ pub mod delta;
 mod iceberg;
 mod row_balance;
 mod storage;
+mod sum_type;
 mod written_statistics;
 
 use std::sync::Arc;

@@ -62,7 +62,7 @@ pub(crate) fn as_in_lake(column: &FieldRef) -> Field {
 }
 
 /// In UTC a query gives a TIMESTAMP no zone, and a lake has a type for each kind.
-pub(crate) fn with_declared_zone(column: &FieldRef) -> Field {
+fn with_declared_zone(column: &FieldRef) -> Field {
     DeclaredType::instant_of(column)
         .map_or_else(|| column.as_ref().clone(), |instant| Field::new(column.name(), instant, true))
 }

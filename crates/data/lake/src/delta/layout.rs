@@ -11,7 +11,7 @@ use tidewater_types::Failure;
 use super::committer::CountingCommitter;
 use super::features::needs_local_times;
 use super::write::{DeltaWriter, UpdateKind};
-use crate::LakeLayout;
+use crate::{LakeLayout, sum_type};
 
 impl DeltaWriter {
     /// Matches a result with the table's columns by name. `partition_by` may be empty if the table exists.
@@ -47,7 +47,7 @@ impl DeltaWriter {
                 if self.copies_rows { column.as_ref().clone() } else { with_required_parents(column) };
             let field = Field::new(column.name(), column.data_type().clone(), column.is_nullable());
             fields.push(match column.metadata().get(DECLARED_TYPE) {
-                None => field,
+                None => sum_type::record(field, sum_type::of(&column)),
                 Some(declared) => {
                     StringLength::parse(declared).map(|length| length.apply_to(field)).ok_or_else(|| {
                         self.refuse(&format!(
@@ -101,9 +101,11 @@ impl DeltaWriter {
             return Err(self.refuse(&format!("has no type for the {lacking} \"{name}\". Cast it to {plain}")));
         }
         let field = |field: &FieldRef| {
-            let length = StringLength::of(field).map(|it| (DECLARED_TYPE, it.to_string().to_lowercase()));
-            Field::new(field.name(), delta_type(field.data_type()), true)
-                .with_metadata(length.into_iter().collect::<arrow::datatypes::Metadata>())
+            let column = Field::new(field.name(), delta_type(field.data_type()), true);
+            match StringLength::of(field) {
+                Some(length) => length.apply_to(column),
+                None => sum_type::record(column, sum_type::of(field)),
+            }
         };
         let schema =
             with_plain_folder_names(Schema::new(result.fields().iter().map(field).collect::<Vec<_>>()));
@@ -186,5 +188,11 @@ fn is_convertible(from: &DataType, to: &DataType) -> bool {
 }
 
 pub(super) fn kernel_schema(schema: &Schema) -> KernelResult<StructType> {
-    Ok(schema.try_into_kernel()?)
+    let as_in_spark = |field: &FieldRef| match StringLength::of(field) {
+        Some(length) => {
+            field.as_ref().clone().with_metadata([(DECLARED_TYPE, length.to_string().to_lowercase())]).into()
+        }
+        None => field.clone(),
+    };
+    Ok((&Schema::new(Vec::from_iter(schema.fields().iter().map(as_in_spark)))).try_into_kernel()?)
 }

@@ -18,15 +18,15 @@ use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 use tidewater_datasource::{
-    AllowedPaths, DECLARED_TYPE, DeferredChecks, InputTable, LakeVersion, RowDeletes, TableSpec,
-    ambiguous_name, collated_columns, encode_partition_values, parallel_map_with,
+    AllowedPaths, DECLARED_TYPE, DECLARED_TYPE_KEY, DeferredChecks, InputTable, LakeVersion, RowDeletes,
+    TableSpec, ambiguous_name, collated_columns, encode_partition_values, parallel_map_with,
 };
 use tidewater_nested::{list_of, map_of, struct_of, unsupported};
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
 
 use super::engine::DeltaEngine;
 use super::statistics::DeltaStatistics;
-use crate::storage;
+use crate::{storage, sum_type};
 
 /// A top-level column, or a field of a struct.
 struct DeltaColumn {
@@ -177,11 +177,10 @@ fn flatten(
             None => (field.name().clone(), Vec::new()),
         };
         physical_path.push(field.physical_name(mode).into());
-
-        columns.push(DeltaColumn {
-            field: Field::new(name, arrow_type(field.data_type())?, true),
-            physical_path,
-        });
+        let declared = field.metadata().get(DECLARED_TYPE_KEY).filter(|_| parent.is_none());
+        let column = Field::new(name, arrow_type(field.data_type())?, true);
+        let column = sum_type::record(column, declared.map(ToString::to_string).as_deref());
+        columns.push(DeltaColumn { field: column, physical_path });
         if let schema::DataType::Struct(children) = field.data_type() {
             flatten(children, mode, Some(columns.len() - 1), columns)?;
         }

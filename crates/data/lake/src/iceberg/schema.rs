@@ -19,6 +19,7 @@ use tidewater_types::{ColumnMapping, Failure, InputFormat, TaskError};
 use super::deletes::SCAN_BYTES;
 use super::manifest_file::ContentFile;
 use super::manifests::parquet_file;
+use crate::sum_type;
 
 /// The table property that says which columns a file without field ids has.
 pub(super) const NAME_MAPPING: &str = "schema.name-mapping.default";
@@ -279,7 +280,8 @@ pub(super) fn arrow_field(field: &NestedField) -> Field {
         Some(&PrimitiveType::Fixed(length)) => length.try_into().ok().map(StoredAs::FixedBinary),
         _ => None,
     };
-    StoredAs::mark(Field::new(&field.name, data_type, true), stored_as)
+    let declared = field.doc.as_deref().and_then(sum_type::in_comment);
+    sum_type::record(StoredAs::mark(Field::new(&field.name, data_type, true), stored_as), declared)
 }
 
 fn arrow_type(primitive: &PrimitiveType) -> DataType {

@@ -11,7 +11,7 @@ use tidewater_types::TableOperation;
 
 use super::schema::{NAME_MAPPING, arrow_field};
 use crate::delta::delta_type;
-use crate::{ChangeIntent, LakeLayout};
+use crate::{ChangeIntent, LakeLayout, sum_type};
 
 const FIRST_PARTITION_FIELD_ID: i32 = 1000;
 
@@ -148,7 +148,11 @@ fn has_name(field: &Value, name: &str) -> bool {
 fn iceberg_fields(fields: &[FieldRef], last_id: &mut i32) -> Result<Vec<Value>, String> {
     let describe = |field: &FieldRef| {
         let (id, iceberg_type) = iceberg_type(field, last_id)?;
-        Ok(json!({"id": id, "name": field.name(), "required": false, "type": iceberg_type}))
+        let mut described = json!({"id": id, "name": field.name(), "required": false, "type": iceberg_type});
+        if let Some(comment) = sum_type::as_comment(field) {
+            described["doc"] = comment.into();
+        }
+        Ok(described)
     };
     fields.iter().map(describe).collect()
 }

@@ -343,8 +343,7 @@ impl OutputLocation {
 
     fn layout(&self, schema: &Schema) -> Result<OutputLayout, Failure> {
         if let Storage::Delta(table) = &self.storage {
-            let columns =
-                Vec::from_iter(schema.fields().iter().map(crate::written_types::with_declared_zone));
+            let columns = Vec::from_iter(schema.fields().iter().map(crate::written_types::as_in_lake));
             return table
                 .layout(&Schema::new_with_metadata(columns, schema.metadata().clone()), &self.partition_by);
         }
