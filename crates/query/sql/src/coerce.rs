@@ -324,6 +324,10 @@ pub fn is_long_id(value: &TypedExpr) -> bool {
     is_long_whole(&value.nominal)
 }
 
+pub fn has_id_beside_text(values: &[TypedExpr]) -> bool {
+    values.iter().any(is_long_id) && values.iter().any(|it| it.storage.is_string())
+}
+
 /// Converts the strings beside a long id, so that [`unify`] does not check the id. `then` gets each of them.
 fn texts_as_doubles(
     values: Vec<TypedExpr>,

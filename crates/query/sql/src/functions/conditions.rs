@@ -3,9 +3,10 @@
 use arrow::datatypes::DataType;
 use datafusion_common::{Result, plan_err};
 use datafusion_expr::Operator;
-use tidewater_expr::{Operation, kernels};
+use tidewater_expr::{Operation, ScalarExpr, kernels};
 
 use super::Call;
+use crate::algebra::scalars;
 use crate::coerce;
 use crate::operators::binary;
 use crate::typed::TypedExpr;
@@ -29,8 +30,7 @@ pub(super) fn choose(call: Call) -> Result<TypedExpr> {
     if let Some(known) = condition.value() {
         return Ok(if known == true.into() { then } else { otherwise }.clone());
     }
-    let [then, otherwise] = coerce::unify_pair(then.clone(), otherwise.clone())?;
-    TypedExpr::case(vec![condition, then, otherwise])
+    TypedExpr::case([vec![condition], coerce::unify(vec![then.clone(), otherwise.clone()])?].concat())
 }
 
 /// Takes a value that PIVOT lists, and its key. A float or a string is matched in its own type, and not in a wider one.
@@ -65,11 +65,28 @@ pub(super) fn coalesce(call: Call) -> Result<TypedExpr> {
         return Ok(last);
     }
     let mut operands = Vec::new();
-    for value in values {
+    for value in values.into_iter().flat_map(coalesced_values) {
         operands.extend([TypedExpr::apply(Operation::IsNull, vec![value.clone()])?.negated_if(true)?, value]);
     }
     operands.push(last);
     TypedExpr::case(operands)
+}
+
+/// Takes a [`coalesce`] apart. It has its operands twice, so one inside another would double in size at each level.
+fn coalesced_values(value: TypedExpr) -> Vec<TypedExpr> {
+    let ScalarExpr::Apply(Operation::Case, operands) = &value.scalar else { return vec![value] };
+    let is_tested = |[test, it]: &[ScalarExpr; 2]| *test == scalars::not(scalars::is_null(it.clone()));
+    let (pairs, [last]) = operands.as_chunks() else { return vec![value] };
+    if value.is_mixed() || !pairs.iter().all(is_tested) {
+        return vec![value];
+    }
+    let typed = TypedExpr { scalar: last.clone(), ..value.clone() };
+    let own = |it: &ScalarExpr| TypedExpr {
+        scalar: it.clone(),
+        nodes: scalars::nodes(it).count(),
+        ..typed.clone()
+    };
+    pairs.iter().map(|[_, it]| it).chain([last]).map(own).collect()
 }
 
 /// `greatest` or `least`.
@@ -80,6 +97,9 @@ pub(super) fn extreme(call: Call) -> Result<TypedExpr> {
         return super::arrays::extreme(super::arrays::of(compared)?, call.name == "greatest");
     }
     let chosen = TypedExpr::call(call.name, compared.clone())?;
+    if chosen.storage == DataType::Float64 && coerce::has_id_beside_text(&call.args) {
+        return chosen.through(kernels::REJECT_ROUNDED);
+    }
     // The lengths only choose among the intervals, since they take a month for 30 days.
     if call.args.iter().any(coerce::may_have_months) {
         return TypedExpr::case(first_of_length(&chosen, compared, coerce::unify(call.args)?)?);
