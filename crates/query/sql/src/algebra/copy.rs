@@ -67,12 +67,17 @@ impl Renaming {
 }
 
 impl Plan {
+    /// Moves a relation without free columns to a subplan, and leaves a reader in its place.
+    pub fn share(&mut self, rel: &mut Rel) {
+        let columns = rel.columns().into_iter().map(|column| (column, column)).collect();
+        let reader = Rel::Shared { subplan: self.subplans.len(), columns };
+        self.subplans.push(std::mem::replace(rel, reader));
+    }
+
     /// Returns a relation with exactly the rows of `rel`, and the ids that it has for the columns of `rel`.
     pub fn duplicate(&mut self, rel: &mut Rel) -> (Rel, Renaming) {
         if rel.is_worth_sharing() && rel.free_columns().is_empty() {
-            let columns = rel.columns().into_iter().map(|column| (column, column)).collect();
-            let reader = Rel::Shared { subplan: self.subplans.len(), columns };
-            self.subplans.push(std::mem::replace(rel, reader));
+            self.share(rel);
         }
         // The new ids have the order of the old ones, which is the order in which columns break ties.
         let defined = Columns::from_iter(rel.operators().flat_map(Rel::own_columns));

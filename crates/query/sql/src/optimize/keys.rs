@@ -1,8 +1,8 @@
 //! Lets an equality that can fail be the key of a join.
 //!
-//! A key is computed for each row before any pair exists. If its guards read only its own side, the key is computed
-//! behind them, and only if the other side has a row. Otherwise it is NULL where it fails, and a *check* joins the rows for which that happens,
-//! normally none, to the other side. The check fails the statement if such a pair passes the guards.
+//! A key is computed for each row before any pair exists. If its guards read only its own side, and it is easy to tell whether the
+//! other side has a row, the key is computed behind those conditions. Otherwise it is NULL where it fails, and a *check* joins the
+//! rows for which that happens, normally none, to the other side. The check fails the statement if such a pair passes the guards.
 
 use std::collections::BTreeSet;
 
@@ -49,27 +49,19 @@ impl Keys<'_> {
                 && let Some((left, symbol, right)) = scalars::as_equality(&term.scalar)
                 && self.inputs_of(left).is_disjoint(&self.inputs_of(right))
             {
-                let is_guarded_by_pairs = !self.linked_inputs(left).is_disjoint(&self.linked_inputs(right));
                 let [left, right] = [(left, right), (right, left)]
                     .map(|(key, other)| {
-                        (key, self.inputs_of(other), is_guarded_by_pairs || self.has_filter(other))
-                    })
-                    .map(|(key, others, is_guarded_by_other_side)| {
-                        let has_failed = scalars::fails(scalars::is_null(key.clone()));
-                        let mut guards = vec![scalars::not(has_failed.clone())];
                         if !self.plan.can_fail(key) {
-                            guards.clear();
-                        } else if symbol != EQUALS || !self.can_only_overflow(key) {
-                            if !is_guarded_by_other_side {
-                                guards = others
-                                    .into_iter()
-                                    .flat_map(|at| self.tests_for_rows(&self.inputs[at].clone()))
-                                    .collect();
-                                return (only_if(guards, key), true);
-                            }
-                            checks.push(self.check(key, &has_failed, &term));
+                            return (key.clone(), false);
                         }
-                        (only_if(guards, key), false)
+                        let has_failed = scalars::fails(scalars::is_null(key.clone()));
+                        if symbol != EQUALS || !self.can_only_overflow(key) {
+                            match self.tests_for_partner(other) {
+                                Some(guards) => return (only_if(guards, key), true),
+                                None => checks.push(self.check(key, &has_failed, &term)),
+                            }
+                        }
+                        (only_if(vec![scalars::not(has_failed)], key), false)
                     })
                     .map(
                         |(key, can_fail)| {
@@ -98,13 +90,15 @@ impl Keys<'_> {
         linked
     }
 
-    /// Whether a guard reads just one of a key's inputs. It may leave the other side of the join no row to pair with.
-    fn has_filter(&self, key: &ScalarExpr) -> bool {
-        let own = self.inputs_of(key);
-        self.guards
-            .iter()
-            .map(|guard| self.inputs_of(&guard.scalar))
-            .any(|it| it.len() == 1 && it.is_subset(&own))
+    /// Constant conditions that all hold exactly if a row can be paired with the side of the `other` key. There are none if a
+    /// guard reads that side.
+    fn tests_for_partner(&mut self, other: &ScalarExpr) -> Option<Vec<ScalarExpr>> {
+        let others = self.inputs_of(other);
+        if self.guards.iter().any(|guard| !self.inputs_of(&guard.scalar).is_disjoint(&others)) {
+            return None;
+        }
+        let tests = others.into_iter().map(|at| self.tests_for_rows(&self.inputs[at].clone()));
+        Some(tests.collect::<Option<Vec<_>>>()?.concat())
     }
 
     /// An integer that does not fit its type equals no key of the other side, so NULL gives the exact answer.
@@ -115,15 +109,16 @@ impl Keys<'_> {
             && !self.plan.can_fail(right)
     }
 
-    /// Constant conditions that all hold if a relation has a row. Each reads only one table, and stops at its first row.
-    fn tests_for_rows(&mut self, rel: &Rel) -> Vec<ScalarExpr> {
+    /// Constant conditions that all hold exactly if a relation has a row. Each reads only one table, and stops at its first row.
+    /// There are none if that cannot tell.
+    fn tests_for_rows(&mut self, rel: &Rel) -> Option<Vec<ScalarExpr>> {
         const NAME: &str = "the other side has a row";
         let filters_a_leaf = rel.operators().all(|it| match it {
             Rel::Scan { .. } | Rel::Values { .. } | Rel::Map { .. } => true,
             Rel::Filter { terms, .. } => !terms.iter().any(|term| term.can_fail),
             _ => false,
         });
-        match rel {
+        Some(match rel {
             Rel::Scan { table, .. } if self.estimator.is_known_to_have_rows(*table) => Vec::new(),
             Rel::Values { rows, .. } => Vec::from_iter(rows.is_empty().then(|| scalars::literal(false))),
             Rel::Scan { .. } | Rel::Filter { .. } if filters_a_leaf => {
@@ -131,18 +126,22 @@ impl Keys<'_> {
                 let found = self.plan.add_constant(first, scalars::literal(true), NAME, DataType::Boolean);
                 vec![scalars::not(scalars::is_null(found))]
             }
-            Rel::Shared { subplan, .. } => self.tests_for_rows(&self.plan.subplans[*subplan].clone()),
+            Rel::Shared { subplan, .. } => self.tests_for_rows(&self.plan.subplans[*subplan].clone())?,
             Rel::Aggregate(aggregate) if aggregate.sets.iter().any(Vec::is_empty) => Vec::new(),
-            Rel::Join(join) if matches!(join.kind, JoinType::Inner | JoinType::Semi) => {
-                [self.tests_for_rows(&join.left), self.tests_for_rows(&join.right)].concat()
+            Rel::Join(join) if join.kind == JoinType::Left || join.keeps_each_row_once() => {
+                self.tests_for_rows(&join.left)?
             }
-            Rel::Join(join) if join.kind != JoinType::Full => self.tests_for_rows(&join.left),
+            Rel::Join(join) if join.kind != JoinType::Full => return None,
+            Rel::Limit(limit) if limit.offset > 0 => return None,
+            Rel::Filter { .. } | Rel::Generate { .. } => return None,
             _ => {
-                let mut of_input = |input| Some(self.tests_for_rows(input)).filter(|tests| !tests.is_empty());
-                let alternatives = rel.inputs().into_iter().map(|input| of_input(input).map(scalars::all));
-                Vec::from_iter(alternatives.collect::<Option<_>>().map(scalars::any))
+                let tests = Vec::from_iter(rel.inputs().into_iter().map(|input| self.tests_for_rows(input)));
+                if tests.iter().flatten().any(Vec::is_empty) {
+                    return Some(Vec::new());
+                }
+                vec![scalars::any(tests.into_iter().map(|it| it.map(scalars::all)).collect::<Option<_>>()?)]
             }
-        }
+        })
     }
 
     /// Returns the column that then has the key.
@@ -177,6 +176,12 @@ impl Keys<'_> {
         terms.push(Term { scalar: scalars::is_null(key.clone()), text: text.into(), can_fail: true });
         let mut copies = Vec::new();
         for &input in &linked {
+            // A copy would get checks of its own, so a chain of joins would double them at each step.
+            let may_get_check =
+                |it: &Rel| matches!(it, Rel::Join(join) if join.terms.iter().any(|term| term.can_fail));
+            if self.inputs[input].operators().any(may_get_check) {
+                self.plan.share(&mut self.inputs[input]);
+            }
             let (copy, renaming) = self.plan.duplicate(&mut self.inputs[input]);
             terms.iter_mut().for_each(|term| term.scalar = renaming.scalar(&term.scalar));
             copies.push(copy);

@@ -1,0 +1,15 @@
+# A row beyond LIMIT failed the query
+
+Bug 681, found by an independent model tester of earlier leads.
+
+**How it showed.** `SELECT id, CAST(s AS INT) FROM t ORDER BY id LIMIT 3` failed for the fourth row.
+
+**Cause.** The result's columns break ties, so they were computed for all rows.
+
+**Fix.** Below the limit such a column is NULL where it fails, and only such a row carries the columns that it was computed from. Above the limit it is computed again for that row, which raises the error.
+
+**Test.** `a_row_beyond_the_limit_does_not_fail_the_query` in `tools/reproductions/conversions.py`. `refusals` in `crates/programs/cli/tests/slt`.
+
+**Cost.** A column that can fail is computed twice, and the rows that the limit keeps are sorted twice. The branches of a union are still computed whole, as in DuckDB.
+
+**What was rejected.** Breaking ties by the sources would change which rows are kept. Carrying the sources of every row would sort whole documents for one extracted field.
