@@ -10,4 +10,4 @@ Bug 921, found by an independent model tester of the SQL fixes.
 
 **Test.** `a_window_does_not_fail_for_a_column_that_the_query_never_names` in `tools/reproductions`. `scopes` in `crates/programs/cli/tests/slt`.
 
-**Cost.** `ReadOptions::lenient_columns` is new in format 13, so until the cluster is finalized a late value or an INT96 still fails such a job. A value that is too long to sort still does.
+**Cost.** At first a late value or an INT96 still failed such a job until the cluster was finalized ([bug 953](lenient-columns-before-finalize.md)). A value that is too long to sort still does.

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from fixtures.changing import database, said
 from fixtures.querying import REFUSED, rows, table
-from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, released, tidewater
+from harness import LocalCluster, case, expect, local_cluster, main, ok, options, released, tidewater
 
 
 @case
@@ -242,17 +242,11 @@ def views_may_be_nested_as_deep_as_the_manual_says(folder):
         expect(done.stdout.split() == ["id", "1"], f"expected the row 1; got {said(done)}")
 
 
-@open_bug
+@case
 def a_window_that_worked_before_works_until_the_upgrade_is_finalized(folder):
     """A `row_number` query of 0.3.0 works while an upgrade is not yet finalized, although a column that it does not name has a bad value.
 
     Bug: 953
-    Class: REFUSAL
-    Promise: 27.4, 27.5
-    Takes: a new client, a cluster that is not finalized, and a late CSV value that does not fit its unnamed column. From reading, an
-        INT96 with nanoseconds does too. The job fails in just the period in which the operator decides whether to roll back. It is new.
-    Cause: ties now read every column, and `ReadOptions::lenient_columns` is `OptionalSince::<13>`, so a plan in format 12 loses it.
-    Fix: carry the leniency in a form that format 12 keeps, such as the fields' metadata. On older workers, say to finish the upgrade.
     """
     (path := folder / "scans.csv").write_text("id,depot,note\n" + "".join(f"{n},{n % 3},{'torn' if n == 700_001 else n}\n" for n in range(1_000_000)))
     query = f"SELECT id FROM '{path}' QUALIFY row_number() OVER (PARTITION BY depot ORDER BY id) = 1"
@@ -265,16 +259,11 @@ def a_window_that_worked_before_works_until_the_upgrade_is_finalized(folder):
         expect(during.returncode == 0, f"exit code {during.returncode}: {during.stderr.strip()}")
 
 
-@open_bug
+@case
 def twenty_full_joins_may_share_a_key(folder):
     """A chain of twenty `FULL JOIN … USING (k)` is computed.
 
     Bug: 895
-    Class: REFUSAL
-    Promise: 13
-    Takes: plain use.
-    Cause: the merged key is a `coalesce` of the one before, and each `coalesce` has its first operand twice.
-    Fix: make the merged key one `coalesce` of all the tables' keys.
     """
     def joined(count):
         return rows("SELECT count(*) FROM (SELECT 0 AS k) t0 " + " ".join(f"FULL JOIN (SELECT {n} AS k) t{n} USING (k)" for n in range(1, count + 1)))

@@ -12,7 +12,7 @@ from fixtures.querying import table
 from fixtures.reading import lines, records, value
 from fixtures.services import ONE_WORKER, numbers_as_text
 from fixtures.sharing import is_refused, run
-from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 
 @case
@@ -160,17 +160,11 @@ def a_request_id_does_not_change_the_columns_of_a_new_table(folder):
         expect(done.returncode == 0, f"expected exit 0; got exit {done.returncode}: {' '.join(done.stderr.split())[:150]}")
 
 
-@open_bug
+@case
 def a_key_of_a_join_that_no_row_reaches_does_not_fail(folder):
     """A join's key that divides by zero does not fail the query if an earlier join has left no row.
 
     Bug: 680
-    Class: REFUSAL
-    Promise: 13.8 (a condition fails only for rows that pass the conditions written before it)
-    Takes: plain use
-    Cause: suspected. The key's guard (crates/query/sql/src/optimize/keys.rs) asks only whether tables have rows, and misses even an empty w.
-    Fix: give a row whose key fails a NULL key, pass the first error on with the task's output, and raise it if the other side has a row.
-        That needs no second run of the other side.
     """
     def count(ids, divisor):
         inputs = {"u": {"id": [1, 3, 5]}, "w": {"id": pa.array(ids, pa.int64())}, "x": {"a": [1] * 101, "b": [1] * 100 + [0]}}
@@ -183,16 +177,11 @@ def a_key_of_a_join_that_no_row_reaches_does_not_fail(folder):
     expect(unmatched == empty == "0", f"expected the count 0. If w has no match, got {unmatched}. If w is empty, got {empty}")
 
 
-@open_bug
+@case
 def a_row_beyond_the_limit_does_not_fail_the_query(folder):
     """`ORDER BY id LIMIT 3` gives three rows although a result column cannot be computed for the fourth.
 
     Bug: 681
-    Class: REFUSAL
-    Promise: none exactly: 13.7 and 13.8 cover only conditions. DuckDB answers.
-    Takes: plain use
-    Cause: suspected. The result's columns break ties, so they are computed before the sort (crates/query/sql/src/optimize/late_columns.rs).
-    Fix: carry a row's error as a value, and raise it only if that row reaches the result. That would also cover the NULL side of a join.
     """
     flags = numbers_as_text(folder)
     assert services.rows("SELECT id, TRY_CAST(s AS INT) AS n FROM t ORDER BY id LIMIT 3", *flags) == ["1,1", "2,2", "3,3"]
@@ -245,6 +234,30 @@ def one_column_may_be_two_keys_of_a_large_join(folder):
     wanted = ok(tidewater("run", f"SELECT count(*) FROM {few}", *flags)).stdout
     done = tidewater("run", sql, *flags)
     expect(done.stdout == wanted, f"expected {wanted}, and got {services.said(done)}")
+
+
+@case
+def a_sum_in_a_new_lake_table_does_not_round_its_neighbours(folder):
+    """A sum of 3 is greater than 2.6 in a Delta or an Iceberg table, also after a change.
+
+    Bug: 1107
+    """
+    with sharing.rest_catalog(folder) as (url, _):
+        for path in f"{folder}/sums#format=delta", f"db.sums#catalog={url}":
+            ok(run(path, "CREATE TABLE t AS SELECT 1 AS k, sum(x) AS n FROM (VALUES (1), (2)) AS v(x); UPDATE t SET k = 2"))
+            found = ok(run(path, "SELECT n > 2.6 FROM t", "--format", "csv")).stdout.split()[-1]
+            expect(found == "true", f"in {path}, 3 > 2.6 is {found}")
+
+
+@case
+def set_to_default_does_not_store_null_in_place_of_a_default(folder):
+    """`SET n = DEFAULT` gives an Iceberg column its write default, or is refused."""
+    with sharing.rest_catalog(folder) as (url, catalog):
+        path = f"db.t#catalog={url}"
+        catalog.create_table("db.t", pa.schema([("id", pa.int64()), ("n", pa.int64())])).update_schema().set_default_value("n", 7).commit()
+        ok(run(path, "INSERT INTO t VALUES (1, 2)"))
+        wanted = "1,2" if is_refused(run(path, "UPDATE t SET n = DEFAULT")) else "1,7"
+        expect(sharing.rows(path) == [wanted], f"expected {wanted}, and the table has {sharing.rows(path)}")
 
 
 if __name__ == "__main__":

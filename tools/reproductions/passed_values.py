@@ -149,16 +149,11 @@ def old_workers_break_a_tie_by_a_parsed_column(folder):
         expect((done := run(sql, *cluster)).returncode or rows(done) == ["b,2027-01-13"], f"they pick {done.stdout.split()[1:]}")
 
 
-@open_bug
+@case
 def greatest_does_not_round_long_ids(folder):
     """greatest of a long id and a string column must keep the id or fail, as coalesce does.
 
     Bug: 1105
-    Class: WRONG
-    Promise: 1.1 (a variant of 924)
-    Trigger: an id above 2^53 beside a small text. 0.3.0 has it too.
-    Cause: since c261effa, unify_compared checks only the text, but `extreme` returns the compared values.
-    Suggested fix: check the result of `extreme`.
     """
     ids = "(VALUES (12345678901234567890, '7'), (12345678901234567891, '7')) AS t(id, s)"
     assert rows(run(f"SELECT count(DISTINCT greatest(id, 7)) FROM {ids}")) == ["2"]
@@ -206,16 +201,11 @@ def a_new_client_reads_nested_local_dates_on_old_workers(folder):
         expect(not (done := read("1/31/2027")).returncode, done.stderr[:200])
 
 
-@open_bug
+@case
 def a_sum_in_a_delta_output_does_not_round_its_neighbours(folder):
     """An exported sum of 3.00 is not 3.001, in Delta as in Parquet.
 
     Bug: 1107
-    Class: WRONG
-    Promise: the changelog's fix of saved or exported sums. 0.3.0 has it too.
-    Trigger: --output-format delta.
-    Cause: Delta's schema lacks the declared type, so Spark's rule for 38 digits applies.
-    Suggested fix: record the declared type in Delta's field metadata.
     """
     def compared(name, *how):
         ok(run("SELECT sum(x) AS d FROM (VALUES (1.00), (2.00)) AS t(x)", "--output", folder / name, *how))

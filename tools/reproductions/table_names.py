@@ -9,7 +9,7 @@ from fixtures.changing import SLOW, beside, database, parquet, said
 from fixtures.connecting import gateway
 from fixtures.racing import LONG_OUTPUT, distant, message, rows, run, started, tables
 from fixtures.services import old_binary
-from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from harness import LocalCluster, case, expect, local_cluster, main, ok, options, tidewater, wait
 from steps import machines, start
 
 
@@ -337,16 +337,11 @@ def a_location_may_be_a_list_of_files(folder):
         expect(done.stdout.split() == ["id", "1"], f"expected the row 1; got {said(done)}")
 
 
-@open_bug
+@case
 def all_views_that_can_be_stored_can_be_listed(folder):
     """`information_schema.views` can be read when the views take a tenth of the 3 MiB that they may.
 
     Bug: 616
-    Class: REFUSAL
-    Promise: 14.10
-    Takes: plain use, with views of over 256 KiB in all.
-    Cause: confirmed. `information_view` (crates/programs/client/src/names/information_schema.rs) writes all rows as SQL text.
-    Fix: hand the rows to the planner as a table, as for `partitions(t)`.
     """
     count = "SELECT count(*) AS n FROM information_schema.views"
     with database(folder) as db:
@@ -357,17 +352,11 @@ def all_views_that_can_be_stored_can_be_listed(folder):
         expect(done.stdout.split() == ["n", "7"], f"expected 7; got {said(done)}")
 
 
-@open_bug
+@case
 def information_schema_lists_as_many_views_as_a_cluster_may_have(folder):
     """`information_schema.views` must work with 300 KiB of definitions, since a cluster may have 3 MiB.
 
     Bug: 616
-    Class: REFUSAL
-    Promise: 14.10, and guide/tables.md, which limits only `columns`
-    Takes: plain use: 30 views of 10 KB. With 4,500 relations `information_schema.tables` fails too, which every dbt run reads
-    Cause: crates/programs/client/src/names/information_schema.rs, `information_view`, pastes all rows into the statement as
-        VALUES, where they count against its 256 KiB. Confirmed.
-    Fix: give the rows to the planner as data, as for SHOW TABLES.
     """
     sql = "SELECT table_name FROM information_schema.views WHERE table_name = 'v0'"
     with local_cluster(folder) as cluster:
@@ -471,16 +460,11 @@ def restoring_two_spellings_of_a_name_replaces_no_table(folder):
         expect((codes, db.rows("SELECT n FROM totals")) == ([2, 0, 2], ["1"]), f"the puts exited with {codes}")
 
 
-@open_bug
+@case
 def a_schema_can_be_created_after_its_table_was_restored(folder):
     """After `table put sales.orders` has succeeded in a new cluster, the schema `sales` can be created.
 
     Bug: 1081
-    Class: REFUSAL
-    Promise: 2.2
-    Takes: a restore that puts the tables before it creates their schemas.
-    Cause: without the schema, the dot is part of a name in `public`, which a new schema must not take in. `table put` only warns.
-    Fix: let `table put` create the schema, or refuse an unquoted name without one.
     """
     with database(folder) as db:
         put = tidewater("table", "put", "sales.orders", services.parquet(folder / "orders.parquet", n=[1]), *db.flags)

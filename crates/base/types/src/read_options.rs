@@ -30,10 +30,6 @@ pub struct ReadOptions {
     /// The columns that hold durations in Parquet files, each with the table's unit as digits of a second.
     #[serde(with = "Since::<12>")]
     pub duration_units: Vec<(String, u8)>,
-    /// The columns that only break ties. A field of text that does not fit its type is read as NULL, and an INT96 loses its
-    /// nanoseconds. Without this, the scan fails at such a value.
-    #[serde(with = "OptionalSince::<13>")]
-    pub lenient_columns: Vec<String>,
 }
 
 /// The identity of a column, which survives its renaming.
@@ -139,7 +135,21 @@ impl Default for CsvOptions {
     }
 }
 
+/// Starts the entry of [`ValueOptions::notations`] that marks a lenient column. A plan needs that mark before its cluster is
+/// finalized too, when a field of its own would be left out.
+const LENIENT_PREFIX: &str = "tidewater lenient column ";
+
 impl ReadOptions {
+    /// Marks a column that only breaks ties. A field of text that does not fit its type is then read as NULL, and an INT96
+    /// loses its nanoseconds. Otherwise the scan fails at such a value.
+    pub fn make_lenient(&mut self, column: &str) {
+        self.values.notations.push((format!("{LENIENT_PREFIX}{column}"), Notation::Standard));
+    }
+
+    pub fn is_lenient(&self, column: &str) -> bool {
+        self.values.notations.iter().any(|(name, _)| name.strip_prefix(LENIENT_PREFIX) == Some(column))
+    }
+
     /// Returns the only columns that a file may have, if they are limited.
     pub fn allowed_columns(&self) -> Option<AllowedColumns> {
         let names = self.only_columns.as_ref()?;

@@ -298,6 +298,14 @@ fn is_built_in(name: &str) -> bool {
         || datafusion_functions_window::all_default_window_functions().iter().any(|it| it.name() == name)
 }
 
+fn first_name(expr: &ast::Expr) -> Option<&ast::Ident> {
+    match expr {
+        ast::Expr::Identifier(name) => Some(name),
+        ast::Expr::CompoundIdentifier(parts) => parts.first(),
+        _ => crate::parse::bare_call(expr),
+    }
+}
+
 /// Returns where a macro's body uses each parameter. It may name nothing else, since that would mean whatever its caller has.
 pub(crate) fn parameter_uses(parameters: &[String], body: &str) -> Result<Vec<(Range<usize>, usize)>> {
     const BEFORE: &str = "SELECT (";
@@ -311,12 +319,19 @@ pub(crate) fn parameter_uses(parameters: &[String], body: &str) -> Result<Vec<(R
         return plan_err!("the parameter {twice} is named twice");
     }
     let mut uses = Vec::new();
+    let mut fields = Vec::new();
     let mut visit = |expr: &ast::Expr| match expr {
-        _ if let Some(name) = if let ast::Expr::Identifier(name) = expr {
-            Some(name)
-        } else {
-            crate::parse::bare_call(expr)
-        } && let Some(at) = parameters.iter().position(|it| *it == name.value.to_lowercase()) =>
+        // The parser makes an expression of each name after a subscript or a parenthesis.
+        ast::Expr::CompoundFieldAccess { access_chain, .. } => {
+            fields.extend(access_chain.iter().filter_map(|step| match step {
+                ast::AccessExpr::Dot(field) => first_name(field).map(|name| name.span),
+                ast::AccessExpr::Subscript(_) => None,
+            }));
+            Ok(())
+        }
+        _ if first_name(expr).is_some_and(|name| fields.contains(&name.span)) => Ok(()),
+        _ if let Some(name) = first_name(expr)
+            && let Some(at) = parameters.iter().position(|it| *it == name.value.to_lowercase()) =>
         {
             let range = offsets.range(name.span)?;
             uses.push((range.start - BEFORE.len()..range.end - BEFORE.len(), at));

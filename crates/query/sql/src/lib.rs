@@ -65,7 +65,7 @@ pub use self::functions::ScalarFunction;
 pub use self::names::sql_type_name;
 pub use self::origins::ColumnOrigins;
 pub use self::parse::{CATALOG, MAX_SQL_BYTES, SCHEMA};
-pub use self::partitions::listed_partitions;
+pub use self::partitions::{LISTED_ROWS, listed_partitions};
 pub use self::statement::{
     ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };

@@ -1,4 +1,4 @@
-//! `FROM partitions(t)`, whose rows the caller makes from its listing of `t`.
+//! The table functions whose rows the caller supplies: `partitions(t)`, and the one behind `information_schema`.
 
 use std::ops::ControlFlow;
 
@@ -8,15 +8,28 @@ use datafusion_sql::sqlparser::ast::{
 
 use crate::parse::{parse, table_name};
 
+pub(crate) const PARTITIONS: &str = "partitions";
+pub const LISTED_ROWS: &str = "tidewater_listed_rows";
+
 /// Returns `t` for `partitions(t)`.
 pub(crate) fn table_of(factor: &TableFactor) -> Option<String> {
     table_name(&argument_of(factor)?).ok()
 }
 
 pub(crate) fn argument_of(factor: &TableFactor) -> Option<ObjectName> {
+    argument_in(PARTITIONS, factor)
+}
+
+/// The name under which planning knows the rows of a call of either function.
+pub(crate) fn known_table(factor: &TableFactor) -> Option<String> {
+    let of_call = |function| Some(name_for(function, &table_name(&argument_in(function, factor)?).ok()?));
+    [PARTITIONS, LISTED_ROWS].into_iter().find_map(of_call)
+}
+
+fn argument_in(function: &str, factor: &TableFactor) -> Option<ObjectName> {
     let TableFactor::Table { name, args: Some(list), .. } = factor else { return None };
     let parts = match &list.args[..] {
-        _ if !name.to_string().eq_ignore_ascii_case("partitions") || list.settings.is_some() => return None,
+        _ if !name.to_string().eq_ignore_ascii_case(function) || list.settings.is_some() => return None,
         [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Identifier(table)))] => vec![table.clone()],
         [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::CompoundIdentifier(parts)))] => parts.clone(),
         _ => return None,
@@ -24,9 +37,8 @@ pub(crate) fn argument_of(factor: &TableFactor) -> Option<ObjectName> {
     Some(parts.into())
 }
 
-/// The name under which planning knows the partitions of a table.
-pub(crate) fn name_for(table: &str) -> String {
-    format!("partitions({table})")
+pub(crate) fn name_for(function: &str, argument: &str) -> String {
+    format!("{function}({argument})")
 }
 
 /// The tables that a statement needs in [`PlanningCatalog::partitions`](crate::PlanningCatalog::partitions).

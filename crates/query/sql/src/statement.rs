@@ -64,7 +64,7 @@ pub enum StatementKind {
         takes_all_files: bool,
         /// Whether it is a MERGE that updates rows from their matches.
         updates_matches: bool,
-        /// The length of its shortest list of columns to insert.
+        /// The length of its shortest list of columns to insert, or 0 if a value is DEFAULT.
         listed_columns: Option<usize>,
     },
     /// Its result has the new columns, and no rows.
@@ -116,6 +116,8 @@ pub struct PlanningCatalog {
     pub tables: Vec<TableInfo>,
     /// The rows of `partitions(t)`, by the name of `t`.
     pub partitions: Vec<(String, arrow::array::RecordBatch)>,
+    /// The rows of each call of [`LISTED_ROWS`](crate::LISTED_ROWS), by its argument.
+    pub listed_rows: Vec<(String, arrow::array::RecordBatch)>,
     /// The names that SHOW TABLES lists.
     pub listing: Vec<String>,
     /// The session's time zone. `None` means UTC.

@@ -18,6 +18,7 @@ use crate::names::sql_type_name;
 use crate::optimize::{Estimator, TableColumns, optimize, read_only_for_ties};
 use crate::origins::{self, ColumnOrigins};
 use crate::parse::{ParsedStatement, parse};
+use crate::partitions::{LISTED_ROWS, PARTITIONS, name_for};
 use crate::statement::{PlanningCatalog, StatementKind};
 use crate::translate::{Output, Purpose, Translator};
 use crate::{bind, deferred, insert, time_zone};
@@ -172,9 +173,11 @@ impl UntypedStatement {
         let listing = Vec::from_iter(catalog.listing.iter().map(|name| vec![name.clone()]));
         let mut context =
             Context::new(catalog.tables, catalog.now.unwrap_or_else(std::time::SystemTime::now));
-        for (table, rows) in catalog.partitions {
-            let name = crate::TableName::new(crate::SCHEMA, &crate::partitions::name_for(&table));
-            context.add_known_table(name.to_string(), rows);
+        for (function, calls) in [(PARTITIONS, catalog.partitions), (LISTED_ROWS, catalog.listed_rows)] {
+            for (argument, rows) in calls {
+                let name = crate::TableName::new(crate::SCHEMA, &name_for(function, &argument));
+                context.add_known_table(name.to_string(), rows);
+            }
         }
         let Some(mut query) = query else {
             return match summary.kind {

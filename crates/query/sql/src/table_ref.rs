@@ -45,7 +45,8 @@ impl TableName {
 
     /// Reads a name from the command line as SQL would, except that no character needs quotes.
     pub fn from_argument(text: &str) -> Self {
-        let parts = quoted_parts(text).unwrap_or_else(|| text.split('.').map(String::from).collect());
+        let parts = sql_parts(text).filter(|_| text.contains(['"', '`']));
+        let parts = parts.unwrap_or_else(|| text.split('.').map(String::from).collect());
         match &parts[..] {
             [name] => Self::new(SCHEMA, name),
             [schema, name] => Self::new(schema, name),
@@ -54,16 +55,19 @@ impl TableName {
         }
     }
 
+    /// The schema of a name from the command line, if SQL could have it as it is spelled, unlike `scans.2026`.
+    pub fn schema_in(argument: &str) -> Option<String> {
+        let parts = sql_parts(argument).filter(|parts| parts.len() == 2)?;
+        Self::from_argument(argument).schema.filter(|schema| *schema == parts[0])
+    }
+
     /// The text by which the catalog and `--table` know it.
     pub fn joined(&self) -> String {
         self.schema.as_ref().map_or(self.name.clone(), |schema| format!("{schema}.{}", self.name))
     }
 }
 
-fn quoted_parts(text: &str) -> Option<Vec<String>> {
-    if !text.contains(['"', '`']) {
-        return None;
-    }
+fn sql_parts(text: &str) -> Option<Vec<String>> {
     let mut parser = Parser::new(&GenericDialect).try_with_sql(text).ok()?;
     let whole = parser.parse_object_name(false).ok().filter(|_| parser.peek_token() == Token::EOF)?;
     whole.0.iter().map(|part| Some(part.as_ident()?.value.clone())).collect()

@@ -70,7 +70,7 @@ impl ColumnParser {
             is_key: false,
             null_bytes: null_bytes(field.data_type()),
             element_bytes: element_bytes(field.data_type()),
-            is_lenient: options.lenient_columns.contains(field.name()),
+            is_lenient: options.is_lenient(field.name()),
             notation: notation.map_or(Notation::Standard, |position| notations[position].1),
             assumptions: options
                 .values

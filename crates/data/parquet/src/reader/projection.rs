@@ -65,7 +65,7 @@ pub(super) fn project(
         let mut matcher = Matcher { annotations: &annotations, options, leaves: Vec::new() };
         let column = find_file_column(&footer.columns, field.name(), options)?;
         let shape = matcher.shape(column, field)?;
-        let is_lenient = options.lenient_columns.contains(field.name());
+        let is_lenient = options.is_lenient(field.name());
         matcher.leaves.iter_mut().for_each(|it| it.leaf.is_lenient = is_lenient);
         Ok::<_, ScanError>(ProjectedField { shape, leaves: matcher.leaves })
     };

@@ -59,7 +59,7 @@ pub(super) struct LeafColumn {
     /// The position of its column chunk in each row group.
     pub index: usize,
     pub physical: Type,
-    /// See [`tidewater_types::ReadOptions::lenient_columns`].
+    /// See [`tidewater_types::ReadOptions::make_lenient`].
     pub is_lenient: bool,
     /// The size of a value in bytes, for fixed-width types.
     pub width: Option<usize>,

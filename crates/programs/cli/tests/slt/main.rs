@@ -113,6 +113,7 @@ files! {
     nested_queries,
     numbers,
     patterns,
+    refusals,
     scopes,
     subqueries,
     syntax,

@@ -1,57 +1,79 @@
-//! The tables of `information_schema`, each of which is a view of constant rows.
+//! The tables of `information_schema`, each of which is a view of rows that the client lists.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use serde::{Deserialize, Serialize};
 use tidewater_s3::without_passwords;
-use tidewater_sql::{CATALOG, INFORMATION_SCHEMA, TableName, sql_type_name};
+use tidewater_sql::{CATALOG, INFORMATION_SCHEMA, LISTED_ROWS, TableName, sql_type_name};
 use tidewater_types::{Definition, Failure, FailureKind};
 
 use super::Listing;
 use crate::{Client, Error, Planner, QueryEnvironment, Result};
 
-/// Returns the text of the view, if the name is that of one.
+/// The rows go to the planner beside the statement, since they may be far longer than a statement can be.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListedRows {
+    columns: Vec<String>,
+    rows: Vec<Vec<Option<String>>>,
+}
+
+impl ListedRows {
+    pub fn to_batch(&self) -> RecordBatch {
+        let column = |(position, name): (usize, &String)| {
+            let values = StringArray::from_iter(self.rows.iter().map(|row| row[position].as_ref()));
+            (name.clone(), Arc::new(values) as ArrayRef, true)
+        };
+        RecordBatch::try_from_iter_with_nullable(self.columns.iter().enumerate().map(column))
+            .expect("each column has a value for each row")
+    }
+}
+
+/// Returns the text of the view and the rows that it reads, if the name is that of one.
 pub(crate) async fn information_view(
     name: &TableName,
     environment: &QueryEnvironment,
     client: &Client,
     planner: &Planner,
-) -> Result<Option<String>> {
+) -> Result<Option<(String, ListedRows)>> {
     if name.schema.as_deref() != Some(INFORMATION_SCHEMA) {
         return Ok(None);
     }
     let table = &*name.name.to_lowercase();
-    let (catalog, columns, constants) = match table {
-        "schemata" => ("catalog_name", "schema_name", ""),
-        "tables" => ("table_catalog", "table_schema, table_name, table_type, location", ""),
-        "views" => ("table_catalog", "table_schema, table_name, view_definition", ""),
+    let (columns, items) = match table {
+        "schemata" => ("schema_name", "catalog_name, *"),
+        "tables" => ("table_schema, table_name, table_type, location", "table_catalog, *"),
+        "views" => ("table_schema, table_name, view_definition", "table_catalog, *"),
         "columns" => (
-            "table_catalog",
-            "table_schema, table_name, column_name, ordinal_position, data_type",
-            ", 'YES' AS is_nullable",
+            "table_schema, table_name, column_name, number, data_type",
+            "table_catalog, table_schema, table_name, column_name, CAST(number AS BIGINT) AS ordinal_position, \
+             data_type, 'YES' AS is_nullable",
         ),
         _ => return Ok(None),
     };
     let listing = Listing::of(client, environment).await?;
-    // This row gives the columns their types, and is then skipped.
-    let types = columns.split(", ").map(|column| if column == "ordinal_position" { "0" } else { "''" });
-    let mut rows = vec![Vec::from_iter(types).join(",")];
+    let mut rows = Vec::new();
     if table == "schemata" {
-        rows.extend(listing.schemas.iter().map(|schema| quoted(schema)));
+        rows.extend(listing.schemas.iter().map(|schema| vec![Some(schema.clone())]));
     }
     for relation in &listing.relations {
         let (schema, name) = listing.parts(&relation.name);
-        let mut add = |rest: String| rows.push(format!("{},{},{rest}", quoted(schema), quoted(name)));
+        let mut add = |rest: &[Option<&str>]| {
+            rows.push([Some(schema), Some(name)].iter().chain(rest).map(|it| it.map(String::from)).collect());
+        };
         match (table, &relation.definition) {
-            ("tables", Some(Definition::View(_))) => add("'VIEW',NULL".into()),
+            ("tables", Some(Definition::View(_))) => add(&[Some("VIEW"), None]),
             ("tables", Some(Definition::Location(path))) => {
-                add(format!("'BASE TABLE',{}", quoted(&without_passwords(path))))
+                add(&[Some("BASE TABLE"), Some(&without_passwords(path))])
             }
-            ("tables", _) if relation.is_temporary => add("'LOCAL TEMPORARY',NULL".into()),
-            ("tables", _) => add("'BASE TABLE',NULL".into()),
-            ("views", Some(Definition::View(text))) => add(quoted(text)),
+            ("tables", _) if relation.is_temporary => add(&[Some("LOCAL TEMPORARY"), None]),
+            ("tables", _) => add(&[Some("BASE TABLE"), None]),
+            ("views", Some(Definition::View(text))) => add(&[Some(text)]),
             ("columns", _) if !environment.only_describes => {
                 match environment.table_schema(client, &relation.name, planner).await {
-                    Ok(schema) => (1..).zip(schema.fields()).for_each(|(position, field)| {
-                        let data_type = quoted(&sql_type_name(field.data_type()));
-                        add(format!("{},{position},{data_type}", quoted(field.name())))
+                    Ok(schema) => (1..).zip(schema.fields()).for_each(|(position, field): (u64, _)| {
+                        let data_type = sql_type_name(field.data_type());
+                        add(&[Some(field.name()), Some(&position.to_string()), Some(&data_type)])
                     }),
                     // A view whose table has gone, or a path that cannot be read, must not hide the others.
                     Err(Error::Failed(Failure {
@@ -63,13 +85,6 @@ pub(crate) async fn information_view(
             _ => {}
         }
     }
-    let first = columns.split(", ").next().unwrap_or(columns);
-    Ok(Some(format!(
-        "SELECT '{CATALOG}' AS {catalog}, *{constants} FROM (VALUES ({})) AS listed({columns}) WHERE {first} <> ''",
-        rows.join("),(")
-    )))
-}
-
-fn quoted(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
+    let text = format!("SELECT '{CATALOG}' AS {items} FROM {LISTED_ROWS}(\"{table}\")");
+    Ok(Some((text, ListedRows { columns: columns.split(", ").map(String::from).collect(), rows })))
 }

@@ -15,7 +15,7 @@ use tidewater_types::{
     TEMPORARY_PREFIX,
 };
 
-pub(crate) use self::information_schema::information_view;
+pub(crate) use self::information_schema::{ListedRows, information_view};
 pub use self::listing::{Listing, Relation};
 pub(crate) use self::resolver::{NewName, Resolver};
 pub use self::temporary::TemporarySchema;

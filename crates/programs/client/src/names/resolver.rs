@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 use tidewater_control::protocol::{CatalogEntry, CatalogExcerpt, ClientReply, ClientRequest, NameLookup};
 use tidewater_sql::{INFORMATION_SCHEMA, TableName};
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{Definition, Failure, NameScope, Namespace, OutputDestination, TEMPORARY_PREFIX};
+use tidewater_types::{
+    Definition, Failure, NameAction, NameChange, NameScope, Namespace, OutputDestination, TEMPORARY_PREFIX,
+};
 
 use super::TemporarySchema;
 use crate::{Client, QueryEnvironment, Result, no_table, unexpected_reply};
@@ -164,16 +166,27 @@ impl Client {
         }
     }
 
-    /// Returns the destination that creates or replaces the table which `table put` is given.
+    /// Returns the destination that creates or replaces the table which `table put` is given. A backup has no schemas, so
+    /// this creates that of a new table.
     pub async fn destination(&self, argument: &str, replicas: u8) -> Result<OutputDestination> {
         let mut names = Resolver::default();
         names.learn(self, Resolver::readings_of(argument)).await?;
-        let NewName { name, scope } = names.name_for_save(argument)?;
+        let NewName { name, mut scope } = names.name_for_save(argument)?;
         // An older cluster may have had a table of each spelling, and restoring one must not replace the other.
         if name != argument && name != argument.replace('"', "") {
             return Err(Failure::invalid(format!(
                 "{argument} would be stored as the table \"{name}\": give that name to create or replace it, or choose another"
             )).into());
+        }
+        if scope == NameScope::DefaultSchema
+            && let Some(schema) = TableName::schema_in(argument)
+            && self.list_names(None).await?.check_schema_name(&schema).is_ok()
+        {
+            let action = NameAction::Define { definition: Definition::Schema, replaces: false };
+            let change = NameChange { name: schema, action };
+            super::apply(change, true, false, &names, &QueryEnvironment::unrestricted(Vec::new()), self)
+                .await?;
+            scope = NameScope::OwnSchema;
         }
         Ok(OutputDestination { scope, ..OutputDestination::new(Some(name), replicas) })
     }

@@ -1,5 +1,6 @@
 //! The messages between a planner process and its parent, which [`tidewater_sys::child`] carries.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
@@ -15,6 +16,7 @@ use tidewater_types::{ByteCount, Failure, InputFile, IoLimits, Member, OutputDes
 
 use super::ParameterMessage;
 use crate::InputFingerprint;
+use crate::names::ListedRows;
 use crate::provenance::PathInput;
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +90,7 @@ pub struct BindRequest {
     pub allowed: AllowedPaths,
     /// The names that SHOW TABLES lists.
     pub listing: Vec<String>,
+    pub listed_rows: BTreeMap<String, ListedRows>,
     pub time_zone: Option<String>,
     /// The value of `now()`, if that is not the present time.
     pub now_us: Option<u64>,

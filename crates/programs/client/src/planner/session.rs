@@ -93,11 +93,12 @@ impl PlannerSession {
             }
         }
         let change = PendingChange::of(&request, &mut opened)?;
-        let BindRequest { sql, tables, listing, time_zone, now_us, .. } = request;
+        let BindRequest { sql, tables, listing, listed_rows, time_zone, now_us, .. } = request;
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
         let now = Some(now_us.map_or_else(SystemTime::now, |us| UNIX_EPOCH + Duration::from_micros(us)));
         let mut catalog = PlanningCatalog { listing, time_zone, now, ..PlanningCatalog::default() };
+        catalog.listed_rows.extend(listed_rows.into_iter().map(|(name, rows)| (name, rows.to_batch())));
         let own_tables = tables.len();
         let listed = tidewater_sql::listed_partitions(&sql);
         let may_join = tables.len() > 1;
@@ -361,7 +362,7 @@ impl PlannerSession {
     fn scanned_tables(&self, plan: &RelationalPlan) -> Vec<InputTable> {
         let pruned = |read: &TableRead| {
             let mut table = self.tables[read.table].table.clone();
-            table.options.lenient_columns = self.plan.read_only_for_ties(read.table);
+            self.plan.read_only_for_ties(read.table).iter().for_each(|it| table.options.make_lenient(it));
             prune(&mut table, read);
             table
         };

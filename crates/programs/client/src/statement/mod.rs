@@ -53,6 +53,8 @@ pub struct CheckedQuery {
     names: Resolver,
     /// The views and macros that it uses.
     definitions: BTreeMap<(Namespace, String), Definition>,
+    /// The rows of the tables of `information_schema` that it reads.
+    listed_rows: BTreeMap<String, crate::names::ListedRows>,
     /// The path of the table that it changes, unless that is the cluster's own.
     lake_path: Option<String>,
     saved_as: Option<NewName>,
@@ -111,6 +113,7 @@ impl CheckedQuery {
             summary,
             names: Resolver::default(),
             definitions: BTreeMap::new(),
+            listed_rows: BTreeMap::new(),
             lake_path: None,
             saved_as: None,
             first_try: None,
@@ -265,6 +268,7 @@ impl CheckedQuery {
             time_zone: self.environment.time_zone.clone(),
             listing,
             now_us: self.first_now_us,
+            listed_rows: self.listed_rows.clone(),
         })
     }
 

@@ -201,7 +201,10 @@ impl CheckedQuery {
                 return Err(Failure::invalid(format!("the view \"{target}\" would read itself")).into());
             }
             match information_view(&name, &self.environment, client, &self.planner.renewed()).await? {
-                Some(text) => expansions.push((name.to_string(), Definition::View(text))),
+                Some((text, rows)) => {
+                    self.listed_rows.insert(name.name.to_lowercase(), rows);
+                    expansions.push((name.to_string(), Definition::View(text)));
+                }
                 None => _ = keys.insert((Namespace::Relations, name.to_string())),
             }
         }

@@ -285,16 +285,21 @@ impl Binder<'_> {
         let Some((mut generator, alias)) = Generator::in_from(&join.relation) else { return Ok(None) };
         let always_holds =
             |on: &JoinConstraint| [JoinConstraint::None, JoinConstraint::On(boolean(true))].contains(on);
-        match &join.join_operator {
-            Join(on) | Inner(on) | CrossJoin(on) if always_holds(on) => {}
-            Left(on) | LeftOuter(on) if always_holds(on) => generator.is_outer = true,
+        let (kind, on): (fn(_) -> _, _) = match join.join_operator.clone() {
+            Join(on) | Inner(on) | CrossJoin(on) if always_holds(&on) => (Inner, None),
+            Left(on) | LeftOuter(on) if always_holds(&on) => {
+                generator.is_outer = true;
+                (Inner, None)
+            }
             _ if self.columns_read(left, &generator.arguments)?.is_empty() => return Ok(None),
+            Join(JoinConstraint::On(on)) | Inner(JoinConstraint::On(on)) => (Inner, Some(on)),
+            Left(JoinConstraint::On(on)) | LeftOuter(JoinConstraint::On(on)) => (Left, Some(on)),
             _ => {
                 return not_impl_err!(
-                    "a generator that reads the other side of a join with a condition; write CROSS JOIN and WHERE"
+                    "this join to a generator that reads its other side; write JOIN or LEFT JOIN with ON"
                 );
             }
-        }
+        };
         let names =
             Vec::from_iter(alias.iter().flat_map(|alias| &alias.columns).map(|column| column.name.clone()));
         join.relation = placeholder()?;
@@ -302,10 +307,9 @@ impl Binder<'_> {
         scope.columns.retain(|column| !PLACEHOLDERS.contains(&&*column.name));
         let both =
             Scope { columns: [scope.columns.clone(), self.relation(&mut join.relation)?.columns].concat() };
-        let condition = self
+        let mut condition = self
             .expressions(&scope)
             .row_condition(&call_of(GENERATOR, generator.source(names.len())?), "FROM")?;
-        join.join_operator = Inner(JoinConstraint::On(condition));
         let relation = alias.map_or(generator.name.clone(), |alias| alias.name.value);
         let mut columns =
             generator.columns(&names, PLACEHOLDERS.map(|name| Expr::Identifier(quoted(name))))?;
@@ -323,6 +327,12 @@ impl Binder<'_> {
                 ..both.columns[both.columns.len() - 1].clone()
             });
         }
+        if let Some(on) = on {
+            let expressions = self.expressions(&scope);
+            let on = expressions.row_condition(&on, "ON")?;
+            condition = expressions.defer_operator(&condition, ast::BinaryOperator::And, &on)?;
+        }
+        join.join_operator = kind(JoinConstraint::On(condition));
         Ok(Some(scope))
     }
 }

@@ -14,6 +14,7 @@ mod constant_keys;
 mod enclosed;
 mod expr;
 mod generators;
+mod grouped_fields;
 mod grouping_sets;
 mod hidden_aliases;
 mod macros;
@@ -28,10 +29,12 @@ mod row_subqueries;
 mod scope;
 mod search;
 mod select;
+mod starred;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
+use std::rc::Rc;
 
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{
@@ -46,6 +49,7 @@ use self::expr::{BindSubquery, ExprBinder};
 pub use self::generators::is_generator_name;
 pub use self::outer_aggregates::OUTER_AGGREGATE;
 pub use self::relation_name::RelationName;
+pub use self::resolve::column_default;
 use self::rewrite::number;
 pub use self::rewrite::{call_of, plain_arguments};
 pub use self::row_subqueries::rewrite_row_subqueries;
@@ -60,7 +64,8 @@ use crate::statement::TableInfo;
 
 /// Binds a query in place. Returns the name of each column of its result, with its length if it is a `CHAR`.
 pub fn bind(context: &Context, query: &mut ast::Query) -> Result<Vec<(String, Option<usize>)>> {
-    let columns = Binder { context, ctes: Vec::new(), outer: Vec::new() }.query(query)?;
+    let columns =
+        Binder { context, ctes: Vec::new(), outer: Vec::new(), outer_tables: Vec::new() }.query(query)?;
     name_tests(context, query)?;
     let mut names = UniqueNames::default();
     Ok(columns.iter().map(|column| (names.claim(&column.name), column.char_length)).collect())
@@ -96,6 +101,8 @@ struct Binder<'a> {
     ctes: Vec<Cte>,
     /// The scopes of the enclosing queries, with the innermost last.
     outer: Vec<&'a Scope>,
+    /// Their bound FROM clauses.
+    outer_tables: Vec<Rc<[ast::TableWithJoins]>>,
 }
 
 #[derive(Clone)]
@@ -103,6 +110,7 @@ struct Cte {
     name: String,
     id: String,
     columns: Vec<OutputColumn>,
+    bound: Rc<ast::Cte>,
 }
 
 impl BindSubquery for Binder<'_> {
@@ -155,6 +163,7 @@ impl Binder<'_> {
         if crate::expand::take_view_marker(query) {
             self.ctes.clear();
             self.outer.clear();
+            self.outer_tables.clear();
         }
         refuse(&[
             (!query.pipe_operators.is_empty(), "pipe operators"),
@@ -170,7 +179,7 @@ impl Binder<'_> {
             let id = self.context.new_id(&cte.alias.name.value);
             let name = std::mem::replace(&mut cte.alias.name, quoted(&id)).value;
             cte.materialized = None;
-            self.ctes.push(Cte { name, id, columns });
+            self.ctes.push(Cte { name, id, columns, bound: cte.clone().into() });
         }
         self.limit(query)?;
         // Parentheses around a bare SELECT do not hide its tables from the ORDER BY after them.
@@ -264,10 +273,13 @@ impl Binder<'_> {
             let joined = self.joined_tables(from, &scope)?;
             scope.columns.extend(joined.columns);
         }
-        let unshared = self.expressions(&scope);
+        self.type_starred_columns(select, &mut scope)?;
+        let mut within = self.clone();
+        within.outer_tables.push(select.from.as_slice().into());
+        let unshared = within.expressions(&scope);
         let keys = WrittenKeys::of(unshared, &select.group_by, &select::written_items(unshared, select));
-        let shared = SharedSubqueries { binder: self, bound: RefCell::default() };
-        let subqueries: &dyn BindSubquery = if keys.have_subquery() { &shared } else { self };
+        let shared = SharedSubqueries { binder: &within, bound: RefCell::default() };
+        let subqueries: &dyn BindSubquery = if keys.have_subquery() { &shared } else { &within };
         SelectBinder::bind(ExprBinder::new(self.context, &scope, &self.outer, subqueries), select, order_by)
     }
 
@@ -283,7 +295,7 @@ impl Binder<'_> {
             *factor = pivot::as_subquery(self, factor, &input)?;
         }
         generators::enclose(factor)?;
-        if let Some(table) = crate::partitions::table_of(factor).as_deref().map(crate::partitions::name_for)
+        if let Some(table) = crate::partitions::known_table(factor)
             && let TableFactor::Table { name, args, .. } = factor
         {
             (*name, *args) = (vec![quoted(&table)].into(), None);

@@ -17,6 +17,14 @@ use super::search::find_node;
 use crate::functions::structs::{FIELD_OR, field_named, has_fields};
 use crate::parse::MAX_EXPRESSION_DEPTH;
 
+/// No tokenizer makes a name with this quote.
+const DEFAULT_QUOTE: char = '[';
+
+/// DEFAULT as a column's new value, which is NULL. As in Spark, a column of that name wins.
+pub fn column_default() -> ast::Expr {
+    ast::Expr::Identifier(Ident::with_quote(DEFAULT_QUOTE, "default"))
+}
+
 pub struct Resolved<'a> {
     pub expr: ast::Expr,
     /// The entry of the select list that it repeats.
@@ -57,6 +65,9 @@ impl<'a> ExprBinder<'a> {
         let parts = self.with_fields_apart(written);
         let (mut readings, alias) = self.readings(&parts, is_in_aggregate)?;
         let Some(Reading { value, fields }) = readings.pop() else {
+            if written[0].quote_style == Some(DEFAULT_QUOTE) {
+                return Ok(Resolved { expr: ast::Expr::value(ast::Value::Null), alias });
+            }
             return Err(self.scope.unknown_column(&dotted(written)));
         };
         // The choice would also decide which query the aggregate belongs to.

@@ -181,7 +181,7 @@ impl Scope {
         }
     }
 
-    fn listed_field(&self, parent: &ScopeColumn, name: &Ident) -> Option<&ScopeColumn> {
+    pub fn listed_field(&self, parent: &ScopeColumn, name: &Ident) -> Option<&ScopeColumn> {
         let (_, field) = field_named(parent.data_type.as_ref()?, &name.value)?;
         let ast::Expr::CompoundIdentifier(ids) = &parent.expr else { return None };
         let path = format!("{}.{}", ids[1].value, field.name());

@@ -100,6 +100,9 @@ impl<'a> SelectBinder<'a> {
                 is_field: false,
             });
         }
+        if let Some(keys) = &binder.keys {
+            super::grouped_fields::read_from_keys(&expressions, keys, select, order_by.as_deref_mut())?;
+        }
         if let Some(keys) = binder.keys.filter(|_| expressions.has_grouping_sets) {
             open_ungrouped(&expressions, &keys, select)?;
             order_by.map_or(Ok(()), |order_by| open_ungrouped(&expressions, &keys, order_by))?;
@@ -165,6 +168,9 @@ impl<'a> SelectBinder<'a> {
             let listed = [&except.first_element].into_iter().chain(&except.additional_elements);
             names.extend(listed.map(|name| vec![name.clone()]));
         }
+        if scope.visible(qualifier).next().is_none() {
+            return self.add_fields(qualifier, &names);
+        }
         let position = |parts: Vec<ast::Ident>| {
             let unknown = || scope.unknown_column(&dotted(&parts));
             let (name, own) = parts.split_last().ok_or_else(unknown)?;
@@ -178,20 +184,28 @@ impl<'a> SelectBinder<'a> {
                 scope.columns[other].name
             );
         }
-        if scope.visible(qualifier).next().is_none() {
-            let Some(fields) = self.expressions.field_names(qualifier)? else {
-                let star = dotted(&[qualifier, &[quoted("*")]].concat());
-                return plan_err!("{star} has no table to take columns from");
-            };
-            return fields.iter().try_for_each(|field| {
-                let expr = ast::Expr::CompoundIdentifier([qualifier, &[quoted(field)]].concat());
-                self.add_item(&SelectItem::ExprWithAlias { expr, alias: quoted(field) })
-            });
-        }
         let included =
             scope.visible(qualifier).filter(|(position, it)| !it.is_hidden && !excluded.contains(position));
         self.items.extend(included.map(|(_, it)| Item::of_column(it)));
         Ok(())
+    }
+
+    fn add_fields(&mut self, parent: &[ast::Ident], excluded: &[Vec<ast::Ident>]) -> Result<()> {
+        let star = dotted(&[parent, &[quoted("*")]].concat());
+        let Some(mut fields) = self.expressions.field_names(parent)? else {
+            return plan_err!("{star} has no table to take columns from");
+        };
+        for name in excluded.iter().map(|parts| dotted(parts)) {
+            let exact = fields.iter().position(|it| *it == name);
+            match exact.or_else(|| fields.iter().position(|it| is_same_name(it, &name))) {
+                Some(position) => fields.remove(position),
+                None => return plan_err!("{star} has no field \"{name}\" to exclude"),
+            };
+        }
+        fields.iter().try_for_each(|field| {
+            let expr = ast::Expr::CompoundIdentifier([parent, &[quoted(field)]].concat());
+            self.add_item(&SelectItem::ExprWithAlias { expr, alias: quoted(field) })
+        })
     }
 
     /// Binds an entry of GROUP BY or ORDER BY, where a bare number is a position in the select list.

@@ -267,7 +267,7 @@ impl QueryWriter<'_> {
 }
 
 impl Clause {
-    fn written_values(&self) -> Vec<&Expr> {
+    pub(super) fn written_values(&self) -> Vec<&Expr> {
         match &self.values {
             Some(Values::Named(values)) => values.iter().map(|(_, value)| value).collect(),
             Some(Values::Positional(values)) => values.iter().collect(),

@@ -8,7 +8,7 @@ use tidewater_types::TableOperation;
 
 use super::queries::{all_of, truth};
 use super::{Change, Clause, NewRows, PartitionField, Source, Values};
-use crate::bind::{RelationName, call_of, parts_of};
+use crate::bind::{RelationName, call_of, column_default, parts_of};
 use crate::context::CHOOSE;
 use crate::insert::Matching;
 use crate::parse::{refuse, table_name};
@@ -46,8 +46,10 @@ impl Change {
             Some(Values::Named(values)) => Some(values.len()),
             _ => None,
         };
+        let clauses = change.matched.iter().chain(&change.unmatched).chain(&change.inserts);
+        let has_default = clauses.flat_map(Clause::written_values).any(|it| *it == column_default());
         let listed = change.new_rows.iter().filter(|it| !it.columns.is_empty());
-        let listed = listed.map(|it| it.columns.len() + it.partition.len());
+        let listed = listed.map(|it| it.columns.len() + it.partition.len()).chain(has_default.then_some(0));
         let kind = StatementKind::Change {
             name,
             operation,
@@ -85,7 +87,17 @@ impl Change {
 }
 
 impl Clause {
-    fn new(condition: &Option<Expr>, values: Option<Values>) -> Result<Self> {
+    fn new(condition: &Option<Expr>, mut values: Option<Values>) -> Result<Self> {
+        let mark_default = |value: &mut Expr| {
+            if matches!(value, Expr::Identifier(word) if word.to_string().eq_ignore_ascii_case("default")) {
+                *value = column_default();
+            }
+        };
+        match &mut values {
+            Some(Values::Named(values)) => values.iter_mut().for_each(|(_, value)| mark_default(value)),
+            Some(Values::Positional(values)) => values.iter_mut().for_each(mark_default),
+            Some(Values::FromSource) | None => {}
+        }
         let mut condition = condition.clone().unwrap_or(truth(true));
         crate::bind::rewrite_row_subqueries(&mut condition)?;
         Ok(Self { condition, values })

@@ -52,9 +52,6 @@ fn sets_with_values(mut own: Vec<Vec<usize>>, keys: usize, values: usize) -> Res
         return not_impl_err!("percentiles of more than {MAX_RANKED_VALUES} expressions in one aggregation");
     }
     own.sort_unstable();
-    if own.windows(2).any(|pair| pair[0] == pair[1]) {
-        return not_impl_err!("a percentile with a grouping set that is listed twice");
-    }
     if own.len() * (1 + values) > MAX_GROUPING_SETS || (own.len() > 1 && keys > MAX_GROUPING_ARGUMENTS) {
         return not_impl_err!("percentiles with so many grouping sets or keys");
     }

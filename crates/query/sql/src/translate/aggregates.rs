@@ -103,7 +103,7 @@ impl Translator<'_> {
             return internal_err!("two keys of GROUP BY are spelled differently, but are the same");
         }
         Ok(Rows::unordered(
-            self.with_modes(Aggregate { sets, ..Aggregate::new(rel, keys, calls) }, modes)?,
+            self.with_repeated_sets(Aggregate { sets, ..Aggregate::new(rel, keys, calls) }, modes)?,
             values,
         ))
     }

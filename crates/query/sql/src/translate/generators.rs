@@ -2,24 +2,38 @@
 
 use arrow::datatypes::DataType;
 use datafusion_common::{Result, internal_err, not_impl_err};
-use datafusion_expr::{Expr, LogicalPlan, lit};
-use tidewater_expr::relation::{GenerateSpec, SortColumn};
+use datafusion_expr::{Expr, lit};
+use tidewater_expr::relation::{GenerateSpec, JoinType, SortColumn};
 
-use super::{Rows, Translator, Value};
-use crate::algebra::Rel;
+use super::{Rows, Scope, Translator, Value};
+use crate::algebra::{Join, Rel};
 use crate::context::{GENERATED_ELEMENT, GENERATED_POSITION, GENERATOR};
 use crate::parts::as_part_of;
 use crate::typed::TypedExpr;
+use crate::unnest;
 
 impl Translator<'_> {
-    /// A generator in FROM is a join whose condition is a call of [`GENERATOR`].
+    /// A generator in FROM is a join whose condition is a call of [`GENERATOR`], and then the condition that was written.
     pub(super) fn joined_generator(&mut self, join: &datafusion_expr::Join) -> Result<Option<Rows>> {
-        match &join.filter {
-            Some(Expr::ScalarFunction(call)) if call.name() == GENERATOR => {
-                self.generate(&join.left, &call.args).map(|rows| Some(Rows::unordered(rows.rel, rows.values)))
-            }
-            _ => Ok(None),
+        let (first, on) = match &join.filter {
+            Some(Expr::BinaryExpr(both)) => (Some(&*both.left), Some(&*both.right)),
+            other => (other.as_ref(), None),
+        };
+        let arguments = match first {
+            Some(Expr::ScalarFunction(call)) if call.name() == GENERATOR => &call.args,
+            _ => return Ok(None),
+        };
+        let (mut rows, scope) = self.input(&join.left)?;
+        // An outer join filters each row's elements as if they were a subquery.
+        let preserved = join.join_type.is_outer().then(|| std::mem::take(&mut rows.rel));
+        let Rows { mut rel, values, .. } = self.generate(rows, &scope, arguments)?;
+        if let Some(on) = on {
+            self.filter(&mut rel, &Scope { schema: join.schema.clone(), values: values.clone() }, on, "ON")?;
         }
+        if let Some(left) = preserved {
+            rel = unnest::join(&mut self.plan, Join::new(JoinType::Left, left, rel, Vec::new()), None);
+        }
+        Ok(Some(Rows::unordered(rel, values)))
     }
 
     /// A generator in a select list is one or two window functions.
@@ -34,17 +48,18 @@ impl Translator<'_> {
         let Some(parts) = window.window_expr.iter().map(part_of).collect::<Option<Vec<_>>>() else {
             return Ok(None);
         };
-        let mut rows = self.generate(&window.input, &parts[0].1)?;
+        let (rows, scope) = self.input(&window.input)?;
+        let mut rows = self.generate(rows, &scope, &parts[0].1)?;
         let generated = rows.values.split_off(rows.values.len() - 2);
         rows.values.extend(parts.iter().map(|&(part, _)| generated[part].clone()));
         Ok(Some(rows))
     }
 
     /// The rows have the values of the input, an element and its position.
-    fn generate(&mut self, input: &LogicalPlan, arguments: &[Expr]) -> Result<Rows> {
+    fn generate(&mut self, input: Rows, scope: &Scope, arguments: &[Expr]) -> Result<Rows> {
         let [source, is_outer] = arguments else { return internal_err!("a generator is not bound") };
-        let (Rows { mut rel, mut values, mut order }, scope) = self.input(input)?;
-        let source = self.value(&mut rel, &scope, source)?;
+        let Rows { mut rel, mut values, mut order } = input;
+        let source = self.value(&mut rel, scope, source)?;
         let (column, source) = self.store(&mut rel, &source)?;
         let Some(element) = GenerateSpec::element_type(&source.typed.storage) else {
             return not_impl_err!("generating rows from {}", source.name);

@@ -12,6 +12,7 @@ mod guards;
 mod joins;
 mod modes;
 mod ordered;
+mod repeated_sets;
 mod sets;
 mod stored;
 mod subqueries;
@@ -184,6 +185,11 @@ impl<'a> Translator<'a> {
         }
         let columns = definitions.iter().map(|it| it.column).collect();
         Ok(Output { rel: rel.map(definitions), columns, order, declared_types })
+    }
+
+    pub fn type_of_only_column(&mut self, plan: &LogicalPlan) -> Result<DataType> {
+        self.repeated = repeated_aliases(plan)?.map(|alias| (alias, None)).collect();
+        Ok(self.rows(plan)?.values.remove(0).typed.storage)
     }
 
     fn rows(&mut self, plan: &LogicalPlan) -> Result<Rows> {

@@ -63,7 +63,12 @@ impl Translator<'_> {
         Ok(columns)
     }
 
-    fn add_number(&mut self, aggregate: &mut Aggregate, function: Function, name: &str) -> ColumnId {
+    pub(super) fn add_number(
+        &mut self,
+        aggregate: &mut Aggregate,
+        function: Function,
+        name: &str,
+    ) -> ColumnId {
         let column = self.plan.add_column(name, DataType::Int64);
         aggregate.calls.push(Call { column, function, is_distinct: false, arguments: Vec::new() });
         column

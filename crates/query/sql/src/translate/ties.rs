@@ -2,7 +2,7 @@
 //! that wins a tie does not depend on which columns are read afterwards.
 //!
 //! Breaking a tie must not fail a statement. So a column that can fail gives way to its *sources*: columns that cannot fail, and
-//! that determine its value. A scan is [lenient](tidewater_types::ReadOptions::lenient_columns) about what only ties read.
+//! that determine its value. A scan is [lenient](tidewater_types::ReadOptions::make_lenient) about what only ties read.
 
 use std::collections::HashMap;
 
