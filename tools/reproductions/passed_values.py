@@ -86,16 +86,11 @@ def a_constant_code_survives_beside_quoted_numbers(folder):
     expect(not (found := lost("123")), f"they give {found}")
 
 
-@open_bug
+@case
 def a_char_is_found_in_its_export(folder):
     """WHERE c = 'a' must find the 'a' of a CHAR(3) in a Delta --output and in a partition column.
 
     Bug: 1102
-    Class: WRONG
-    Promise: 1.1
-    Trigger: a table that this build created. 0.3.0 is right, since it does not pad.
-    Cause: the value is padded, and neither a folder nor a new Delta table records its type.
-    Suggested fix: give a new Delta table the type, which layout_of_new_table must then keep. Write partition values of a declared CHAR without their padding.
     """
     with local_cluster(folder, workers=1) as cluster:
         ok(run("CREATE TABLE t (k INT, c CHAR(3))", *cluster))
