@@ -4,6 +4,7 @@ import concurrent.futures
 import decimal
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
@@ -800,16 +801,11 @@ def a_seed_does_not_lose_nanoseconds(folder):
     expect(done.returncode == 1 and "does not hold" in done.stdout, f"expected a refusal, and got {done.stdout[-300:]}")
 
 
-@open_bug
+@case
 def a_terminated_shell_gives_ctrl_c_back_to_its_terminal(folder):
     """After SIGTERM, the shell's terminal has its interrupt key again.
 
     Bug: 1035
-    Class: PROMISE
-    Promise: a program leaves its terminal as it found it. `stty sane` repairs it.
-    Takes: SIGTERM or SIGQUIT, under a parent that does not restore the terminal
-    Cause: only `Keyboard::drop` (crates/programs/cli/src/commands/shell/keyboard.rs) restores the mode.
-    Fix: restore it at those signals too, in a way that still lets them end a shell that is stopped in the background.
     """
     import termios
 
@@ -818,6 +814,25 @@ def a_terminated_shell_gives_ctrl_c_back_to_its_terminal(folder):
         shell.read()
         key = termios.tcgetattr(shell.child_fd)[-1][termios.VINTR]
     expect(key == b"\x03", f"expected Ctrl-C as the interrupt key, and got {key}")
+
+
+@case
+def a_suspended_shell_ends_when_its_job_is_killed(folder):
+    """After Ctrl-Z, `kill %1` ends the shell, although it handles SIGTERM.
+
+    Bug: 1035
+    """
+    import pexpect
+
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        environment = os.environ | {"PS1": "bash: ", "HOME": str(folder), "TERM": "xterm"}
+        with pexpect.spawn("bash", ["--norc", "-b"], env=environment, encoding="utf-8", timeout=60) as bash:
+            bash.sendline(shlex.join(map(str, [options.binary, "shell", *cluster])))
+            bash.expect_exact("tidewater> ")
+            bash.sendcontrol("z")
+            bash.expect_exact("Stopped")
+            bash.sendline("kill %1")
+            expect(bash.expect_exact(["Terminated", pexpect.TIMEOUT]) == 0, "the shell is still there")
 
 
 if __name__ == "__main__":

@@ -8,20 +8,24 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::process::Child;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpgrp, kill_process};
 use rustix::termios::{
-    InputModes, LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcsetattr,
+    InputModes, LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcgetpgrp, tcsetattr,
 };
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 /// The kernel cuts a line that it edits itself to this length, which includes the line feed.
 pub const MAX_LINE_BYTES: usize = 4096;
 /// The terminals on which the line editor does not work.
 const DUMB_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
+/// `kill %1` resumes a stopped shell, which gets this long to end before its use of the terminal stops it again.
+const TIME_TO_TERMINATE: Duration = Duration::from_millis(500);
 const DISABLED_KEY: u8 = 0;
 const BRACKETED_PASTE_ON: &str = "\x1b[?2004h";
 const BRACKETED_PASTE_OFF: &str = "\x1b[?2004l";
@@ -72,11 +76,28 @@ impl Keyboard {
             mode.special_codes[SpecialCodeIndex::VMIN] = 1;
         }
         let mut resumed = signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
+        for fatal in [Signal::TERM, Signal::QUIT] {
+            let mut received = signal(SignalKind::from_raw(fatal.as_raw()))?;
+            let (device, original_mode) = (terminal.clone(), original_mode.clone());
+            tokio::spawn(async move {
+                if received.recv().await.is_some() {
+                    if !is_in_background(&device) {
+                        // A terminal that takes no output must not keep the shell alive.
+                        let restoring = spawn_blocking(move || restore(&device, is_dumb, &original_mode));
+                        _ = tokio::time::timeout(TIME_TO_TERMINATE, restoring).await;
+                    }
+                    _ = signal_hook::low_level::emulate_default_handler(fatal.as_raw());
+                }
+            });
+        }
         tcsetattr(&terminal, OptionalActions::Now, &mode)?;
         let device = terminal.clone();
         // After Ctrl-Z, the user's own shell leaves the terminal in its usual mode.
         let resuming = tokio::spawn(async move {
             while resumed.recv().await.is_some() {
+                if is_in_background(&device) {
+                    tokio::time::sleep(TIME_TO_TERMINATE).await;
+                }
                 _ = tcsetattr(&device, OptionalActions::Now, &mode);
                 send_to_terminal(is_dumb, BRACKETED_PASTE_ON);
             }
@@ -119,15 +140,25 @@ impl Keyboard {
 impl Drop for Keyboard {
     fn drop(&mut self) {
         self.resuming.abort();
-        send_to_terminal(self.is_dumb, BRACKETED_PASTE_OFF);
-        _ = tcsetattr(&self.terminal, OptionalActions::Now, &self.original_mode);
+        restore(&self.terminal, self.is_dumb, &self.original_mode);
     }
+}
+
+fn restore(terminal: &OwnedFd, is_dumb: bool, original_mode: &Termios) {
+    _ = tcsetattr(terminal, OptionalActions::Now, original_mode);
+    send_to_terminal(is_dumb, BRACKETED_PASTE_OFF);
+}
+
+fn is_in_background(terminal: &OwnedFd) -> bool {
+    tcgetpgrp(terminal).is_ok_and(|foreground| foreground != getpgrp())
 }
 
 fn read_terminal(terminal: &OwnedFd, state: &Mutex<State>, ctrl_c: u8) {
     let mut buffer = [0; MAX_LINE_BYTES];
     // A terminal that has hung up no longer counts as one.
+    // It waits in `poll`, since a read would stop a shell that is resumed in the background to receive SIGTERM.
     while terminal.is_terminal()
+        && retry_on_intr(|| poll(&mut [PollFd::new(terminal, PollFlags::IN)], None)).is_ok()
         && let Ok(length) = retry_on_intr(|| rustix::io::read(terminal, &mut buffer))
     {
         let mut state = state.lock();
