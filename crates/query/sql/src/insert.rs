@@ -172,7 +172,12 @@ pub fn lower_cast(value: TypedExpr, target: &Field, to: &DataType) -> Result<Typ
         Some(declared @ (DeclaredType::Char(length) | DeclaredType::Varchar(length))) => {
             let problem =
                 format!(" is too long for {}, which is {declared}", column_of(target).unwrap_or_default());
-            within_length(coerce::cast_exactly(value, to, OnFailure::Error)?, length, problem)
+            let text = within_length(coerce::cast_exactly(value, to, OnFailure::Error)?, length, problem)?;
+            match declared {
+                // Scans add the padding, and a reader that does not know the declared type would compare it.
+                DeclaredType::Char(_) => TypedExpr::call("rtrim", vec![text])?.cast(to),
+                _ => Ok(text),
+            }
         }
         Some(_) => coerce::cast_exactly(value, to, OnFailure::Error),
         None => to_undeclared(value, to),
