@@ -105,16 +105,11 @@ def a_char_is_found_in_its_export(folder):
         expect(both == (["1"], ["1"]), f"Delta gives {both[0]}, and partitions give {both[1]}")
 
 
-@open_bug
+@case
 def both_releases_of_the_client_agree_on_a_char(folder):
     """A 0.3.0 client must delete the 'a' that a new client inserted, before finalize or after a rollback.
 
     Bug: 1103
-    Class: WRONG
-    Promise: 27.4, 27.5
-    Trigger: a new client creates a table with a CHAR(3), on a cluster that is not finalized.
-    Cause: 22580cc4 stores the padding, which 0.3.0 compares.
-    Suggested fix: store no padding, since this build's scans add it, or declare no length before finalize.
     """
     with old_cluster(folder):
         cluster = "--cluster", folder / "old"
@@ -155,19 +150,16 @@ def greatest_does_not_round_long_ids(folder):
     expect((done := run(f"SELECT count(DISTINCT greatest(id, s)) FROM {ids}")).returncode or rows(done) == ["2"], "two ids became one")
 
 
-@open_bug
+@case
 def a_new_client_compares_a_decimal_with_text_on_old_workers(folder):
     """What ran before must run with a new client on 0.3.0's workers.
 
     Bug: 1106
-    Class: PROMISE
-    Promise: 27.4, 27.5
-    Trigger: most workers are of 0.3.0, and the statement is not tiny.
-    Cause: the plan has reject_rounded or pack. formats.md promises a clear error, and this one blames DataFusion.
-    Suggested fix: plan without them before finalize, or at least have the client advise finishing the upgrade.
     """
     (folder / "t.csv").write_text("k\n1\n2\n")
     queries = ["SELECT k FROM t WHERE CAST(k AS DECIMAL(18,0)) = CAST(k AS STRING)",
+               "SELECT k FROM t WHERE array(CAST(k AS DECIMAL(18,0))) = array(CAST(k AS STRING))",
+               "SELECT k FROM t WHERE array(CAST(CAST(k AS STRING) AS BINARY)) = array(CAST(k AS STRING))",
                "SELECT (SELECT count(*) FROM t WHERE k < a.r[0]) AS n FROM (SELECT array(k * 1e0) AS r FROM t) AS a"]
     with old_cluster(folder):
         cluster = "--cluster", folder / "old"
@@ -219,6 +211,34 @@ def a_time_in_an_array_is_cut_as_it_is_written(folder):
     t = table(folder, "t", t="2027-01-31T09:30:00+02:00", l=["2027-01-31T09:30:00+02:00"])
     assert rows(run("SELECT substr(t, 12, 2) FROM t", *t)) == ["09"]
     expect((done := run("SELECT substr(l[0], 12, 2) AS h FROM t", *t)).returncode or rows(done) == ["09"], f"it gives {done.stdout.split()[1:]}")
+
+
+@open_bug
+def old_workers_write_delta_folders_that_deltalake_can_change(folder):
+    """With a new client, 0.3.0's workers must write a partition from which `deltalake` can delete.
+
+    Bug: 980
+    Class: WRONG
+    Promise: 1.1, 27.5
+    Trigger: the workers are not upgraded yet, and a partition's value has a letter outside ASCII.
+    Cause: the workers name the folders, so those of 0.3.0 still have bug 738.
+    Suggested fix: none is known. An upload to S3 cannot be renamed, and refusing them would stop a nightly job during its upgrade.
+    """
+    from deltalake import DeltaTable
+
+    with old_cluster(folder):
+        def after_delete(city):
+            sql = f"SELECT a.id * 1000 + b.id AS id, md5(a.id || ' ' || b.id) AS noise, '{city}' AS city FROM n AS a, n AS b"
+            table = folder / str(len(city))
+            output = "--output", table, "--output-format", "delta", "--partition-by", "city"
+            ok(run(sql, "--table", f"n={folder}/n.csv", *output, "--cluster", folder / "old"))
+            DeltaTable(table).delete("id = 1")
+            return rows(run(f"SELECT id FROM '{table}' WHERE id IN (1, 2)"))
+
+        # The client would write a small result itself.
+        (folder / "n.csv").write_text("\n".join(map(str, ["id", *range(1000)])))
+        assert after_delete("Oslo") == ["2"]
+        expect((found := after_delete("Tromsø")) == ["2"], f"the table has {found}")
 
 
 if __name__ == "__main__":

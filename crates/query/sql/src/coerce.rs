@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
+use crate::guards;
 use crate::names::sql_type_name;
 use crate::operators::carry_days;
 use crate::rules::{self, Digits, Parameter};
@@ -284,9 +285,7 @@ fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let has_text = values.iter().any(|it| it.storage.is_string());
     let convert = |value: TypedExpr| {
         let value = match (&value.storage, &storage) {
-            (_, DataType::Float64) if has_text && is_long_id(&value) => {
-                value.cast(&storage)?.through(kernels::REJECT_ROUNDED)?
-            }
+            (_, DataType::Float64) if has_text && is_long_id(&value) => guards::unrounded(value)?,
             (DataType::Interval(_) | DataType::Utf8, DataType::Duration(_)) => {
                 value.cast(&CALENDAR_DURATION)?.through(kernels::INTERVAL_LENGTH)?
             }
@@ -348,15 +347,12 @@ fn is_long_whole(data_type: &DataType) -> bool {
 fn check_leaves_beside_text(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let positions = |value: &TypedExpr, is_wanted: fn(&DataType) -> bool| {
         let leaves = tidewater_nested::leaves(&value.nominal).into_iter().enumerate();
-        Vec::from_iter(leaves.filter(|it| value.storage.is_nested() && is_wanted(it.1)).map(|it| it.0 as i64))
+        Vec::from_iter(leaves.filter(|it| value.storage.is_nested() && is_wanted(it.1)).map(|it| it.0))
     };
     let texts = Vec::from_iter(values.iter().flat_map(|it| positions(it, DataType::is_string)));
     let checked = |value: TypedExpr| {
         let at_risk = positions(&value, is_long_whole);
-        at_risk.into_iter().filter(|it| texts.contains(it)).try_fold(value, |value, position| {
-            let operands = vec![value.clone(), TypedExpr::constant(position)?];
-            Ok(TypedExpr::call(kernels::REJECT_ROUNDED_LEAF.name(), operands)?.with_nominal_of(&value))
-        })
+        guards::of_leaves(value, at_risk.into_iter().filter(|it| texts.contains(it)), guards::unrounded)
     };
     values.into_iter().map(checked).collect()
 }
@@ -391,7 +387,7 @@ pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
         }
     }
     // Rounding changes a comparison only if the text is that large too.
-    let values = texts_as_doubles(values, |text| text.through(kernels::REJECT_ROUNDED))?;
+    let values = texts_as_doubles(values, guards::unrounded)?;
     let prepare = |value: TypedExpr| match value.storage {
         DataType::Interval(_) => value.through(kernels::INTERVAL_LENGTH),
         DataType::Null => TypedExpr::constant(ScalarValue::Boolean(None)),
@@ -419,11 +415,16 @@ pub fn reject_uuids_beside_text(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>
     let texts =
         values.iter().filter(|it| may_be_uuid_text(it)).flat_map(|it| leaves_of_type(it, DataType::Utf8));
     let texts = BTreeSet::from_iter(texts);
-    let is_binary =
-        |value: &TypedExpr| leaves_of_type(value, DataType::Binary).iter().any(|it| texts.contains(it));
-    let check = |value: TypedExpr| match is_binary(&value) && value.value().is_none() {
-        true => value.through(kernels::REJECT_UUID),
-        false => Ok(value),
+    let check = |value: TypedExpr| {
+        let mut at_risk = leaves_of_type(&value, DataType::Binary);
+        at_risk.retain(|it| texts.contains(it));
+        match at_risk.is_empty() || value.value().is_some() {
+            true => Ok(value),
+            false if value.storage.is_nested() => {
+                guards::of_leaves(value, at_risk.into_iter(), guards::no_uuid)
+            }
+            false => guards::no_uuid(value),
+        }
     };
     values.into_iter().map(check).collect()
 }

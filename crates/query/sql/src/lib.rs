@@ -27,6 +27,7 @@ mod emit;
 mod expand;
 mod file_text;
 mod functions;
+mod guards;
 mod insert;
 mod lower;
 mod names;

@@ -78,7 +78,7 @@ fn compare_unless_rounded(left: TypedExpr, operator: Operator, right: TypedExpr)
     let text = if left.storage.is_string() { &left } else { &right }.clone().cast(&DataType::Float64)?;
     let left = left.cast(&DataType::Float64)?;
     let right = right.cast(&DataType::Float64)?;
-    let is_exact = binary(text.clone().through(kernels::REJECT_ROUNDED)?, Eq, text)?;
+    let is_exact = binary(crate::guards::unrounded(text.clone())?, Eq, text)?;
     let check = TypedExpr::case(vec![
         binary(left.clone(), Eq, right.clone())?,
         is_exact,

@@ -63,8 +63,6 @@ pub const PARSE_TIME: Kernel = Kernel::of_rows(
 pub const FORMAT_TIME: Kernel =
     Kernel::of_rows("format_time", 4, |_| DataType::Utf8, date_patterns::format::format_time);
 pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
-pub const PACK: Kernel = Kernel::of_arrays("pack", 1, |_| DataType::Binary, tuple::encode);
-pub const UNPACK: Kernel = Kernel::of_arrays("unpack", 2, |operands| operands[1].clone(), tuple::decode);
 pub const PACK_INTERVAL: Kernel =
     Kernel::of_arrays("pack_interval", 1, |_| DataType::Binary, tuple::pack_interval);
 pub const UNPACK_INTERVAL: Kernel = Kernel::of_arrays(
@@ -73,12 +71,7 @@ pub const UNPACK_INTERVAL: Kernel = Kernel::of_arrays(
     |_| DataType::Interval(IntervalUnit::MonthDayNano),
     tuple::unpack_interval,
 );
-pub const REJECT_UUID: Kernel =
-    Kernel::of_arrays("reject_uuid", 1, |operands| operands[0].clone(), text::reject_uuid);
-pub const REJECT_ROUNDED_LEAF: Kernel =
-    Kernel::of_arrays("reject_rounded_leaf", 2, |types| types[0].clone(), text::reject_rounded_leaf);
-pub const REJECT_ROUNDED: Kernel =
-    Kernel::of_arrays("reject_rounded", 1, |_| DataType::Float64, text::reject_rounded);
+pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const ASSERT_TRUE: Kernel = Kernel::of_arrays("assert_true", 2, |_| DataType::Boolean, text::assert_true);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
 const SPLIT_PART: Kernel = Kernel::of_arrays("split_part", 3, |_| DataType::Utf8, text::split_part);
@@ -130,13 +123,9 @@ const ALL: &[Kernel] = &[
     WHOLE_UNITS_BETWEEN,
     BOUNDARIES_BETWEEN,
     PAIR,
-    PACK,
-    UNPACK,
     PACK_INTERVAL,
     UNPACK_INTERVAL,
     REJECT_UUID,
-    REJECT_ROUNDED,
-    REJECT_ROUNDED_LEAF,
     DECIMAL_ADD,
     DECIMAL_SUBTRACT,
     DECIMAL_MULTIPLY,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayData, ArrayRef, AsArray, StringBuilder, make_array};
-use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use arrow::array::{ArrayRef, AsArray, StringBuilder};
+use arrow::datatypes::{DataType, Int64Type};
 use datafusion_common::{Result, exec_err};
 
 use super::convert;
@@ -11,51 +11,19 @@ use super::convert;
 /// Passes on binary values that will be compared with text, and fails on one that seems to be a UUID: 16 bytes that are
 /// not text themselves. A UUID column is BINARY, so only its values tell it from one that holds text.
 pub fn reject_uuid(operands: &[ArrayRef]) -> Result<ArrayRef> {
-    let Some(values) = operands[0].as_binary_opt::<i32>() else {
-        let reject = |part: &ArrayData| reject_uuid(&[make_array(part.clone())]).map(drop);
-        return operands[0].to_data().child_data().iter().try_for_each(reject).map(|()| operands[0].clone());
-    };
+    let values = convert(&operands[0], &DataType::Binary)?;
     let is_printable = |text: &str| text.chars().all(|it| !it.is_control() || it.is_ascii_whitespace());
     let as_uuid = |bytes: &[u8]| {
         let number = u128::from_be_bytes(bytes.try_into().ok()?);
         (!str::from_utf8(bytes).is_ok_and(is_printable)).then_some(number)
     };
-    match values.iter().flatten().find_map(as_uuid) {
+    match values.as_binary::<i32>().iter().flatten().find_map(as_uuid) {
         Some(uuid) => exec_err!(
             "a binary value that may be a UUID is compared with text. For that UUID, write X'{uuid:032x}'. Convert a \
              text column with decode(replace(x, '-', ''), 'hex'), or use CAST(x AS BINARY) to compare its bytes"
         ),
-        None => Ok(operands[0].clone()),
-    }
-}
-
-/// Passes on whole numbers that have become doubles in order to be matched with text, and fails on one that several could have become.
-pub fn reject_rounded(operands: &[ArrayRef]) -> Result<ArrayRef> {
-    const FIRST_INEXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
-    let values = convert(&operands[0], &DataType::Float64)?;
-    match values
-        .as_primitive::<Float64Type>()
-        .iter()
-        .flatten()
-        .find(|it| (FIRST_INEXACT..=1e38).contains(&it.abs()))
-    {
-        Some(value) => exec_err!(
-            "a whole number of about {value:e} is matched with text as a DOUBLE, so different ids could be equal. Cast the \
-             number to VARCHAR, or the text to DECIMAL(38,0)"
-        ),
         None => Ok(values),
     }
-}
-
-/// Passes on nested values, and applies [`reject_rounded`] to the leaf whose position follows them.
-pub fn reject_rounded_leaf(operands: &[ArrayRef]) -> Result<ArrayRef> {
-    let position =
-        convert(&operands[1], &DataType::Int64)?.as_primitive::<Int64Type>().iter().next().flatten();
-    let leaves = tidewater_nested::leaf_arrays(&operands[0]);
-    if let Some(leaf) = position.and_then(|it| leaves.get(it as usize)) {
-        reject_rounded(std::slice::from_ref(leaf))?;
-    }
-    Ok(operands[0].clone())
 }
 
 /// Takes the text, the delimiter and a position. The text is always split from its start, even for a negative position.

@@ -16,12 +16,6 @@ pub fn encode(operands: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(Arc::new(RowConverter::new(fields.collect())?.convert_columns(operands)?.try_into_binary()?))
 }
 
-/// Undoes [`encode`] of one operand. It takes the bytes, and a NULL of the operand's type.
-pub fn decode(operands: &[ArrayRef]) -> Result<ArrayRef> {
-    let packed = convert(&operands[0], &DataType::Binary)?;
-    Ok(tidewater_nested::unpack(packed.as_binary::<i32>(), operands[1].data_type())?)
-}
-
 pub fn pack_interval(operands: &[ArrayRef]) -> Result<ArrayRef> {
     let intervals = convert(&operands[0], &DataType::Interval(IntervalUnit::MonthDayNano))?;
     let pack = |it: IntervalMonthDayNano| {

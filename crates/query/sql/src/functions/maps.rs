@@ -12,7 +12,7 @@ use crate::names::sql_type_name;
 use crate::operators::binary;
 use crate::typed::TypedExpr;
 
-fn entries(map: TypedExpr) -> Result<TypedExpr> {
+pub fn entries(map: TypedExpr) -> Result<TypedExpr> {
     match map.storage {
         DataType::Map(..) => map.through(ENTRIES),
         _ => plan_err!("a map is needed in place of {}", sql_type_name(&map.storage)),

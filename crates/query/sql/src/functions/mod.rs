@@ -13,7 +13,7 @@ mod conditions;
 mod date_patterns;
 mod json;
 pub mod lambdas;
-mod maps;
+pub mod maps;
 mod numbers;
 pub mod regex;
 pub mod registry;

@@ -7,7 +7,7 @@
 use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use tidewater_aggregate::AggregateFunctionRef;
-use tidewater_expr::kernels::{Kernel, PACK, UNPACK};
+use tidewater_expr::kernels::{PACK_INTERVAL, UNPACK_INTERVAL};
 use tidewater_expr::relation::{
     Frame, JoinType, Ranking, SortColumn, WindowCall, WindowFunction, WindowSpec,
 };
@@ -22,7 +22,7 @@ use crate::typed::TypedExpr;
 /// Makes a join's right side independent of its left. Returns the terms that match the two.
 pub fn push_into(plan: &mut Plan, join: &mut Join, outer: &Columns, guard: Option<Term>) -> Vec<Term> {
     let outer =
-        &Columns::from_iter(outer.iter().map(|&column| as_bytes(plan, join, column).unwrap_or(column)));
+        &Columns::from_iter(outer.iter().map(|&column| encoded(plan, join, column).unwrap_or(column)));
     let signs = outer.iter().filter_map(|&column| keep_negative_zero(plan, join, column));
     let outer = &Columns::from_iter(outer.iter().copied().chain(signs));
     let (rows, copied) = plan.duplicate(&mut join.left);
@@ -49,20 +49,26 @@ fn keep_negative_zero(plan: &mut Plan, join: &mut Join, column: ColumnId) -> Opt
     Some(sign)
 }
 
-/// The domain cannot have an interval, and would take -0 for 0 within a nested value. So for those, this returns a column of
-/// bytes that takes the outer column's place.
-fn as_bytes(plan: &mut Plan, join: &mut Join, column: ColumnId) -> Option<ColumnId> {
-    let data_type = plan.data_type(column);
-    if !(matches!(data_type, DataType::Interval(_)) || data_type.is_nested() && plan.has_floats(column)) {
-        return None;
-    }
-    let null = TypedExpr::null(data_type).ok()?.scalar;
-    let call = |kernel: Kernel, operands| ScalarExpr::Apply(Operation::Call(kernel.name().into()), operands);
-    let value = ScalarExpr::Column(column);
+/// The domain cannot have an interval, and would take -0 for 0 within a nested value. So this returns a column that takes the
+/// outer column's place, with bytes for an interval and with text for nested floats.
+fn encoded(plan: &mut Plan, join: &mut Join, column: ColumnId) -> Option<ColumnId> {
+    const FITS: &str = "the conversion is defined for this type";
+    let own = plan.data_type(column).clone();
+    let value = TypedExpr::column(column, &own);
+    let as_text = |leaf: &DataType| if leaf.is_floating() { DataType::Utf8 } else { leaf.clone() };
+    let code = match own {
+        DataType::Interval(_) => value.through(PACK_INTERVAL).expect(FITS),
+        _ if own.is_nested() && plan.has_floats(column) => {
+            value.cast(&tidewater_nested::map_leaves(&own, &as_text)).expect(FITS)
+        }
+        _ => return None,
+    };
     let name = plan.name(column).to_owned();
-    let bytes = plan.define(&mut join.left, call(PACK, vec![value.clone()]), &name, DataType::Binary);
-    substitute(&mut join.right, &value, &call(UNPACK, vec![ScalarExpr::Column(bytes), null]));
-    Some(bytes)
+    let defined = plan.define(&mut join.left, code.scalar, &name, code.storage.clone());
+    let read = TypedExpr::column(defined, &code.storage);
+    let decoded = if own.is_nested() { read.cast(&own) } else { read.through(UNPACK_INTERVAL) };
+    substitute(&mut join.right, &ScalarExpr::Column(column), &decoded.expect(FITS).scalar);
+    Some(defined)
 }
 
 fn substitute(rel: &mut Rel, old: &ScalarExpr, new: &ScalarExpr) {
