@@ -98,7 +98,7 @@ pub(super) fn extreme(call: Call) -> Result<TypedExpr> {
     }
     let chosen = TypedExpr::call(call.name, compared.clone())?;
     if chosen.storage == DataType::Float64 && coerce::has_id_beside_text(&call.args) {
-        return chosen.through(kernels::REJECT_ROUNDED);
+        return crate::guards::unrounded(chosen);
     }
     // The lengths only choose among the intervals, since they take a month for 30 days.
     if call.args.iter().any(coerce::may_have_months) {
