@@ -6,8 +6,8 @@ Bug 760, found by an independent model tester who followed the manual as a user.
 
 **Cause.** Such a column needs the table feature `timestampNtz`.
 
-**Fix.** The refusal names the column and both remedies. The feature is not added unasked, since that locks older readers out, and the kernel has no call that changes a protocol.
+**Fix.** A table that Tidewater has created gains the feature in the same commit, as it would have at its creation. The kernel has no call for that, so the committer adds the action. Another engine's table is refused with both remedies, since the feature locks older readers out.
 
 **Test.** `a_column_of_local_times_can_be_added_to_a_delta_table` in `tools/reproductions/lakes.py`.
 
-**Cost.** None.
+**Cost.** A table whose first commit has been cleaned up counts as another engine's.

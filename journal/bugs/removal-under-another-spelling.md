@@ -6,7 +6,7 @@ Bug 741, found by an independent model tester of lake tables.
 
 **Cause.** The kernel pairs `add` and `remove` by their text.
 
-**Fix.** If a live file has an absolute path, the log's removals are read too. One that resolves to the same place under another spelling makes the table unreadable, with the remedy, and no checkpoint is written for it.
+**Fix.** If a live file has an absolute path, the log's removals are read too. If one resolves to the same place under another spelling, the latest commit that names the file decides. No checkpoint is written while such a file is listed. The table is refused only if another engine's checkpoint has both actions, and their commits are gone.
 
 **Test.** `a_delta_file_that_spark_has_removed_is_not_read` in `tools/reproductions/lakes.py`.
 

@@ -30,7 +30,9 @@ That costs a query one request for each export that it reads. An export's folder
 until its `_STARTED` is removed, and so is a copy in a store that gives copies such an ETag.
 
 **Still open:** the file stays, and other readers see it. So does Tidewater if the result has no files, or its marker does not count.
-Only the store can stop a request that has been sent.
+Only the store can stop a request that has been sent. In the case that is left, the sender is dead, all that it recorded has been removed, and the store
+cannot list uploads. The next export then sees what it would see in a new bucket, so it could only refuse every such store. That was not done: 0.3.0 accepts
+them, and the S3 server of the tests is one.
 
 | Considered | Why it was not done |
 |---|---|

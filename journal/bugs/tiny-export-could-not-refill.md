@@ -10,4 +10,4 @@ Bug 981, found by an independent model tester of recorded histories.
 
 **Test.** `a_tiny_export_refills_its_output_after_its_result_has_expired` in `crates/programs/cli/tests/commands/refills.rs`.
 
-**Cost.** Such a refill has a later `now()`.
+**Cost.** It caused bug 1116, and kept [bug 1115](refill-read-the-clock-again.md).

@@ -290,7 +290,7 @@ def a_checkpoint_keeps_the_bounds_of_remote_timestamps(folder):
 
 
 @case
-def parsed_bounds_of_remote_timestamps_prune_no_rows(folder):
+def a_checkpoint_keeps_parsed_statistics(folder):
     """A filter finds 9999-12-31 after Spark's checkpoint of parsed statistics, and after Tidewater's next one, which keeps them.
 
     Bug: 1120

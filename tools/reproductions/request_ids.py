@@ -253,5 +253,26 @@ def a_request_id_survives_the_recovery_of_its_table(folder):
         expect(found == ["0", "1", "2"], f"after the retry, the table has {found}")
 
 
+@open_bug
+def a_retry_passes_an_unfinished_upload_in_a_pruned_partition(folder):
+    """A retry gets its job while a file is being uploaded to a partition that it does not read.
+
+    Bug: 1125
+    Class: REFUSAL
+    Promise: 9.6
+    Cause: the listing (datasource/src/listing) refuses a file of no known format before any partition is pruned.
+    Fix: see journal/bugs/stray-file-in-a-pruned-partition.md.
+    """
+    for day in 1, 2:
+        (folder / f"scans/day={day}").mkdir(parents=True)
+    (folder / "scans/day=1/a.csv").write_text("n\n1\n")
+    save = "SELECT n FROM 'scans' WHERE day = 1", "--save", "t", "--request-id", "night"
+    with database(folder) as db:
+        db.run(*save)
+        (folder / "scans/day=2/a.csv.part").write_text("n\n2")
+        retry = db.attempt(*save)
+        expect(retry.returncode == 0, said(retry))
+
+
 if __name__ == "__main__":
     main()

@@ -3,7 +3,7 @@
 import os
 import signal
 
-from fixtures.changing import database, said
+from fixtures.changing import SLOW, database, said
 from fixtures.racing import running_jobs
 from fixtures.restarting import FILL, NIGHT, doomed_update
 from harness import case, expect, main, ok, tidewater, wait
@@ -39,6 +39,19 @@ def job_wait_knows_a_change_that_was_cancelled_between_its_jobs(folder):
         ok(tidewater("job", "cancel", *NIGHT, *db.flags))
         waits = [tidewater("job", "wait", *name, *db.flags) for name in ([job], NIGHT)]
         expect(all(done.returncode == 1 for done in waits), f"expected exit 1, and got {[said(done) for done in waits]}")
+
+
+@case
+def job_wait_knows_a_change_that_was_cancelled_after_its_restart(folder):
+    """`job wait` exits with 1 once a client has given up a change that was cancelled in an early job of its second try.
+
+    Bug: 1112
+    """
+    with database(folder) as db, doomed_update(db, *NIGHT, condition=f"{SLOW} > n") as (client, job):
+        wait(lambda: set(running_jobs(db.flags)) - {job}, "the second try")
+        ok(tidewater("job", "cancel", *NIGHT, *db.flags))
+        codes = [client.wait(), *(tidewater("job", "wait", *name, *db.flags).returncode for name in ([job], NIGHT))]
+        expect(codes == [1, 1, 1] and db.rows("SELECT n FROM t") == ["1"], f"the client and `job wait` exited with {codes}")
 
 
 if __name__ == "__main__":

@@ -49,8 +49,8 @@ def a_cancel_that_meets_a_lost_race_stops_the_successor(folder):
 
         took, _, code, rows = cancelled("control", None)
         assert (code, rows) == (1, ["1"])
-        for early in 0.8, 0.9, 0.7, 1.0, 0.6, 1.1, 0.8, 1.4:  # The pause must come just before its last round trip.
-            _, told, code, rows = cancelled(f"night{early}", took - early)
+        for early in 0.8, 0.9, 0.7, 1.0, 0.6, 1.1, 0.8, 1.4, *(took - 0.3 * trips for trips in range(2, 9)):  # Each round trip takes 0.3 s.
+            _, told, code, rows = cancelled(f"night{time.monotonic()}", took - early)
             expect(rows == ["1"], f"`job cancel` exited with 0 and said {told!r}, and then the UPDATE exited with {code} and made n {rows}")
 
 

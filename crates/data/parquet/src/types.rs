@@ -27,7 +27,12 @@ fn cast_leaf(values: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
         return Ok(new_null_array(to, values.len()));
     }
     let strict = CastOptions { safe: false, ..CastOptions::default() };
-    let converted = cast_with_options(values, to, &strict)?;
+    let converted = cast_with_options(values, to, &strict).map_err(|error| match to {
+        DataType::FixedSizeBinary(bytes) => ArrowError::CastError(format!(
+            "each value must have {bytes} bytes. Convert a UUID's text with decode(replace(x, '-', ''), 'hex')"
+        )),
+        _ => error,
+    })?;
     let (seen, stored) = match (values.data_type(), to) {
         (_, DataType::Float16) => (&DataType::Float32, "as FLOAT16"),
         (seen @ DataType::Time64(_), DataType::Time32(_)) => (seen, "in milliseconds"),

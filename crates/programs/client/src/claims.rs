@@ -21,18 +21,14 @@ fn is_attempt_without_job(statement: &Statement, id: JobId) -> bool {
         && statement.request_id.as_deref().is_some_and(|request| JobIdentity::new(Some(request)).id != id)
 }
 
-fn cancelled() -> StatementState {
-    StatementState::Failed(Failure::new(FailureKind::Cancelled, "the statement was cancelled"))
-}
-
 impl Client {
     /// Returns the report that users are shown for a job, or for a statement that has no job with its id.
     pub async fn statement_report(&self, id: JobId) -> Result<StatementReport> {
-        // A request that has failed before its last job has left its id unused.
+        // A request that has failed before its last job has left its id unused, unless that is a successor.
         let is_shown = |statement: &Statement| {
             statement.jobs.is_empty()
                 || is_attempt_without_job(statement, id)
-                || !statement.has_ended() && statement.id == id
+                || statement.id == id && (!statement.has_ended() || statement.has_lost_race)
                 || !statement.jobs.contains(&id) && matches!(statement.state, StatementState::Unknown(_))
         };
         let mut job = self.find_job(id).await?;
@@ -62,7 +58,9 @@ impl Client {
             (Some(ClaimState::Revoked), _) if self.find_job(id).await?.is_some() => {
                 return self.statement(id).await;
             }
-            (Some(ClaimState::Revoked), _) => cancelled(),
+            (Some(ClaimState::Revoked), _) => {
+                StatementState::Failed(Failure::new(FailureKind::Cancelled, "the statement was cancelled"))
+            }
             (Some(ClaimState::Committed), _) => StatementState::Succeeded,
             (Some(ClaimState::Open), _) => StatementState::Unknown(
                 "an attempt at this request has begun, and has not reported its end".into(),
@@ -84,14 +82,14 @@ impl Client {
         };
         // From here on, no attempt that had begun can move the request to another id.
         let id = self.latest_id(id).await?;
-        let Some(statement) = self.statement_with_claim(id).await? else { return Ok(None) };
-        if statement.jobs.contains(&id) || !self.is_revoked(statement.claim.unwrap_or(id)).await? {
-            return Ok(None);
-        }
+        let statement = self.statement_with_claim(id).await?.filter(|it| {
+            it.claim.is_some() && !it.jobs.contains(&id) && matches!(it.state, StatementState::Failed(_))
+        });
+        let Some(statement) = statement else { return Ok(None) };
         if let Some(&job) = statement.jobs.last() {
             self.leader.call(&ClientRequest::Cancel(job)).await?;
         }
-        Ok(Some(StatementReport::without_job(&Statement { state: cancelled(), ..*statement })))
+        Ok(Some(StatementReport::without_job(&statement)))
     }
 
     /// Returns the id that stands for the request now. See [`RequestState::successor`].

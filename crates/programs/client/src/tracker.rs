@@ -83,6 +83,7 @@ impl StatementTracker {
 
     /// Returns a tracker for the same attempt, under the id to which its request id has passed.
     pub fn of_successor(&self, id: JobId) -> Self {
+        self.set_lost_race();
         self.renamed(JobIdentity { id, repeatable: true })
     }
 

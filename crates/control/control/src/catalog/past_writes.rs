@@ -146,6 +146,17 @@ fn no_id_is_missed_and_few_are_mistaken() {
     assert!(mistaken < 150, "{mistaken} of a million");
 }
 
+/// This shows what is left of a known bug. See journal/bugs/filter-of-old-saves-filled-up.md.
+#[test]
+fn expected_failure_mistakes_stay_rare_without_room_for_another_layer() {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+    let id = |number: u32| JobId(BuildHasherDefault::<DefaultHasher>::new().hash_one(number));
+    let mut filter = PastWrites::default();
+    (0..30_000).for_each(|number| filter.add(id(number), ByteCount(25_000)));
+    assert!((100_000..200_000).filter(|&number| filter.may_have(id(number))).count() > 1000);
+}
+
 #[test]
 fn layers_keep_mistakes_rare_beyond_the_first_ones_capacity() {
     use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};

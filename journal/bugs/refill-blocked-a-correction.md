@@ -1,0 +1,13 @@
+# A late refill kept a later request from being delivered
+
+Bug 1116, found by an independent model tester of the fixes to request ids.
+
+**How it showed.** `job wait` exited with 1. The fix of 981 caused it.
+
+**Cause.** A refill had no order, so its files were judged by their times.
+
+**Fix.** It is a late delivery, with the log position and the time of its first job.
+
+**Test.** `a_refill_keeps_its_place_among_the_requests` in `crates/programs/cli/tests/commands/refills.rs`.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# Leads on commits and lake tables
+
+Testers had seen these once, or suspected them from the code.
+
+| Lead | Outcome |
+|---|---|
+| Replacing partitions with `'01'` | Fixed, as [bug 937](bugs/text-partition-beside-its-value.md) |
+| Replacing partitions with another decimal scale | Fixed, as [bug 1124](bugs/partition-with-other-decimals.md) |
+| `--output 'x#format=delta'` | Fixed, as [bug 950](bugs/options-in-an-output-path.md) |
+| A view's relative path | Fixed, as [bug 949](bugs/relative-path-in-a-view.md) |
+| A checkpoint with only `writeStatsAsJson=false` | Fixed, as [bug 1120](bugs/checkpoint-without-statistics.md) |
+| An unfinished upload in a pruned partition | Retries of a save, an export and a Delta INSERT pass an empty or cut Parquet file, also as `.tmp` or `._COPYING_`, and a `_STARTED`. A file of no known format, such as `a.csv.part`, is [bug 1125](bugs/stray-file-in-a-pruned-partition.md) |
+| `job show` says "never accepted" after a lake's exit 4 | Not a bug any more. After an INSERT and an ADD COLUMN, each with and without a request id, it shows an unknown outcome |
+| UUID text into an Iceberg `uuid` column | Not a bug. A UUID is 16 bytes of BINARY, and the manual gives the conversion. INSERT and UPDATE of its text fail, and change nothing. Their message now has that conversion |
+| The month-to-date script after its ids become text | Fixed, as [bug 1025](bugs/month-to-date-id-type.md) |
