@@ -177,10 +177,10 @@ enum Sink {
         file: File,
         hasher: Box<Xxh3>,
     },
-    /// The spool has the bytes that follow the upload's, up to its current position.
+    /// The spool has the bytes that follow the upload's.
     Upload {
         upload: MultipartWriter,
-        spool: Option<File>,
+        spool: Option<Spool>,
     },
 }
 
@@ -204,7 +204,8 @@ impl StagedWriter {
     /// number of uploads can be open.
     pub fn spooled(mut self, stager: &Stager) -> Result<Self, TaskError> {
         if let Sink::Upload { spool, .. } = &mut self.sink {
-            *spool = Some(tempfile::tempfile_in(&stager.limits.temp_dir).map_err(spool_error)?);
+            let file = tempfile::tempfile_in(&stager.limits.temp_dir).map_err(spool_error)?;
+            *spool = Some(Spool { file, hasher: Box::default() });
         }
         Ok(self)
     }
@@ -222,12 +223,12 @@ impl StagedWriter {
                 let capacity = upload.bytes_sent_at_once() as u64;
                 while let Some(last) = bytes.split_off(..(capacity - self.size % capacity) as usize) {
                     self.size += last.len() as u64;
-                    spool.write_all(last).map_err(spool_error)?;
-                    drain(spool, upload)?;
+                    spool.append(last)?;
+                    spool.drain(|chunk| upload.append(chunk))?;
                     upload.flush()?;
                 }
-                spool.write_all(bytes).map_err(spool_error)?;
-                Some(spool).filter(|_| capacity > self.max_dirty_bytes as u64)
+                spool.append(bytes)?;
+                Some(&mut spool.file).filter(|_| capacity > self.max_dirty_bytes as u64)
             }
         };
         self.size += bytes.len() as u64;
@@ -249,7 +250,7 @@ impl StagedWriter {
                 StagedData::File { attempt: name.attempt }
             }
             Sink::Upload { mut upload, spool } => {
-                spool.map_or(Ok(()), |mut spool| drain(&mut spool, &mut upload))?;
+                spool.map_or(Ok(()), |mut spool| spool.drain(|chunk| upload.append(chunk)))?;
                 let (id, parts) = upload.finish()?;
                 StagedData::Upload { id, parts }
             }
@@ -258,16 +259,36 @@ impl StagedWriter {
     }
 }
 
-fn drain(spool: &mut File, upload: &mut MultipartWriter) -> Result<(), TaskError> {
-    const BUFFER_BYTES: usize = 128 << 10;
-    let length = spool.stream_position().map_err(spool_error)? as usize;
-    let mut buffer = vec![0; BUFFER_BYTES];
-    for start in (0..length).step_by(BUFFER_BYTES) {
-        let chunk = &mut buffer[..BUFFER_BYTES.min(length - start)];
-        spool.read_exact_at(chunk, start as u64).map_err(spool_error)?;
-        upload.append(chunk)?;
+/// A temporary file, with a checksum of the bytes before its current position.
+struct Spool {
+    file: File,
+    hasher: Box<Xxh3>,
+}
+
+impl Spool {
+    fn append(&mut self, bytes: &[u8]) -> Result<(), TaskError> {
+        self.hasher.update(bytes);
+        self.file.write_all(bytes).map_err(spool_error)
     }
-    spool.rewind().map_err(spool_error)
+
+    /// If this fails, `send` may have been given damaged bytes.
+    fn drain(&mut self, mut send: impl FnMut(&[u8]) -> tidewater_s3::Result<()>) -> Result<(), TaskError> {
+        const BUFFER_BYTES: usize = 128 << 10;
+        let length = self.file.stream_position().map_err(spool_error)? as usize;
+        let mut buffer = vec![0; BUFFER_BYTES];
+        let mut read = Xxh3::new();
+        for start in (0..length).step_by(BUFFER_BYTES) {
+            let chunk = &mut buffer[..BUFFER_BYTES.min(length - start)];
+            self.file.read_exact_at(chunk, start as u64).map_err(spool_error)?;
+            read.update(chunk);
+            send(chunk)?;
+        }
+        if read.digest() != self.hasher.digest() {
+            return Err(spool_error(io::Error::other("it was damaged there")));
+        }
+        self.hasher.reset();
+        self.file.rewind().map_err(spool_error)
+    }
 }
 
 fn spool_error(error: io::Error) -> TaskError {
@@ -309,6 +330,16 @@ fn write_error(error: io::Error) -> TaskError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_spool_notices_a_flipped_bit() {
+        let mut spool = Spool { file: tempfile::tempfile().unwrap(), hasher: Box::default() };
+        for first_byte in [b"r", b"r", b"s"] {
+            spool.append(b"rows").unwrap();
+            spool.file.write_all_at(first_byte, 0).unwrap();
+            assert_eq!(spool.drain(|_| Ok(())).is_ok(), first_byte == b"r");
+        }
+    }
 
     #[test]
     fn a_private_file_in_a_private_folder_goes_to_the_folders_owner() {

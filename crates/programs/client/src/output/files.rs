@@ -113,7 +113,11 @@ impl FileOutput {
             staged =
                 run_blocking(move || direct::link_files(&source, &own, &staged).map(|()| staged)).await?;
         }
-        let (mut files, outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
+        let spool = result.spool.take();
+        let (mut files, mut outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
+        if let (Some(spool), Ok(())) = (spool, &outcome) {
+            outcome = run_blocking(move || spool.verify()).await;
+        }
         files.append(&mut staged);
         files.sort_by(|one, other| one.path.cmp(&other.path));
         if let (StagingArea::Folder(folder), Ok(())) = (area, &outcome) {

@@ -116,8 +116,7 @@ impl LakeTarget {
         } else if let LakeWriter::Delta(_) = self.writer {
             // Even an empty export creates the table's folder, and checks that S3 has the conditional writes that a commit needs.
             let schema = Arc::new(layout.schema.clone());
-            let (_spooled, sources) =
-                run_blocking(move || ExportSources::spool(schema, std::iter::empty())).await?;
+            let sources = run_blocking(move || ExportSources::spool(schema, std::iter::empty())).await?;
             write_data_folder(
                 &folder,
                 sources,

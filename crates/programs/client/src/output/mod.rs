@@ -272,7 +272,7 @@ impl OutputLocation {
         schema: SchemaRef,
         batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
     ) -> Result<()> {
-        let (_spooled, result) = run_blocking(move || ExportSources::spool(schema, batches)).await?;
+        let result = run_blocking(move || ExportSources::spool(schema, batches)).await?;
         let dispatcher = ExportDispatcher::local(Arc::new(PathOpener));
         self.write(result, &dispatcher, &|_| {}).await
     }
@@ -466,7 +466,7 @@ mod tests {
         let output = OutputLocation::check(options, "job 1".into(), PublicationRecord::default()).await?;
         let batch =
             RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![1, 2, 3])) as _)]).unwrap();
-        let (_spooled, result) = ExportSources::spool(batch.schema(), [Ok(batch)].into_iter())?;
+        let result = ExportSources::spool(batch.schema(), [Ok(batch)].into_iter())?;
         let after_staging = |_| {
             let staging = fs::read_dir(root.path()).unwrap().next().unwrap().unwrap().path();
             let files = fs::read_dir(staging).unwrap().map(|entry| entry.unwrap().path());

@@ -3,6 +3,7 @@
 //! The division depends only on the result, so two exports of one result give their files the same names and rows.
 
 use std::env::temp_dir;
+use std::io;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -82,6 +83,27 @@ pub(super) struct ExportSources {
     has_mixed_types: bool,
     /// The files that the job has staged itself, if there are any. `files` then has only the remaining rows.
     pub staged: Option<(DirectOutput, Vec<StagedFile>)>,
+    pub spool: Option<Spool>,
+}
+
+/// The temporary file of rows that the client has computed. It must be kept until the tasks have ended.
+pub(super) struct Spool {
+    file: NamedTempFile,
+    hash: u64,
+}
+
+impl Spool {
+    /// A task may have copied the bytes without decoding them. This blocks.
+    pub fn verify(self) -> Result<()> {
+        let mut read = HashingWriter::new(io::sink());
+        let failed = |error| Error::local(self.file.path(), error);
+        self.file.reopen().and_then(|mut file| io::copy(&mut file, &mut read)).map_err(failed)?;
+        if read.finish().1 == self.hash {
+            Ok(())
+        } else {
+            Err(failed(io::Error::other("the file was damaged")))
+        }
+    }
 }
 
 struct ExportSource {
@@ -116,14 +138,17 @@ impl ExportSources {
                 }
             }
         }
-        Ok(Self { schema: snapshot.schema(), files, has_mixed_types, staged: direct.map(|it| (it, staged)) })
+        Ok(Self {
+            schema: snapshot.schema(),
+            files,
+            has_mixed_types,
+            staged: direct.map(|it| (it, staged)),
+            spool: None,
+        })
     }
 
-    /// Writes rows to a temporary file, which must be kept until the export has ended.
-    pub fn spool(
-        schema: SchemaRef,
-        batches: impl Iterator<Item = Result<RecordBatch>>,
-    ) -> Result<(NamedTempFile, Self)> {
+    /// Writes rows to a temporary file.
+    pub fn spool(schema: SchemaRef, batches: impl Iterator<Item = Result<RecordBatch>>) -> Result<Self> {
         let failed = |error| Error::local(&temp_dir(), error);
         let out = HashingWriter::new(NamedTempFile::new().map_err(failed)?);
         let mut writer = ResultWriter::new(out, schema.clone(), SPOOL_WRITER_MEMORY)?;
@@ -139,7 +164,13 @@ impl ExportSources {
         let location = FileLocation::Path { path: spooled.path().to_string_lossy().into(), modified_ns };
         let file = InputFile::new(location, ByteCount(metadata.len()));
         let files = vec![ExportSource { id: FileId(hash), file, rows, name: None }];
-        Ok((spooled, Self { schema, files, has_mixed_types: false, staged: None }))
+        Ok(Self {
+            schema,
+            files,
+            has_mixed_types: false,
+            staged: None,
+            spool: Some(Spool { file: spooled, hash }),
+        })
     }
 
     pub fn into_tasks(self, layout: &OutputLayout, staging: &StagingArea) -> Vec<ExportTask> {
