@@ -8,7 +8,7 @@ import time
 
 from fixtures.changing import database, parquet, said
 from fixtures.racing import rows, run, running_jobs, started
-from harness import case, expect, local_cluster, main, ok, released, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, released, sh, tidewater, wait
 
 ZERO = "(SELECT count(*) FROM range(9000000) AS r(i) WHERE md5(CAST(i AS STRING)) = '')"
 

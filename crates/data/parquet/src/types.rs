@@ -29,7 +29,7 @@ fn cast_leaf(values: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     let converted = cast_with_options(values, to, &strict).map_err(|error| match to {
         DataType::FixedSizeBinary(bytes) => ArrowError::CastError(format!(
-            "each value must have {bytes} bytes. Convert a UUID's text with decode(replace(x, '-', ''), 'hex')"
+            "each value's length must be {bytes} bytes. Convert a UUID's text with decode(replace(x, '-', ''), 'hex')"
         )),
         _ => error,
     })?;

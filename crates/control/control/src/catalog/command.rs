@@ -20,7 +20,7 @@ use crate::protocol::{CatalogVersion, ClaimRequest, NameRequest, RequestFingerpr
 pub(crate) enum CatalogCommand {
     Drain(WorkerId),
     /// Accepts a job. Its `plan` field is empty, and the chunk completes the staged plan.
-    Accept(NewJob, CommandChunk),
+    Accept(Box<NewJob>, CommandChunk),
     /// Stores part of a long plan or file list ahead of the entry that uses it.
     StageChunk {
         id: JobId,

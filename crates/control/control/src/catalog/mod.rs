@@ -100,7 +100,7 @@ impl Catalog {
             CatalogCommand::Drain(id) => {
                 self.members.drain(id, at).map(|()| changes.push(CatalogChange::Draining(id)))
             }
-            CatalogCommand::Accept(job, plan) => self.accept(job, plan, changes),
+            CatalogCommand::Accept(job, plan) => self.accept(*job, plan, changes),
             CatalogCommand::End { id, ending } => {
                 self.end(id, ending, changes);
                 Ok(())

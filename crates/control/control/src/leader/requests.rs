@@ -347,7 +347,8 @@ impl RequestHandler<'_> {
         if let Some(next) = chunked_proposal::next(cx, id, &encoded) {
             return Ok(propose(cx, &next, Some(id), Some(ClientRequest::Submit(submission.clone()))));
         }
-        let command = CatalogCommand::Accept(new_job(submission), chunked_proposal::last(cx, id, &encoded));
+        let command =
+            CatalogCommand::Accept(new_job(submission).into(), chunked_proposal::last(cx, id, &encoded));
         Ok(propose(cx, &command, Some(id), None))
     }
 

@@ -77,6 +77,7 @@ impl OtherAttempts<'_> {
             Err(Error::Unknown(cause)) => Error::Unknown(format!(
                 "{error}.\nWhether another attempt at this request has published is not known: {cause}"
             )),
+            Err(old @ Error::Failed(Failure { cause: Cause::SavedLongAgo, .. })) => old,
             _ => error,
         }
     }
@@ -98,7 +99,9 @@ impl OtherAttempts<'_> {
         let id = client.latest_id(JobIdentity::new(Some(request_id)).id).await?;
         // An attempt that is only paused must not commit once this one has reported a failure.
         let give_up = async || match client.give_up_request(id, self.tracker.attempt()).await {
-            Err(tidewater_client::Error::Failed(too_late)) => Ok(Some(too_late.message)),
+            Err(tidewater_client::Error::Failed(too_late)) if too_late.cause != Cause::SavedLongAgo => {
+                Ok(Some(too_late.message))
+            }
             given_up => given_up.map(|()| None),
         };
         // An attempt has no fingerprint before its final job. Such attempts are listed first, as they come first.
