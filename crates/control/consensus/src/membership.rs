@@ -35,7 +35,8 @@ pub(crate) struct MemberRecord {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    records: BTreeMap<WorkerId, MemberRecord>,
+    /// Every change copies the membership, so the copies share these.
+    records: BTreeMap<WorkerId, Arc<MemberRecord>>,
     voters: BTreeSet<WorkerId>,
     /// During joint consensus, the old voters. Otherwise it is empty.
     outgoing: BTreeSet<WorkerId>,
@@ -78,7 +79,7 @@ impl Membership {
         let last_id = records.len() as u64;
         let newest = records.iter().map(|record| record.build.formats.newest);
         let cluster_version = newest.min().expect("the founder has a record");
-        let records = records.into_iter().map(|record| (record.member.id, record)).collect();
+        let records = records.into_iter().map(|record| (record.member.id, record.into())).collect();
         Self {
             records,
             voters: [founder].into(),
@@ -142,7 +143,7 @@ impl Membership {
     }
 
     pub(crate) fn record(&self, id: WorkerId) -> Option<&MemberRecord> {
-        self.records.get(&id)
+        self.records.get(&id).map(Arc::as_ref)
     }
 
     pub(crate) fn leaving(&self) -> impl Iterator<Item = &Member> {
@@ -155,7 +156,7 @@ impl Membership {
 
     /// Returns every worker that takes part in the log, including those that are being removed.
     pub(crate) fn records(&self) -> impl ExactSizeIterator<Item = &MemberRecord> {
-        self.records.values()
+        self.records.values().map(Arc::as_ref)
     }
 
     /// Returns one set of voters, or two during joint consensus. A decision needs a majority of each.
@@ -219,7 +220,7 @@ impl Membership {
                 self.outgoing = self.voters.clone();
                 for record in records {
                     self.last_id = self.last_id.max(record.member.id.0);
-                    self.records.insert(record.member.id, record);
+                    self.records.insert(record.member.id, record.into());
                 }
                 self.voters.extend(promote);
                 self.leaving.extend(remove);
