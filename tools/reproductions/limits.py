@@ -523,6 +523,26 @@ def slow_planning_on_a_busy_cluster_is_no_reason_to_refuse_a_job(folder):
         expect(client.returncode == 0, f"expected the job to be accepted, got exit {client.returncode}: {error.strip()[-200:]}")
 
 
+@case
+def a_shared_cte_is_broadcast_from_few_files(folder):
+    """A small CTE with two readers is gathered before it is broadcast, so that no worker fetches a file from each of its tasks.
+
+    Bug: 1183
+    """
+    duckdb.sql(f"COPY (SELECT hash(i)::DOUBLE AS x, i % 500 AS k FROM range(1000000) t(i)) TO '{folder}/t.parquet'")
+    (folder / "t").mkdir()
+    for n in range(40):
+        shutil.copy(folder / "t.parquet", folder / f"t/{n}.parquet")
+    sql = """WITH d AS (SELECT k, x AS least FROM t QUALIFY row_number() OVER (PARTITION BY k ORDER BY x) = 1)
+             SELECT count(*) FROM t JOIN d ON t.k = d.k AND x = d.least JOIN d AS next ON t.k + 1 = next.k"""
+    with local_cluster(folder, workers=17) as cluster:
+        done = ok(tidewater("run", sql, f"--table=t={folder}/t", "--format", "csv", "--report", folder / "report.json", *cluster, timeout=300))
+        assert done.stdout.split()[-1] == str(499 * 40), done.stdout
+        stages = [(stage["name"], stage["tasks"]) for stage in json.loads((folder / "report.json").read_text())["stages"]]
+        assert dict(stages)["window"] > 1 and "join" not in dict(stages), stages
+        expect(("gather", 1) in stages, f"expected one task to write the broadcast's file, but the stages were {stages}")
+
+
 @open_bug
 def a_hot_partition_that_the_sample_misses_is_divided(folder):
     """No task gets all the rows of a window's hot partition, although its rows are at the ends of their row groups.

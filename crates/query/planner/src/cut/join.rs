@@ -26,6 +26,8 @@ const MAX_SCANNED_PER_KEPT_ROW: f64 = 3.0;
 const MARGIN_OF_A_GUESS: f64 = 4.0;
 /// A stage has only a few tasks if its rows derive from scans of at most this size.
 const FEW_TASKS_BYTES: f64 = (256 << 20) as f64;
+/// A stage with few rows has at most about one task for each slot. This many files are not worth gathering again.
+const FEW_SLOTS: u32 = 16;
 
 impl Cutter<'_> {
     /// `outputs` selects among the join's columns.
@@ -108,10 +110,13 @@ impl Cutter<'_> {
     pub(super) fn broadcast(&mut self, join: JoinPlan, mut build: Flow, mut probe: Flow, bytes: f64) -> Flow {
         let has_room = build.broadcast_bytes == 0.0
             || probe.broadcast_bytes + 2.0 * build.broadcast_bytes + bytes <= self.max_broadcast_bytes();
-        if !(self.is_cheap_to_repeat(&build) && has_room) {
-            // Every task is told all the files of a broadcast, so they must be few.
-            let has_many_tasks =
-                build.distribution != Distribution::OneTask && build.scanned_bytes > FEW_TASKS_BYTES;
+        // Every task is told all the files of a broadcast, so they must be few.
+        let has_many_tasks =
+            build.distribution != Distribution::OneTask && build.scanned_bytes > FEW_TASKS_BYTES;
+        let has_many_files = has_many_tasks
+            && self.cluster.slots > FEW_SLOTS
+            && build.branches.iter().any(|it| matches!(it.source, Source::Materialized(_)));
+        if has_many_files || !(self.is_cheap_to_repeat(&build) && has_room) {
             if has_many_tasks {
                 self.gather(&mut build, Vec::new());
             }
