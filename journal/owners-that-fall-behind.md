@@ -66,6 +66,9 @@ Two clean nights of 33 real workers with that many merges took 83.4 s with nobod
 **The price.** Up to 2% of healthy owners lose their parts on some clean modelled nights, after waiting for slow sources twice in a row. With a loss, such nights took from 2.2 s less to 1.4 s more.
 A worker that slows down after the map must still serve its runs, and every reader waits for those.
 
+That was with a lag of one step. **An owner must now be two steps behind.** On six modelled nights of 200 workers, the healthy owners that lost their parts fell from four to none, and with 1.5 steps to two.
+Nights with four slowed workers took at most 1.12 times the clean one either way. A threshold of 0.35 in place of 0.4 spared only one, and missed a slowed worker.
+
 ## What failed
 
 - **Three steps in place of two** wronged fewer healthy owners, but acted late: 72.7 s against 44.3 on 100 workers.

@@ -21,8 +21,10 @@ const MIN_MERGES_PER_PART: u32 = 20;
 const MIN_PARTS_COMPARED: u32 = 128;
 /// A comparison covers two steps, and at least this much time, so that a pause or one slow source decides nothing.
 const MIN_TIME_COMPARED: Duration = Duration::from_secs(3);
-/// An owner lags if it has advanced by less than this share of the median one's advance, and is a step behind it.
+/// An owner lags if it has advanced by less than this share of the median one's advance.
 const MAX_LAGGING_SPEED: f32 = 0.4;
+/// It must also be this far behind. A healthy owner that waits for two slow sources in a row can fall one step behind.
+const MIN_LAG: f32 = 2.0 * STEP;
 /// A laggard is excluded for this many times the time compared, which outlasts the exchange.
 const EXCLUSION_FACTOR: u32 = 16;
 /// If more than one owner in this many lags, they are probably waiting for the same sources, and none is excluded.
@@ -163,7 +165,7 @@ impl Progress {
         let min_advance = (self.median - start.median) * MAX_LAGGING_SPEED;
         let lags = |owner: &WorkerIdx| {
             start.done.get(owner).is_some_and(|before| self.done[owner] - before < min_advance)
-                && self.done[owner] < self.median - STEP
+                && self.done[owner] < self.median - MIN_LAG
         };
         self.done.keys().copied().filter(lags).collect()
     }

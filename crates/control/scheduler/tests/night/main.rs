@@ -237,12 +237,11 @@ fn one_wave(seed: u64) -> NightModel {
     NightModel { source_sets: 22, ranges: [20.0, 0.6], batches: [22, 2], ..NightModel::as_planned(800, seed) }
 }
 
-/// About one healthy owner in 500 loses its part too, when it has waited for slow sources twice in a row.
 #[test]
 fn owners_that_slow_down_after_the_map_lose_their_parts() {
     let night = NightModel { workers: 200, ..one_wave(0) };
     let clean = night.run(None);
-    assert!(clean.laggards <= 1, "{} healthy owners lost their parts", clean.laggards);
+    assert_eq!(clean.laggards, 0, "healthy owners lost their parts");
     for weak_from_s in [7.0, 20.0] {
         let slowed = NightModel { weak: (4, 0.3), weak_from_s, ..night }.run(None);
         assert!(slowed.laggards >= 4);
