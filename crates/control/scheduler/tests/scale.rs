@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use common::{exchange, member, plan, succeed, table};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
-use tidewater_types::{ByteCount, Exchange, FileId, FileLocation, InputFile, JobId, TaskStats, WorkerId};
+use tidewater_types::{
+    ByteCount, Exchange, FileId, FileLocation, InputFile, JobId, JobPlan, Member, TaskStats, WorkerId,
+};
 
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -45,6 +47,24 @@ fn the_largest_job_fits_in_a_leader() {
     let merge = Exchange { is_reduce_side_merge: true, is_splittable: true, ..merge };
     check_peak("a reduce-side merge", merge, ByteCount::mib(11));
     check_peak_with_many_sets_of_holders();
+    check_estimates();
+}
+
+/// The queue starts as many jobs as fit by these estimates.
+fn check_estimates() {
+    for workers in [3, 100, 1000, 3000] {
+        let members: Vec<_> = (0..workers).map(|id| member(id, id, 1)).collect();
+        for (splits, ranges) in [(1, 1), (30, 4), (workers, workers), (8 * workers, 2 * workers)] {
+            for exchanges in [0, 1, 3] {
+                let exchanges = vec![exchange(ranges as u32, &[]); exchanges];
+                let name = format!("{workers} workers, {splits} splits, {} exchanges", exchanges.len());
+                let plan = plan(table(&members, splits, 1, ByteCount::mib(1)), exchanges);
+                let (estimate, _) = JobScheduler::estimate_size(&plan, &members);
+                let peak = peak_of(&name, plan, &members);
+                assert!(peak.0 <= estimate.0 / 4 * 5, "{name}: {peak} against an estimate of {estimate}");
+            }
+        }
+    }
 }
 
 /// A client chooses the holders that its plan lists, and they need not be members.
@@ -65,16 +85,21 @@ fn check_peak_with_many_sets_of_holders() {
     assert!(peak < ByteCount::mib(8), "{peak}");
 }
 
-/// Workers take turns, and finish each task as soon as they are given it.
 fn check_peak(name: &str, first_exchange: Exchange, limit: ByteCount) {
     let members: Vec<_> = (0..1000).map(|id| member(id, id, 1)).collect();
     let exchanges = vec![first_exchange, exchange(31 * 96, &[(31, 31, 210)])];
-    let plan = Arc::new(plan(table(&members, 40_000, 8, ByteCount::mib(128)), exchanges));
+    let peak = peak_of(name, plan(table(&members, 40_000, 8, ByteCount::mib(128)), exchanges), &members);
+    assert!(peak <= limit, "{name}: {peak}");
+}
+
+/// Workers take turns, and finish each task as soon as they are given it.
+fn peak_of(name: &str, plan: JobPlan, members: &[Member]) -> ByteCount {
+    let plan = Arc::new(plan);
     let mut turns: VecDeque<_> = members.iter().map(|member| member.id).collect();
     let (before, started) = (IN_USE.load(Relaxed), Instant::now());
     PEAK.store(0, Relaxed);
 
-    let mut scheduler = JobScheduler::new(JobId(1), 1, plan, &members, Duration::ZERO);
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan, members, Duration::ZERO);
     let (mut now, mut tasks) = (Duration::ZERO, 0);
     while scheduler.outcome().is_none() {
         for _ in 0..turns.len() {
@@ -99,5 +124,5 @@ fn check_peak(name: &str, first_exchange: Exchange, limit: ByteCount) {
     assert!(scheduler.outcome().unwrap().is_ok());
     let peak = ByteCount((PEAK.load(Relaxed) - before) as u64);
     println!("{name}: {tasks} tasks took {:.1?} and at most {peak}", started.elapsed());
-    assert!(peak <= limit, "{name}: {peak}");
+    peak
 }

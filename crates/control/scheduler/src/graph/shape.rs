@@ -22,6 +22,12 @@ const BYTES_PER_GROUP: u64 = 512;
 const BYTES_PER_GROUP_MEMBER: u64 = 96;
 /// A task's records take about this much, and so does an input file, or a name in one of an input's lists.
 const BYTES_PER_ENTRY: u64 = 32;
+/// Every scheduler has a record and the copysets of each worker, whether or not the job uses it.
+const BYTES_PER_WORKER: u64 = 512;
+const BYTES_PER_STAGE: u64 = 4096;
+const BYTES_PER_MAP_GROUP: u64 = 768;
+/// A file that a task has written takes about this much, and so does a running attempt.
+const BYTES_PER_FILE_OR_ATTEMPT: u64 = 256;
 /// A report has a copy of an exchange's name for each of its stages.
 const MAX_NAME_BYTES: usize = 255;
 const MAX_SOURCE_SETS: u32 = 256;
@@ -66,8 +72,26 @@ impl StageShape {
     /// Estimates the memory of a job's inputs, tasks and locality groups, given the `shapes` of all its stages.
     pub fn estimate_memory(plan: &JobPlan, shapes: &[Self], workers: usize, map_groups: usize) -> ByteCount {
         let entries = Self::task_count(plan, shapes) + plan.all_inputs().map(count_entries).sum::<u64>();
-        let groups = layout_bytes(plan, shapes, workers) + map_groups as u64 * BYTES_PER_GROUP;
-        ByteCount(entries * BYTES_PER_ENTRY + groups)
+        let groups = layout_bytes(plan, shapes, workers) + map_groups as u64 * BYTES_PER_MAP_GROUP;
+        let tasks_of = |is_chosen: fn(&StageNode) -> bool| -> u64 {
+            shapes.iter().map(|it| &it.node).filter(|it| is_chosen(it)).map(|it| it.task_count(plan)).sum()
+        };
+        let files = tasks_of(|stage| stage.consumer.is_none());
+        let attempts = tasks_of(|_| true).min(2 * workers as u64);
+        // Each worker that reads runs has a bit for every other.
+        let readers = tasks_of(|stage| stage.kind != StageKind::Map).min(workers as u64);
+        Self::min_memory(workers)
+            + ByteCount(
+                entries * BYTES_PER_ENTRY
+                    + groups
+                    + shapes.len() as u64 * BYTES_PER_STAGE
+                    + (files + attempts) * BYTES_PER_FILE_OR_ATTEMPT
+                    + readers * workers as u64 / 8,
+            )
+    }
+
+    pub fn min_memory(workers: usize) -> ByteCount {
+        ByteCount(workers as u64 * BYTES_PER_WORKER)
     }
 
     pub fn task_count(plan: &JobPlan, shapes: &[Self]) -> u64 {

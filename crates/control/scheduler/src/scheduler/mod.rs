@@ -133,6 +133,11 @@ impl JobScheduler {
         )
     }
 
+    /// Returns the part of that estimate which even the smallest job has.
+    pub fn min_size(workers: usize) -> ByteCount {
+        StageShape::min_memory(workers)
+    }
+
     /// Returns the time after which the scheduler fails the job.
     pub fn time_bound(&self) -> Duration {
         self.job.timeout

@@ -1,10 +1,13 @@
 //! Jobs whose map ran on a few workers, because the others were busy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
-use tidewater_types::{ByteCount, JobId, Redirect, TaskDescription, TaskStats, WorkerId};
+use tidewater_types::{
+    ByteCount, JobId, JobPlan, Member, Redirect, StagePlan, StageSink, StageSource, TaskDescription,
+    TaskStats, WorkerId,
+};
 
 use crate::common::{exchange, member, plan, succeed, table};
 use crate::external_table;
@@ -18,8 +21,18 @@ fn run(free: u64, is_stored: bool, time_to_read: fn(u32) -> Duration) -> (Durati
     let members = Vec::from_iter((0..6).map(|id| member(id, id, 1)));
     let input =
         if is_stored { table(&members, 48, 1, ByteCount::mib(1)) } else { external_table(&members, 48) };
-    let plan = plan(input, vec![exchange(18, &[])]);
-    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    run_plan(plan(input, vec![exchange(18, &[])]), &members, free, time_to_read)
+}
+
+/// The files of a broadcast are lost after those 12 s. They take 5 s to write.
+fn run_plan(
+    plan: JobPlan,
+    members: &[Member],
+    free: u64,
+    time_to_read: fn(u32) -> Duration,
+) -> (Duration, u64) {
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), members, Duration::ZERO);
+    let mut broadcast = BTreeSet::new();
     let mut running = BTreeMap::<WorkerId, (Duration, TaskDescription)>::new();
     let mut now = Duration::ZERO;
     while scheduler.outcome().is_none() {
@@ -27,12 +40,18 @@ fn run(free: u64, is_stored: bool, time_to_read: fn(u32) -> Duration) -> (Durati
             let is_free = !running.contains_key(&worker);
             if let Some(task) = is_free.then(|| scheduler.next_task(worker, false, now)).flatten() {
                 let most_runs = task.sources.iter().map(|source| source.runs.len() as u32).max();
-                running.insert(worker, (now + most_runs.map_or(TICK, time_to_read), task));
+                let time_to_scan = if task.consumer.is_some() { TICK } else { 5 * SECOND };
+                broadcast
+                    .extend(task.materialized.broadcasts.iter().flat_map(|it| it.iter()).map(|file| file.id));
+                running.insert(worker, (now + most_runs.map_or(time_to_scan, time_to_read), task));
             }
         }
         now += TICK;
         for (worker, (_, task)) in running.extract_if(.., |_, (end, _)| *end <= now) {
             scheduler.attempt_succeeded(worker, succeed(worker, task, TaskStats::default()), now);
+        }
+        if now == 12 * SECOND && !broadcast.is_empty() {
+            members.iter().for_each(|holder| scheduler.replicas_lost(holder.id, &broadcast, now));
         }
         scheduler.tick(now);
         while let Some(action) = scheduler.poll_action() {
@@ -74,4 +93,18 @@ fn nothing_is_mapped_again_if_reading_costs_little_more_than_the_map() {
     for free in 1..=3 {
         assert_eq!(run(free, false, |_| 8 * TICK).1, 0);
     }
+}
+
+#[test]
+fn splits_that_are_mapped_again_wait_for_a_lost_broadcast() {
+    let members = Vec::from_iter((0..6).map(|id| member(id, id, 1)));
+    let mut plan = plan(external_table(&members, 1), vec![exchange(18, &[])]);
+    plan.inputs.push(external_table(&members, 48));
+    plan.stages = vec![
+        StagePlan { source: StageSource::Inputs(0..1), broadcasts: vec![], sink: StageSink::Files },
+        StagePlan { source: StageSource::Inputs(1..2), broadcasts: vec![0], sink: StageSink::Exchange(0) },
+        StagePlan { source: StageSource::Exchange(0), broadcasts: vec![], sink: StageSink::Files },
+    ];
+    let (_, redone) = run_plan(plan, &members, 2, |runs| runs * SECOND);
+    assert!(redone > 10, "only {redone} tasks were redone");
 }

@@ -129,10 +129,10 @@ fn recomputed_tasks_join_the_version_of_a_dimension_that_the_job_began_with() {
 
 /// Joins a million facts to a dimension with this many rows, each of which has a string of about 40 bytes.
 fn join_customers(cluster: &Cluster, rows: u64) -> Outcome {
-    join_customers_with(cluster, rows, &["--format", "csv"])
+    join_customers_with(cluster, rows, "count(DISTINCT name)", &["--format", "csv"])
 }
 
-fn join_customers_with(cluster: &Cluster, rows: u64, flags: &[&str]) -> Outcome {
+fn join_customers_with(cluster: &Cluster, rows: u64, names: &str, flags: &[&str]) -> Outcome {
     let [facts, customers] = ["facts.parquet", "customers.parquet"].map(|name| cluster.path(name));
     duckdb(&format!(
         "COPY (SELECT i % 500000 AS id, md5(i::VARCHAR) || md5(id::VARCHAR) AS note FROM range(1000000) AS r(i)) TO '{facts}'"
@@ -140,9 +140,9 @@ fn join_customers_with(cluster: &Cluster, rows: u64, flags: &[&str]) -> Outcome 
     duckdb(&format!(
         "COPY (SELECT i AS id, 'name of ' || md5(i::VARCHAR) AS name FROM range({rows}) AS r(i)) TO '{customers}'"
     ));
-    let sql = "SELECT count(*) AS n, count(DISTINCT name) AS names FROM facts JOIN customers USING (id)";
+    let sql = format!("SELECT count(*) AS n, {names} AS names FROM facts JOIN customers USING (id)");
     let tables = [format!("facts={facts}"), format!("customers={customers}")];
-    cluster.run(&[&["run", sql, "--table", &tables[0], "--table", &tables[1]], flags].concat())
+    cluster.run(&[&["run", &sql, "--table", &tables[0], "--table", &tables[1]], flags].concat())
 }
 
 #[test]
@@ -180,7 +180,7 @@ fn a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs() {
 
     // These keep the join queued until the crowd has arrived.
     let running = submit(sql).map(|client| client.wait().succeeded().stdout);
-    let join = join_customers_with(&cluster, 210_000, &["--detach"]).succeeded().stdout;
+    let join = join_customers_with(&cluster, 160_000, "max(name)", &["--detach"]).succeeded().stdout;
     let mut crowd = submit(&format!("{sql} -- {}", "x".repeat(120_000)));
     for client in &mut crowd {
         eventually("a client to be accepted, or to wait for room", || {
@@ -191,6 +191,10 @@ fn a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs() {
         cluster.run(&["job", "cancel", job.trim()]);
     }
     cluster.run(&["job", "wait", join.trim()]).succeeded();
+    let report = cluster.run_json(&["job", "show", join.trim()]);
+    let stages = report["stages"].as_array().unwrap();
+    assert!(stages.iter().all(|stage| stage["name"] != "join"), "the dimension is broadcast: {stages:?}");
+    assert!(stages[0]["spilled_bytes"].as_u64().unwrap() < 1 << 20, "the join had to spill: {stages:?}");
     for client in crowd {
         client.wait().succeeded();
     }

@@ -22,7 +22,8 @@ use crate::leader::sessions::Sessions;
 const MIN_PLACES: usize = 32;
 /// The schedulers of the large jobs may together take this fraction of the smallest memory cap.
 const LARGE_JOBS_SHARE_OF_CAP: u64 = 3;
-/// A job is small if its scheduler takes at most this fraction. The small jobs may take [`MIN_PLACES`] times as much.
+/// A job is small if its scheduler takes at most this fraction more than any must. The small jobs may take [`MIN_PLACES`]
+/// times that fraction in all.
 const SMALL_JOB_SHARE_OF_CAP: u64 = 256;
 /// A small job also has at most this fraction of the finished tasks that the workers can hold.
 const SMALL_JOB_SHARE_OF_TASKS: u64 = 128;
@@ -146,6 +147,7 @@ impl Queue {
             Size { bytes: cap.0 / SMALL_JOB_SHARE_OF_CAP, tasks: max_tasks / SMALL_JOB_SHARE_OF_TASKS };
         let room_for_small =
             Size { bytes: small.bytes * MIN_PLACES as u64, tasks: small.tasks * MIN_PLACES as u64 };
+        let small = small.plus(Size { bytes: JobScheduler::min_size(cx.worker_count()).0, tasks: 0 });
         let room_for_large = Size { bytes: cap.0 / LARGE_JOBS_SHARE_OF_CAP, tasks: max_tasks };
         let mut all_small = Size::default();
         let mut all_large = Size::default();

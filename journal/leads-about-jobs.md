@@ -1,0 +1,37 @@
+# The leads about jobs
+
+Independent model testers had seen these once, or suspected them from the code.
+
+| Lead | Verdict | Evidence |
+|---|---|---|
+| `recompute_on` holds a task that `take_pinned` then drops | [Fixed, bug 1184](bugs/remapping-without-a-broadcast.md) | |
+| Slow planning is refused because "thousands of jobs have ended" | [Fixed, bug 1180](bugs/slow-planning-on-a-busy-cluster.md) | |
+| Every task fetches every tiny file of a broadcast CTE | [Fixed, bug 1183](bugs/broadcast-of-a-shared-cte.md) | A CTE with one reader was gathered already |
+| 250 small jobs take the leader of 1,000 workers to 63 MiB | [Fixed, bug 1182](bugs/small-jobs-on-a-large-cluster.md) | |
+| A job outruns its time limit | Not a bug | See below |
+| `EXISTS` with a key that is hot on both sides does not end | Not a bug | See below |
+
+## The time limit
+
+With `--time-limit 8s`, a job that ran alone failed after 8.1 s. Four together failed after 27 to 28 s, and one whose leader was killed twice after 22 s. Promise 4.3 leaves out waits for slots and
+changes of leader, and bounds the total at twice the limit plus an hour. The jobs that had passed 120 s under a limit of 60 all ran among faults of the leader. The one of 22 minutes under 986 s was within the bound
+too, but its logs are gone. The option's help now says what is counted.
+
+Carrying the used time over to a new leader would need another field in every task, and would fail jobs that faults had only delayed.
+
+## EXISTS
+
+On four workers, 30% of 4 million rows had one key on both sides.
+
+| Further condition | Time |
+|---|---|
+| None | 0.8 s |
+| `b.x > a.x`, `b.id <> a.id`, or `b.x > a.x AND b.s <> a.s` | 3.0 to 4.1 s |
+| One that almost no pair meets, such as `b.id > a.id AND b.id < a.id + 3` | It failed at its limit of 15 s |
+
+A row without a match must be tested against all 1.2 million rows of its key, as in any hash join. Avoiding that needs a join by ranges, which is a feature. The job does end at its limit.
+
+## The simulator's seed 7800
+
+It took 11 processor minutes, which was blamed on [the wait for holders](bugs/holders-that-restart.md). That wait did cause needless attempts: 52,930 failed, and 14,671 once tasks paused for longer.
+But the seed still took 10 minutes. It removes 345 of 1,000 members, and half of its time went to copying every member's record, on every worker, at each change. The copies now share the records.
