@@ -75,7 +75,9 @@ if [[ $state != none && $state != failed ]]; then
     case $code in
         0) is_new=false ;;
         # The outdated job must end first, or it could save its totals over the new ones.
-        2) tidewater job wait --request-id "$(request_id "$try")" || [[ $? == 1 ]] || exit 4 ;;
+        # `job wait` also fails if only the job's export is missing.
+        2) tidewater job wait --request-id "$(request_id "$try")" ||
+            [[ $(state_of "$try") =~ ^(succeeded|failed)$ ]] || exit 4 ;;
         *) exit "$code" ;;
     esac
 fi

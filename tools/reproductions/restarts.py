@@ -1,12 +1,14 @@
-"""Following and cancelling a change that starts again under another job id."""
+"""Requests that start again under another job id."""
 
 import os
 import signal
+import subprocess
 
 from fixtures.changing import SLOW, database, said
+from fixtures.connecting import jobs, package_variables, rows
 from fixtures.racing import running_jobs
 from fixtures.restarting import FILL, NIGHT, doomed_update
-from harness import case, expect, main, ok, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
 
 
 @case
@@ -52,6 +54,38 @@ def job_wait_knows_a_change_that_was_cancelled_after_its_restart(folder):
         ok(tidewater("job", "cancel", *NIGHT, *db.flags))
         codes = [client.wait(), *(tidewater("job", "wait", *name, *db.flags).returncode for name in ([job], NIGHT))]
         expect(codes == [1, 1, 1] and db.rows("SELECT n FROM t") == ["1"], f"the client and `job wait` exited with {codes}")
+
+
+@case
+def a_killed_night_can_be_rerun_after_a_late_file(folder):
+    """nightly.sh, killed while its job runs, succeeds when it is run again after a late file has arrived.
+
+    Bug: 1129
+    """
+    import duckdb
+
+    (folder / "r.sql").write_text("SELECT count(*) AS n FROM scans a, scans b WHERE a.i - b.i = 0 OR a.i * b.i = -9")
+    (folder / "totals").mkdir()
+    with local_cluster(folder, memory="128MiB") as cluster:
+        env = package_variables(folder) | {"TIDEWATER_CLUSTER": str(cluster[1]), "ROLLUP_SQL": f"{folder}/r.sql",
+                                           "ROLLUP_SCANS": str(folder), "ROLLUP_TOTALS": f"{folder}/totals"}
+
+        def night(day, is_killed, has_late_file):
+            (scans := folder / f"day={day}").mkdir()
+            duckdb.sql(f"COPY (FROM range(20000) t(i)) TO '{scans}/a.parquet'")
+            words, table = [options.project / "examples/nightly.sh", day], "totals_" + day.replace("-", "_")
+            with subprocess.Popen(words, env=env, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, process_group=0) as script:
+                if is_killed:
+                    wait(lambda: any(job["job_state"] == "running" for job in jobs(cluster)), "the job")
+                    os.killpg(script.pid, signal.SIGKILL)
+            wait(lambda: tidewater("run", f"SELECT n FROM {table}", *cluster).returncode == 0, "the save")
+            if has_late_file:
+                duckdb.sql(f"COPY (FROM range(20000, 20005) t(i)) TO '{scans}/late.parquet'")
+            runs = [subprocess.run(words, env=env, capture_output=True, text=True) for _ in range(2)]
+            return [run.returncode for run in runs], rows(cluster, f"SELECT n FROM {table}"), (folder / f"totals/day={day}").exists(), runs[-1].stderr[-300:]
+
+        found = night("2027-01-03", True, True)
+        expect(found[0][-1] == 0 and found[1:3] == (["20005"], True), f"exit codes, saved count (20005 is right), export, message: {found}")
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from fixtures.changing import Database, database, said
 from fixtures.racing import distant, running_jobs, started
@@ -117,6 +118,24 @@ def a_late_refill_does_not_block_a_later_request(folder):
         db.run(*old)
         done = tidewater("job", "wait", "--request-id", "fix", *to, *db.flags)
         expect(done.returncode == 0, said(done))
+
+
+@case
+def a_very_late_retry_of_a_save_is_refused_whatever_its_table_is_now(folder):
+    """After 9,300 other saves, retries exit with 2: that of an INSERT whose table has moved to Delta, and that of a CREATE TABLE.
+
+    Bug: 1128
+    """
+    with database(folder) as db:
+        requests = ("CREATE TABLE t (n INT)", "--request-id", "first"), ("INSERT INTO t VALUES (1)", *NIGHT)
+        for request in requests:
+            db.run(*request)
+        db.having(d="d#format=delta").run(f"CREATE TABLE d AS SELECT * FROM t; DROP TABLE t; CREATE TABLE t LOCATION '{folder}/d'")
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(lambda n: db.run("SELECT 1 AS n LIMIT 0", "--save", f"f{n % 4}", "--request-id", f"f{n}"), range(9300)))
+        retries = [db.attempt(*request) for request in requests]
+        refused = all(done.returncode == 2 and "almost certainly saved" in done.stderr for done in retries)
+        expect(refused and db.rows("SELECT n FROM t") == ["1"], f"the retries gave {[said(done) for done in retries]}")
 
 
 if __name__ == "__main__":
