@@ -11,7 +11,8 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion_sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use tidewater_types::Failure;
 
-use crate::parse::MAX_SQL_BYTES;
+use crate::bind::key_placeholders;
+use crate::parse::{MAX_SQL_BYTES, parse_one};
 
 /// PostgreSQL has the same limit.
 const MAX_PARAMETERS: usize = 65_535;
@@ -84,6 +85,8 @@ pub struct Placeholders<'a> {
     sql: &'a str,
     /// The byte range of each placeholder in the text, and the index of its value.
     positions: Vec<(Range<usize>, usize)>,
+    /// Where those start in whose place a number would choose a column.
+    keys: Vec<usize>,
 }
 
 impl<'a> Placeholders<'a> {
@@ -108,7 +111,10 @@ impl<'a> Placeholders<'a> {
             highest = highest.max(number);
             positions.push((span, number - 1));
         }
-        Ok(Self { sql, positions })
+        let statement = (!positions.is_empty()).then(|| parse_one(sql).ok()).flatten();
+        let offsets = Offsets::of(sql);
+        let keys = statement.iter().flat_map(key_placeholders).filter_map(|it| offsets.at(it)).collect();
+        Ok(Self { sql, positions, keys })
     }
 
     /// How many values the statement takes.
@@ -126,6 +132,12 @@ impl<'a> Placeholders<'a> {
         }
         let (mut bound, mut copied) = (String::new(), 0);
         for (span, value) in &self.positions {
+            if values[*value].data_type().is_integer() && self.keys.contains(&span.start) {
+                return Err(Failure::invalid(
+                    "an integer parameter in ORDER BY, GROUP BY or DISTINCT ON could be a position or a value: \
+                     write the position into the statement, or cast the parameter",
+                ));
+            }
             bound += &format!("{}({})", &self.sql[copied..span.start], literal(&values[*value])?);
             copied = span.end;
             if bound.len() > MAX_SQL_BYTES {
@@ -255,6 +267,20 @@ mod tests {
         let bind = |sql| Placeholders::find(sql)?.bind(&values);
         assert_eq!(bind("$1, $1, ?").unwrap(), "(1), (1), (2)");
         assert!(bind("$2, ?").is_err());
+    }
+
+    #[test]
+    fn a_parameter_is_not_a_position() {
+        let bind = |sql| Placeholders::find(sql)?.bind(&[Arc::new(Int64Array::from(vec![1]))]);
+        for sql in [
+            "SELECT 'é', x FROM t ORDER BY x,\n ? DESC",
+            "INSERT INTO u SELECT x FROM t GROUP BY ROLLUP (x, $1)",
+            "CREATE VIEW v AS SELECT x FROM t GROUP BY (?)",
+            "DELETE FROM t WHERE x IN (SELECT DISTINCT ON (?) x FROM t)",
+        ] {
+            assert!(bind(sql).unwrap_err().message.contains("could be a position"), "{sql}");
+        }
+        assert!(bind("SELECT x % $1 FROM t GROUP BY x % $1 ORDER BY CAST($1 AS INT) LIMIT $1").is_ok());
     }
 
     #[test]
