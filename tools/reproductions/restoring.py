@@ -4,7 +4,7 @@ import signal
 import subprocess
 import time
 
-from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
+from harness import LocalCluster, case, expect, local_cluster, main, ok, options, released, tidewater, wait
 from steps import machines, start
 
 
@@ -62,6 +62,27 @@ def a_paused_client_does_not_blame_the_cluster(folder):
                 client.send_signal(signal.SIGCONT)
             error = client.communicate()[1]
         expect(client.returncode == 0, f"the cluster was healthy, and the client said {error!r}")
+
+
+@case
+def a_backup_keeps_the_types_that_older_files_do_not_declare(folder):
+    """A TIMESTAMP, a sum and a CHAR survive `table get` and `recover`, although a client of 0.3.0 wrote some or all of their files.
+
+    Bug: 1217
+    """
+    tests = {"times": "CAST(x AS DATE) = DATE '2027-01-02'", "sums": "x < 1.4", "codes": "x = 'a '"}
+    with LocalCluster(released("0.3.0"), folder / "cluster", "--workers", 3, "--cores", 1, "--memory", "64MiB") as old:
+        cluster = "--cluster", folder / "cluster"
+        ok(tidewater("run", "CREATE TABLE sums AS SELECT sum(1) AS x; CREATE TABLE codes (x CHAR(4)); INSERT INTO codes VALUES ('a')", *cluster))
+        old.call("run", "CREATE TABLE times (x TIMESTAMP); INSERT INTO times VALUES ('2027-01-01 20:00:00'); "
+                        "INSERT INTO sums VALUES (7); INSERT INTO codes VALUES ('b')")
+        ok(tidewater("recover", "--data", *(folder / "cluster/workers").iterdir(), "--output", out := folder / "day=2027-01-09"))
+        for name, test in tests.items():
+            ok(tidewater("table", "get", name, folder / name, *cluster))
+            for path in folder / name, out / "tables" / name:
+                assert restored(cluster, path)[0] == "x"
+                done = tidewater("run", f"SELECT count(*) FROM restored WHERE {test}", "--time-zone", "Asia/Tokyo", "--format", "csv", *cluster)
+                expect(ok(done).stdout.split()[1:] == ["1"], f"no row of {path} has {test}")
 
 
 if __name__ == "__main__":

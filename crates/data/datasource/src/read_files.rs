@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
+use arrow::datatypes::Schema;
 use tidewater_fileio::{FileOpener, OpenFile, ReadPool, Result, ScanMemory, TAIL_BYTES};
-use tidewater_parquet::Footer;
+use tidewater_parquet::{DECLARED_TYPE_KEY, Footer};
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{Failure, FailureKind, InputFile, TaskError};
 
@@ -104,8 +105,12 @@ pub(crate) fn without_refused_objects(
     Ok(if served.is_empty() { files } else { served })
 }
 
-/// Whether other Arrow readers give the columns of all these Parquet files the same types.
-pub fn have_same_written_types(files: &[InputFile], open: &dyn FileOpener) -> Result<bool, TaskError> {
+/// Whether other Arrow readers give the columns of all these Parquet files the same types, and each declares what its table does.
+pub fn have_same_written_types(
+    files: &[InputFile],
+    table: &Schema,
+    open: &dyn FileOpener,
+) -> Result<bool, TaskError> {
     let [first, others @ ..] = files else { return Ok(true) };
     let state = || (ReadPool::default(), ScanMemory::for_sampling());
     let types = |file: &InputFile, (pool, budget): &mut (ReadPool, ScanMemory)| {
@@ -117,9 +122,14 @@ pub fn have_same_written_types(files: &[InputFile], open: &dyn FileOpener) -> Re
         let stored_as = Vec::from_iter(columns.flat_map(|it| it.leaves()).map(|it| it.stored_as));
         let (_, annotations) =
             footer.into_column_types(budget).map_err(|error| error.in_file(&file.name()))?;
-        Ok::<_, TaskError>((annotations.arrow_types.unwrap_or_else(|| written.clone()), written, stored_as))
+        let is_declared = table.fields().iter().all(|column| {
+            let declared = column.metadata().get(DECLARED_TYPE_KEY);
+            declared.is_none_or(|it| annotations.declared_types.contains(&(column.name().clone(), it.into())))
+        });
+        let arrow_types = annotations.arrow_types.unwrap_or_else(|| written.clone());
+        Ok::<_, TaskError>(is_declared.then_some((arrow_types, written, stored_as)))
     };
-    let expected = types(first, &mut state())?;
+    let expected @ Some(_) = types(first, &mut state())? else { return Ok(false) };
     let agree = parallel_map_with(others, state, |file, state| types(file, state).map(|it| it == expected))?;
     Ok(!agree.contains(&false))
 }

@@ -13,7 +13,7 @@ use tidewater_parquet::parts::{inner_parts, is_within, parts, replace_parts};
 use tidewater_parquet::{Annotations, DECLARED_TYPE_KEY, Footer, StoredAs, ambiguous_name, digits_of};
 use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
-use crate::listing::{self, Listing};
+use crate::listing::{self, Listing, SCHEMA_PART};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger, name_matching};
 use crate::open::PathOpener;
 use crate::partition_types::FolderColumn;
@@ -337,13 +337,21 @@ fn merge_footers(
     let mut partition_types = DeclaredTypes::default();
     let mut collations = BTreeMap::new();
     let mut last_spark_schema = Vec::new();
+    let schema_parts: HashSet<_> =
+        files.iter().map(InputFile::name).filter(|it| it.ends_with(SCHEMA_PART)).collect();
+    let declares_types = |path: &str| {
+        let (folder, name) = path.rsplit_once('/').unwrap_or_default();
+        name == SCHEMA_PART || !schema_parts.contains(&format!("{folder}/{SCHEMA_PART}"))
+    };
     for batch in files.chunks(FILES_PER_BATCH) {
         let read = |file, budget: &ScanMemory| footer_columns(file, disputed, budget);
         let outcomes = read_footers(batch, open, read, |it| defer(it, is_partitioned))?;
         for (file, outcome) in batch.iter().zip(outcomes) {
             if let Ok(FooterColumns { annotations, .. }) = &outcome {
                 durations.extend(annotations.durations.iter().cloned());
-                declared_types.add(&annotations.declared_types);
+                if declares_types(&file.name()) {
+                    declared_types.add(&annotations.declared_types);
+                }
                 partition_types.add(&annotations.partition_types);
                 if previous.is_none() {
                     inferred.spark_types = spark_schema::declared_types(&annotations.spark_schema);

@@ -17,7 +17,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
-    AllowedPaths, FileOpener, PathOpener, ResultWriter, TableSpec, build_input, encode_schema,
+    AllowedPaths, FileOpener, PathOpener, ResultWriter, SCHEMA_PART, TableSpec, build_input, encode_schema,
     is_exported_file_name, scan, without_null_types,
 };
 use tidewater_sql::{declare_char, declare_like};
@@ -168,9 +168,9 @@ fn is_backup(path: &str, files: &[InputFile]) -> bool {
         Path::new(below_last_parent).components().filter(|it| matches!(it, Component::Normal(_))),
     );
     let is_part = |file: &InputFile| {
-        file.name()
-            .rsplit_once('/')
-            .is_some_and(|(folder, name)| Path::new(folder).ends_with(&given) && is_exported_file_name(name))
+        file.name().rsplit_once('/').is_some_and(|(folder, name)| {
+            Path::new(folder).ends_with(&given) && (is_exported_file_name(name) || name == SCHEMA_PART)
+        })
     };
     given.file_name().is_some_and(|name| !name.to_string_lossy().contains('=')) && files.iter().all(is_part)
 }

@@ -19,7 +19,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 
 use tidewater_data_folder::{LogImage, file_identity};
-use tidewater_datasource::{ResultWriter, decode_schema, is_table_format_folder};
+use tidewater_datasource::{ResultWriter, SCHEMA_PART, decode_schema, is_table_format_folder};
+use tidewater_sql::DeclaredType;
 use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{HashingWriter, sync_folder};
 use tidewater_types::{ClusterId, Failure, FileId, JobId, TableManifest};
@@ -35,9 +36,7 @@ const LOG_PREFIX: &str = "log-";
 /// The prefix of a log that must be treated as damaged, even if its checksums are correct.
 const SUSPECT_LOG_PREFIX: &str = "log-suspect-";
 const TEMP_PREFIX: &str = ".draft-";
-/// The only file of a table with no rows, from which readers learn its columns.
-const EMPTY_PART: &str = "part-empty.parquet";
-const EMPTY_PART_WRITER_BYTES: usize = 1 << 20;
+const SCHEMA_PART_WRITER_BYTES: usize = 1 << 20;
 /// File systems allow 255 bytes in a name, and a truncated name needs 17 more for its hash.
 const MAX_FOLDER_NAME_BYTES: usize = 200;
 
@@ -233,7 +232,7 @@ impl OutputFolder {
     /// Removes the tables of earlier runs. It fails if a table's folder has a file that could not be rebuilt.
     pub fn clear_tables(&self) -> io::Result<()> {
         let is_replaceable =
-            |name: &str| name == EMPTY_PART || parse_part_name(name).is_some_and(|id| self.has_file(id));
+            |name: &str| name == SCHEMA_PART || parse_part_name(name).is_some_and(|id| self.has_file(id));
         for parent in
             [CommitStatus::Committed, CommitStatus::Unconfirmed].map(|status| self.parent_of(status))
         {
@@ -259,11 +258,11 @@ impl OutputFolder {
             let part = temp.path().join(format!("part-{position:06}-{}.parquet", file.id));
             link_or_copy(&self.path_of(file.id), &part)?;
         }
-        if manifest.files.is_empty() {
-            let schema = decode_schema(&manifest.schema).map_err(io::Error::other)?;
-            let file = File::create(temp.path().join(EMPTY_PART))?;
+        let schema = decode_schema(&manifest.schema).map_err(io::Error::other)?;
+        if manifest.files.is_empty() || schema.fields().iter().any(|it| DeclaredType::of(it).is_some()) {
+            let file = File::create(temp.path().join(SCHEMA_PART))?;
             let writer =
-                ResultWriter::new(file, schema, EMPTY_PART_WRITER_BYTES).map_err(io::Error::other)?;
+                ResultWriter::new(file, schema, SCHEMA_PART_WRITER_BYTES).map_err(io::Error::other)?;
             writer.finish().map_err(io::Error::other)?.sync_all()?;
         }
         sync_folder(temp.path())?;

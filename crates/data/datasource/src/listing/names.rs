@@ -33,6 +33,10 @@ pub fn is_exported_file_name(name: &str) -> bool {
     stem.and_then(|stem| stem.split_once('-')).is_some_and(|(index, id)| is_index(index) && is_id(id))
 }
 
+/// A file without rows that `recover` adds to a table's folder. It has the table's columns, and declares their types for all
+/// the files beside it, which an older release may have written.
+pub const SCHEMA_PART: &str = "part-empty.parquet";
+
 /// Returns whether an export can have written a file at this path within its folder.
 pub fn is_exported_path(path: &str) -> bool {
     let mut names = path.rsplit('/');

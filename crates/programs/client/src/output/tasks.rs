@@ -116,10 +116,13 @@ struct ExportSource {
 
 impl ExportSources {
     pub async fn of_snapshot(snapshot: &TableSnapshot) -> Result<Self> {
-        // An upload stores a file as it is, with types such as INT96, which Tidewater never writes.
+        // An upload stores a file as it is, with types such as INT96, which Tidewater never writes. The files of 0.3.0
+        // declare no types.
+        let table = snapshot.schema();
         let has_mixed_types = !snapshot.is_from_a_query
-            && snapshot.manifest().files.len() > 1
-            && !inspect(snapshot, |files, open| have_same_written_types(files, &*open)).await?;
+            && (snapshot.manifest().files.len() > 1
+                || table.fields().iter().any(|it| DeclaredType::of(it).is_some()))
+            && !inspect(snapshot, move |files, open| have_same_written_types(files, &table, &*open)).await?;
         let listings =
             if snapshot.direct.is_some() { inspect(snapshot, read_listings).await? } else { Vec::new() };
         let direct = snapshot.direct.clone().filter(|_| listings.iter().any(Option::is_some));
@@ -199,13 +202,15 @@ impl ExportSources {
     }
 }
 
-type Inspection<T> = fn(&[InputFile], Arc<dyn FileOpener>) -> Result<T, TaskError>;
-
 /// Reads from a snapshot's files, and tries again if their holders may only be restarting.
-async fn inspect<T: Send + 'static>(snapshot: &TableSnapshot, read: Inspection<T>) -> Result<T> {
+async fn inspect<T: Send + 'static>(
+    snapshot: &TableSnapshot,
+    read: impl Fn(&[InputFile], Arc<dyn FileOpener>) -> Result<T, TaskError> + Clone + Send + 'static,
+) -> Result<T> {
     let mut attempts = 1;
     loop {
         let (files, open) = (snapshot.source().files, snapshot.client.file_opener());
+        let read = read.clone();
         match snapshot.lease.guard(run_blocking(move || Ok(read(&files, open)))).await? {
             Err(TaskError::FileUnreadable { .. }) if attempts < MAX_LOCAL_ATTEMPTS => {
                 snapshot.lease.guard(snapshot.lease.next_renewal()).await?
