@@ -370,6 +370,7 @@ impl Client {
         let change = self.sim.world().checker().begin_change(id, Some(table.into()), Some(contents));
         let is_whole = files.iter().all(|file| file.holders.len() >= 2);
         let copysets: Vec<_> = files.iter().map(|file| file.holders.clone()).collect();
+        let ids = Vec::from_iter(files.iter().map(|file| file.id));
         let manifest = TableManifest { schema: change.as_schema(), files };
         let leader = |sim: &Sim| sim.with(|world| world.machines.leader().map(|(at, _)| at));
         let first_leader = leader(&self.sim);
@@ -394,7 +395,16 @@ impl Client {
                 };
                 let is_expected = has_lapsed || lacked_holders(leader(&self.sim));
                 let was_cut_off = first_leader.is_some() && lacked_holders(first_leader);
-                if !is_expected && was_cut_off && may_start_again && failure.cause == Cause::UploadGivenUp {
+                let has_lost_replicas = self.sim.with(|world| {
+                    ids.iter().any(|&file| {
+                        world.history.files[&file].losses > 0 && world.history.files[&file].fewest_left < 2
+                    })
+                });
+                if !is_expected
+                    && (was_cut_off || has_lost_replicas)
+                    && may_start_again
+                    && failure.cause == Cause::UploadGivenUp
+                {
                     self.sim.world().recorder.count("uploads started again", id);
                     self.sim.world().checker().record_no_effect(change, "it was given up");
                     return true;

@@ -206,7 +206,7 @@ pub fn count_map_groups(plan: &JobPlan, members: usize) -> usize {
 /// Puts a worker into the smallest row and column of each exchange in which it has none yet.
 ///
 /// The rows of an inner level are for the workers that hold its input. So a later worker joins one only if it never had
-/// workers for half of a batch's tasks, as when the job began while most of the fleet was away. A row that has lost its
+/// a worker for each of a batch's tasks, as when the job began while part of the fleet was away. A row that has lost its
 /// workers gets remote ones instead.
 pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
     for stage in 0..execution.graph.stage_count() {
@@ -218,8 +218,7 @@ pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
         if !graph[stage].is_map() && execution.workers[worker].memberships_in(stage).next().is_none() {
             let groups = &graph[stage].groups;
             let is_short = |group: usize| {
-                execution.has_started
-                    && 2 * groups[group].members().len() < graph[stage].shape().width as usize
+                execution.has_started && groups[group].members().len() < graph[stage].shape().width as usize
             };
             let open = (0..groups.len()).filter(|&group| !is_inner_level || is_short(group));
             let smallest = open.min_by_key(|&group| groups[group].slots());

@@ -392,3 +392,23 @@ fn workers_that_join_a_job_on_a_tiny_fleet_share_its_inner_merge_level() {
     });
     assert!(6 * grown_ms < alone_ms, "{grown_ms} ms against {alone_ms}");
 }
+
+#[test]
+fn a_job_that_began_on_half_of_the_fleet_is_not_held_back_by_its_inner_merge_level() {
+    let [whole_ms, grown_ms] = [100, 50].map(|present| {
+        let members = Vec::from_iter((0..present).map(|id| member(id, id, 1)));
+        let file =
+            InputFile::new(FileLocation::Path { path: "in".into(), modified_ns: 0 }, ByteCount::mib(400));
+        let input = JobInput::new(
+            tidewater_types::InputFormat::Parquet,
+            [file].into_iter().collect(),
+            ByteCount::mib(1),
+        );
+        let exchanges = vec![exchange(20, &[(2, 10, 40), (20, 10, 40)])];
+        let mut cluster = SimCluster::new(1, &members, plan(input, exchanges));
+        (present..100).for_each(|id| cluster.plan_fault(100, Fault::Join(member(id, id, 1))));
+        cluster.run().unwrap();
+        cluster.now_ms
+    });
+    assert!(4 * grown_ms < 5 * whole_ms, "{grown_ms} ms against {whole_ms}");
+}
