@@ -321,6 +321,64 @@ def recover_does_not_vouch_for_the_folder_that_a_move_within_a_machine_left_behi
     expect(found == (1, {}), f"'new' was confirmed, and `recover` gave {found}")
 
 
+@case
+def recover_does_not_vouch_for_a_backup_from_before_the_upgrade(folder):
+    """`recover` knows a backup that release 0.3.0 wrote, if another log shows that its worker was upgraded since.
+
+    Bug: 805
+    """
+    with machines(folder, 3) as cluster:
+        start(cluster, binary=released("0.3.0"))
+        cluster.ready()
+        save(cluster, "old")
+        time.sleep(1)
+        cluster.kill(0, 1, 2)
+        sh(f"cp -a {cluster.data(1)} {folder}/backup")
+        assert recover(folder / "before", cluster.data(1), cluster.data(2)) == (0, {"t": "old"})
+        start(cluster)
+        cluster.ready()
+        cluster.kill(0)
+        save(cluster, "old")
+        start(cluster, 0)
+        cluster.ready()
+        cluster.kill(2)
+        save(cluster, "new")
+    found = recover(folder / "out", folder / "backup", cluster.data(2))
+    expect(found == (1, {}), f"'new' was confirmed, and `recover` gave {found}")
+
+
+@open_bug
+def recover_does_not_vouch_for_a_snapshot_of_a_volume(folder):
+    """`recover` does not exit with 0 and an old table, although one folder has been rolled back with all its inodes.
+
+    Bug: 1158
+    Class: LOSS
+    Promise: none, since 26.4 excludes old backups. This is what remains of bug 805.
+    Cause: both folders are exactly as they would be if the cluster had stopped at the snapshot.
+    Fix: none is possible. See journal/bugs/recover-vouched-for-a-backup.md.
+    """
+    with machines(folder, 3) as cluster:
+        start(cluster)
+        cluster.ready()
+        save(cluster, "old")
+        time.sleep(1)
+        cluster.kill(0, 1, 2)
+        start(cluster, 0, 1)
+        save(cluster, "old")
+        cluster.processes[1].send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, cluster.processes[1].pid, os.WSTOPPED)
+        [marker] = (logs := cluster.data(1) / "log").glob("origin-*")
+        log = (logs / "log").read_bytes()
+        sh(f"cp -a {cluster.data(1)}/files {folder}")
+        cluster.processes[1].send_signal(signal.SIGCONT)
+        save(cluster, "new")
+    next(logs.glob("origin-*")).rename(marker)
+    (logs / "log").write_bytes(log)
+    sh(f"rm -r {cluster.data(1)}/files && mv {folder}/files {cluster.data(1)}")
+    found = recover(folder / "out", cluster.data(1), cluster.data(2))
+    expect(found[0] != 0, f"'new' was confirmed, and `recover` gave {found}")
+
+
 def rehearse(folder, rehearsal):
     """Runs `rehearsal` on the folders of a stopped cluster, which then saves without the first. Returns that folder."""
     with machines(folder, 3) as cluster:

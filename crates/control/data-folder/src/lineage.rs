@@ -53,6 +53,11 @@ impl LogLineage {
         }
         Ok(Self::Copy)
     }
+
+    /// Whether no release after 0.3.0 has run on this folder.
+    pub fn is_unrecorded(layout: &DataFolderLayout) -> bool {
+        origin_markers(&layout.log_folder()).is_ok_and(|markers| markers.is_empty())
+    }
 }
 
 pub(crate) fn mark_cut(folder: &Path) -> io::Result<()> {

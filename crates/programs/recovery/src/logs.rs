@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewater_consensus::PersistentState;
 use tidewater_control::ReplayedCatalog;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{Member, WorkerId};
 
 use crate::report::{LogState, WorkerLog};
@@ -11,6 +12,7 @@ use crate::report::{LogState, WorkerLog};
 pub(crate) struct CollectedLog {
     pub saved: PersistentState,
     pub state: LogState,
+    pub lacks_origin: bool,
 }
 
 pub(crate) struct CollectedLogs(Vec<CollectedLog>);
@@ -19,7 +21,14 @@ impl CollectedLogs {
     pub fn new(mut logs: Vec<CollectedLog>, trusts_copies: bool) -> Self {
         // The operator may overrule this, since a worker can also have died just before it recorded its own new epoch.
         let is_outdated = PersistentState::outdated_by(logs.iter().map(|log| &log.saved));
-        for log in logs.iter_mut().filter(|log| !trusts_copies && is_outdated(&log.saved)) {
+        let memberships = Vec::from_iter(logs.iter().map(|log| log.saved.committed_membership()));
+        let predates_upgrade = |log: &CollectedLog| {
+            let mut builds = memberships.iter().filter_map(|membership| membership.build(log.saved.id()));
+            log.lacks_origin && builds.any(|build| build.formats.newest >= FormatVersion::V13)
+        };
+        for log in
+            logs.iter_mut().filter(|log| !trusts_copies && (is_outdated(&log.saved) || predates_upgrade(log)))
+        {
             log.state = log.state.min(LogState::PossiblyOld);
         }
         Self(logs)

@@ -35,6 +35,7 @@ const MARKER_PREFIX: &str = "tidewater-recovery-";
 const LOG_PREFIX: &str = "log-";
 /// The prefix of a log that must be treated as damaged, even if its checksums are correct.
 const SUSPECT_LOG_PREFIX: &str = "log-suspect-";
+const NO_ORIGIN_LOG_PREFIX: &str = "log-no-origin-";
 const TEMP_PREFIX: &str = ".draft-";
 const SCHEMA_PART_WRITER_BYTES: usize = 1 << 20;
 /// File systems allow 255 bytes in a name, and a truncated name needs 17 more for its hash.
@@ -119,7 +120,12 @@ impl OutputFolder {
         let folder = self.root.join("logs");
         self.record(|sightings, _| sightings.facts_of_collection(logs))?;
         logs.iter().try_for_each(|log| {
-            log.image.copy_to(&folder, if log.is_suspect { SUSPECT_LOG_PREFIX } else { LOG_PREFIX })
+            let prefix = match (log.is_suspect, log.lacks_origin) {
+                (true, _) => SUSPECT_LOG_PREFIX,
+                (false, true) => NO_ORIGIN_LOG_PREFIX,
+                (false, false) => LOG_PREFIX,
+            };
+            log.image.copy_to(&folder, prefix)
         })
     }
 
@@ -154,7 +160,8 @@ impl OutputFolder {
                         true => LogState::Intact,
                         false => LogState::PossiblyOld,
                     };
-                    logs.extend(log.saved.map(|saved| CollectedLog { saved, state }));
+                    let lacks_origin = name.starts_with(NO_ORIGIN_LOG_PREFIX);
+                    logs.extend(log.saved.map(|saved| CollectedLog { saved, state, lacks_origin }));
                 }
                 Err(error) => warnings.push(format!("{} was left out: {error}", path.display())),
             }

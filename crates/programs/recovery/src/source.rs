@@ -28,6 +28,8 @@ pub(crate) struct SourceLog {
     pub is_suspect: bool,
     /// Whether it is a copy that the operator has not vouched for.
     pub may_be_backup: bool,
+    /// See [`LogLineage::is_unrecorded`].
+    pub lacks_origin: bool,
 }
 
 struct SalvagedLog {
@@ -93,7 +95,12 @@ impl SourceFolder {
                     let is_whole = image.read_error.as_ref().inspect(|error| warn(log, error)).is_none();
                     folder.clusters.extend(contents.saved.as_ref().map(|saved| saved.cluster()));
                     let is_unchanged_copy = image.is_unchanged_copy();
-                    folder.logs.push(SourceLog { image, is_suspect: true, may_be_backup: false });
+                    folder.logs.push(SourceLog {
+                        image,
+                        is_suspect: true,
+                        may_be_backup: false,
+                        lacks_origin: false,
+                    });
                     is_whole.then_some(SalvagedLog { contents, is_unchanged_copy })
                 }
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
@@ -111,6 +118,7 @@ impl SourceFolder {
             let log = folder.logs.last_mut().expect("the current log was added last");
             log.is_suspect = lineage == LogLineage::Cut;
             log.may_be_backup = lineage == LogLineage::Copy && !trusts_copies;
+            log.lacks_origin = LogLineage::is_unrecorded(&layout);
         }
         if folder.is_empty() {
             warnings.push(format!(
