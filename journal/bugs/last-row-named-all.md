@@ -6,7 +6,7 @@ Bug 1241, found by an independent model tester of the fixes to input.
 
 **Cause.** The fixes of bugs 782 and 956 went by the label alone.
 
-**Fix.** Such a row is refused only if it holds the sum of the rows above, to within 1% in the last row. `All` is also refused below sorted keys if its numbers could be their mean. The task that ends a file reads its slice again to tell.
+**Fix.** Such a row is refused only if it holds the sum of the rows above, to within 1% in the last row. `All` is also refused below sorted keys if its numbers could be their mean or a distinct count. The task that ends a file reads its slice again to tell.
 
 **Test.** `a_last_row_named_all_or_total_is_data_unless_it_adds_up` in `tools/reproductions/sampled_types.py`.
 

@@ -358,6 +358,7 @@ def strings_in_arrays_are_not_silently_changed(folder):
     expect_rows(
         text(folder, "t.json", json.dumps(row)),
         ("SELECT array_contains(ids, '123'), concat(stops[0].n, '00') FROM t", ["true,100"]),
+        ("SELECT id FROM t ORDER BY stops", ["123"]),
         ("SELECT array_contains(ids, '0123'), exists(ids, x -> x = '0123') FROM t", ["false,false"]),
         ("SELECT array_join(array_union(ids, ['007']), ' '), array_join(CAST(codes AS ARRAY<STRING>), ' ') FROM t", ["123 45 007,101 NA"]),
         ("SELECT CAST(stops AS ARRAY<STRUCT<n INT, zip STRING, day STRING>>)[0].day FROM t", ["31.01.2027"]),
@@ -472,12 +473,27 @@ def a_last_row_named_all_or_total_is_data_unless_it_adds_up(folder):
         ("group,n\nMen,10\nWomen,20\nAll,5\n", "", "35"),
         ("group,n\nWomen,10\nMen,20\nAll,15\n", "", "45"),
         ("group,n\nMen,10\nAll,5\nTotal,15\n", "#totals=skip", "15"),
+        ("id,brand,n\n1,Shell,10\n2,Esso,20\n3,Total,5\n", "", "35"),
         (stations + "Molde;Total;30\n", "", "1050.5"),
         (many + "Molde;Total;30\n", "", "1400030"),
     ]:
         expect((got := total(content, options)) == [wanted], f"expected {wanted} for {content[-40:]!r}, got {got}")
-    for content in "group,n\nMen,10\nWomen,20\nAll,15\n", stations + "Both;Total;1.021\n", many + "Oslo;Total;1400000\n":
+    small = "group,n\nMen,10\nWomen,20\nAll,15\n", "group,n\nB,0.1\nA,0.2\nAll,0.3\n", "year,depot,n\n2027,Alta,1\n2027,Total,1\n"
+    for content in *small, stations + "Both;Total;1.021\n", many + "Oslo;Total;1400000\n":
         expect(isinstance(got := total(content), str), f"expected a refusal for {content[-40:]!r}, got {got}")
+
+
+@case
+def points_beside_dotted_dates_between_tabs_are_doubtful(folder):
+    """In German Excel's Unicode text, 478.400 beside 31.01.2027 is not taken for 478.4.
+
+    Bug: 1242
+    """
+    def people(day, options=""):
+        return rows("SELECT people FROM t", text(folder, "t.tsv", f"day\tpeople\n{day}\t478.400\n", options))
+
+    assert people("2027-01-31") == ["478.4"] and people("31.01.2027", "#decimal=,") == ["478400"]
+    expect((got := people("31.01.2027")) == REFUSED, f"expected a refusal, got {got}")
 
 
 if __name__ == "__main__":

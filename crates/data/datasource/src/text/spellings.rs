@@ -18,6 +18,8 @@ const END_DATES: [&str; 5] = ["0001-01-01", "1753-01-01", "2999-12-31", "4712-12
 #[derive(Clone, Copy, Default)]
 pub(super) struct Spellings {
     pub has_local_dates: bool,
+    /// Whether one is like `31.01.2027`.
+    pub has_dotted_dates: bool,
     /// This describes the local dates, unless an option gives their format.
     pub has_unlikely_years: bool,
     /// It has an entry for each notation.
@@ -42,6 +44,7 @@ impl Spellings {
                 && let Some(date) = standard.split(' ').next().filter(|date| !text.starts_with(date))
             {
                 self.has_local_dates = true;
+                self.has_dotted_dates |= text.matches('.').count() > 1;
                 self.has_unlikely_years |= date_format.is_none() && is_unlikely(date);
             }
         }
@@ -49,6 +52,7 @@ impl Spellings {
 
     pub fn add(&mut self, other: Self) {
         self.has_local_dates |= other.has_local_dates;
+        self.has_dotted_dates |= other.has_dotted_dates;
         self.has_unlikely_years |= other.has_unlikely_years;
         self.has_local_numbers.iter_mut().zip(other.has_local_numbers).for_each(|(own, other)| *own |= other);
         self.may_have_thousands_points |= other.may_have_thousands_points;

@@ -25,12 +25,14 @@ pub(super) struct Conventions {
     dates: Vec<Notation>,
     /// The [`NULL_MARKERS`] that occur in typed columns.
     null_markers: u16,
+    has_dotted_dates: bool,
 }
 
 impl Conventions {
     pub fn learn_from(&mut self, column: &ColumnEvidence) {
         if column.is_typed() {
             self.null_markers |= column.null_markers;
+            self.has_dotted_dates |= column.spellings.has_dotted_dates;
         }
         let (notation, data_type) = match [American, European].map(|it| column.type_in(it)) {
             _ if column.is_of_numeric_codes() => return,
@@ -187,9 +189,11 @@ impl Conventions {
             || may_have_thousands_points && may_be_european
     }
 
-    /// Semicolons are what spreadsheets write where the comma is the decimal mark.
+    /// Semicolons are what spreadsheets write where the comma is the decimal mark. Between tabs, only their dates show that.
     fn suggests_thousands(&self, column: &ColumnEvidence) -> bool {
-        self.delimiter == Some(b';') || column.is_unevenly_padded()
+        self.delimiter == Some(b';')
+            || self.delimiter == Some(b'\t') && self.has_dotted_dates
+            || column.is_unevenly_padded()
     }
 
     /// Returns the notation in which a type holds every value, if there is one.
@@ -287,7 +291,8 @@ fn describe_misfit(column: &ColumnEvidence) -> String {
         "Correct it, or say how the column is written with the option types, decimal or date_format";
     match (&column.first_word, &column.first_misfit) {
         (Some(word), _) if word.value.parse::<f64>().is_err() => format!(
-            "has numbers or dates, but also {word}. Correct it, or give PATH#null={} if it is the only field that means NULL",
+            "has numbers or dates, but also {word}. Correct it, read it with TRY_CAST, or give PATH#null={} if it is the only \
+             field that means NULL, so that empty text is not",
             word.value.replace('%', "%25").replace('&', "%26")
         ),
         (_, Some(misfit)) => {

@@ -64,6 +64,11 @@ impl Traced {
     fn new(data_type: DataType) -> Self {
         Self { leaves: vec![Origins::new(); leaves(&data_type).len()], data_type }
     }
+
+    /// The leaves that count for a use of the whole. In an order, those after the first only break ties.
+    fn deciding(&self, kind: ColumnUse) -> &[Origins] {
+        if kind == Ordered { &self.leaves[..1] } else { &self.leaves }
+    }
 }
 
 /// Where the values of a column come from.
@@ -160,7 +165,7 @@ impl Tracer<'_> {
         for (column, kind) in groups.chain(order.iter().map(|key| (key.column, Ordered))) {
             let key = self.column(column);
             self.record(&key.leaves, Computed);
-            self.record(&key.leaves, kind);
+            self.record(key.deciding(kind), kind);
         }
     }
 
@@ -208,7 +213,7 @@ impl Tracer<'_> {
             }
         }
         if ORDERING.contains(&name) {
-            self.record(leaves_of(arguments.last()), Ordered);
+            self.record(arguments.last().into_iter().flat_map(|it| it.deciding(Ordered)), Ordered);
         }
         match SUMS.contains(&name) || name.contains("count") {
             true => Traced::new(to),
@@ -271,7 +276,7 @@ impl Tracer<'_> {
             self.record(leaves_of(values), MatchedAsFloat);
         }
         if !operands.iter().filter_map(scalars::as_literal).any(|it| it.data_type().is_numeric()) {
-            self.record(leaves_of(values), kind);
+            self.record(values.iter().flat_map(|it| it.deciding(kind)), kind);
         }
     }
 

@@ -23,7 +23,7 @@ pub(super) use self::options::{StatedOptions, take_options};
 use self::records::RecordReader;
 pub(super) use self::sample::{detect_options, sample};
 pub(super) use self::split::find_split_points;
-use self::totals::{Label, LastSlice, may_be_total};
+use self::totals::{Label, LastSlice, label_column};
 use super::evidence::Syntax;
 use super::rows::TextRows;
 use super::stream::TextStream;
@@ -247,7 +247,7 @@ impl TextRows for CsvRows {
         let Some((start, slice)) = self.later_row.zip(self.last_slice.take()) else { return Ok(false) };
         if self.totals == RowPolicy::Refuse && self.label().is_some() {
             Err(self.refuse(start, SEEMS_A_TOTAL))
-        } else if may_be_total(&self.records) && slice.has_total_at(start, self.width)? {
+        } else if label_column(&self.records).is_some() && slice.has_total_at(start, self.width)? {
             Err(self.refuse(start, MAY_BE_A_TOTAL))
         } else {
             Ok(false)

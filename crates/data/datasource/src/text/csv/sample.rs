@@ -5,7 +5,7 @@ use tidewater_types::{CsvOptions, Notation, RowPolicy};
 
 use super::delimiter::{check_delimiter, choose_delimiter, detect_delimiter};
 use super::records::{RecordReader, skip_preamble};
-use super::totals::{EXACT_SUM, RowsAbove};
+use super::totals::RowsAbove;
 use super::{CsvRows, MAY_BE_A_TOTAL, SEEMS_A_TOTAL, StatedOptions, header, read_names, unique_names};
 use crate::text::evidence::{ColumnEvidence, Sampling, Syntax};
 use crate::text::infer::FileSample;
@@ -67,7 +67,7 @@ fn check_title(file: &OpenFile, options: &CsvOptions, budget: &ScanMemory) -> Re
     if lines.get(1).is_some_and(header::is_underline) {
         return Err(ScanError::WrongFormat(
             "its second line seems to underline the header. Give PATH#skip=2&columns=NAME,NAME to leave both out, or \
-             PATH#skip=0 if it is a row"
+             PATH#skip=0 if it is a row. sqlcmd also ends a file with a count of its rows, unless it gets SET NOCOUNT ON"
                 .into(),
         ));
     }
@@ -132,7 +132,7 @@ pub(in crate::text) fn sample(
             }
             last_total = reader.label().map(|_| reader.row_start());
             let keeps_totals = stated.totals && options.totals == RowPolicy::Keep;
-            if !keeps_totals && above.are_summed_by(&reader.records, EXACT_SUM) {
+            if !keeps_totals && above.are_summed_by(&reader.records) {
                 let message = if last_total.is_some() { SEEMS_A_TOTAL } else { MAY_BE_A_TOTAL };
                 return Err(reader.refuse(reader.row_start(), message));
             }

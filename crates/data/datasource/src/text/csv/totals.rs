@@ -49,17 +49,12 @@ impl Label {
     }
 }
 
-/// How far a total may be from the sum of its rows. A report may round each row, but that is allowed for only in the last
-/// one, since any of the others could come near by chance.
-pub(super) const EXACT_SUM: f64 = 1e-9;
-const ROUNDED_SUM: f64 = 0.01;
-
 /// What pandas calls the margins of a pivot table.
 const MARGIN: &[u8] = b"All";
 
-/// Whether the current record has a label in any column.
-pub(super) fn may_be_total(record: &RecordReader) -> bool {
-    record.trimmed_fields().any(|field| field == MARGIN || Label::of(field).is_some())
+/// The first column in which the current record has a label.
+pub(super) fn label_column(record: &RecordReader) -> Option<usize> {
+    record.trimmed_fields().position(|field| field == MARGIN || Label::of(field).is_some())
 }
 
 /// The numbers of one column, as one notation reads them.
@@ -99,26 +94,39 @@ impl RowsAbove {
         self.rows += 1;
     }
 
-    /// Whether the current record has a label, and in some column the sum of these rows, to within this share of it.
-    pub fn are_summed_by(&self, record: &RecordReader, tolerance: f64) -> bool {
+    /// Whether the current record has a label, and in some column exactly the sum of these rows.
+    pub fn are_summed_by(&self, record: &RecordReader) -> bool {
+        const TOLERANCE: f64 = 1e-9;
+        // An index counts 0, 1, 2, 3, and so has one such sum by chance.
         let is_sum = |(above, number): (Numbers, f64)| {
-            let excess = (number.abs() - above.sum.abs()) / number.abs();
-            // An index counts 0, 1, 2, 3, and so has one such sum by chance.
-            number.abs() > self.rows as f64 + 1.0
-                && excess > -tolerance
-                && (excess < tolerance || !self.starts_file)
+            number > self.rows as f64 + 1.0 && self.is_sum(above, number, TOLERANCE)
         };
-        self.rows > 1 && may_be_total(record) && self.beside(record).any(is_sum)
+        self.rows > 1 && label_column(record).is_some() && self.beside(record, 0).any(is_sum)
     }
 
-    /// pandas sorts a pivot table, and its margin may also be a mean or an extreme.
-    fn have_margin(&self, record: &RecordReader) -> bool {
-        let fits = |(above, it): (Numbers, f64)| it == above.sum || (above.min..=above.max).contains(&it);
-        record.field(0) == MARGIN && self.sorted_key.is_some() && self.beside(record).all(fits)
+    /// The last row of a file needs less, since it alone could come near by chance.
+    fn end_with(&self, record: &RecordReader) -> bool {
+        /// A report may have rounded each row.
+        const TOLERANCE: f64 = 0.01;
+        let Some(label) = label_column(record) else { return false };
+        // pandas sorts a pivot table, whose margin may also be a mean, an extreme or a distinct count.
+        let may_be_margin =
+            |(above, it): (Numbers, f64)| (above.min..=above.max.max(above.sum)).contains(&it);
+        self.are_summed_by(record)
+            || self.beside(record, label + 1).any(|(above, it)| self.is_sum(above, it, TOLERANCE))
+            || record.field(0) == MARGIN
+                && self.sorted_key.is_some()
+                && self.beside(record, 1).all(may_be_margin)
     }
 
-    fn beside(&self, record: &RecordReader) -> impl Iterator<Item = (Numbers, f64)> {
-        self.numbers.iter().zip(numbers_of(record)).filter_map(|(&above, number)| Some((above, number?)))
+    fn is_sum(&self, above: Numbers, number: f64, tolerance: f64) -> bool {
+        let excess = (number.abs() - above.sum.abs()) / number.abs();
+        excess > -tolerance && (excess < tolerance || !self.starts_file)
+    }
+
+    fn beside(&self, record: &RecordReader, first_column: usize) -> impl Iterator<Item = (Numbers, f64)> {
+        let pairs = self.numbers.iter().zip(numbers_of(record)).skip(2 * first_column);
+        pairs.filter_map(|(&above, number)| Some((above, number?)))
     }
 }
 
@@ -152,7 +160,7 @@ impl LastSlice {
         let mut above = RowsAbove::new(width, bytes.start == 0);
         while records.advance_past_blank_lines()? {
             if records.start >= start {
-                return Ok(above.are_summed_by(&records, ROUNDED_SUM) || above.have_margin(&records));
+                return Ok(above.end_with(&records));
             }
             above.add(&records);
         }
