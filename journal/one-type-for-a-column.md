@@ -28,7 +28,9 @@ The analysis followed whole columns through two plans, and guessed from the name
 **A wrong guess.** The earlier entry said that the typed plan alone cannot show the uses, and that a hidden column would have to pass through
 every subquery. Five kinds of note are enough for the first. And no operator drops columns, so only a union, a copied CTE and a MERGE's stored source need code for the second.
 
-**Measured.** We compared 80 statements with the previous build and with 0.3.0. None that both builds answer changed, except for the strings of arrays.
+**Measured.** We compared 80 statements with the previous build and with 0.3.0. Where both builds answer, they differ only in the strings of arrays.
+With the trace turned on for Parquet tables too, the `slt` and `differential` suites passed.
+The code did not shrink: the crates' sources grew by about 250 lines, including the fixes of bugs 957 and 1241.
 
 **Cost.** `substr(max(seen), 1, 10)` of ISO timestamps, and an order or an `any_value` of quoted numbers in an array, need a cast or `types`.
 A MERGE that stores a source of text files also stores the texts of its inferred columns.

@@ -19,6 +19,9 @@ No fix can keep pruning. Take a file with no compression or page index whose row
 They differ only inside that row group, so a reader that skips it in the sound file skips it in the damaged one. Pages' headers or a page index could give one more copy, but
 they are optional, can be as false, and cost a read for each pruned chunk. See [how far a file is trusted](../trusting-parquet-files.md).
 
+Trusting only bounds that have two copies would survive any one flipped bit. But it would end pruning by strings and by NULLs in nearly all files
+of other writers, and would not pass the test below, so we did not build it.
+
 **Test.** `a_flipped_bit_in_a_bound_of_numbers_loses_no_rows` in `crates/programs/cli/tests/input/cases/files.py`. `a_damaged_bound_in_a_parquet_footer_loses_no_rows`
 there is expected to fail.
 

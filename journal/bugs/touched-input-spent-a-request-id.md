@@ -14,4 +14,8 @@ A larger job still fails, as does any before `cluster finalize`. Since [bug 789]
 
 **Cost.** The client reads up to 1 GiB before such a job. A stamp has 8 more bytes, from format 13 on.
 
-**What was rejected.** Restarting under an id that is derived from the first. The catalog forgets a failed id sooner than a save, so a late retry would run again. What is left to try is to let the catalog free the id, which everything that is keyed by a job must then tolerate.
+**What was rejected.** Restarting under an id that is derived from the first. The catalog forgets a failed id sooner than a save, so a late retry would run again.
+
+We also looked at passing the id to a successor, as after a lost race, and did not build it. That is safe only under a claim, and a statement of one job has none. An attempt that
+cannot restart would report a failure, its caller would use a new id, and a paused attempt could then apply the write again.
+What is left to try is a claim for every statement whose input has no digests.

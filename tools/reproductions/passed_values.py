@@ -169,6 +169,18 @@ def a_new_client_compares_a_decimal_with_text_on_old_workers(folder):
         expect(not failed, str(failed))
 
 
+@case
+def a_new_client_reads_the_strings_of_an_array_on_old_workers(folder):
+    """["1/31/2027"] and ["101", "NA"] are the same text for a new client on 0.3.0's workers as for 0.3.0's client.
+
+    Bug: 1106
+    """
+    with old_cluster(folder):
+        words = "SELECT max(size(l)), max(array_join(concat(l, c), ' ')) FROM t", *table(folder, "t", l=["1/31/2027"], c=["101", "NA"])
+        done = run(*words, "--cluster", folder / "old")
+        expect(not done.returncode and rows(done) == ["1,1/31/2027 101 NA"], done.stderr[:200] + done.stdout)
+
+
 @open_bug
 def a_new_client_reads_nested_local_dates_on_old_workers(folder):
     """JSON that both releases read must be read by a new client on 0.3.0's workers.
@@ -176,13 +188,13 @@ def a_new_client_reads_nested_local_dates_on_old_workers(folder):
     Bug: 1106
     Class: PROMISE
     Promise: 27.4, 27.5
-    Trigger: an array or a struct has "1/31/2027", or "NA" beside "101".
+    Trigger: a struct that is read whole has "1/31/2027", or "NA" beside "101".
     Cause: the client now types such parts, and 0.3.0 cannot parse them. The error blames the file.
     Suggested fix: tell operators to upgrade the workers first, or keep them text before finalize.
     """
     with old_cluster(folder):
         def read(day, binary=None):
-            return run("SELECT max(l) FROM t", *table(folder, "t", l=[day]), "--cluster", folder / "old", binary=binary)
+            return run("SELECT max(s) FROM t", *table(folder, "t", s={"day": day}), "--cluster", folder / "old", binary=binary)
 
         assert rows(read("2027-01-31")) and rows(read("1/31/2027", released("0.3.0")))
         expect(not (done := read("1/31/2027")).returncode, done.stderr[:200])

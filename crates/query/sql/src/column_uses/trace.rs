@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
-use tidewater_expr::kernels::nested::{FIELD, SORT_KEY, STRUCT};
+use tidewater_expr::kernels::nested::{FIELD, JOINED, SORT_KEY, STRUCT};
 use tidewater_expr::relation::{SortColumn, WindowFunction};
 use tidewater_expr::{Operation, ScalarExpr};
 use tidewater_nested::{children, leaves, list_of};
@@ -297,7 +297,7 @@ impl Tracer<'_> {
             }
             Operation::Call(name) if RETURNING_AN_OPERAND.contains(&&**name) => self.any_of(&values, to),
             // Any other function of plain values computes a new one.
-            Operation::Call(name) if name != SORT_KEY.name() => {
+            Operation::Call(name) if name != SORT_KEY.name() && name != JOINED.name() => {
                 let packs = to.is_nested() || to.is_binary();
                 self.any_of(values.iter().filter(|it| packs || is_packed(it)), to)
             }
