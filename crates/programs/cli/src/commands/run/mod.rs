@@ -200,7 +200,16 @@ impl QueryRun<'_> {
             PUBLICATION.start_statement();
             interrupts.guard(self.monitor.accept_commit_of(id)).await?;
         }
-        self.run(last.to_string(), interrupts).await
+        let zone = self.time_zone.clone();
+        self.run(last.to_string(), interrupts).await?;
+        // To a program, its connection looks like a session.
+        if self.args.events && earlier.is_empty() && self.time_zone != zone {
+            return Err(Failure::invalid(
+                "SET TIME ZONE lasts only for the rest of its script: give the connection or the dbt profile a time_zone",
+            )
+            .into());
+        }
+        Ok(())
     }
 
     /// Tells a standing cluster the statement's outcome, and writes the report.
