@@ -835,5 +835,67 @@ def a_suspended_shell_ends_when_its_job_is_killed(folder):
             expect(bash.expect_exact(["Terminated", pexpect.TIMEOUT]) == 0, "the shell is still there")
 
 
+@case
+def a_dbt_hook_that_sets_the_zone_is_applied_or_refused(folder):
+    """`pre_hook="SET TIME ZONE 'Asia/Tokyo'"` is applied to its model or refused, as `sql_header` and the gateway refuse it.
+
+    Bug: 1270
+    """
+    model = "SELECT CAST(TIMESTAMPTZ '2027-01-01 20:00:00Z' AS DATE) AS day"
+    with local_cluster(folder) as cluster:
+        assert rows(cluster, f"SET TIME ZONE 'Asia/Tokyo'; {model}") == ["2027-01-02"]
+        done = dbt(folder, cluster, {"models/m.sql": "{{ config(materialized='table', pre_hook=\"SET TIME ZONE 'Asia/Tokyo'\") }}" + model}, "run")
+        stored = done.returncode or rows(cluster, "SELECT * FROM m")
+        expect(done.returncode or stored == ["2027-01-02"], f"dbt succeeded, and stored {stored} in place of 2027-01-02")
+
+
+@case
+def a_large_ingestion_is_unimplemented_too(folder):
+    """`adbc_ingest` of a table of over 1 MiB gets UNIMPLEMENTED and the advice, as a small one does.
+
+    Bug: 1272
+    """
+    import pyarrow as pa
+
+    with local_cluster(folder) as cluster, connecting.gateway(folder, cluster) as query:
+        def ingest(count):
+            try:
+                query.connection.cursor().adbc_ingest("t", pa.table({"a": range(count)}))
+            except Exception as error:
+                return str(error)
+
+        assert "Unimplemented" in ingest(10)
+        expect("Unimplemented" in (said := ingest(200_000)), said)
+
+
+@case
+def a_jdbc_batch_that_replaces_a_table_from_itself_is_refused(folder):
+    """A batch of three such replacements does not run once, and a single one still runs.
+
+    Bug: 1271
+    """
+    (folder / "Batch.java").write_text("""
+        public class Batch {
+            public static void main(String[] words) throws Exception {
+                var connection = java.sql.DriverManager.getConnection(words[0], "user", words[1]);
+                for (var source : new String[] {"K", "v"}) {
+                    var sql = "CREATE OR REPLACE TABLE k AS SELECT a + 1 AS a FROM " + source;
+                    connection.createStatement().executeUpdate(sql);
+                    try (var statement = connection.prepareStatement(sql)) {
+                        for (int i = 0; i < 3; i++) statement.addBatch();
+                        statement.executeBatch();
+                    } catch (Exception error) {
+                        System.out.println(error.toString().contains("how many times"));
+                    }
+                }
+                System.exit(0);
+            }
+        }""")
+    with local_cluster(folder) as cluster, gateway(folder, *cluster) as connection:
+        ok(tidewater("run", "CREATE TABLE k AS SELECT 0 AS a; CREATE VIEW v AS SELECT a FROM k", *cluster))
+        refusals, found = run_jdbc(folder / "Batch.java", connection), rows(cluster, "SELECT a FROM k")
+        expect((refusals, found) == (["true"] * 2, ["2"]), f"the refusals are {refusals}, and the table has {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -155,6 +155,13 @@ impl CheckedQuery {
         self.changed_path().is_none().then(|| self.target.as_ref().map_or(named, |target| &target.name))
     }
 
+    /// Whether running the bound statement twice may leave another table than running it once.
+    pub fn is_cumulative(&self) -> bool {
+        let mut snapshots = self.tables.iter().filter_map(QueryTable::snapshot);
+        matches!(self.kind(), StatementKind::Insert { .. } | StatementKind::Change { .. })
+            || snapshots.any(|it| it.name.is_some() && it.name.as_deref() == self.written_table())
+    }
+
     /// The first table that it reads and that was not given by a path.
     pub fn cluster_table(&self) -> Option<&str> {
         self.sources().find(|(_, path)| path.is_none()).map(|(name, _)| name)

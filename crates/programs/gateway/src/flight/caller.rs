@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{ExplainMode, StatementKind};
+use tidewater_client::{CheckedQuery, ExplainMode, StatementKind};
 use tidewater_types::{Failure, Priority};
 use tonic::{Request, Status};
 
@@ -72,7 +72,11 @@ impl StatementCall {
                  {AUTO_COMMIT_HEADER}=true to the URL's parameters"
             )));
         }
-        if self.may_be_batch && matches!(kind, StatementKind::Insert { .. } | StatementKind::Change { .. }) {
+        Ok(())
+    }
+
+    pub fn refuse_batch(&self, bound: &CheckedQuery) -> Result<(), Failure> {
+        if self.may_be_batch && bound.is_cumulative() && bound.explain_mode() != ExplainMode::Plan {
             return Err(Failure::invalid(
                 "nothing was inserted or changed. A prepared statement without parameters cannot run as an update, because the \
                  driver does not say how many times a batch repeats it. With ADBC or JDBC, call execute() for each one",

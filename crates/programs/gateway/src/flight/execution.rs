@@ -56,7 +56,7 @@ async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<Checke
 }
 
 /// Returns the columns of a statement's result, and runs nothing. One that changes a table has none, which is
-/// how JDBC recognizes an update. An INSERT or a change of rows is given a column that it never returns, so that JDBC sends a single one
+/// how JDBC recognizes an update. A cumulative one is given a column that it never returns, so that JDBC sends a single one
 /// as a query. As an update it could not be told from a batch, and would be refused.
 ///
 /// Drivers prepare each statement before they run it. So a write that fails while `is_preparing` is recorded as failed.
@@ -80,9 +80,7 @@ pub async fn describe(
     }
     bound?;
     let schema = match query.explain_mode() {
-        ExplainMode::No
-            if matches!(query.kind(), StatementKind::Insert { .. } | StatementKind::Change { .. }) =>
-        {
+        ExplainMode::No if query.is_cumulative() => {
             Ok(Schema::new(vec![Field::new("inserted", DataType::Int64, true)]).into())
         }
         ExplainMode::No if query.kind().target().is_some() => Ok(Schema::empty().into()),
@@ -132,6 +130,10 @@ pub async fn execute(
     let bound = cancellable(abandoned.clone(), query.bind(Some(client))).await;
     set_destination(&tracker, &query);
     bound?;
+    if let Err(refusal) = call.refuse_batch(&query) {
+        query.close().await;
+        return Err(refusal.into());
+    }
     let destination = OutputDestination::new(None, RESULT_REPLICAS);
     let options = &JobOptions { destination, overrides: Default::default() };
     let mut steps = Steps {

@@ -16,7 +16,7 @@ use arrow_flight::sql::{
 use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use tidewater_client::ParameterMessage;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use tonic::Status;
 
 use super::budget::Reservation;
@@ -93,9 +93,10 @@ pub async fn bind<F: Future<Output = Result<String, Status>>>(
     messages: impl Stream<Item = Result<FlightData, Status>>,
     bind_values: impl FnOnce(String, Vec<ParameterMessage>) -> F,
 ) -> Result<PutRequest, Status> {
-    let messages: Vec<_> = timeout(BIND_TIMEOUT, messages.take(MAX_MESSAGES + 1).try_collect())
-        .await
-        .map_err(|_| Status::deadline_exceeded("the parameters did not arrive"))??;
+    let late = |_| Status::deadline_exceeded("the parameters did not arrive");
+    let deadline = Instant::now() + BIND_TIMEOUT;
+    let mut incoming = std::pin::pin!(messages);
+    let mut messages = Vec::from_iter(timeout_at(deadline, incoming.try_next()).await.map_err(late)??);
     let descriptor = messages.first().and_then(|first: &FlightData| first.flight_descriptor.as_ref());
     let command = decode_command(&descriptor.ok_or_else(|| malformed("it has no command"))?.cmd)?;
     let (mut handle, is_update) = match command {
@@ -106,6 +107,8 @@ pub async fn bind<F: Future<Output = Result<String, Status>>>(
         Command::CommandPreparedStatementUpdate(it) => (decode_handle(&it.prepared_statement_handle)?, true),
         _ => return Err(unsupported("bulk ingestion. To store files as a table, use `tidewater table put`")),
     };
+    let rest = incoming.take(MAX_MESSAGES).try_collect::<Vec<_>>();
+    messages.extend(timeout_at(deadline, rest).await.map_err(late)??);
     if messages.len() > MAX_MESSAGES {
         return Err(Status::invalid_argument(format!(
             "a query takes one row of parameters, in at most {MAX_MESSAGES} messages"
