@@ -90,4 +90,8 @@ The later build has that day's other changes too.
 A window's partition that the sample misses is not divided. All producers must agree on its bounds, so a split task would need a third step that samples it.
 Sampling every window's input during the job, as a large sort does, would cost them all a second scan.
 
+This is bug 891, and it can fail a job. With 30% of 16 million rows in one partition, on eight workers with disks of 64 MiB, the window took 2.4 s if the sample had the key. Otherwise its task
+filled each disk that it ran on, and the job failed after 30 s. With disks of 1 GiB the times were 1.7 and 2.2 s, and for a median 6.5 and 9.7 s. Sampling within Parquet's row groups would find this key,
+but not one in a sorted CSV file, or one that an aggregation makes. It was not built.
+
 A key that is hot on both sides has all its build rows read by every fragment.

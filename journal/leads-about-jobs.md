@@ -34,4 +34,5 @@ A row without a match must be tested against all 1.2 million rows of its key, as
 ## The simulator's seed 7800
 
 It took 11 processor minutes, which was blamed on [the wait for holders](bugs/holders-that-restart.md). That wait did cause needless attempts: 52,930 failed, and 14,671 once tasks paused for longer.
-But the seed still took 10 minutes. It removes 345 of 1,000 members, and half of its time went to copying every member's record, on every worker, at each change. The copies now share the records.
+But the seed still took 10 minutes. It removes 345 of 1,000 members, and half of its time went to copying every member's record, on every worker, at each change. The copies now share the records, and it takes 7 minutes.
+Each change still costs every worker a pass over the members, and the simulator runs them all on one core.

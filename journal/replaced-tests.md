@@ -245,3 +245,19 @@ An independent model reviewer judged the tests of `56b0f5d7` that had changed by
 - **Partly restored:** the syncs of a replacement have a case, but the other deleted cases have no list of successors. Retries race into a new folder again, but a late one may exit with 1 or 2 although the rows are published.
 - **Not restored:** the pool's places and reserved cores, `opt-level = 0` for the SQL crate, and a copy of a sole member that leads beside a connected majority. The simulator's lost queries, watchdog,
   merges, drains and count of passes. `laggards <= 1`, the task of Spark's new worker, the crowd's join that spills, the history's old loads and limit, and reproductions that a host skips.
+
+## Tests about jobs that were restored
+
+These have had no second reader yet.
+
+| Test | What it now requires |
+|---|---|
+| `a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs` | Its join is a broadcast, and does not spill. The dimension has 160,000 rows, since 210,000 are no longer broadcast. It fails if the catalog ignores `room_for_plans` |
+| `owners_that_slow_down_after_the_map_lose_their_parts` | No healthy owner loses its part. [The rule changed](owners-that-fall-behind.md) |
+| The simulator's small queries | A query or its result is lost only during a fault, or if it began within 5 s of one |
+| The simulator's watchdog | Only a task's first completion earns more time. The two tests that have extensions keep them |
+| `copies_of_runs_keep_every_promise` | Passes occur |
+| `a_percentile_survives_the_loss_of_a_minority_between_its_two_jobs` | The same. Its client runs for 20 ms between listings, so a slow listing no longer stops it too late |
+
+Two were left alone. `reduce_side_merges_on_hundreds…` excuses each failed job only by its own lost input, and its second run must succeed. `a_job_finishes_beside_one_worker_that_keeps_restarting` takes its limit from
+one control run, but any other limit would be looser, and its links set the job's time more than the processors do.

@@ -550,7 +550,7 @@ def a_hot_partition_that_the_sample_misses_is_divided(folder):
     Bug: 891
     Class: PROMISE
     Promise: B12
-    Takes: plain use. The answer is right and the task spills, but the job waits for it.
+    Takes: plain use. The answer is right and the task spills, but the job waits for it, and fails if no disk can hold it.
     Cause: all producers must agree on the bounds of the segments, so the planner takes them from its sample (journal/hot-rows.md).
     Fix: give the split of an oversize window task a step that samples it.
     """

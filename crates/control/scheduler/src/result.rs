@@ -28,6 +28,7 @@ pub struct ResultTracker {
     files: BTreeMap<TaskId, Vec<StoredFile>>,
     /// The stage that writes the result.
     last_stage: usize,
+    max_files: usize,
     replicas_wanted: usize,
     is_saved: bool,
     /// This is rebuilt on first use after a worker's failure domain has changed.
@@ -46,9 +47,10 @@ pub struct ResultTracker {
 
 impl ResultTracker {
     /// A table always gets at least two replicas, whatever the plan says.
-    pub fn new(destination: &OutputDestination, last_stage: usize) -> Self {
+    pub fn new(destination: &OutputDestination, last_stage: usize, max_files: usize) -> Self {
         Self {
             last_stage,
+            max_files,
             files: BTreeMap::new(),
             replicas_wanted: usize::from(destination.replicas)
                 .max(2 * usize::from(destination.table.is_some())),
@@ -222,6 +224,17 @@ impl ResultTracker {
     pub fn remove_holder(&mut self, lost: &BTreeSet<FileId>, holder: WorkerId) {
         let files = self.files.values_mut().flatten().filter(|file| lost.contains(&file.id));
         files.for_each(|file| file.holders.retain(|&it| it != holder));
+    }
+
+    pub fn check_count(&self) -> Result<(), Failure> {
+        if self.files.values().map(Vec::len).sum::<usize>() <= self.max_files {
+            return Ok(());
+        }
+        Err(Failure::data(format!(
+            "the job has written more than the {} files for which the leader has memory: use a larger --split-size, or give \
+             the members more memory",
+            self.max_files
+        )))
     }
 
     /// Fails once the remaining workers have been unable to finish the result for too long.

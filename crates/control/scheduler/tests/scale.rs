@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use common::{exchange, member, plan, succeed, table};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, Exchange, FileId, FileLocation, InputFile, JobId, JobPlan, Member, TaskStats, WorkerId,
+    ByteCount, Exchange, Failure, FileId, FileLocation, InputFile, JobId, JobPlan, Member, TaskStats,
+    WorkerId,
 };
 
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
@@ -48,6 +49,15 @@ fn the_largest_job_fits_in_a_leader() {
     check_peak("a reduce-side merge", merge, ByteCount::mib(11));
     check_peak_with_many_sets_of_holders();
     check_estimates();
+    check_peak_with_too_many_files();
+}
+
+fn check_peak_with_too_many_files() {
+    let members: Vec<_> = (0..1000).map(|id| member(id, id, 1)).collect();
+    let plan = plan(table(&members, 40_000, 8, ByteCount::mib(128)), Vec::new());
+    let (peak, outcome) = run("a file for each split", plan, &members);
+    assert!(peak < ByteCount::mib(28), "{peak}");
+    assert!(outcome.unwrap_err().message.contains("--split-size"));
 }
 
 /// The queue starts as many jobs as fit by these estimates.
@@ -92,8 +102,14 @@ fn check_peak(name: &str, first_exchange: Exchange, limit: ByteCount) {
     assert!(peak <= limit, "{name}: {peak}");
 }
 
-/// Workers take turns, and finish each task as soon as they are given it.
 fn peak_of(name: &str, plan: JobPlan, members: &[Member]) -> ByteCount {
+    let (peak, outcome) = run(name, plan, members);
+    outcome.unwrap();
+    peak
+}
+
+/// Workers take turns, and finish each task as soon as they are given it.
+fn run(name: &str, plan: JobPlan, members: &[Member]) -> (ByteCount, Result<(), Failure>) {
     let plan = Arc::new(plan);
     let mut turns: VecDeque<_> = members.iter().map(|member| member.id).collect();
     let (before, started) = (IN_USE.load(Relaxed), Instant::now());
@@ -121,8 +137,7 @@ fn peak_of(name: &str, plan: JobPlan, members: &[Member]) -> ByteCount {
         }
     }
 
-    assert!(scheduler.outcome().unwrap().is_ok());
     let peak = ByteCount((PEAK.load(Relaxed) - before) as u64);
     println!("{name}: {tasks} tasks took {:.1?} and at most {peak}", started.elapsed());
-    peak
+    (peak, scheduler.outcome().unwrap().clone().map(drop))
 }

@@ -28,6 +28,8 @@ const BYTES_PER_STAGE: u64 = 4096;
 const BYTES_PER_MAP_GROUP: u64 = 768;
 /// A file that a task has written takes about this much, and so does a running attempt.
 const BYTES_PER_FILE_OR_ATTEMPT: u64 = 256;
+/// A job's files may take this fraction of the leader's cap. That is more files than the catalog could hold.
+const FILES_SHARE_OF_CAP: u64 = 3;
 /// A report has a copy of an exchange's name for each of its stages.
 const MAX_NAME_BYTES: usize = 255;
 const MAX_SOURCE_SETS: u32 = 256;
@@ -58,9 +60,7 @@ impl StageShape {
     /// Returns the shape of each of a plan's stages. It refuses a plan that is malformed, or whose tasks and
     /// locality groups would not fit in a leader. Any of the `members` may become the leader.
     pub fn from_plan(plan: &JobPlan, splits: &JobSplits, members: &[&Member]) -> Result<Vec<Self>, Failure> {
-        let possible_leaders = members.iter().filter(|member| !member.id.is_elastic());
-        let cap =
-            possible_leaders.map(|member| member.memory).min().unwrap_or_default().max(WorkerBudget::MIN_CAP);
+        let cap = cap_of_leader(members);
         check_shape(plan)?;
         let nodes = StageNode::all(plan, splits)?;
         let shapes: Vec<_> = nodes.into_iter().map(|node| Self::of(plan, node)).collect();
@@ -88,6 +88,11 @@ impl StageShape {
                     + (files + attempts) * BYTES_PER_FILE_OR_ATTEMPT
                     + readers * workers as u64 / 8,
             )
+    }
+
+    /// Returns how many files a job may write. Its plan does not tell, because a task without rows writes none.
+    pub fn max_files(members: &[&Member]) -> usize {
+        (cap_of_leader(members).0 / FILES_SHARE_OF_CAP / BYTES_PER_FILE_OR_ATTEMPT) as usize
     }
 
     pub fn min_memory(workers: usize) -> ByteCount {
@@ -214,6 +219,11 @@ fn count_entries(JobInput { files, partition_columns, options, .. }: &JobInput) 
         + options.csv.column_names.len()
         + options.values.notations.len();
     (files.len() + names + 2 * options.column_mapping.len() + physical_names.count()) as u64
+}
+
+fn cap_of_leader(members: &[&Member]) -> ByteCount {
+    let possible_leaders = members.iter().filter(|member| !member.id.is_elastic());
+    possible_leaders.map(|member| member.memory).min().unwrap_or_default().max(WorkerBudget::MIN_CAP)
 }
 
 fn check_task_count(tasks: u64, cap: ByteCount) -> Result<(), Failure> {

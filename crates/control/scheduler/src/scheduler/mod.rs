@@ -95,7 +95,7 @@ impl JobScheduler {
             space: DiskSpace::new(term),
             faults: FaultTracker::new(job.clone()),
             slow: SlowExclusions::default(),
-            result: ResultTracker::new(&job.plan.destination, last_stage),
+            result: ResultTracker::new(&job.plan.destination, last_stage, StageShape::max_files(&members)),
             restorer: ReplicaRestorer::default(),
             metrics: JobMetrics::new(&job.plan.inputs),
             yielded: BTreeSet::new(),
@@ -242,7 +242,9 @@ impl JobScheduler {
             self.execution.wake_all(now);
         }
         self.metrics.update_progress(&self.job, &self.execution, now);
-        if let Err(failure) = self.result.check_stall(&self.execution.workers, now) {
+        if let Err(failure) =
+            self.result.check_stall(&self.execution.workers, now).and(self.result.check_count())
+        {
             self.fail(failure);
         }
         if now > self.job.created + self.job.timeout + self.extension {

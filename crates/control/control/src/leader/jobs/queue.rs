@@ -43,6 +43,7 @@ pub(super) struct Queue {
 
 /// What is known of an open job from its plan.
 struct Demand {
+    /// This leaves out [`JobScheduler::min_size`], which grows if workers join while the job is open.
     size: Size,
     is_short: bool,
     deadline: Option<Deadline>,
@@ -124,7 +125,10 @@ impl Queue {
                 let plan = open.plan();
                 let (bytes, tasks) = JobScheduler::estimate_size(&plan, cx.workers());
                 Demand {
-                    size: Size { bytes: bytes.0, tasks },
+                    size: Size {
+                        bytes: bytes.0.saturating_sub(JobScheduler::min_size(cx.worker_count()).0),
+                        tasks,
+                    },
                     is_short: tasks <= MAX_SHORT_TASKS.max(MAX_SHORT_TASKS_PER_SLOT * slots as u64)
                         && plan.estimates.time_ms <= MAX_SHORT_TIME_MS,
                     deadline: Deadline::of(&open.job.metadata, &plan),
@@ -147,7 +151,7 @@ impl Queue {
             Size { bytes: cap.0 / SMALL_JOB_SHARE_OF_CAP, tasks: max_tasks / SMALL_JOB_SHARE_OF_TASKS };
         let room_for_small =
             Size { bytes: small.bytes * MIN_PLACES as u64, tasks: small.tasks * MIN_PLACES as u64 };
-        let small = small.plus(Size { bytes: JobScheduler::min_size(cx.worker_count()).0, tasks: 0 });
+        let min_size = Size { bytes: JobScheduler::min_size(cx.worker_count()).0, tasks: 0 };
         let room_for_large = Size { bytes: cap.0 / LARGE_JOBS_SHARE_OF_CAP, tasks: max_tasks };
         let mut all_small = Size::default();
         let mut all_large = Size::default();
@@ -155,7 +159,9 @@ impl Queue {
         in_order.retain(|open| {
             let Demand { size, is_short, .. } = self.demands[&open.job.id];
             let is_running = running.contains_key(&open.job.id);
-            if size.fits_in(small) {
+            let is_small = size.fits_in(small);
+            let size = size.plus(min_size);
+            if is_small {
                 let is_first = small_kinds.insert((open.job.metadata.priority, is_short));
                 let is_kept = is_running || is_first || all_small.plus(size).fits_in(room_for_small);
                 all_small = if is_kept { all_small.plus(size) } else { all_small };
