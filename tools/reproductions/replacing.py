@@ -308,5 +308,19 @@ def a_new_partition_has_the_decimals_of_the_others(folder):
     expect(done.stdout.split() == ["p", "1.5", "2.5", "30.0"], done.stdout + done.stderr)
 
 
+@case
+def text_replaces_the_partition_of_a_char(folder):
+    """A folder's partitions of a CHAR(3) are found and replaced by text that has no padding.
+
+    Bug: 1131
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("run", "CREATE TABLE t (n BIGINT, c CHAR(3)); INSERT INTO t VALUES (1, 'a'), (1, 'b')", *cluster))
+        for query in "SELECT * FROM t", "SELECT 2 AS n, 'a' AS c", "SELECT 3 AS n, 'c' AS c":
+            ok(tidewater("run", query, "--output", folder / "out", "--partition-by", "c", "--replace-partitions", *cluster))
+    done = tidewater("run", f"SELECT n FROM '{folder}/out' WHERE c IN ('a', 'b', 'c') ORDER BY c", "--format", "csv")
+    expect(done.stdout.split() == ["n", "2", "1", "3"], done.stdout + done.stderr)
+
+
 if __name__ == "__main__":
     main()

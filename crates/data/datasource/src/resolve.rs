@@ -107,22 +107,27 @@ pub fn open_files(
 }
 
 /// Returns the columns of a table of these Parquet files, but for those whose types conflict, which get the null type.
-/// A file that cannot be read has none, so that an export can replace it.
+/// A file that cannot be read has none, so that an export can replace it. The partition columns that they declare come last.
 pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
     let mut stored_types = StoredTypes::default();
     let mut merger = SchemaMerger::new();
+    let mut partition_types = BTreeMap::new();
     for batch in files.chunks(FILES_PER_BATCH) {
         let read = |file, budget: &ScanMemory| footer_columns(file, &HashSet::new(), budget);
         for columns in read_footers(batch, &PathOpener, read, |it| Ok(it.ok()))?.iter().flatten() {
             merger.add("", &columns.types);
             stored_types.add(columns);
+            partition_types.extend(columns.annotations.partition_types.iter().cloned());
         }
     }
     let field = |column: MergedColumn<DataType>| {
         let data_type = if column.conflict.is_some() { DataType::Null } else { column.column_type };
         stored_types.mark(Field::new(column.name, data_type, true))
     };
-    Ok(merger.finish().0.into_iter().map(field).collect())
+    let partition = |(name, declared): (String, String)| {
+        Field::new(name, DataType::Utf8, true).with_metadata([(DECLARED_TYPE_KEY, declared.to_uppercase())])
+    };
+    Ok(merger.finish().0.into_iter().map(field).chain(partition_types.into_iter().map(partition)).collect())
 }
 
 /// Ignores case as [`ReadOptions::find_column`] does, also beyond ASCII.

@@ -4,9 +4,11 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use tidewater_datasource::{StoredAs, columns_of_files, modified_ns, retain_committed_in};
+use tidewater_sql::{char_length, declare_like};
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile};
 
 use super::partitions::visible_children;
@@ -29,6 +31,13 @@ pub(super) fn conform(
         ))
     };
     let mut columns = columns_of_files(&sample_files(partitions)?)?;
+    let mut fields = result.schema.fields().to_vec();
+    for &position in &result.partition_columns {
+        let is_declared = |it: &&Field| has_same_name(it, &fields[position]) && char_length(it).is_some();
+        if let Some(column) = columns.iter().find(is_declared) {
+            declare_like(Arc::make_mut(&mut fields[position]), column);
+        }
+    }
     // Some writers store the partition columns in the files too.
     let partition_fields = result.partition_fields();
     columns.retain(|column| !partition_fields.iter().any(|it| has_same_name(it, column)));
@@ -37,7 +46,6 @@ pub(super) fn conform(
     }
     let listed = Schema::new(columns.clone());
     columns.retain(|column| !tidewater_nested::is_field(&listed, column.name()));
-    let mut fields = result.schema.fields().to_vec();
     for (_, field) in fields.iter_mut().enumerate().filter(|(at, _)| !result.partition_columns.contains(at)) {
         let position = columns
             .iter()

@@ -365,8 +365,7 @@ impl OutputLocation {
                     format!("{PARTITION_TYPE_PREFIX}{}", fields[column].name()),
                     format!("char({length})"),
                 );
-            }
-            if let Some(existing) = &existing {
+            } else if let Some(existing) = &existing {
                 fields[column] =
                     existing.conform_time(level, self.time_zone.as_deref().is_some_and(is_utc))?;
             } else if matches!(fields[column].data_type(), DataType::Timestamp(_, Some(_))) {
