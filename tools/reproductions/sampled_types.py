@@ -359,6 +359,7 @@ def strings_in_arrays_are_not_silently_changed(folder):
         text(folder, "t.json", json.dumps(row)),
         ("SELECT array_contains(ids, '123'), concat(stops[0].n, '00') FROM t", ["true,100"]),
         ("SELECT id FROM t ORDER BY stops", ["123"]),
+        ("SELECT length(max(to_json(ids))) FROM t", ["12"]),
         ("SELECT array_contains(ids, '0123'), exists(ids, x -> x = '0123') FROM t", ["false,false"]),
         ("SELECT array_join(array_union(ids, ['007']), ' '), array_join(CAST(codes AS ARRAY<STRING>), ' ') FROM t", ["123 45 007,101 NA"]),
         ("SELECT CAST(stops AS ARRAY<STRUCT<n INT, zip STRING, day STRING>>)[0].day FROM t", ["31.01.2027"]),

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
-use tidewater_expr::kernels::nested::{FIELD, JOINED, SORT_KEY, STRUCT};
+use tidewater_expr::kernels::nested::{FIELD, STRUCT};
 use tidewater_expr::relation::{SortColumn, WindowFunction};
 use tidewater_expr::{Operation, ScalarExpr};
 use tidewater_nested::{children, leaves, list_of};
@@ -24,6 +24,8 @@ use crate::typed::TypedExpr;
 const EQUALITIES: [&str; 4] = ["=", "!=", scalars::DISTINCT, scalars::NOT_DISTINCT];
 const INEQUALITIES: [&str; 4] = ["<", "<=", ">", ">="];
 const RETURNING_AN_OPERAND: [&str; 3] = ["greatest", "least", "reject_rounded"];
+/// These make one string of many values, and nothing takes it apart again.
+const ENCODING: [&str; 3] = ["sort_key", "joined", "to_json"];
 const SUMS: [&str; 3] = ["sum", "avg", "mean"];
 #[rustfmt::skip]
 const ORDERING: [&str; 9] =
@@ -297,7 +299,7 @@ impl Tracer<'_> {
             }
             Operation::Call(name) if RETURNING_AN_OPERAND.contains(&&**name) => self.any_of(&values, to),
             // Any other function of plain values computes a new one.
-            Operation::Call(name) if name != SORT_KEY.name() && name != JOINED.name() => {
+            Operation::Call(name) if !ENCODING.contains(&&**name) => {
                 let packs = to.is_nested() || to.is_binary();
                 self.any_of(values.iter().filter(|it| packs || is_packed(it)), to)
             }
