@@ -26,7 +26,7 @@ The analysis followed whole columns through two plans, and guessed from the name
 | A prefix for the name of the second read | A worker of 0.3.0 takes it for a missing column (1104). It does read one name in two types |
 
 **A wrong guess.** The earlier entry said that the typed plan alone cannot show the uses, and that a hidden column would have to pass through
-every subquery. Five kinds of note are enough for the first. And no operator drops columns, so only a union, a copied CTE and a MERGE's stored source need code for the second.
+every subquery. Six kinds of note are enough for the first. And no operator drops columns, so only a union, a copied CTE and a MERGE's stored source need code for the second.
 
 **Measured.** We compared 80 statements with the previous build and with 0.3.0. Where both builds answer, they differ only in the strings of arrays.
 With the trace turned on for Parquet tables too, the `slt` and `differential` suites passed.

@@ -358,7 +358,6 @@ def strings_in_arrays_are_not_silently_changed(folder):
     expect_rows(
         text(folder, "t.json", json.dumps(row)),
         ("SELECT array_contains(ids, '123'), concat(stops[0].n, '00') FROM t", ["true,100"]),
-        ("SELECT id FROM t ORDER BY stops", ["123"]),
         ("SELECT length(max(to_json(ids))) FROM t", ["12"]),
         ("SELECT array_contains(ids, '0123'), exists(ids, x -> x = '0123') FROM t", ["false,false"]),
         ("SELECT array_join(array_union(ids, ['007']), ' '), array_join(CAST(codes AS ARRAY<STRING>), ' ') FROM t", ["123 45 007,101 NA"]),
@@ -495,6 +494,44 @@ def points_beside_dotted_dates_between_tabs_are_doubtful(folder):
 
     assert people("2027-01-31") == ["478.4"] and people("31.01.2027", "#decimal=,") == ["478400"]
     expect((got := people("31.01.2027")) == REFUSED, f"expected a refusal, got {got}")
+
+
+@case
+def an_aggregate_does_not_order_an_arrays_quoted_numbers_as_text(folder):
+    """Each way in which an aggregate orders "9" and "10" is refused, and one that only collects them is not.
+
+    Bug: 1243
+    """
+    calls = ("string_agg(e, '/' ORDER BY e)", "first(id ORDER BY e)", "arg_min(id, e)", "arg_max(id, (id, e))",
+             "percentile_disc(0.5) WITHIN GROUP (ORDER BY e)", "max_by(e, struct(-id AS a, e AS b))")
+    t = text(folder, "t.json", '{"id": 1, "q": ["9", "10"]}')
+    for sql in (f"SELECT {call} FROM t, UNNEST(q) AS u(e)" for call in calls):
+        expect("order them as text" in tidewater("run", sql, t, "--workers", 1).stderr, f"{sql} is not refused")
+    expect_rows(t, ("SELECT size(collect_list(e)), first(id), last(e) IS NULL FROM t, UNNEST(q) AS u(e)", ["2,1,false"]))
+
+
+@case
+def versions_are_not_merged_within_an_array_or_json(folder):
+    """Neither `array_distinct` nor `to_json` makes one version of 1.1 and 1.10.
+
+    Bug: 1244
+    """
+    t = text(folder, "t.csv", "id,v\n1,1.1\n2,1.10\n")
+    for value in "size(array_distinct(array_agg(v)))", "to_json(struct(v))":
+        expect("types=v:VARCHAR" in tidewater("run", f"SELECT {value} FROM t", t, "--workers", 1).stderr, f"{value} is not refused")
+
+
+@case
+def a_cast_does_not_misread_an_arrays_local_numbers(folder):
+    """In a JSON array, "1.200" beside "1.234,5" does not become 1.2, nor "31.01.2027" NULL.
+
+    Bug: 1245
+    """
+    expect_rows(
+        text(folder, "t.json", '{"eu": ["1.200", "1.234,5"], "days": ["31.01.2027"]}'),
+        ("SELECT TRY_CAST(e AS DOUBLE) FROM t, UNNEST(eu) AS u(e)", REFUSED),
+        ("SELECT TRY_CAST(days[0] AS DATE) FROM t", REFUSED),
+        ("SELECT sum(translate(e, ',.', '.')::DOUBLE) FROM t, UNNEST(eu) AS u(e)", ["2434.5"]))
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ColumnUse {
-    /// Its values reach the result.
+    /// Its values reach the result, or are written as JSON.
     Returned,
     /// The statement has a cast of it.
     Cast,

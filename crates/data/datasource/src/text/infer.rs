@@ -229,7 +229,7 @@ impl Typer {
         } else {
             self.checks.untyped_columns.extend(evidence.is_empty().then(|| path.into()));
             let inferred = match is_in_array {
-                true => verdict::infer_in_array(path, evidence),
+                true => Ok((verdict::type_in_array(evidence), Notation::Standard)),
                 false => self.conventions.infer(path, evidence),
             };
             inferred.inspect(|(data_type, _)| {

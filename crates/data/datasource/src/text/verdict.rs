@@ -93,13 +93,25 @@ impl Conventions {
         }
     }
 
-    /// Returns what a statement must not do with a column that [`Self::infer`] has given this type.
+    /// Returns what a statement must not do with a column, or a part of one, whose type is inferred.
     pub fn limits(&self, name: &str, column: &ColumnEvidence, data_type: &DataType) -> Vec<Doubt> {
         let is_text = *data_type == DataType::Utf8;
         let is_rewritten = column.is_rewritten_as(data_type);
         let is_of_csv_numbers = data_type.is_numeric() && self.delimiter.is_some();
         let has_stated_notation = self.stated_numbers.is_some() || self.has_date_format;
+        // Only in an array is this left as plain text.
+        let is_text_of_quantities = is_text && column.is_of_quantities();
         let limits = [
+            (
+                is_text_of_quantities,
+                DoubtKind::Unordered,
+                "has strings that look like numbers or dates, and the query would order them as text",
+            ),
+            (
+                is_text_of_quantities && self.is_nonstandard(column),
+                DoubtKind::Misleading,
+                "has strings with numbers or dates in a local notation, which a cast would misread",
+            ),
             (
                 is_text
                     && self.is_nonstandard(column)
@@ -259,19 +271,10 @@ impl Conventions {
 }
 
 /// Returns the type of a part of a JSON array. Its strings stay text, unless all are dates or times in the standard form.
-pub(super) fn infer_in_array(path: &str, part: &ColumnEvidence) -> Result<(DataType, Notation), Doubt> {
+pub(super) fn type_in_array(part: &ColumnEvidence) -> DataType {
     let keeps_strings = |it: &DataType| !part.has_strings || it.is_temporal() && !part.has_rewritten_dates;
-    match part.type_in(Standard).filter(keeps_strings) {
-        Some(data_type) if !part.has_gaps && part.containers.is_none() => Ok((data_type, Standard)),
-        _ if part.is_of_quantities() => Err(Doubt {
-            kind: DoubtKind::Unordered,
-            message: format!(
-                "\"{path}\" has strings that look like numbers or dates, and the query would order them as text. Cast them, \
-                 or state their type, as in PATH#types={path}:DOUBLE or PATH#types={path}:VARCHAR"
-            ),
-        }),
-        _ => Ok((DataType::Utf8, Standard)),
-    }
+    let is_uniform = !part.has_gaps && part.containers.is_none();
+    part.type_in(Standard).filter(|it| is_uniform && keeps_strings(it)).unwrap_or(DataType::Utf8)
 }
 
 /// Returns how a column of this type is written, unless each of its values has only one form.

@@ -102,7 +102,7 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         (
             nested,
             "SELECT max(item.price) FROM t, UNNEST(items) AS u(item)",
-            "types=items.element.price:DOUBLE",
+            "types=items.element.price:VARCHAR, or else state its type",
         ),
         (ids, "SELECT count(*) FROM t JOIN (VALUES ('0123')) v(s) ON id = trim(s)", "types=id:VARCHAR"),
         (long, "SELECT n FROM t WHERE id = '9400111899223344556608'", "types=id:VARCHAR"),

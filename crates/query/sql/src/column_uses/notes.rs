@@ -19,11 +19,13 @@ pub enum Note {
     ReadAsDate,
     /// A constant with a string such as `'007'`, which folding could turn into a number unseen.
     Code,
+    /// A key that only breaks ties.
+    Tie,
 }
 
 impl Note {
     pub(super) fn of(position: &ScalarExpr) -> Option<Self> {
-        let all = [Self::Cast, Self::Parsed, Self::Inspected, Self::ReadAsDate, Self::Code];
+        let all = [Self::Cast, Self::Parsed, Self::Inspected, Self::ReadAsDate, Self::Code, Self::Tie];
         all.into_iter().find(|note| note.position() == *position)
     }
 

@@ -28,8 +28,11 @@ const RETURNING_AN_OPERAND: [&str; 3] = ["greatest", "least", "reject_rounded"];
 const ENCODING: [&str; 3] = ["sort_key", "joined", "to_json"];
 const SUMS: [&str; 3] = ["sum", "avg", "mean"];
 #[rustfmt::skip]
-const ORDERING: [&str; 9] =
-    ["greatest", "least", "sorted", "array_min", "array_max", "min", "max", "min_by", "max_by"];
+const ORDERING: [&str; 13] = [
+    "greatest", "least", "sorted", "sort_key", "array_min", "array_max",
+    "min", "max", "min_by", "max_by", "arg_min", "arg_max", PERCENTILE,
+];
+const PERCENTILE: &str = "percentile";
 
 /// The plan must not have been optimized. Returns the number of places in which it may round an exact number to a double.
 pub fn add_uses(plan: &Plan, output: &Output, tables: &mut [ColumnUses]) -> usize {
@@ -66,11 +69,6 @@ impl Traced {
     fn new(data_type: DataType) -> Self {
         Self { leaves: vec![Origins::new(); leaves(&data_type).len()], data_type }
     }
-
-    /// The leaves that count for a use of the whole. In an order, those after the first only break ties.
-    fn deciding(&self, kind: ColumnUse) -> &[Origins] {
-        if kind == Ordered { &self.leaves[..1] } else { &self.leaves }
-    }
 }
 
 /// Where the values of a column come from.
@@ -103,7 +101,11 @@ fn sources_in(operator: &Rel) -> Vec<(ColumnId, Source<'_>)> {
         }
         Rel::Aggregate(aggregate) => {
             let calls = aggregate.calls.iter().map(|call| {
-                let name = if let Function::Plain(function) = &call.function { function.name() } else { "" };
+                let name = match &call.function {
+                    Function::Plain(function) => function.name(),
+                    Function::Percentile(_) => PERCENTILE,
+                    Function::Grouping(_) => "",
+                };
                 let arguments = call.arguments.iter().map(|it| it.column).collect();
                 let is_distinct = call.is_distinct || name.contains("distinct");
                 (call.column, Source::Call { name, is_distinct, arguments })
@@ -167,7 +169,7 @@ impl Tracer<'_> {
         for (column, kind) in groups.chain(order.iter().map(|key| (key.column, Ordered))) {
             let key = self.column(column);
             self.record(&key.leaves, Computed);
-            self.record(key.deciding(kind), kind);
+            self.record(&key.leaves, kind);
         }
     }
 
@@ -215,7 +217,7 @@ impl Tracer<'_> {
             }
         }
         if ORDERING.contains(&name) {
-            self.record(arguments.last().into_iter().flat_map(|it| it.deciding(Ordered)), Ordered);
+            self.record(leaves_of(arguments.last()), Ordered);
         }
         match SUMS.contains(&name) || name.contains("count") {
             true => Traced::new(to),
@@ -256,7 +258,7 @@ impl Tracer<'_> {
             Note::Parsed => self.record(&subject.leaves, Parsed),
             Note::Inspected => self.record(&subject.leaves, Inspected),
             Note::ReadAsDate => self.record(&subject.leaves, ReadAsDate),
-            Note::Code => {}
+            Note::Code | Note::Tie => {}
         }
         Traced::new(to)
     }
@@ -267,18 +269,20 @@ impl Tracer<'_> {
             Operation::Binary(symbol) if EQUALITIES.contains(&&**symbol) => Matched,
             Operation::Binary(symbol) if INEQUALITIES.contains(&&**symbol) => Ordered,
             Operation::Call(name) if ORDERING.contains(&&**name) => Ordered,
-            // It may compare the parts of one operand with another.
-            Operation::Call(name) if name != STRUCT.name() && values.iter().any(is_packed) => Computed,
+            Operation::Call(name) if ENCODING.contains(&&**name) => Returned,
+            // It may compare the parts of its operands.
+            Operation::Call(name) if name != STRUCT.name() && values.iter().any(is_packed) => Matched,
             _ => return,
         };
         let widest =
             values.iter().max_by_key(|it| (is_packed(it), it.leaves.len())).expect("it has operands");
         self.any_of(values, widest.data_type.clone());
         if kind == Matched && matches!(operands[0], ScalarExpr::Apply(Operation::Canonical, _)) {
-            self.record(leaves_of(values), MatchedAsFloat);
+            let typed = values.iter().flat_map(|it| leaves(&it.data_type).into_iter().zip(&it.leaves));
+            self.record(typed.filter(|it| it.0.is_floating()).map(|it| it.1), MatchedAsFloat);
         }
         if !operands.iter().filter_map(scalars::as_literal).any(|it| it.data_type().is_numeric()) {
-            self.record(values.iter().flat_map(|it| it.deciding(kind)), kind);
+            self.record(leaves_of(values), kind);
         }
     }
 

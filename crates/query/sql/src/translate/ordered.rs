@@ -16,6 +16,7 @@ use super::expressions::{by_length, storable};
 use super::{Scope, Translator, Value};
 use crate::algebra::{Call, Function, Rel};
 use crate::coerce::{self, OnFailure};
+use crate::column_uses::notes::Note;
 use crate::context::ORDERED_AGGREGATES;
 use crate::functions::{arrays, lambdas, structs};
 use crate::lower::to_supported_type;
@@ -52,7 +53,8 @@ impl Translator<'_> {
                 && !call.params.distinct
             {
                 let value = self.filtered(rel, scope, &call.params.args[0], call.params.filter.as_deref())?;
-                order.ties.push((value.typed, direction(false, false)));
+                let tie = self.context.noting.get().add(Note::Tie, &value.typed, value.typed.clone())?;
+                order.ties.push((tie, direction(false, false)));
             }
         }
         Ok(order)
