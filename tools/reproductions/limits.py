@@ -543,6 +543,19 @@ def a_shared_cte_is_broadcast_from_few_files(folder):
         expect(("gather", 1) in stages, f"expected one task to write the broadcast's file, but the stages were {stages}")
 
 
+@case
+def the_time_limit_ends_a_query_over_a_long_series(folder):
+    """`--time-limit` bounds a statement that runs in the client, whether it is shorter or longer than the planning timeout.
+
+    Bug: 1186
+    """
+    words = "run", "SELECT sum(range % 7) AS n FROM range(100000000000000)"
+    with local_cluster(folder) as cluster:
+        for seconds, flags in (2, ("--save", "t", *cluster)), (2, ()), (25, ("--planning-timeout", "20s")):
+            done = tidewater(*words, "--time-limit", f"{seconds}s", *flags, timeout=90)
+            expect(done.returncode == 1 and f"bound of {seconds} s" in done.stderr, f"expected it to end at its limit, got {said(done)}")
+
+
 @open_bug
 def a_hot_partition_that_the_sample_misses_is_divided(folder):
     """No task gets all the rows of a window's hot partition, although its rows are at the ends of their row groups.

@@ -75,6 +75,8 @@ struct PlannerState {
     /// This is `None` before the first step, and after a step that was interrupted.
     idle: Option<PlannerProcess>,
     time_left: Duration,
+    /// The statement's own limit, once that has replaced the planning timeout.
+    time_limit_s: Option<u32>,
     /// Opens the files of a cluster table for the child.
     table_files: Option<Arc<dyn FileOpener>>,
     pool: Option<PlannerPool>,
@@ -94,8 +96,13 @@ impl Planner {
     }
 
     fn with_pool(limits: PlannerLimits, pool: Option<PlannerPool>) -> Self {
-        let state =
-            PlannerState { idle: None, time_left: limits.timeout, table_files: None, pool: pool.clone() };
+        let state = PlannerState {
+            idle: None,
+            time_left: limits.timeout,
+            time_limit_s: None,
+            table_files: None,
+            pool: pool.clone(),
+        };
         Self { limits, pool, state: Arc::new(Mutex::new(state)) }
     }
 
@@ -191,6 +198,13 @@ impl Planner {
         Ok(rows.map(|rows| decode_batch(&rows)).transpose()?)
     }
 
+    /// Gives a tiny statement, which is about to run, the time that its job would have had.
+    pub(crate) async fn set_time_limit(&self, seconds: u32) {
+        let mut state = self.state.lock().await;
+        state.time_left = Duration::from_secs(seconds.into());
+        state.time_limit_s = Some(seconds);
+    }
+
     async fn extend_timeout_for(&self, input: ByteCount, bytes_per_second: u64) {
         let mut state = self.state.lock().await;
         state.time_left = state.time_left.saturating_add(Duration::from_secs(input.0 / bytes_per_second));
@@ -204,14 +218,20 @@ impl Planner {
         let started = Instant::now();
         let reply = timeout(state.time_left, process.run(step, state.table_files.clone())).await;
         state.time_left = state.time_left.saturating_sub(started.elapsed());
-        let reply = reply.map_err(|_| self.timed_out())??;
+        let reply = reply.map_err(|_| self.timed_out(state.time_limit_s))??;
         state.idle = Some(process);
         let outcome: Result<T, Failure> = postcard::from_bytes(&reply)
             .map_err(|error| Failure::internal(format!("the planner's reply cannot be read: {error}")))?;
         Ok(outcome?)
     }
 
-    fn timed_out(&self) -> Failure {
+    fn timed_out(&self, time_limit_s: Option<u32>) -> Failure {
+        if let Some(seconds) = time_limit_s {
+            return Failure::new(
+                FailureKind::Faults,
+                format!("the statement did not end within its bound of {seconds} s"),
+            );
+        }
         let message = format!(
             "planning timed out after {:?}. Outside the workers, a query lists its input, evaluates its expressions on \
              constants and on a sample, and runs if it is tiny: simplify those, or raise \

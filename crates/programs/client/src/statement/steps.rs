@@ -62,8 +62,16 @@ impl CheckedQuery {
         self.may_skip_log && matches!(failure.cause, Cause::QueryLost | Cause::ResultGone)
     }
 
+    /// No leader enforces the limit of a statement that has no jobs.
+    async fn apply_time_limit(&self, options: &JobOptions) {
+        if let Some(seconds @ 1..) = options.overrides.time_limit_s.filter(|_| !self.has_jobs()) {
+            self.planner.set_time_limit(seconds).await;
+        }
+    }
+
     /// Starts a statement that has no jobs.
     pub async fn start_without_cluster(&self, options: &JobOptions) -> Result<LocalResult> {
+        self.apply_time_limit(options).await;
         match self.planner.advance(self.request(PlanningTarget::default(), options)?).await? {
             PlannerProgress::Rows { schema } => self.local_result(&schema),
             PlannerProgress::Job { .. } => Err(Failure::internal("the statement needs a cluster").into()),
@@ -88,6 +96,7 @@ impl CheckedQuery {
         let target = if self.has_jobs() { PlanningTarget::of(client).await? } else { Default::default() };
         let as_of = target.as_of;
         let as_of_time = tokio::time::Instant::now();
+        self.apply_time_limit(options).await;
         let progress = self.guard(self.planner.advance(self.request(target, options)?)).await?;
         Ok(match progress {
             PlannerProgress::Rows { schema } => {
