@@ -4,8 +4,8 @@ import signal
 import subprocess
 import time
 
-from harness import LocalCluster, case, expect, local_cluster, main, ok, options, released, tidewater, wait
-from steps import machines, start
+from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, released, tidewater, wait
+from steps import machines, rows, start
 
 
 def restored(cluster, path):
@@ -83,6 +83,56 @@ def a_backup_keeps_the_types_that_older_files_do_not_declare(folder):
                 assert restored(cluster, path)[0] == "x"
                 done = tidewater("run", f"SELECT count(*) FROM restored WHERE {test}", "--time-zone", "Asia/Tokyo", "--format", "csv", *cluster)
                 expect(ok(done).stdout.split()[1:] == ["1"], f"no row of {path} has {test}")
+
+
+@case
+def recover_does_not_vouch_by_failure_domains_that_have_since_changed(folder):
+    """`recover` from one log of three does not exit with 0 and an old table, although another worker has changed its domain.
+
+    Bug: 1159
+    """
+    def recovered(folder, domains):
+        folder.mkdir()
+        with machines(folder, 3, domains=domains) as cluster:
+            start(cluster)
+            cluster.ready()
+            for _ in range(3):
+                ok(cluster.call("run", "SELECT 'old' AS v", "--save", "t"))
+            cluster.kill(2, 1)
+            cluster.domains[1] = "c"
+            start(cluster, 1)
+            wait(lambda: [cluster.status().get(n, {}).get("state") for n in range(3)] == ["up", "up", "down"], "two workers")
+            code = cluster.call("run", "SELECT 'new' AS v", "--save", "t").returncode
+        done = tidewater("recover", "--data", cluster.data(2), "--output", folder / "out")
+        return code, done.returncode, tidewater("run", f"SELECT v FROM '{folder}/out/tables/t'", "--format", "csv").stdout.split()[1:]
+
+    assert recovered(folder / "apart", ["a", "d", "b"]) == (0, 1, [])
+    found = recovered(folder / "together", ["a", "a", "b"])
+    expect(found == (4, 0, ["old"]), f"the exit codes of the save of 'new' and of `recover`, and the table, are {found}")
+
+
+@open_bug
+def a_backup_in_a_folder_named_by_its_day_has_the_tables_columns(folder):
+    """`table put` of what `table get` wrote to backups/t/day=2027-01-09 adds no column.
+
+    Bug: 1160
+    Class: WRONG
+    Promise: tables.md (variant of the backup below a dated folder; input.md excepts only the folders above an export)
+    Takes: the date in the last folder of the path. 0.3.0 has it too.
+    Cause: client/src/upload.rs `is_backup` takes any last folder with `=` for one partition of a partitioned export.
+    Fix: let `table get` mark its files or its folder as a whole table, or warn that a column is added.
+    """
+    with machines(folder, 3) as cluster:
+        start(cluster)
+        cluster.ready()
+        ok(cluster.call("run", "CREATE TABLE t AS SELECT 1 AS k"))
+        found = []
+        for path in folder / "day=2027-01-09/t", folder / "t/day=2027-01-09":
+            ok(cluster.call("table", "get", "t", path))
+            ok(cluster.call("table", "put", "r", path))
+            found += rows(cluster, "SELECT * FROM r")
+        assert found[0] == "1", found
+        expect(found[1] == "1", f"the row was 1, and is now {found[1]}")
 
 
 if __name__ == "__main__":

@@ -84,6 +84,9 @@ pub(crate) enum CatalogCommand {
     Claim(Box<ClaimRequest>),
     #[serde(serialize_with = "Since::<13>::variant")]
     InheritWrites(WriteFilterPiece),
+    /// Records that members outside the split failure domains know of this many splits.
+    #[serde(serialize_with = "Since::<13>::variant")]
+    ForgetSplitDomains(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,6 +170,7 @@ impl CatalogCommand {
                 | Self::DismissAlertsOf(_)
                 | Self::Claim(_)
                 | Self::InheritWrites(_)
+                | Self::ForgetSplitDomains(_)
         )
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::{MIN_MEMBERS_TO_RESIZE, Membership};
-use tidewater_types::format::FormatVersion;
+use tidewater_types::format::{FormatVersion, Since};
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, StoredFile, WorkerId};
 
 use super::{MAX_REPLICAS, refusal};
@@ -18,6 +18,16 @@ pub(crate) struct Members {
     membership: Option<Arc<Membership>>,
     /// The draining workers, each with the version at which it began to drain.
     draining: BTreeMap<WorkerId, CatalogVersion>,
+    #[serde(with = "Since::<13>")]
+    pub split_domains: SplitDomains,
+}
+
+/// The failure domains that held a majority when they were split. The other members' logs may still show each as one.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SplitDomains {
+    pub former_members: BTreeSet<BTreeSet<WorkerId>>,
+    /// How many splits there have ever been.
+    pub count: u64,
 }
 
 impl Members {
@@ -129,6 +139,17 @@ impl Members {
         if membership.cluster_version() > FormatVersion::V11 && membership.has_fixed_size() {
             self.draining.clear();
         }
+        if let Some(before) = &self.membership
+            && membership.cluster_version() >= FormatVersion::V13
+            && let Some(split) = split_majority(before, &membership)
+        {
+            self.split_domains.former_members.insert(split);
+            self.split_domains.count += 1;
+        }
+        // With no member left outside a former domain, no log can be unaware of its split.
+        let has_outsider =
+            |former: &BTreeSet<_>| membership.members().any(|member| !former.contains(&member.id));
+        self.split_domains.former_members.retain(has_outsider);
         self.membership = Some(membership);
     }
 
@@ -154,6 +175,21 @@ impl Members {
         self.draining.entry(id).or_insert(at);
         Ok(())
     }
+}
+
+/// Returns the members of a failure domain that had a majority, if they no longer share one.
+fn split_majority(before: &Membership, after: &Membership) -> Option<BTreeSet<WorkerId>> {
+    let has_moved =
+        |old: &&Member| after.member(old.id).is_some_and(|new| new.failure_domain != old.failure_domain);
+    let mut left = before.members().filter(has_moved).map(|moved| {
+        BTreeSet::from_iter(
+            before.members().filter(|it| it.failure_domain == moved.failure_domain).map(|it| it.id),
+        )
+    });
+    left.find(|ids| {
+        before.is_majority(|id| ids.contains(&id))
+            && domains(ids.iter().filter_map(|&id| after.member(id))) > 1
+    })
 }
 
 fn domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {

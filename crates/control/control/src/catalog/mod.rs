@@ -160,6 +160,12 @@ impl Catalog {
                 let free = ByteCount(room.0.saturating_sub(self.footprint().0));
                 self.jobs.inherit_writes(&piece, ByteCount(room.0 / INHERITED_WRITES_DIVISOR), free)
             }
+            CatalogCommand::ForgetSplitDomains(count) => {
+                if count == self.members.split_domains.count {
+                    self.members.split_domains.former_members.clear();
+                }
+                Ok(())
+            }
             CatalogCommand::Release(job) => {
                 self.tables.release(job);
                 Ok(())

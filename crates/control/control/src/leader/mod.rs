@@ -77,6 +77,7 @@ pub(crate) struct Leader {
     repair: Repair,
     healing: Healing,
     departures: Departures,
+    split_review: confirm_save::SplitReview,
     waiting: PendingRequests,
     placement: PlacementCache,
     /// The workers' queries for the current catalog version that wait for the next ReadIndex round. All share
@@ -122,6 +123,7 @@ impl Leader {
             repair: Repair::new(),
             healing: Healing::default(),
             departures: Departures::default(),
+            split_review: Default::default(),
             waiting: PendingRequests::default(),
 
             version_queries: Vec::new(),
@@ -284,6 +286,7 @@ impl Leader {
             self.sessions.announce_silences(cx, &self.expected);
             self.sessions.announce_elastic_workers(cx);
             self.leases.expire(cx);
+            self.split_review.advance(cx);
             self.healing.give_up(cx, &self.sessions);
             self.repair.set_given_up(&self.healing.given_up);
             // A move names its file by a position, which a purge may change. Repair goes first, so purges cannot starve it.

@@ -687,3 +687,27 @@ fn a_leader_without_tasks_gives_way_for_a_slow_disk_but_not_for_a_slow_link() {
     assert!(!gives_way(64, link));
     assert!(gives_way(64, |disk| WorkerLoad { disk, ..WorkerLoad::default() }));
 }
+
+#[test]
+fn a_majority_that_an_absent_log_shows_in_one_failure_domain_confirms_no_save() {
+    let mut cluster = TestCluster::with_containers(3, Some(2));
+    let confirms = |cluster: &mut TestCluster| {
+        cluster.run_for(10 * SECOND);
+        let call = cluster.send_request(cluster.leader().unwrap(), ClientRequest::ConfirmSave);
+        cluster.run_for(5 * SECOND);
+        matches!(cluster.replies.remove(&call), Some(ClientReply::SaveConfirmed(_)))
+    };
+    assert!(confirms(&mut cluster));
+    [2, 1].into_iter().for_each(|index| cluster.crash(index));
+    cluster.machines[1].disk.failure_domain = Some("elsewhere".into());
+    cluster.machines[1].disk.is_log_current = true;
+    cluster.restart(1);
+    cluster.wait_until_up(2);
+    assert!(!confirms(&mut cluster));
+
+    cluster.restart(2);
+    cluster.wait_until_up(3);
+    cluster.run_for(2 * SECOND);
+    cluster.crash(2);
+    assert!(confirms(&mut cluster));
+}
