@@ -897,5 +897,20 @@ def a_jdbc_batch_that_replaces_a_table_from_itself_is_refused(folder):
         expect((refusals, found) == (["true"] * 2, ["2"]), f"the refusals are {refusals}, and the table has {found}")
 
 
+@case
+def the_shell_runs_nothing_of_a_refused_transaction(folder):
+    """A DELETE between BEGIN and ROLLBACK deletes nothing, although the lines arrive one by one.
+
+    Bug: 1273
+    """
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        for kind in "dumb", "xterm":
+            rows(cluster, "CREATE OR REPLACE TABLE keep AS SELECT 1 AS x")
+            with terminal(folder, *cluster, kind=kind) as shell:
+                shell.send("BEGIN;\rDELETE FROM keep;\rROLLBACK;\rINSERT INTO keep VALUES (2);\rSELECT 111 * 111;\r")
+                shell.expect("12321")
+            expect((found := rows(cluster, "SELECT x FROM keep ORDER BY x")) == ["1", "2"], f"on {kind}, the table has {found}")
+
+
 if __name__ == "__main__":
     main()

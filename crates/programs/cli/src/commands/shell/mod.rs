@@ -30,6 +30,7 @@ use crate::args::{ShellArgs, settings};
 use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
 use crate::local::TemporaryCluster;
+use crate::terminal::note;
 
 const KEYWORDS: &str = "ALTER ANALYZE BETWEEN CASE CAST CREATE CUBE DELETE DESCRIBE DISTINCT DROP EXISTS EXPLAIN FROM GROUP \
     HAVING INSERT INTERVAL JOIN LIMIT LOCATION MERGE OPTIMIZE ORDER OVER PARTITION QUALIFY ROLLUP SCHEMA SELECT SHOW TABLE \
@@ -68,6 +69,8 @@ fn read_statements(
     let is_interactive = session.keyboard.is_some();
     let mut input = Input::new(session, interrupts)?;
     let (mut script, mut setting) = (String::new(), String::new());
+    // Its statements would each commit, and may have been pasted before the refusal could be seen.
+    let mut is_in_refused_transaction = false;
     loop {
         match input.read(if script.is_empty() { "tidewater> " } else { "        -> " })? {
             Line::Text(line) if script.is_empty() && is_exit_command(&line) => break,
@@ -86,9 +89,26 @@ fn read_statements(
         let session = input.session();
         session.words.take();
         for statement in statements_of(&script)? {
+            if is_in_refused_transaction {
+                is_in_refused_transaction =
+                    !starts_with_word(statement, &["COMMIT", "ROLLBACK", "END", "ABORT"]);
+                if !is_in_refused_transaction {
+                    note("Nothing in that transaction was run.");
+                    break;
+                }
+                note(
+                    "This statement was not run, because its transaction was refused. To go on, type ROLLBACK;",
+                );
+                continue;
+            }
             let prepared = session.share_temporary_schema(statement, temporary, client);
             match prepared.and_then(|()| session.execute(&format!("{setting}{statement}"))) {
                 Ok(()) => {}
+                Err(Error::Statement { .. })
+                    if is_interactive && starts_with_word(statement, &["BEGIN", "START"]) =>
+                {
+                    is_in_refused_transaction = true;
+                }
                 Err(Error::Statement { .. }) if is_interactive => break,
                 Err(error) if is_interactive => {
                     error.report();
@@ -96,12 +116,17 @@ fn read_statements(
                 }
                 Err(error) => return Err(error),
             }
-            if statement.get(..3).is_some_and(|word| word.eq_ignore_ascii_case("SET")) {
+            if starts_with_word(statement, &["SET"]) {
                 setting = format!("{statement}\n;");
             }
         }
     }
     Ok(())
+}
+
+fn starts_with_word(statement: &str, words: &[&str]) -> bool {
+    let first = statement.split(|it: char| !it.is_alphabetic()).next().unwrap_or_default();
+    words.iter().any(|word| first.eq_ignore_ascii_case(word))
 }
 
 fn is_exit_command(line: &str) -> bool {
