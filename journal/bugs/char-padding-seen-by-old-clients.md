@@ -4,12 +4,12 @@ Bug 1103, found by an independent model tester of SQL values.
 
 **How it showed.** `DELETE … WHERE c = 'a'` from the old client left the row that a new one had inserted.
 
-**Cause.** An upload padded the column, from the time when a table could not record its length. A rewrite stored what its scan had padded.
+**Cause.** The new client declared a length that the old one does not know.
 
-**Fix.** Inserts, changes and uploads add no padding, since scans add it. `pad_chars` is deleted.
+**Fix.** Until `cluster finalize`, which follows the upgrade of the clients, CREATE TABLE declares no lengths, as in 0.3.0.
 
-**What failed.** Trimming in the cast alone changed nothing, because a tiny INSERT is stored by the upload.
+**What failed.** Storing no padding. Saved results and uploaded files still had it, so a table had two spellings for good (bug 1275). That was reverted.
 
 **Test.** `both_releases_of_the_client_agree_on_a_char` in `tools/reproductions/passed_values.py`.
 
-**Cost.** None. `CREATE TABLE AS` still stores the padded result of its query, as 0.3.0 did for Spark's files.
+**Cost.** A table that is created during the upgrade has plain strings.

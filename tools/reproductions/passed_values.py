@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, released
+from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, released, tidewater
 
 
 def run(sql, *words, binary=None):
@@ -251,6 +251,48 @@ def old_workers_write_delta_folders_that_deltalake_can_change(folder):
         (folder / "n.csv").write_text("\n".join(map(str, ["id", *range(1000)])))
         assert after_delete("Oslo") == ["2"]
         expect((found := after_delete("Tromsø")) == ["2"], f"the table has {found}")
+
+
+@case
+def a_delta_partition_is_replaced_by_its_padded_char(folder):
+    """A CHAR's 'a  ' replaces the partition that its table's earlier export called 'a'.
+
+    Bug: 1274
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        for declared in "STRING", "CHAR(3)", "CHAR(3)":
+            ok(run(f"CREATE OR REPLACE TABLE t (c {declared}, v INT); INSERT INTO t VALUES ('a', 1), ('bbb', 2)", *cluster))
+            ok(run("SELECT * FROM t", "--output", folder / "out", "--output-format", "delta", "--partition-by", "c", "--replace-partitions", *cluster))
+            expect((found := rows(run(f"SELECT v FROM '{folder}/out' ORDER BY v"))) == ["1", "2"], f"after {declared}, it has {found}")
+
+
+@case
+def a_downloaded_char_has_one_spelling(folder):
+    """Another reader finds one value in the files of a table that was saved and then inserted into.
+
+    Bug: 1275
+    """
+    import pyarrow.parquet as pq
+
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run("CREATE TABLE a (c CHAR(3)); INSERT INTO a VALUES ('a'); CREATE TABLE b AS SELECT * FROM a; INSERT INTO b SELECT * FROM a", *cluster))
+        ok(run("INSERT INTO b SELECT max(trim(c)) FROM a GROUP BY c", "--request-id", "job", *cluster))
+        ok(tidewater("table", "get", "b", folder / "got", *cluster))
+    expect((found := set(pq.read_table(folder / "got")["c"].to_pylist())) == {"a  "}, f"the files have {found}")
+
+
+@case
+def a_delete_works_although_an_older_client_stored_a_long_varchar(folder):
+    """Before finalize, no client's INSERT makes a table that the other cannot change.
+
+    Bug: 1276
+    """
+    with old_cluster(folder):
+        cluster = "--cluster", folder / "old"
+        ok(run("CREATE TABLE t (k INT, c VARCHAR(3))", *cluster))
+        ok(run("INSERT INTO t VALUES (1, 'abcdef'), (2, 'b')", *cluster, binary=released("0.3.0")))
+        expect(not (done := run("DELETE FROM t WHERE k = 2", *cluster)).returncode, done.stderr)
+        assert rows(run("SELECT c FROM t", *cluster)) == ["abcdef"]
 
 
 if __name__ == "__main__":

@@ -58,7 +58,7 @@ pub use schema::{decode_schema, encode_schema, leaf_count, without_null_types};
 pub use spark_schema::collated_columns;
 pub use spec::TableSpec;
 pub use stored_list::encode_list;
-pub use string_length::{DECLARED_TYPE, StringLength};
+pub use string_length::{DECLARED_TYPE, StringLength, pad_chars};
 pub use table::{DeferredChecks, FileStatistics, InputTable, LakeVersion, build_input, is_utc};
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};

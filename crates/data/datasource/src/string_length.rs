@@ -1,8 +1,13 @@
 //! The declared length of a string column, which an export enforces, and to which a `CHAR` is padded.
 
 use std::fmt;
+use std::sync::Arc;
 
+use arrow::array::{AsArray, RecordBatch, StringArray};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema};
+use arrow::error::ArrowError;
+use tidewater_types::{CharColumn, Failure};
 
 /// The key in a column's metadata under which Spark keeps a type that has `CHAR(n)` or `VARCHAR(n)` in it.
 pub const DECLARED_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
@@ -77,4 +82,25 @@ pub(crate) fn declared_parts(
         parts.extend(declared_parts(&format!("{name}.{own_name}"), declared, schema, depth + 1)?);
     }
     (open_brackets == 0).then_some(parts)
+}
+
+/// Pads the `CHAR` columns of a batch that a scan has returned.
+pub fn pad_chars(batch: RecordBatch, chars: &[CharColumn]) -> Result<RecordBatch, Failure> {
+    if chars.is_empty() {
+        return Ok(batch);
+    }
+    let failed = |error: ArrowError| Failure::data(format!("a CHAR column cannot be padded: {error}"));
+    let (schema, mut arrays, _) = batch.into_parts();
+    let mut fields = schema.fields().to_vec();
+    for CharColumn { name, length, .. } in chars {
+        let position = schema.index_of(name).map_err(failed)?;
+        let texts = cast(&arrays[position], &DataType::Utf8).map_err(failed)?;
+        let texts = texts.as_string::<i32>();
+        let bytes = length.saturating_mul(texts.iter().len()).saturating_add(texts.value_data().len());
+        i32::try_from(bytes).map_err(|_| failed(ArrowError::OffsetOverflowError(bytes)))?;
+        let pad = |text: &str| text.to_owned() + &" ".repeat(length.saturating_sub(text.chars().count()));
+        arrays[position] = Arc::new(StringArray::from_iter(texts.iter().map(|text| text.map(pad))));
+        fields[position] = Field::new(name, DataType::Utf8, true).into();
+    }
+    RecordBatch::try_new(Schema::new(fields).into(), arrays).map_err(failed)
 }

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
     AllowedPaths, FileOpener, PathOpener, ResultWriter, SCHEMA_PART, TableSpec, build_input, encode_schema,
-    is_exported_file_name, scan, without_null_types,
+    is_exported_file_name, pad_chars, scan, without_null_types,
 };
 use tidewater_sql::{declare_char, declare_like};
 use tidewater_sys::{CancellationToken, ScratchFile};
@@ -50,6 +50,7 @@ struct Uploader {
     stored_schema: Bytes,
     /// Whether a whole local file can be stored as it is.
     copies_files: bool,
+    char_columns: Vec<CharColumn>,
     large_reader: Mutex<()>,
     cancel: CancellationToken,
 }
@@ -110,7 +111,7 @@ async fn upload_declared(
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
     let OutputDestination { table, scope, replicas, mode, .. } = destination;
     let path = path.to_owned();
-    let (input, schema, copies_files) = run_blocking(move || {
+    let (input, schema, copies_files, char_columns) = run_blocking(move || {
         let mut table =
             tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
         table.char_columns.retain(|column| !column.is_field);
@@ -128,7 +129,7 @@ async fn upload_declared(
             table.schema.fields().iter().map(|it| it.name()),
         ));
         table.check_columns(&schema, &PathOpener)?;
-        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copies_files))
+        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copies_files, table.char_columns))
     })
     .await?;
     let stop = CancelOnDrop(CancellationToken::default());
@@ -140,6 +141,7 @@ async fn upload_declared(
             schema: schema.clone(),
             stored_schema: stored_schema(&schema, declared),
             copies_files,
+            char_columns: char_columns.clone(),
             large_reader: Mutex::default(),
             cancel: stop.0.clone(),
         });
@@ -278,7 +280,7 @@ impl Uploader {
                 let file =
                     ScratchFile::create_in(&temp_dir()).map_err(|error| Error::local(&temp_dir(), error))?;
                 let mut writer = ResultWriter::new(file, self.schema.clone(), READER_OR_WRITER_MEMORY)?;
-                batches.try_for_each(|batch| writer.write(&batch?))?;
+                batches.try_for_each(|batch| writer.write(&pad_chars(batch?, &self.char_columns)?))?;
                 FileContents::Rewritten(writer.finish()?)
             }
         };

@@ -174,8 +174,10 @@ pub fn lower_cast(value: TypedExpr, target: &Field, to: &DataType) -> Result<Typ
                 format!(" is too long for {}, which is {declared}", column_of(target).unwrap_or_default());
             let text = within_length(coerce::cast_exactly(value, to, OnFailure::Error)?, length, problem)?;
             match declared {
-                // Scans add the padding, and a reader that does not know the declared type would compare it.
-                DeclaredType::Char(_) => TypedExpr::call("rtrim", vec![text])?.cast(to),
+                // Scans pad it too, but other readers of the table's files do not.
+                DeclaredType::Char(_) => {
+                    TypedExpr::call("rpad", vec![text, TypedExpr::constant(length as i64)?])?.cast(to)
+                }
                 _ => Ok(text),
             }
         }

@@ -43,10 +43,12 @@ impl DeltaWriter {
                     self.refuse(&format!("has \"{name}\" as {wanted}, and the result has {found}. Cast it"))
                 );
             }
+            let padded_length = StringLength::of(field).filter(|it| it.is_padded);
             let column =
                 if self.copies_rows { column.as_ref().clone() } else { with_required_parents(column) };
             let field = Field::new(column.name(), column.data_type().clone(), column.is_nullable());
             fields.push(match column.metadata().get(DECLARED_TYPE) {
+                None if let Some(length) = padded_length => length.apply_to(field),
                 None => sum_type::record(field, sum_type::of(&column)),
                 Some(declared) => {
                     StringLength::parse(declared).map(|length| length.apply_to(field)).ok_or_else(|| {

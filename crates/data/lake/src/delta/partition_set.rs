@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use delta_kernel::schema::StructField;
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::{KernelError, KernelResult};
-use tidewater_datasource::{DECLARED_TYPE, StringLength};
+use tidewater_datasource::StringLength;
 
 use super::{DataFile, DeltaCommit};
 use crate::LakeLayout;
@@ -13,15 +13,23 @@ use crate::LakeLayout;
 /// The partition values of a file in the log, by column. NULLs are left out.
 type LoggedValues = HashMap<String, String>;
 
+/// A partition column, with the length that the table or else the result declares.
+type Column = (StructField, Option<StringLength>);
+
 pub(super) struct PartitionSet {
-    columns: Vec<StructField>,
+    columns: Vec<Column>,
     keys: BTreeSet<String>,
 }
 
 impl PartitionSet {
     pub fn new(snapshot: &SnapshotRef, layout: &LakeLayout) -> Self {
         let schema = snapshot.schema();
-        let columns = layout.partition_by.iter().filter_map(|name| schema.field(name).cloned()).collect();
+        let length = |name| layout.schema.field_with_name(name).ok().and_then(StringLength::of);
+        let columns = layout
+            .partition_by
+            .iter()
+            .filter_map(|name| Some((schema.field(name)?.clone(), length(name))))
+            .collect();
         Self { columns, keys: BTreeSet::new() }
     }
 
@@ -46,7 +54,7 @@ impl PartitionSet {
     }
 
     fn key_of(&self, values: &LoggedValues) -> KernelResult<String> {
-        partition_key(&self.columns, self.columns.iter().map(|column| values.get(column.name())))
+        partition_key(&self.columns, self.columns.iter().map(|(column, _)| values.get(column.name())))
     }
 
     fn key_of_file(&self, file: &DataFile) -> KernelResult<String> {
@@ -56,16 +64,16 @@ impl PartitionSet {
 
 /// Returns a form of a partition's values that does not depend on how their writer spelled them.
 fn partition_key<'a>(
-    columns: &[StructField],
+    columns: &[Column],
     values: impl Iterator<Item = Option<&'a String>>,
 ) -> KernelResult<String> {
-    let parse = |(column, value): (&StructField, Option<&String>)| {
+    let parse = |((column, length), value): (&Column, Option<&String>)| {
         let primitive = column.data_type().as_primitive_opt();
         let primitive =
             primitive.ok_or_else(|| KernelError::generic("a partition column has a nested type"))?;
         let text = value.map_or("", String::as_str);
         // Not every writer pads the values of a `CHAR`.
-        match column.metadata().get(DECLARED_TYPE).and_then(|it| StringLength::parse(&it.to_string())) {
+        match *length {
             Some(StringLength { characters, is_padded: true }) if !text.is_empty() => {
                 let padding = characters.saturating_sub(text.chars().count());
                 primitive.parse_scalar(&(text.to_owned() + &" ".repeat(padding)))

@@ -60,6 +60,8 @@ pub struct CheckedQuery {
     saved_as: Option<NewName>,
     /// One entry for each of the summary's tables.
     tables: Vec<QueryTable>,
+    /// See [`BindRequest::omits_lengths`].
+    omits_lengths: bool,
     bound: Option<BoundStatement>,
     target: Option<TargetTable>,
     lake: LakeProgress,
@@ -120,6 +122,7 @@ impl CheckedQuery {
             first_now_us: None,
             claim: None,
             tables: Vec::new(),
+            omits_lengths: false,
             bound: None,
             target: None,
             lake: LakeProgress::default(),
@@ -210,6 +213,9 @@ impl CheckedQuery {
             )
             .into());
         }
+        if let Some(client) = client.filter(|_| self.summary.declared_types.iter().any(Option::is_some)) {
+            self.omits_lengths = !client.has_format_13().await?;
+        }
         if let Some(client) = client.filter(|_| self.identity.repeatable && !self.definitions.is_empty()) {
             self.first_try = client.job_fingerprint(self.identity.id).await?;
         }
@@ -275,6 +281,7 @@ impl CheckedQuery {
             time_zone: self.environment.time_zone.clone(),
             listing,
             now_us: self.first_now_us,
+            omits_lengths: self.omits_lengths,
             listed_rows: self.listed_rows.clone(),
         })
     }
