@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from fixtures.joining import part, read, save
-from harness import case, expect, local_cluster, main, ok, open_bug, released, sh, tidewater, wait
+from harness import Cluster, case, expect, local_cluster, main, ok, open_bug, options, released, sh, tidewater, wait
 from steps import counts_its_rows, flip_a_bit, last_line, machines, slow_log, small_table, start, wait_until_down
 
 
@@ -587,6 +587,34 @@ def a_power_cut_with_one_damaged_log_needs_no_operator(folder):
     assert has_answered, detail
     has_answered, detail = cut(part(folder, "early"), 40)
     expect(has_answered, f"all three workers run, and two have intact logs: {detail!r}")
+
+
+@case
+def a_bare_majority_restarts_into_an_upgrade_after_a_rollback(folder):
+    """After an upgrade was rolled back and 0.3.0 has compacted its log, the data folders are not taken for copies.
+
+    Bug: 1161
+    """
+    old, new = released("0.3.0"), options.binary
+    with Cluster(folder, 3) as cluster:
+        cluster.binary = old
+        cluster.start()
+        cluster.ready()
+        for binary in new, old:
+            for n in range(3):
+                cluster.signal(signal.SIGTERM, n)
+                cluster.processes[n].wait()
+                cluster.start(n, binary=binary)
+                ok(cluster.call("run", "CREATE OR REPLACE TABLE t AS SELECT 1 AS v"))
+                cluster.ready()
+        for n in range(40):
+            sql = f"CREATE OR REPLACE VIEW v AS SELECT {n} AS a, '{'x' * 30000}' AS b"
+            ok(subprocess.run([old, "run", sql, "--cluster", ",".join(cluster.addresses)], capture_output=True, text=True))
+        cluster.kill(0, 1, 2)
+        expect(recover(folder / "out", *map(cluster.data, range(3))) == (0, {"t": "1"}), "`recover` took the folders for copies")
+        cluster.start(0, 1, binary=new)
+        done = cluster.call("table", "list", "--leader-timeout", "20s")
+        expect(done.returncode == 0, f"exit {done.returncode}: {done.stderr[:200]}")
 
 
 if __name__ == "__main__":

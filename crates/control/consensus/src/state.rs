@@ -124,6 +124,10 @@ pub struct LogWrite {
 }
 
 impl LogWrite {
+    pub fn commit_index(&self) -> u64 {
+        self.hard_state.commit
+    }
+
     /// Whether this write holds the whole state, so that earlier writes can be deleted. The first write
     /// always does.
     pub fn replaces_all(&self) -> bool {

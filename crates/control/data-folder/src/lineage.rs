@@ -7,6 +7,8 @@
 //!   the log's last record, so it is renamed after each write. A restore, even one that overwrites files in place, must
 //!   create the backup's marker anew, and that then names another file. If it leaves the later marker, that names a
 //!   record which the log lacks. A snapshot of a whole device cannot be told from the original.
+//!   After a rollback, release 0.3.0 may compact that record away. So the marker also has its commit index, and a log that
+//!   has committed more is later, not older.
 //!
 //! Both kinds of doubt last until the worker has caught up, however often it restarts.
 
@@ -16,6 +18,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
+use tidewater_consensus::PersistentState;
 use tidewater_sys::sync_folder;
 
 use crate::folder::{DataFolderLayout, names_in};
@@ -37,14 +40,14 @@ pub enum LogLineage {
 }
 
 impl LogLineage {
-    pub fn of(layout: &DataFolderLayout) -> io::Result<Self> {
+    pub fn of(layout: &DataFolderLayout, saved: &PersistentState) -> io::Result<Self> {
         let folder = layout.log_folder();
         if folder.join(CUT_MARKER).try_exists()? {
             return Ok(Self::Cut);
         }
         for _ in 0..MAX_SEARCHES {
             let markers = origin_markers(&folder)?;
-            if markers.is_empty() || markers.iter().any(|marker| vouches_for(marker, &layout.log())) {
+            if markers.is_empty() || markers.iter().any(|marker| vouches_for(marker, &layout.log(), saved)) {
                 return Ok(Self::Original);
             }
             if markers == origin_markers(&folder)? {
@@ -83,29 +86,43 @@ impl OriginMarker {
 
     /// The record must be durable. The rename need not be, since an earlier name still names a record of the log.
     pub fn advance(self, last: RecordId) -> io::Result<Self> {
-        let path = self.path.with_file_name(format!("{}{}-{}", self.stem, last.offset, last.checksum));
+        let path = self
+            .path
+            .with_file_name(format!("{}{}-{}-{}", self.stem, last.offset, last.checksum, last.commit_index));
         fs::rename(&self.path, &path)?;
         Ok(Self { path, ..self })
     }
 
     pub fn remove_other_markers(&self, folder: &Path) -> io::Result<()> {
         for other in origin_markers(folder)?.iter().filter(|marker| **marker != self.path) {
-            // A backup made of hard links shares this very file. Only an empty marker counts.
-            let _ = File::options().write(true).open(other).and_then(|file| file.set_len(1));
+            // A backup made of hard links shares this very file.
+            revoke(other);
             remove_if_present(other)?;
         }
         remove_if_present(&folder.join(CUT_MARKER))
     }
 }
 
-fn vouches_for(marker: &Path, log: &Path) -> bool {
+/// Keeps the markers in a copy from vouching for it when it has committed more than they name, and has not yet caught up.
+pub(crate) fn revoke_origin_markers(folder: &Path) -> io::Result<()> {
+    origin_markers(folder)?.iter().for_each(|marker| revoke(marker));
+    Ok(())
+}
+
+/// Only an empty marker counts.
+fn revoke(marker: &Path) {
+    let _ = File::options().write(true).open(marker).and_then(|file| file.set_len(1));
+}
+
+fn vouches_for(marker: &Path, log: &Path, saved: &PersistentState) -> bool {
     let named_record = || {
         let file = fs::metadata(marker).ok().filter(|file| file.len() == 0)?;
         let name = marker.file_name()?.to_str()?;
-        let (offset, checksum) = name.strip_prefix(&stem_of(&file))?.split_once('-')?;
-        Some(RecordId { offset: offset.parse().ok()?, checksum: checksum.parse().ok()? })
+        let mut fields = name.strip_prefix(&stem_of(&file))?.split('-');
+        let mut next = || fields.next()?.parse().ok();
+        Some(RecordId { offset: next()?, checksum: next()?, commit_index: next()? })
     };
-    named_record().is_some_and(|record| record.is_in(log))
+    named_record().is_some_and(|record| record.is_in(log) || saved.commit_index() > record.commit_index)
 }
 
 fn stem_of(marker: &Metadata) -> String {

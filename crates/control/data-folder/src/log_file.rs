@@ -35,6 +35,7 @@ const BALLAST_BYTES: usize = 256 << 10;
 pub(crate) struct RecordId {
     pub offset: u64,
     pub checksum: u64,
+    pub commit_index: u64,
 }
 
 impl RecordId {
@@ -82,12 +83,12 @@ impl LogContents {
         let mut end = WATERMARK_BYTES;
         let mut last_record = RecordId::default();
         while let Some((record, checksum)) = read_record(&mut reader, length - end)? {
-            let write = format::decode(&record).map_err(|error| match error {
+            let write: LogWrite = format::decode(&record).map_err(|error| match error {
                 FormatError::Unsupported(version) => io::Error::other(Build::CURRENT.refusal(version)),
                 _ => other_version(path),
             })?;
+            last_record = RecordId { offset: end, checksum, commit_index: write.commit_index() };
             saved = Some(PersistentState::after(saved, write));
-            last_record = RecordId { offset: end, checksum };
             end += HEADER_BYTES + record.len() as u64;
         }
         // Without a watermark, every byte must be assumed to have been fsynced.
@@ -124,7 +125,7 @@ impl LogFile {
             if contents.is_damaged {
                 lineage::mark_cut(&log.folder)?;
             }
-            log.lineage = LogLineage::of(layout)?;
+            log.lineage = LogLineage::of(layout, saved)?;
             let file = File::options().write(true).open(layout.log())?;
             let dropped_bytes = file.metadata()?.len() - contents.end;
             if dropped_bytes > 0 {
@@ -139,6 +140,8 @@ impl LogFile {
             if log.lineage == LogLineage::Original {
                 // A full disk must not stop the start.
                 let _ = log.mark_original(contents.last_record);
+            } else {
+                lineage::revoke_origin_markers(&log.folder)?;
             }
         } else {
             layout.remove_log()?;
@@ -158,7 +161,7 @@ impl LogFile {
         let (header, body) = record.split_at_mut(HEADER_BYTES as usize);
         header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
         let offset = if write.replaces_all() { WATERMARK_BYTES } else { self.end };
-        let id = RecordId { offset, checksum: xxh3_64(body) };
+        let id = RecordId { offset, checksum: xxh3_64(body), commit_index: write.commit_index() };
         header[8..].copy_from_slice(&id.checksum.to_le_bytes());
         let is_first = self.file.is_none();
         let result = if write.replaces_all() { self.replace(&record, id) } else { self.append(&record) };
@@ -337,16 +340,17 @@ mod tests {
                     let mut shell = std::process::Command::new("sh");
                     assert!(shell.args(["-c", script]).current_dir(&folder).status().unwrap().success());
                 };
+                let lineage = || LogLineage::of(&layout, &layout.read_log().unwrap().saved.unwrap()).unwrap();
                 let mut log = open(&layout).0;
                 backed_up.iter().for_each(|write| log.write(write).unwrap());
                 // Birth times have the resolution of the kernel's tick.
                 run("cp -a log backup && cp -al log links && chmod -R go-rwx . && sleep 0.02");
                 later.iter().for_each(|write| log.write(write).unwrap());
-                assert_eq!(LogLineage::of(&layout).unwrap(), LogLineage::Original);
+                assert_eq!(lineage(), LogLineage::Original);
                 let latest = fs::read(layout.log()).unwrap();
                 run(restore);
                 let is_old = fs::read(layout.log()).unwrap() != latest;
-                assert_eq!(LogLineage::of(&layout).unwrap() == LogLineage::Copy, is_old, "{restore}");
+                assert_eq!(lineage() == LogLineage::Copy, is_old, "{restore}");
             }
         }
     }

@@ -114,7 +114,7 @@ impl SourceFolder {
         if let (Some(current), Ok(prefixes)) = (current, prefixes)
             && prefixes.iter().all(|prefix| prefix.as_ref().is_some_and(|it| it.is_superseded_by(&current)))
         {
-            let lineage = LogLineage::of(&layout).unwrap_or(LogLineage::Copy);
+            let lineage = LogLineage::of(&layout, &current).unwrap_or(LogLineage::Copy);
             let log = folder.logs.last_mut().expect("the current log was added last");
             log.is_suspect = lineage == LogLineage::Cut;
             log.may_be_backup = lineage == LogLineage::Copy && !trusts_copies;

@@ -90,9 +90,9 @@ fn may_replace_lost_disks(cluster: &LocalCluster) -> bool {
     let members = cluster.active_workers().into_iter().filter(|worker| !worker.is_elastic);
     let (present, lost): (Vec<_>, Vec<_>) =
         members.map(|worker| DataFolderLayout::new(&worker.data)).partition(|layout| layout.log().exists());
-    let is_original = |layout| {
-        LogLineage::of(layout).is_ok_and(|lineage| lineage == LogLineage::Original)
-            && layout.read_log().is_ok_and(|log| !log.is_damaged)
+    let is_original = |layout: &DataFolderLayout| {
+        let saved = layout.read_log().ok().filter(|log| !log.is_damaged).and_then(|log| log.saved);
+        saved.is_some_and(|saved| LogLineage::of(layout, &saved).is_ok_and(|it| it == LogLineage::Original))
     };
     !lost.is_empty() && present.iter().all(is_original)
 }
