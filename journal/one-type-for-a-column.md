@@ -8,7 +8,7 @@ The analysis followed whole columns through two plans, and guessed from the name
 
 1. A column that has values has one type, from its data and its options. A statement can be refused, but cannot change how a value is read.
 2. A scan also offers the column's text, and a function that takes text gets that. Pruning drops whichever of the two is unused.
-   The registry's parameters say which functions take text, so there is no list of them.
+   The registry's parameters say which functions take text. A local notation [can only be parsed](bugs/search-with-two-possible-texts.md).
 3. Strings inside JSON arrays are text, as in 0.3.0. Only standard dates and times are typed there.
 4. One pass over one typed plan traces each leaf of each needed value to the scanned leaves. Lowering leaves notes for what it would erase.
 

@@ -5,7 +5,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import case, expect, local_cluster, main, ok, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 REFUSED = "refused"
 
@@ -436,11 +436,11 @@ def a_column_keeps_its_type_beside_a_function_of_its_text(folder):
         t,
         ("SELECT day, split_part(day, '.', 1) FROM t ORDER BY n", ["2027-01-31,31", "2027-02-01,01", ","]),
         ("SELECT unix_timestamp(day, 'MM.dd.yyyy') FROM t WHERE n = 2", ["1798848000"]),
-        ("SELECT max(left(day, 2)), max(day) FROM (SELECT * FROM t UNION ALL SELECT * FROM t)", ["31,2027-02-01"]),
-        (f"WITH u AS ({ranked}) SELECT left(a.day, 2), left(b.day, 5) FROM u a JOIN u b ON a.n = 2 * b.n", ["01,31.01"]))
+        ("SELECT max(split_part(day, '.', 1)), max(day) FROM (SELECT * FROM t UNION ALL SELECT * FROM t)", ["31,2027-02-01"]),
+        (f"WITH u AS ({ranked}) SELECT split_part(a.day, '.', 1), replace(b.day, '.2027', '') FROM u a JOIN u b ON a.n = 2 * b.n", ["01,31.01"]))
     with local_cluster(folder, workers=1) as cluster:
         ok(tidewater("run", "CREATE TABLE m (n INT, day DATE, part STRING)", *cluster))
-        ok(tidewater("run", f"MERGE INTO m USING ({ranked}) s ON s.n = m.n WHEN NOT MATCHED THEN INSERT VALUES (s.n, s.day, left(s.day, 5))", t, *cluster))
+        ok(tidewater("run", f"MERGE INTO m USING ({ranked}) s ON s.n = m.n WHEN NOT MATCHED THEN INSERT VALUES (s.n, s.day, replace(s.day, '.2027', ''))", t, *cluster))
         got = rows("SELECT * FROM m WHERE n = 1", *cluster)
     expect(got == ["1,2027-01-31,31.01"], f"the MERGE stored {got}")
 
@@ -532,6 +532,57 @@ def a_cast_does_not_misread_an_arrays_local_numbers(folder):
         ("SELECT TRY_CAST(e AS DOUBLE) FROM t, UNNEST(eu) AS u(e)", REFUSED),
         ("SELECT TRY_CAST(days[0] AS DATE) FROM t", REFUSED),
         ("SELECT sum(translate(e, ',.', '.')::DOUBLE) FROM t, UNNEST(eu) AS u(e)", ["2434.5"]))
+
+
+@case
+def a_search_of_a_time_with_two_possible_texts_is_refused(folder):
+    """One hour is not two groups if some rows have a T, and '2027-02%' does not silently miss the DATE 01.02.2027.
+
+    Bug: 1246
+    """
+    expect_rows(text(folder, "t.csv", "ts,day\n2027-01-15 06:00:00,01.02.2027\n2027-01-15T06:00:00,31.01.2027\n"),
+                ("SELECT count(DISTINCT ts), max(day) FROM t", ["1,2027-02-01"]),
+                ("SELECT count(DISTINCT substr(ts, 1, 13)) FROM t", REFUSED),
+                ("SELECT count(*) FROM t WHERE day LIKE '2027-02%'", REFUSED))
+
+
+@case
+def a_fields_text_is_trimmed_as_its_value_is(folder):
+    """A function of text sees no tab around a typed field, and gives NULL where the value is NULL.
+
+    Bug: 1247
+    """
+    expect_rows(text(folder, "t.csv", "id,ts\n1,\t2027-01-15 06:00\n2,\tNA\n3,\t\n"),
+                ("SELECT count(ts), count(left(ts, 4)), count(*) FILTER (WHERE ts LIKE '2027%') FROM t", ["1,1,1"]))
+
+
+@case
+def a_ledgers_total_is_seen_in_any_number_of_slices(folder):
+    """A last row with the sum of a large file is refused, although the last slice alone adds up to more.
+
+    Bug: 1248
+    """
+    lines = "2027,debit,-10\n" * 400_000 + "2027,credit,10\n" * 400_000
+    for total in 77, 0:
+        t = text(folder, "t.csv", f"year,name,v\n2027,opening,{total}\n{lines}2027,Total,{total}\n")
+        got = rows("SELECT sum(v) FROM t", t, "--workers", 1, "--split-size", "1MiB")
+        expect("may be the total" in got, f"expected a failure at the total {total}, got {got}")
+
+
+@open_bug
+def the_day_can_be_cut_from_the_latest_iso_timestamp(folder):
+    """`left(max(ts), 10)` of times in UTC gives the day, as in 0.3.0.
+
+    Bug: 1249
+    Class: REFUSAL
+    Promise: 12.16
+    Takes: a function of text on an aggregate, a group's key or an array's element. A cast to STRING or `types` avoids it.
+    Cause: such a value has no text from the file, and the fix of bug 1108 refuses whichever characters are read.
+    Fix: carry the text through aggregates that pick a row, as `max_by` would.
+    """
+    t = text(folder, "t.json", '{"ts": "2027-01-31T09:30:00Z"}')
+    assert rows("SELECT max(left(ts, 10)) FROM t", t, "--workers", 1) == ["2027-01-31"]
+    expect_rows(t, ("SELECT left(max(ts), 10) FROM t", ["2027-01-31"]))
 
 
 if __name__ == "__main__":

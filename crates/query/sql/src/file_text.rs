@@ -20,6 +20,9 @@ const PARSERS: [&str; 6] =
 /// These print a value, as a cast does.
 const FORMATTERS: [&str; 8] = ["concat", "concat_ws", "lpad", "rpad", "md5", "sha1", "sha2", "crc32"];
 
+/// What a scan trims from a typed field.
+const WHITE_SPACE: &str = " \t\n\r\x0C";
+
 /// How a function reads an argument.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reading {
@@ -58,7 +61,8 @@ impl FileText {
 
     /// It is NULL where the value is.
     fn trimmed(self) -> Result<TypedExpr> {
-        let text = TypedExpr::call("btrim", vec![self.raw()])?.cast(&DataType::Utf8)?;
+        let text = TypedExpr::call("btrim", vec![self.raw(), TypedExpr::constant(WHITE_SPACE)?])?
+            .cast(&DataType::Utf8)?;
         let markers = NULL_MARKERS.into_iter().chain([""]).map(TypedExpr::constant);
         let operands = [Ok(text.clone())].into_iter().chain(markers).collect::<Result<_>>()?;
         TypedExpr::case(vec![TypedExpr::apply(Operation::In, operands)?.negated_if(true)?, text])
@@ -87,7 +91,12 @@ impl FileTexts {
 
     /// Returns what a function gets for this argument.
     pub fn argument(&self, value: TypedExpr, reading: Reading, noting: Noting) -> Result<TypedExpr> {
-        let is_wanted = |text: &FileText| reading != Reading::DatePattern || text.spelling == Spelling::Local;
+        let is_wanted = |text: &FileText| match reading {
+            // Whoever sees 01.02.2027 printed as 2027-02-01 may search for either.
+            Reading::Characters => text.spelling == Spelling::Standard,
+            Reading::Parsing => true,
+            Reading::DatePattern => text.spelling == Spelling::Local,
+        };
         if let Some(text) = self.of(&value).filter(is_wanted) {
             return noting.add(Note::Parsed, &text.raw(), text.trimmed()?);
         }

@@ -84,6 +84,8 @@ pub(super) struct ColumnEvidence {
     pub has_rewritten_dates: bool,
     /// Whether a Boolean, a time or a timestamp would be printed otherwise, as `TRUE` and `2027-01-31T09:30Z` would.
     has_unusual_form: bool,
+    /// Whether a `T`, and whether a space, has come between a date and a time.
+    pub time_separators: [bool; 2],
     pub spellings: Spellings,
     pub fractions: Fractions,
     /// What its JSON arrays and objects hold.
@@ -133,6 +135,8 @@ impl ColumnEvidence {
         self.shapes[shape as usize] += 1;
         self.spellings.observe(text, shape, options.date_format.as_deref());
         self.has_unusual_form |= !has_usual_form(text);
+        let separator = text.as_bytes().get("2027-01-31".len());
+        self.time_separators.iter_mut().zip(b"T ").for_each(|(has, it)| *has |= separator == Some(it));
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
         self.has_whole_numbers |= shape == Shape::Digits && text != "0";
         self.triples += usize::from(
@@ -227,6 +231,7 @@ impl ColumnEvidence {
         self.has_padded_fractions |= other.has_padded_fractions;
         self.has_whole_numbers |= other.has_whole_numbers;
         self.has_unusual_form |= other.has_unusual_form;
+        self.time_separators.iter_mut().zip(other.time_separators).for_each(|(own, other)| *own |= other);
         self.triples += other.triples;
         self.spellings.add(other.spellings);
         self.has_fields |= other.has_fields;

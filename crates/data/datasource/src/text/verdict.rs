@@ -277,7 +277,7 @@ pub(super) fn type_in_array(part: &ColumnEvidence) -> DataType {
     part.type_in(Standard).filter(|it| is_uniform && keeps_strings(it)).unwrap_or(DataType::Utf8)
 }
 
-/// Returns how a column of this type is written, unless each of its values has only one form.
+/// Returns how a column of this type is written, if functions of text are to get its fields and not its printed values.
 pub(super) fn spelling(column: &ColumnEvidence, data_type: &DataType) -> Option<Spelling> {
     match data_type {
         DataType::Utf8 => None,
@@ -285,6 +285,12 @@ pub(super) fn spelling(column: &ColumnEvidence, data_type: &DataType) -> Option<
         _ if data_type.is_numeric() && !column.has_bare_values => None,
         _ if column.is_rewritten_as(data_type) => Some(Spelling::Local),
         DataType::Int64 | DataType::Decimal128(_, 0) | DataType::Date32 => None,
+        // With both separators, equal times would have different texts.
+        DataType::Timestamp(..)
+            if !column.prints_otherwise(data_type) || column.time_separators == [true; 2] =>
+        {
+            None
+        }
         _ => Some(Spelling::Standard),
     }
 }

@@ -23,7 +23,7 @@ pub(super) use self::options::{StatedOptions, take_options};
 use self::records::RecordReader;
 pub(super) use self::sample::{detect_options, sample};
 pub(super) use self::split::find_split_points;
-use self::totals::{Label, LastSlice, label_column};
+use self::totals::{Label, WholeFile, label_column};
 use super::evidence::Syntax;
 use super::rows::TextRows;
 use super::stream::TextStream;
@@ -84,7 +84,7 @@ pub(super) struct CsvRows {
     /// Whether a row has been read, here or by an earlier slice.
     has_rows: bool,
     /// It is set if these rows end their file, and its last row must be checked.
-    last_slice: Option<LastSlice>,
+    whole_file: Option<WholeFile>,
     /// The start of the current row, unless it is the first of the file.
     later_row: Option<u64>,
     /// The start of the first row, if it is a total. That is an error once a second row follows.
@@ -125,8 +125,7 @@ impl CsvRows {
         rows.has_rows = slice.start > header_end + "\r\n".len() as u64;
         if slice.end >= file.size && csv.totals != RowPolicy::Keep {
             let options = CsvOptions { column_names: Vec::new(), ..*csv };
-            rows.last_slice =
-                Some(LastSlice { file: file.clone(), bytes: slice, options, budget: budget.clone() });
+            rows.whole_file = Some(WholeFile { file: file.clone(), options, budget: budget.clone() });
         }
         Ok(rows)
     }
@@ -153,7 +152,7 @@ impl CsvRows {
             empty_rows,
             totals,
             has_rows: false,
-            last_slice: None,
+            whole_file: None,
             later_row: None,
             first_total: None,
         }
@@ -244,7 +243,7 @@ impl TextRows for CsvRows {
                 return Ok(true);
             }
         }
-        let Some((start, slice)) = self.later_row.zip(self.last_slice.take()) else { return Ok(false) };
+        let Some((start, slice)) = self.later_row.zip(self.whole_file.take()) else { return Ok(false) };
         if self.totals == RowPolicy::Refuse && self.label().is_some() {
             Err(self.refuse(start, SEEMS_A_TOTAL))
         } else if label_column(&self.records).is_some() && slice.has_total_at(start, self.width)? {

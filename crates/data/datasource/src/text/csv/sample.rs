@@ -108,7 +108,7 @@ pub(in crate::text) fn sample(
     let mut evidence = vec![ColumnEvidence::default(); width];
     let mut second_line = Vec::new();
     let mut last_total = None;
-    let mut above = RowsAbove::new(width, true);
+    let mut above = RowsAbove::new(width);
     let mut recurs = vec![false; width];
     let mut row = 0;
     while sampling.covers(row, reader.stream().position()) {

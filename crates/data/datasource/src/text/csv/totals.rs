@@ -2,8 +2,6 @@
 //!
 //! `All`, or a label in a later column, is as often a category or a brand. Such a row is judged by its numbers.
 
-use std::ops::Range;
-
 use tidewater_fileio::{OpenFile, Result, ScanMemory};
 use tidewater_types::CsvOptions;
 use tidewater_types::Notation::{American, European};
@@ -65,20 +63,27 @@ struct Numbers {
     max: f64,
 }
 
+impl Numbers {
+    /// A ledger may add up to zero, but zeros alone show nothing.
+    fn add_up_to(self, total: f64, tolerance: f64) -> bool {
+        let scale = if total == 0.0 { -self.min * tolerance } else { total.abs() };
+        (total - self.sum).abs() < scale * tolerance
+    }
+}
+
 /// What a total of the rows so far would hold.
 pub(super) struct RowsAbove {
     /// Two for each column.
     numbers: Vec<Numbers>,
     rows: usize,
-    starts_file: bool,
     /// The first field of the last row, for as long as those fields are sorted and none is a [`MARGIN`].
     sorted_key: Option<Vec<u8>>,
 }
 
 impl RowsAbove {
-    pub fn new(columns: usize, starts_file: bool) -> Self {
+    pub fn new(columns: usize) -> Self {
         let none = Numbers { sum: 0.0, min: f64::INFINITY, max: f64::NEG_INFINITY };
-        Self { numbers: vec![none; 2 * columns], rows: 0, starts_file, sorted_key: Some(Vec::new()) }
+        Self { numbers: vec![none; 2 * columns], rows: 0, sorted_key: Some(Vec::new()) }
     }
 
     pub fn add(&mut self, record: &RecordReader) {
@@ -99,7 +104,7 @@ impl RowsAbove {
         const TOLERANCE: f64 = 1e-9;
         // An index counts 0, 1, 2, 3, and so has one such sum by chance.
         let is_sum = |(above, number): (Numbers, f64)| {
-            number > self.rows as f64 + 1.0 && self.is_sum(above, number, TOLERANCE)
+            number > self.rows as f64 + 1.0 && above.add_up_to(number, TOLERANCE)
         };
         self.rows > 1 && label_column(record).is_some() && self.beside(record, 0).any(is_sum)
     }
@@ -113,15 +118,10 @@ impl RowsAbove {
         let may_be_margin =
             |(above, it): (Numbers, f64)| (above.min..=above.max.max(above.sum)).contains(&it);
         self.are_summed_by(record)
-            || self.beside(record, label + 1).any(|(above, it)| self.is_sum(above, it, TOLERANCE))
+            || self.beside(record, label + 1).any(|(above, it)| above.add_up_to(it, TOLERANCE))
             || record.field(0) == MARGIN
                 && self.sorted_key.is_some()
                 && self.beside(record, 1).all(may_be_margin)
-    }
-
-    fn is_sum(&self, above: Numbers, number: f64, tolerance: f64) -> bool {
-        let excess = (number.abs() - above.sum.abs()) / number.abs();
-        excess > -tolerance && (excess < tolerance || !self.starts_file)
     }
 
     fn beside(&self, record: &RecordReader, first_column: usize) -> impl Iterator<Item = (Numbers, f64)> {
@@ -137,27 +137,23 @@ fn numbers_of(record: &RecordReader) -> impl Iterator<Item = Option<f64>> {
     })
 }
 
-/// The slice at the end of a file. A scan adds up no rows, so it reads them again if the last one may be their total.
-pub(super) struct LastSlice {
+/// A scan adds up no rows, so the slice at the end of a file reads all of it if the last row may be a total.
+pub(super) struct WholeFile {
     pub file: OpenFile,
-    pub bytes: Range<u64>,
     pub options: CsvOptions,
     pub budget: ScanMemory,
 }
 
-impl LastSlice {
+impl WholeFile {
     /// Whether the row at this offset sums up those before it.
     pub fn has_total_at(&self, start: u64, width: usize) -> Result<bool> {
-        let Self { file, bytes, options, budget } = self;
-        let stream = TextStream::open(file, bytes.clone(), budget)?;
-        let mut records = match bytes.start {
-            0 => RecordReader::at_start(stream, options, budget)?,
-            _ => RecordReader::new(stream, options, budget),
-        };
-        if bytes.start == 0 && options.has_header {
+        let Self { file, options, budget } = self;
+        let mut records =
+            RecordReader::at_start(TextStream::open(file, 0..file.size, budget)?, options, budget)?;
+        if options.has_header {
             records.advance_past_blank_lines()?;
         }
-        let mut above = RowsAbove::new(width, bytes.start == 0);
+        let mut above = RowsAbove::new(width);
         while records.advance_past_blank_lines()? {
             if records.start >= start {
                 return Ok(above.end_with(&records));
