@@ -35,6 +35,11 @@ Seed 1962 also failed, by a fault of the simulated client. The leader gave up an
 The planted bug skipped every fsync from the first start. So the power cut left whatever part of the founding the kernel had happened to write, and the test needs a cluster that answers afterwards.
 A founder's log beside empty folders [does not come back](bugs/power-cut-during-init.md). That fits the one failure, which was not reproduced. The fsyncs are now skipped only after the set-up.
 
+## A new lead
+
+`a_worker_that_is_pinned_to_a_cluster_neither_founds_nor_serves_another` failed once on a busy machine: the worker with the wrong `--cluster-id` had not exited after 180 s. Its log was not kept.
+The same steps then ran 3,076 times without a failure. The cause is unknown.
+
 ## Tests that changed
 
 | Test | Change | Verdict |
