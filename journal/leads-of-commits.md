@@ -13,3 +13,4 @@ Testers had seen these once, or suspected them from the code.
 | `job show` says "never accepted" after a lake's exit 4 | Not a bug any more. After an INSERT and an ADD COLUMN, each with and without a request id, it shows an unknown outcome |
 | UUID text into an Iceberg `uuid` column | Not a bug. A UUID is 16 bytes of BINARY, and the manual gives the conversion. INSERT and UPDATE of its text fail, and change nothing. Their message now has that conversion |
 | The month-to-date script after its ids become text | Fixed, as [bug 1025](bugs/month-to-date-id-type.md) |
+| A partition value of 300 bytes in Iceberg | Fixed, as [bug 1134](bugs/long-iceberg-partition-value.md) |

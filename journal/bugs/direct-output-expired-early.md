@@ -10,4 +10,4 @@ Bug 913, found by an independent model tester.
 
 **Test.** `the_listings_of_a_direct_output_are_kept_for_as_long_as_its_files` in `crates/control/control/tests/scenarios/results.rs`.
 
-**Cost.** The listings stay for 50 more minutes, unless 4,096 other jobs end first.
+**Cost.** The listings stay for 50 more minutes.

@@ -407,5 +407,17 @@ def two_clients_can_create_one_iceberg_table_if_it_does_not_exist(folder):
         expect(done.returncode == 0, f"expected exit 0; got {said(done)}")
 
 
+@case
+def an_iceberg_partition_value_may_be_longer_than_a_folders_name(folder):
+    """An Iceberg table with a partition value of 300 bytes can be changed.
+
+    Bug: 1134
+    """
+    with database(folder) as db, Catalog(folder) as catalog:
+        db = db.having(t=catalog.table("t"))
+        done = db.attempt("CREATE TABLE t PARTITIONED BY (p) AS SELECT 1 AS n, repeat('ø', 150) AS p; UPDATE t SET n = 2")
+        expect(done.returncode == 0 and db.rows("SELECT n FROM t WHERE p = repeat('ø', 150)") == ["2"], said(done))
+
+
 if __name__ == "__main__":
     main()

@@ -6,7 +6,7 @@ import subprocess
 
 from fixtures.changing import SLOW, database, said
 from fixtures.connecting import jobs, package_variables, rows
-from fixtures.racing import running_jobs
+from fixtures.racing import running_jobs, started
 from fixtures.restarting import FILL, NIGHT, doomed_update
 from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
 
@@ -86,6 +86,20 @@ def a_killed_night_can_be_rerun_after_a_late_file(folder):
 
         found = night("2027-01-03", True, True)
         expect(found[0][-1] == 0 and found[1:3] == (["20005"], True), f"exit codes, saved count (20005 is right), export, message: {found}")
+
+
+@case
+def job_wait_does_not_advise_itself(folder):
+    """After the client of a save with an export was killed, `job wait` confirms the save, and doubts only the export.
+
+    Bug: 1132
+    """
+    with database(folder) as db:
+        db.run("CREATE TABLE big AS SELECT generate_series AS k FROM generate_series(1, 9000000)")
+        with started(db.flags, f"SELECT {SLOW} AS n", "--save", "t", "--output", folder / "out"):
+            [job] = wait(lambda: running_jobs(db.flags), "the job")
+        done = tidewater("job", "wait", job, *db.flags)
+        expect(done.returncode == 4 and "may not have been delivered" in done.stderr and "confirms it" not in done.stderr, said(done))
 
 
 if __name__ == "__main__":

@@ -66,7 +66,7 @@ pub(crate) struct Jobs {
     without_export: BTreeSet<JobId>,
     #[serde(with = "Since::<13>")]
     past_exports: PastWrites,
-    /// The remembered jobs whose results list the files of a direct output.
+    /// The remembered jobs whose unreleased results list the files of a direct output. They are forgotten last.
     #[serde(with = "OptionalSince::<13>")]
     direct_outputs: BTreeSet<JobId>,
     /// The remembered jobs whose request ids have passed to their successors.
@@ -256,6 +256,10 @@ impl Jobs {
         self.direct_outputs.contains(&id)
     }
 
+    pub(super) fn release(&mut self, id: JobId) {
+        self.direct_outputs.remove(&id);
+    }
+
     pub fn is_undelivered(&self, id: JobId) -> bool {
         self.undelivered.contains(&id)
     }
@@ -438,7 +442,7 @@ impl Jobs {
             is_read: filter_size.is_some() && job.destination.table.is_none(),
             now_us: job.metadata.now_us,
         });
-        if job.destination.is_direct {
+        if job.destination.is_direct && outcome.is_ok() {
             self.direct_outputs.insert(id);
         }
         let progress = ending.progress;
@@ -547,7 +551,8 @@ impl Jobs {
         } else {
             (&mut self.others, MAX_OTHER_OUTCOMES)
         };
-        let oldest = if entries.len() == limit { entries.pop_front() } else { None };
+        let position = entries.iter().position(|it| named || !self.direct_outputs.contains(&it.id));
+        let oldest = if entries.len() == limit { entries.remove(position.unwrap_or(0)) } else { None };
         entries.push_back(entry);
         if let Some(oldest) = oldest {
             self.forget(&oldest);

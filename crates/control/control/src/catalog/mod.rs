@@ -168,6 +168,7 @@ impl Catalog {
             }
             CatalogCommand::Release(job) => {
                 self.tables.release(job);
+                self.jobs.release(job);
                 Ok(())
             }
             CatalogCommand::Purge(versions) => {

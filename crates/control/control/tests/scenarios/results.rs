@@ -73,3 +73,22 @@ fn the_listings_of_a_direct_output_are_kept_for_as_long_as_its_files() {
     assert!(result_files(&mut cluster, job).is_some());
     cluster.run_until(100 * SECOND, |cluster| cluster.files() == 0);
 }
+
+#[test]
+fn the_job_of_a_direct_output_is_remembered_until_it_is_released() {
+    let mut cluster = TestCluster::new(3);
+    let mut direct = plan(1, 1, None);
+    direct.destination.is_direct = true;
+    let job = cluster.submit(direct);
+    cluster.finish(job);
+    let is_known_after = |cluster: &mut TestCluster, others| {
+        for _ in 0..others {
+            let other = cluster.submit(plan(1, 1000, None));
+            cluster.request(ClientRequest::Cancel(other));
+        }
+        cluster.request(ClientRequest::Job(job)) != ClientReply::NotFound
+    };
+    assert!(is_known_after(&mut cluster, 4200));
+    cluster.request(ClientRequest::Release(job));
+    assert!(!is_known_after(&mut cluster, 1));
+}

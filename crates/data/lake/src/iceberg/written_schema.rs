@@ -50,7 +50,7 @@ pub(super) fn layout(table: &TableMetadata, intent: &ChangeIntent) -> Result<Lak
         })?);
         partition_by.push(name);
     }
-    Ok(LakeLayout { schema: Schema::new(fields), partition_by })
+    Ok(LakeLayout { schema: tidewater_export::with_plain_folder_names(Schema::new(fields)), partition_by })
 }
 
 fn written_field(column: &NestedField) -> Field {

@@ -152,6 +152,7 @@ async fn wait_for(
         }
         let mut watched = monitor.watch(&client).await;
         if watched.is_ok() && !monitor.delivers() {
+            monitor.confirm_save(&client, interrupts).await?;
             watched = monitor.follow_statement(&client).await;
         }
         if matches!(watched, Err(Error::Failed(_) | Error::NotExported(_))) {

@@ -448,12 +448,17 @@ impl JobMonitor {
         }
     }
 
-    /// Confirms, exports and prints the result of a successful job, as the options ask.
-    pub async fn deliver(&mut self, client: &Client, interrupts: &Interrupts) -> Result<()> {
+    pub async fn confirm_save(&mut self, client: &Client, interrupts: &Interrupts) -> Result<()> {
         if self.has_unconfirmed_save {
             warn_of_quorum_risk(interrupts.until_second(client.confirm_save()).await?);
             self.has_unconfirmed_save = false;
         }
+        Ok(())
+    }
+
+    /// Confirms, exports and prints the result of a successful job, as the options ask.
+    pub async fn deliver(&mut self, client: &Client, interrupts: &Interrupts) -> Result<()> {
+        self.confirm_save(client, interrupts).await?;
         self.deliver_stored(self.open_result(client), interrupts).await
     }
 
