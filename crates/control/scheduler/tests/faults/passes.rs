@@ -123,19 +123,28 @@ fn a_new_leader_counts_the_runs_that_it_adopts_as_part_of_the_space() {
     }
 }
 
+/// Writes 200 files of 1 MiB with their replicas. Returns the outcome, and the space that the job held at its end.
+fn write_result_within(space_mib: u64) -> (Result<(), String>, ByteCount) {
+    let members = Vec::from_iter((0..8).map(|id| member(id, id, 1)));
+    let hashed = Exchange { is_splittable: true, ..exchange(200, &[]) };
+    let mut cluster = SimCluster::new(1, &members, plan(external_table(&members, 8), vec![hashed]));
+    (cluster.file_size, cluster.has_oversize_tasks) = (ByteCount::mib(1), false);
+    cluster.offered_space = Some(ByteCount::mib(space_mib));
+    cluster.scheduler.set_max_space(ByteCount::mib(space_mib));
+    (cluster.run().map(drop).map_err(|failure| failure.message), cluster.scheduler.held_space())
+}
+
 #[test]
 fn a_result_that_cannot_fit_fails_before_it_has_filled_the_disks() {
-    let members = Vec::from_iter((0..8).map(|id| member(id, id, 1)));
-    let run = |space_mib| {
-        let hashed = Exchange { is_splittable: true, ..exchange(200, &[]) };
-        let mut cluster = SimCluster::new(1, &members, plan(external_table(&members, 8), vec![hashed]));
-        (cluster.file_size, cluster.has_oversize_tasks) = (ByteCount::mib(1), false);
-        cluster.offered_space = Some(ByteCount::mib(space_mib));
-        cluster.scheduler.set_max_space(ByteCount::mib(space_mib));
-        (cluster.run(), cluster.scheduler.held_space())
-    };
-    run(700).0.unwrap();
-    let (outcome, held) = run(300);
-    assert!(outcome.unwrap_err().message.contains("at least 400"));
+    write_result_within(700).0.unwrap();
+    let (outcome, held) = write_result_within(300);
+    assert!(outcome.unwrap_err().contains("at least 400"));
     assert!(held < ByteCount::mib(100), "{held}");
+}
+
+/// Bug 846.
+#[test]
+#[should_panic(expected = "it filled the disks")]
+fn expected_failure_a_result_that_nearly_fits_does_not_fill_the_disks() {
+    assert!(write_result_within(500).1 < ByteCount::mib(500), "it filled the disks");
 }
