@@ -23,6 +23,7 @@ mod decimal_words;
 mod engine;
 mod evaluate;
 mod fails;
+mod far_times;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
 mod footprint;

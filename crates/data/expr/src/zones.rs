@@ -1,7 +1,7 @@
 //! The offsets of time zones. As in Java, a zone's last rule applies to all later years.
 //!
-//! Arrow applies it up to the year 9999, and DataFusion's `date_trunc` of an array up to 2199. A batch that has a later
-//! time is therefore computed row by row, in a form that those kernels get right.
+//! Arrow applies it up to the year 9999. A batch that has a later time is therefore computed row by row, in a form that its
+//! kernels get right.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,8 +23,6 @@ use crate::scalar::{Operation, as_literal};
 const SECONDS_PER_DAY: i64 = 86_400;
 /// An array of one row takes hundreds of bytes, which no budget counts, so this many are joined at a time.
 const ROWS_PER_ARRAY: usize = 64;
-/// From the year 2200 to the end of nanoseconds, after which `date_trunc` needs no offset or fails.
-const BEYOND_DATE_TRUNC: Range<i64> = 7_258_118_400..i64::MAX / 1_000_000_000 + 1;
 /// It ends a day before chrono's calendar does. The kernels fail on later times, or give NULL.
 const BEYOND_ARROW: Range<i64> = END_OF_ARROW_RULES..8_210_266_790_400;
 
@@ -52,7 +50,6 @@ pub fn offset_at_local(zone: Tz, seconds: i64) -> Option<FixedOffset> {
 /// How a row with a late time is given to the kernel.
 #[derive(Clone, Copy, PartialEq)]
 enum Correction {
-    AsScalar,
     OffsetInType,
     OffsetAsFirstOperand,
 }
@@ -66,7 +63,7 @@ pub fn corrected(
 ) -> Result<Option<Arc<ScalarUDF>>> {
     let (position, correction) = match operation {
         Operation::Call(name) => match name.as_str() {
-            "date_trunc" => (1, Correction::AsScalar),
+            "date_trunc" => return crate::far_times::date_trunc(compiled, operands, input),
             "date_part" => (1, Correction::OffsetInType),
             "to_local_time" => (0, Correction::OffsetInType),
             "timezone" => (1, Correction::OffsetAsFirstOperand),
@@ -118,8 +115,8 @@ impl LateTimes {
         let times = operands[self.position].to_array(rows)?;
         let ticks = cast(&times, &DataType::Int64)?;
         let per_second = ticks_per_second(times.data_type());
-        let late = if self.correction == Correction::AsScalar { BEYOND_DATE_TRUNC } else { BEYOND_ARROW };
-        let late_ticks = late.start.saturating_mul(per_second)..late.end.saturating_mul(per_second);
+        let late_ticks =
+            BEYOND_ARROW.start.saturating_mul(per_second)..BEYOND_ARROW.end.saturating_mul(per_second);
         let ticks =
             ticks.as_primitive::<Int64Type>().iter().map(|it| it.filter(|it| late_ticks.contains(it)));
         if ticks.clone().all(|late| late.is_none()) {
@@ -149,7 +146,6 @@ impl LateTimes {
             let offset =
                 offset(self.zone, seconds).ok_or_else(|| exec_datafusion_err!("a time is out of range"))?;
             match self.correction {
-                Correction::AsScalar => {}
                 Correction::OffsetInType => {
                     let fixed = DataType::Timestamp(unit, Some(offset.to_string().into()));
                     let time = cast(&values[self.position].to_array()?, &fixed)?;

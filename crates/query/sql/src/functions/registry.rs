@@ -245,7 +245,7 @@ const ARITHMETIC_ON_TIMES: &[ScalarFunction] = &[
         .with_bare_unit("timestampdiff"),
     spark(&["last_day"]).taking(&[Date]),
     spark(&["next_day"]).taking(&[Date, Text]).lowered(times::next_day),
-    spark(&["date_trunc", "datetrunc"]).taking(&[Any, Time]).lowered(|call| times::with_standard_unit(call)?.by_kernel()),
+    spark(&["date_trunc", "datetrunc"]).taking(&[Any, Time]).lowered(times::date_trunc),
     duckdb(&["date_bin"]).lowered(times::date_bin),
     unlisted(&["interval_of"]).taking(&[Any, Integer]).lowered(times::in_unit),
     unlisted(&["whole_units_between"]).lowered(times::in_unit),

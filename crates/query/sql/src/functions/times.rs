@@ -312,6 +312,14 @@ fn is_instant(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(_, Some(_)))
 }
 
+pub(super) fn date_trunc(mut call: Call) -> Result<TypedExpr> {
+    // The kernel would take a date in nanoseconds.
+    if let Some(date) = call.args.last_mut().filter(|it| it.storage == DataType::Date32) {
+        *date = date.clone().cast(&crate::rules::TIMESTAMP)?;
+    }
+    with_standard_unit(call)?.by_kernel()
+}
+
 /// Replaces a name that only Spark has for the unit in the first argument.
 pub(super) fn with_standard_unit(mut call: Call) -> Result<Call> {
     let written = call.args.first().and_then(TypedExpr::text).map(|it| it.to_lowercase());
