@@ -260,5 +260,12 @@ def set_to_default_does_not_store_null_in_place_of_a_default(folder):
         expect(sharing.rows(path) == [wanted], f"expected {wanted}, and the table has {sharing.rows(path)}")
 
 
+@case
+def a_limit_leaves_a_long_value_its_memory(folder):
+    """A string that takes most of a row's 1 MiB can be selected under ORDER BY and LIMIT."""
+    [row] = services.rows("SELECT id, repeat(s, 900000) AS v FROM t ORDER BY id LIMIT 1", *numbers_as_text(folder))
+    expect(row == "1," + "1" * 900_000, f"got {len(row)} characters")
+
+
 if __name__ == "__main__":
     main()

@@ -76,7 +76,7 @@ fn is_widened(operand: &ScalarExpr, input: &Schema) -> bool {
     }
 }
 
-fn is_total_cast(from: &DataType, to: &DataType) -> bool {
+pub fn is_total_cast(from: &DataType, to: &DataType) -> bool {
     match (whole_digits(from), whole_digits(to)) {
         (Some(_), Some(_)) if to.is_unsigned_integer() => false,
         // An integer type holds only some of the numbers that have as many digits as its greatest.

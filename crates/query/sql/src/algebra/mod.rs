@@ -17,7 +17,7 @@ use tidewater_expr::relation::{GenerateSpec, JoinType, SortColumn, WindowSpec};
 use tidewater_expr::{Literal, Percentile, ScalarExpr};
 
 pub use self::copy::Renaming;
-pub use self::plan::{Plan, SubplanId};
+pub use self::plan::{Attempt, Plan, SubplanId};
 
 /// A position in [`Plan::columns`].
 pub type ColumnId = usize;

@@ -24,6 +24,12 @@ pub struct Plan {
     pub file_texts: FileTexts,
 }
 
+/// Two expressions that cannot fail, in the place of one that can.
+pub struct Attempt {
+    pub has_failed: ScalarExpr,
+    pub value_or_null: ScalarExpr,
+}
+
 impl Plan {
     pub fn add_column(&mut self, name: &str, data_type: DataType) -> ColumnId {
         self.columns.push(ColumnDef { name: name.into(), data_type: SerializedType(data_type) });
@@ -123,6 +129,41 @@ impl Plan {
     pub fn can_fail(&self, scalar: &ScalarExpr) -> bool {
         let (scalar, input) = self.over_own_schema(scalar);
         failures::can_fail(&scalar, &input)
+    }
+
+    /// Finding a row that fails takes microseconds, so the rows that do not pass the `guards` may be skipped.
+    pub fn attempt(&self, value: &ScalarExpr, guards: Vec<ScalarExpr>) -> Attempt {
+        if let ScalarExpr::Apply(operation, operands) = value
+            && let [operand] = &operands[..]
+            && let Ok(from) = self.type_of(operand)
+        {
+            let target = if let Operation::Cast(to) = operation { Some(to) } else { None };
+            if *operation == Operation::Canonical
+                || target.is_some_and(|to| failures::is_total_cast(&from, &to.0))
+            {
+                let inner = self.attempt(operand, guards);
+                return Attempt {
+                    value_or_null: ScalarExpr::Apply(operation.clone(), vec![inner.value_or_null]),
+                    ..inner
+                };
+            }
+            if let Some(to) =
+                target.filter(|to| from.is_string() && !to.0.is_nested() && !self.can_fail(operand))
+            {
+                let value_or_null = ScalarExpr::Apply(Operation::TryCast(to.clone()), operands.clone());
+                let [was_null, is_null] = [operand, &value_or_null].map(|it| scalars::is_null(it.clone()));
+                return Attempt {
+                    has_failed: scalars::all(vec![scalars::not(was_null), is_null]),
+                    value_or_null,
+                };
+            }
+        }
+        let value = scalars::only_if(guards, value);
+        let has_failed = scalars::fails(scalars::is_null(value.clone()));
+        Attempt {
+            value_or_null: scalars::only_if(vec![scalars::not(has_failed.clone())], &value),
+            has_failed,
+        }
     }
 
     pub fn type_of(&self, scalar: &ScalarExpr) -> Result<DataType> {

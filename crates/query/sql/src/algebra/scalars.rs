@@ -71,6 +71,10 @@ pub fn case(operands: Vec<ScalarExpr>) -> ScalarExpr {
     ScalarExpr::Apply(Operation::Case, operands)
 }
 
+pub fn only_if(guards: Vec<ScalarExpr>, value: &ScalarExpr) -> ScalarExpr {
+    if guards.is_empty() { value.clone() } else { case(vec![all(guards), value.clone()]) }
+}
+
 pub fn coalesce(value: ScalarExpr, otherwise: ScalarExpr) -> ScalarExpr {
     case(vec![is_null(value.clone()), otherwise, value])
 }

@@ -12,8 +12,8 @@ use tidewater_expr::relation::JoinType;
 
 use super::estimate::Estimator;
 use super::filters::Pushdown;
-use crate::algebra::scalars::{self, EQUALS};
-use crate::algebra::{Join, Plan, Rel, Term};
+use crate::algebra::scalars::{self, EQUALS, only_if};
+use crate::algebra::{Attempt, Join, Plan, Rel, Term};
 
 /// Takes the inputs of some inner joins, and may join some of them. In the terms that it returns, no key can fail.
 pub fn of_inner_joins(
@@ -54,14 +54,15 @@ impl Keys<'_> {
                         if !self.plan.can_fail(key) {
                             return (key.clone(), false);
                         }
-                        let has_failed = scalars::fails(scalars::is_null(key.clone()));
+                        let Attempt { has_failed, value_or_null } =
+                            self.plan.attempt(key, self.filters_of(key));
                         if symbol != EQUALS || !self.can_only_overflow(key) {
                             match self.tests_for_partner(other) {
                                 Some(guards) => return (only_if(guards, key), true),
                                 None => checks.push(self.check(key, &has_failed, &term)),
                             }
                         }
-                        (only_if(vec![scalars::not(has_failed)], key), false)
+                        (value_or_null, false)
                     })
                     .map(
                         |(key, can_fail)| {
@@ -78,6 +79,14 @@ impl Keys<'_> {
     fn inputs_of(&self, scalar: &ScalarExpr) -> BTreeSet<usize> {
         let input_of = |column| self.inputs.iter().position(|input| input.has_column(column));
         scalars::reads(scalar).into_iter().filter_map(input_of).collect()
+    }
+
+    /// The guards that read only the inputs of a key, and cannot fail.
+    fn filters_of(&self, key: &ScalarExpr) -> Vec<ScalarExpr> {
+        let own = self.inputs_of(key);
+        let filters =
+            self.guards.iter().filter(|it| !it.can_fail && self.inputs_of(&it.scalar).is_subset(&own));
+        filters.map(|it| it.scalar.clone()).collect()
     }
 
     /// The inputs that a key reads, and all that the guards join to those.
@@ -191,10 +200,6 @@ impl Keys<'_> {
         let found = self.plan.add_constant(pairs, scalars::literal(true), &name, DataType::Boolean);
         Term::total(scalars::is_null(found), name)
     }
-}
-
-fn only_if(guards: Vec<ScalarExpr>, key: &ScalarExpr) -> ScalarExpr {
-    if guards.is_empty() { key.clone() } else { scalars::case(vec![scalars::all(guards), key.clone()]) }
 }
 
 fn cross_product(inputs: Vec<Rel>) -> Rel {

@@ -5,7 +5,8 @@ use arrow::datatypes::DataType;
 use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::JoinType;
 
-use crate::algebra::{ColumnId, Columns, Definition, Limit, Plan, Rel, Renaming, scalars};
+use crate::algebra::scalars::{self, Definitions};
+use crate::algebra::{Attempt, Columns, Definition, Limit, Plan, Rel, Renaming};
 
 pub fn lift(plan: &mut Plan, rel: &mut Rel) {
     rel.inputs_mut().into_iter().for_each(|input| lift(plan, input));
@@ -47,62 +48,40 @@ fn take_unread(plan: &Plan, rel: &mut Rel, read: Columns) -> Vec<Definition> {
     taken
 }
 
-/// A limit breaks ties by its result's columns, so those must be computed before it. Where one of them fails, they are NULL,
-/// and the row carries what they read. The definitions that this returns go above the limit, and compute them again for such a row.
+/// A limit breaks ties by its result's columns, so those must be computed before it. Where one of them fails, it is NULL, and
+/// the row carries what it reads. The definitions that this returns go above the limit, and compute it again for such a row.
 fn defer_failures(plan: &mut Plan, limit: &mut Limit) -> Vec<Definition> {
     let mut taken = take_unread(plan, &mut limit.input, limit.order.iter().map(|key| key.column).collect());
-    let read = with_sources(&taken, limit.ties.iter().copied().collect());
-    let tried = Vec::from_iter(taken.iter().filter(|it| read.contains(&it.column)).cloned());
-    if tried.is_empty() {
-        return taken;
-    }
+    let written = Definitions::from_iter(taken.iter().map(|it| (it.column, it.scalar.clone())));
+    let ties = taken.iter().filter(|it| limit.ties.contains(&it.column));
+    let Some(values) = ties.map(|it| scalars::inline(&it.scalar, &written)).collect::<Option<Vec<_>>>()
+    else {
+        limit.input.update(|input| input.map(taken));
+        let read = limit.order.iter().map(|key| key.column).chain(limit.ties.clone()).collect();
+        return take_unread(plan, &mut limit.input, read);
+    };
     let mut below = Vec::new();
-    let mut failures = Vec::new();
     let mut early = Renaming::default();
-    for Definition { column, scalar } in &tried {
-        let scalar = early.scalar(scalar);
-        let fails = scalars::fails(scalars::is_null(scalar.clone()));
-        let fails = ScalarExpr::Column(add_flag(plan, &mut below, fails));
-        below.push(copy_where(plan, &mut early, *column, scalars::not(fails.clone()), scalar));
-        failures.push(fails);
+    let mut of_failures = Vec::new();
+    for (tie, value) in taken.iter_mut().filter(|it| limit.ties.contains(&it.column)).zip(values) {
+        let Attempt { has_failed, value_or_null } = plan.attempt(&value, Vec::new());
+        let mut add = |column, scalar| below.push_mut(Definition { column, scalar }).column;
+        let flag = *of_failures.push_mut(add(plan.add_column("fails", DataType::Boolean), has_failed));
+        let mut carried = Renaming::default();
+        for source in scalars::reads(&value) {
+            if !plan.data_type(source).is_primitive() {
+                let if_failed = scalars::case([flag, source].map(ScalarExpr::Column).into());
+                carried.0.insert(source, *of_failures.push_mut(add(plan.add_column_like(source), if_failed)));
+            }
+        }
+        early.0.insert(tie.column, add(plan.add_column_like(tie.column), value_or_null));
+        let [flag, computed] = [flag, early.of(tie.column)].map(ScalarExpr::Column);
+        tie.scalar = scalars::case(vec![flag, carried.scalar(&value), computed]);
     }
-    let flag = add_flag(plan, &mut below, scalars::any(failures));
-    let has_failed = || ScalarExpr::Column(flag);
-    let mut again = Renaming::default();
-    let sources = tried.iter().flat_map(|it| scalars::reads(&it.scalar));
-    for source in Columns::from_iter(sources.filter(|it| !early.0.contains_key(it))) {
-        below.push(copy_where(plan, &mut again, source, has_failed(), ScalarExpr::Column(source)));
-    }
-    let mut above = Vec::new();
-    for Definition { column, scalar } in &tried {
-        let scalar = again.scalar(scalar);
-        above.push(copy_where(plan, &mut again, *column, has_failed(), scalar));
-    }
-    for Definition { column, scalar } in taken.iter_mut().filter(|it| limit.ties.contains(&it.column)) {
-        let [again, early] = [&again, &early].map(|it| ScalarExpr::Column(it.of(*column)));
-        *scalar = scalars::case(vec![has_failed(), again, early]);
-    }
-    limit.ties = [flag].into_iter().chain(limit.ties.iter().map(|&it| early.of(it))).collect();
+    // So a row that fails loses its ties, and these columns are computed before the values take up memory.
+    limit.ties = of_failures.into_iter().chain(limit.ties.iter().map(|&it| early.of(it))).collect();
     limit.input.update(|input| input.map(below));
-    [above, taken].concat()
-}
-
-fn add_flag(plan: &mut Plan, definitions: &mut Vec<Definition>, scalar: ScalarExpr) -> ColumnId {
-    let column = plan.add_column("a column fails", DataType::Boolean);
-    definitions.push_mut(Definition { column, scalar }).column
-}
-
-/// Defines a column that stands for `original`, and is NULL unless the condition holds.
-fn copy_where(
-    plan: &mut Plan,
-    copies: &mut Renaming,
-    original: ColumnId,
-    condition: ScalarExpr,
-    value: ScalarExpr,
-) -> Definition {
-    let column = plan.add_column_like(original);
-    copies.0.insert(original, column);
-    Definition { column, scalar: scalars::case(vec![condition, value]) }
+    taken
 }
 
 /// Adds all the columns from which the definitions compute those that are `read`.
