@@ -12,7 +12,7 @@ from fixtures.querying import table
 from fixtures.reading import lines, records, value
 from fixtures.services import ONE_WORKER, numbers_as_text
 from fixtures.sharing import is_refused, run
-from harness import case, expect, local_cluster, main, ok, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 
 @case
@@ -265,6 +265,24 @@ def a_limit_leaves_a_long_value_its_memory(folder):
     """A string that takes most of a row's 1 MiB can be selected under ORDER BY and LIMIT."""
     [row] = services.rows("SELECT id, repeat(s, 900000) AS v FROM t ORDER BY id LIMIT 1", *numbers_as_text(folder))
     expect(row == "1," + "1" * 900_000, f"got {len(row)} characters")
+
+
+@open_bug
+def a_key_does_not_fail_beside_an_empty_cross_join(folder):
+    """A join's key that cannot be cast does not fail the query if a cross join with an empty table has left no row.
+
+    Bug: 1219
+    Class: REFUSAL
+    Promise: none exactly: 13.8 covers only conditions. DuckDB answers.
+    Takes: an empty table that no earlier condition joins to either side of the key.
+    Cause: the key's guards and its check (crates/query/sql/src/optimize/keys.rs) read only the inputs that are linked to the key.
+    Fix: also guard both by a test for rows in each of the other inputs.
+    """
+    query = "SELECT count(*) FROM t AS u CROSS JOIN (SELECT 1 FROM t WHERE id < 0) JOIN t ON u.id = {}(t.s AS INT)"
+    flags = numbers_as_text(folder)
+    assert services.rows(query.format("TRY_CAST"), *flags) == ["0"]
+    done = tidewater("run", query.format("CAST"), "--format", "csv", *flags)
+    expect(done.stdout.split()[1:] == ["0"], f"expected the count 0, got {services.said(done)}")
 
 
 if __name__ == "__main__":
