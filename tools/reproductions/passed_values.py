@@ -58,16 +58,14 @@ def arrays_of_structs_with_different_strings_differ(folder):
 
 @case
 def an_array_of_structs_is_printed_with_its_strings(folder):
-    """A cast to STRING, or an INSERT into such a column, must keep "13.2.2020" and "NA" or be refused, as it is for a plain array.
+    """A cast to STRING, or an INSERT into such a column, must keep "13.2.2020" and "NA", whether or not a field is named too.
 
     Bug: 1100
     """
-    def printed(*values):
-        return run("SELECT CAST(o AS STRING), o[0].n FROM t", *table(folder, "t", o=[{"n": 1, "z": it} for it in values]))
-
-    assert "NA" in ok(printed("NA", "EU")).stdout
-    found = [rows(done) for it in (["13.2.2020"], ["NA", "101"]) if not (done := printed(*it)).returncode and it[0] not in done.stdout]
-    expect(not found, f"they became {found}")
+    for sql in "SELECT CAST(o AS STRING) FROM t", "SELECT CAST(o AS STRING), o[0].n FROM t":
+        for values in ["NA", "EU"], ["13.2.2020"], ["NA", "101"]:
+            done = ok(run(sql, *table(folder, "t", o=[{"n": 1, "z": it} for it in values])))
+            expect(values[0] in done.stdout, f"{values} became {rows(done)} in {sql}")
 
 
 @case
@@ -179,6 +177,8 @@ def a_new_client_reads_the_strings_of_an_array_on_old_workers(folder):
         words = "SELECT max(size(l)), max(array_join(concat(l, c), ' ')) FROM t", *table(folder, "t", l=["1/31/2027"], c=["101", "NA"])
         done = run(*words, "--cluster", folder / "old")
         expect(not done.returncode and rows(done) == ["1,1/31/2027 101 NA"], done.stderr[:200] + done.stdout)
+        ordered = run("SELECT max(l) FROM t", *words[1:], "--cluster", folder / "old")
+        expect(ordered.returncode == 2 and "order them as text" in ordered.stderr, f"max(l) gave {ordered.stdout}{ordered.stderr[:200]}")
 
 
 @open_bug
