@@ -194,7 +194,7 @@ fn a_waiting_condition_prunes_both_sides() {
 fn an_equality_that_can_fail_is_a_key() {
     check("SELECT 1 FROM a JOIN b ON a.k = b.k AND a.v + 1 = b.v", "Inner==(a, b)");
     check("SELECT 1 FROM a JOIN b ON a.k = b.k JOIN c ON 100 % a.v = c.k", "Inner=(Inner=(a, b), c)");
-    let check_of_key = "shared Sort(Inner=?(b, a?))";
+    let check_of_key = "shared Sort(Inner=(b, a?))";
     check(
         "SELECT 1 FROM a JOIN b ON a.k = b.k AND 100 % a.v = b.v",
         &format!("Inner==(Single(a, {check_of_key})?, Single(b, {check_of_key})?)"),

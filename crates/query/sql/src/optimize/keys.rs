@@ -182,7 +182,7 @@ impl Keys<'_> {
         let mut terms = self.guards.clone();
         terms.retain(|guard| self.inputs_of(&guard.scalar).is_subset(&linked));
         terms.push(Term::total(has_failed.clone(), format!("{text} fails")));
-        terms.push(Term { scalar: scalars::is_null(key.clone()), text: text.into(), can_fail: true });
+        let mut failure = scalars::is_null(key.clone());
         let mut copies = Vec::new();
         for &input in &linked {
             // A copy would get checks of its own, so a chain of joins would double them at each step.
@@ -193,11 +193,12 @@ impl Keys<'_> {
             }
             let (copy, renaming) = self.plan.duplicate(&mut self.inputs[input]);
             terms.iter_mut().for_each(|term| term.scalar = renaming.scalar(&term.scalar));
+            failure = renaming.scalar(&failure);
             copies.push(copy);
         }
         let name = format!("the check of {text}");
         let pairs = cross_product(copies).filter(terms).first_rows(1);
-        let found = self.plan.add_constant(pairs, scalars::literal(true), &name, DataType::Boolean);
+        let found = self.plan.add_constant(pairs, failure, &name, DataType::Boolean);
         Term::total(scalars::is_null(found), name)
     }
 }
