@@ -88,45 +88,50 @@ fn read_statements(
         input.remember(&script);
         let session = input.session();
         session.words.take();
+        let mut has_failed = false;
         for statement in statements_of(&script)? {
-            if is_in_refused_transaction {
-                is_in_refused_transaction =
-                    !starts_with_word(statement, &["COMMIT", "ROLLBACK", "END", "ABORT"]);
-                if !is_in_refused_transaction {
-                    note("Nothing in that transaction was run.");
-                    break;
-                }
-                note(
-                    "This statement was not run, because its transaction was refused. To go on, type ROLLBACK;",
-                );
+            let is_refused = is_in_refused_transaction;
+            is_in_refused_transaction = is_in_transaction_after(statement, is_refused);
+            if is_refused && !std::mem::replace(&mut has_failed, true) {
+                note(match is_in_refused_transaction {
+                    true => {
+                        "This was not run, because transactions are not supported. To go on, type ROLLBACK;"
+                    }
+                    false => "Nothing in that transaction was run, and nor is the rest of this input.",
+                });
+            }
+            if has_failed {
                 continue;
             }
             let prepared = session.share_temporary_schema(statement, temporary, client);
             match prepared.and_then(|()| session.execute(&format!("{setting}{statement}"))) {
-                Ok(()) => {}
-                Err(Error::Statement { .. })
-                    if is_interactive && starts_with_word(statement, &["BEGIN", "START"]) =>
-                {
-                    is_in_refused_transaction = true;
+                Ok(()) if statement.get(..3).is_some_and(|word| word.eq_ignore_ascii_case("SET")) => {
+                    setting = format!("{statement}\n;");
                 }
-                Err(Error::Statement { .. }) if is_interactive => break,
+                Ok(()) => {}
+                Err(Error::Statement { .. }) if is_interactive => has_failed = true,
                 Err(error) if is_interactive => {
                     error.report();
-                    break;
+                    has_failed = true;
                 }
                 Err(error) => return Err(error),
-            }
-            if starts_with_word(statement, &["SET"]) {
-                setting = format!("{statement}\n;");
             }
         }
     }
     Ok(())
 }
 
-fn starts_with_word(statement: &str, words: &[&str]) -> bool {
-    let first = statement.split(|it: char| !it.is_alphabetic()).next().unwrap_or_default();
-    words.iter().any(|word| first.eq_ignore_ascii_case(word))
+/// Whether an engine that has transactions would be in one after this statement.
+fn is_in_transaction_after(statement: &str, was_in_one: bool) -> bool {
+    let statement = statement.to_ascii_uppercase();
+    let words = Vec::from_iter(statement.split(|it: char| !it.is_alphabetic()));
+    match words[0] {
+        "BEGIN" | "START" => true,
+        "COMMIT" | "ROLLBACK" | "END" | "ABORT" => {
+            was_in_one && (words.contains(&"TO") || words.contains(&"CHAIN"))
+        }
+        _ => was_in_one,
+    }
 }
 
 fn is_exit_command(line: &str) -> bool {
