@@ -6,7 +6,7 @@ Bug 1270, found by an independent model tester of the clients and connectors.
 
 **Cause.** Each statement of Python or dbt is a script of its own, and a zone lasts for one script.
 
-**Fix.** A program's script that only changes the zone is refused, and the message names `time_zone`.
+**Fix.** A program's script that ends by changing the zone is refused, and the message names `time_zone`.
 
 **Test.** `a_dbt_hook_that_sets_the_zone_is_applied_or_refused` in `tools/reproductions/connectors.py`.
 

@@ -907,9 +907,22 @@ def the_shell_runs_nothing_of_a_refused_transaction(folder):
         for kind in "dumb", "xterm":
             rows(cluster, "CREATE OR REPLACE TABLE keep AS SELECT 1 AS x")
             with terminal(folder, *cluster, kind=kind) as shell:
-                shell.send("BEGIN;\rDELETE FROM keep;\rROLLBACK;\rINSERT INTO keep VALUES (2);\rSELECT 111 * 111;\r")
+                for start in "BEGIN;", "BEGIN;\rROLLBACK TO SAVEPOINT a;", "BEGIN;\rCOMMIT; BEGIN;", "SELECT nothing; start transaction;":
+                    shell.send(start + "\rDELETE FROM keep;\rROLLBACK;\r")
+                shell.send("INSERT INTO keep VALUES (2);\rSELECT 111 * 111;\r")
                 shell.expect("12321")
             expect((found := rows(cluster, "SELECT x FROM keep ORDER BY x")) == ["1", "2"], f"on {kind}, the table has {found}")
+
+
+@case
+def a_programs_script_may_end_only_in_the_zone_that_it_began_with(folder):
+    """A last SET TIME ZONE is refused unless the next script will have that zone.
+
+    Bug: 1277
+    """
+    scripts = {"SET TIME ZONE 'utc'": 0, "SET TIME ZONE 'Asia/Tokyo'; SELECT 1; SET TIME ZONE 'UTC'": 0, "SELECT 1; SET TIME ZONE 'Asia/Tokyo'": 2}
+    found = {script: tidewater("run", script, "--events").returncode for script in scripts}
+    expect(found == scripts, f"the exit codes are {found}")
 
 
 if __name__ == "__main__":

@@ -69,6 +69,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         is_recorded: true,
         client: None,
         save,
+        zone_of_next_script: args.events.then(|| time_zone.as_deref().unwrap_or(UTC).to_owned()),
         time_zone,
         path_inputs: Vec::new(),
         temporary: None,
@@ -128,6 +129,8 @@ struct QueryRun<'a> {
     /// The table that the statement saves to.
     save: Option<String>,
     time_zone: Option<String>,
+    /// Present for the last statement from a program, to which its connection looks like a session.
+    zone_of_next_script: Option<String>,
     /// The paths that the script has read so far.
     path_inputs: Vec<PathInput>,
     temporary: Option<TemporaryCluster>,
@@ -178,6 +181,7 @@ impl QueryRun<'_> {
                 monitor,
                 save: None,
                 time_zone: self.time_zone.take(),
+                zone_of_next_script: None,
                 path_inputs: std::mem::take(&mut self.path_inputs),
                 temporary: None,
                 temporary_schema: self.temporary_schema.clone(),
@@ -200,16 +204,7 @@ impl QueryRun<'_> {
             PUBLICATION.start_statement();
             interrupts.guard(self.monitor.accept_commit_of(id)).await?;
         }
-        let zone = self.time_zone.clone();
-        self.run(last.to_string(), interrupts).await?;
-        // To a program, its connection looks like a session.
-        if self.args.events && earlier.is_empty() && self.time_zone != zone {
-            return Err(Failure::invalid(
-                "SET TIME ZONE lasts only for the rest of its script: give the connection or the dbt profile a time_zone",
-            )
-            .into());
-        }
-        Ok(())
+        self.run(last.to_string(), interrupts).await
     }
 
     /// Tells a standing cluster the statement's outcome, and writes the report.
@@ -266,6 +261,12 @@ impl QueryRun<'_> {
         if let Ok(StatementKind::SetTimeZone(zone)) = query.as_ref().map(CheckedQuery::kind) {
             self.refuse_destination()?;
             self.is_recorded = false;
+            if self.zone_of_next_script.as_ref().is_some_and(|next| !next.eq_ignore_ascii_case(zone)) {
+                return Err(Failure::invalid(
+                    "SET TIME ZONE lasts only for the rest of its script: give the connection or the dbt profile a time_zone",
+                )
+                .into());
+            }
             self.time_zone = Some(zone.clone());
             self.monitor.succeed_locally(None);
             return Ok(());
