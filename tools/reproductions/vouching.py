@@ -617,5 +617,25 @@ def a_bare_majority_restarts_into_an_upgrade_after_a_rollback(folder):
         expect(done.returncode == 0, f"exit {done.returncode}: {done.stderr[:200]}")
 
 
+@case
+def a_rehearsal_on_a_running_cluster_does_not_vouch_for_a_member_that_stayed_down(folder):
+    """`recover` from one folder of three does not exit with 0 in a rehearsal's output, although that member has not run since.
+
+    Bug: 1008
+    """
+    with machines(folder, 3) as cluster:
+        start(cluster)
+        cluster.ready()
+        save(cluster, "old")
+        time.sleep(1)
+        cluster.kill(0)
+        wait_until_down(cluster, 0)
+        assert recover(folder / "rescued", *map(cluster.data, range(3))) == (0, {"t": "old"})
+        save(cluster, "new")
+    assert recover(folder / "unused", cluster.data(0)) == (1, {})
+    found = recover(folder / "rescued", cluster.data(0))
+    expect(found[0] != 0, f"'new' was confirmed, and `recover` gave {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -60,6 +60,7 @@ fn emptied_founders_found_nothing_while_every_other_member_is_off() {
 fn a_request_founds_nothing_if_any_founder_is_a_member() {
     for member in 0..3 {
         let mut cluster = RaftCluster::bootstrap(3, 1);
+        cluster.replaces_lost_disks = true;
         let id = cluster.process(0).cluster();
         // The others get no call from the member, so only its missing pledge stops them.
         cluster.cuts.extend((0..3).map(|other| (member, other)));

@@ -55,6 +55,7 @@ fn founders_that_all_lose_their_disks_rejoin_the_cluster_that_still_runs() {
 #[test]
 fn founders_found_nothing_while_a_cluster_without_a_majority_calls_any_of_them() {
     let mut cluster = RaftCluster::grown(3, 4, 1);
+    cluster.replaces_lost_disks = true;
     retire(&mut cluster, 0);
     (0..3).for_each(|index| cluster.restart_with(index, None));
     cluster.run(ms(60_000));

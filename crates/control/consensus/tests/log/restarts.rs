@@ -136,6 +136,7 @@ fn an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew() {
 /// which are then cut off, and comes back with the backup. The other workers are a majority only with its vote.
 fn old_disk_after_replacements(size: usize, replaced: &[usize], holders: &[usize]) {
     let mut cluster = RaftCluster::bootstrap(size, 1);
+    cluster.replaces_lost_disks = true;
     let old = cluster.machines[0].disk.clone();
     for &index in replaced {
         cluster.restart_with(index, None);
@@ -172,6 +173,7 @@ fn an_old_disk_does_not_take_the_successors_of_its_peers_for_empty_disks() {
 #[test]
 fn an_old_disk_does_not_recover_among_empty_disks() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
+    cluster.replaces_lost_disks = true;
     cut_power(&mut cluster);
     (1..3).for_each(|index| cluster.restart_with(index, None));
     cluster.start(0);
