@@ -790,6 +790,91 @@ def dbts_macros_handle_nulls_bad_values_and_floats(folder):
 
 
 @case
+def jdbc_gives_right_times_in_the_ways_that_the_guide_names(folder):
+    """The driver's `getTimestamp` is right only if both zones are UTC. The classes of `java.time` are right in any.
+
+    Bug: 1283
+    """
+    (program := folder / "Times.java").write_text("""import java.time.*;
+        public class Times { public static void main(String[] words) throws Exception {
+            java.util.TimeZone.setDefault(java.util.TimeZone.getTimeZone("JVM_ZONE"));
+            try (var connection = java.sql.DriverManager.getConnection(words[0], "user", words[1]);
+                 var statement = connection.createStatement();
+                 var row = statement.executeQuery("SELECT TIMESTAMPTZ '2024-01-01 10:00:00Z', "
+                     + "CAST('2024-01-01 10:00:00' AS TIMESTAMP_NTZ), CAST(TIME '10:00:00' AS STRING), TIME '10:00:00'")) {
+                row.next();
+                System.out.println(row.getObject(1, OffsetDateTime.class).toInstant() + " " + row.getObject(2, LocalDateTime.class)
+                    + " " + row.getString(3) + " " + row.getTimestamp(1).toInstant() + " " + row.getTime(4));
+            }
+        } }""")
+    source, right = program.read_text(), ["2024-01-01T10:00:00Z", "2024-01-01T10:00", "10:00:00", "2024-01-01T10:00:00Z", "10:00:00"]
+    with local_cluster(folder, workers=1) as cluster:
+        for jvm_zone, gateway_zone, count in [("UTC", "UTC", 5), ("America/Chicago", "Asia/Tokyo", 3)]:
+            program.write_text(source.replace("JVM_ZONE", jvm_zone))
+            with gateway(folder, *cluster, "--time-zone", gateway_zone) as connection:
+                found = run_jdbc(program, connection)
+            expect(found[:count] == right[:count], f"a JVM in {jvm_zone} got {found}")
+
+
+@case
+def a_seed_drops_no_character_to_make_a_number(folder):
+    """A seed fails if dbt takes `1,5` for 15, and keeps that text with `column_types`.
+
+    Bug: 1280
+    """
+    texts = ["1,5", "1,500", "1.234,5", "50%", "$5", "2024_01", "--5"]
+    files = {f"seeds/s{n}.csv": f'v\n1\n"{text}"\n' for n, text in enumerate(texts)}
+    files |= {"seeds/plain.csv": "v\n 1.50 \n+2\n1e2\nnull\n", "seeds/declared.csv": 'v\n"1,5"\n',
+              "seeds/types.yml": "seeds:\n- name: declared\n  config: {column_types: {v: string}}\n"}
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        done = dbt(folder, cluster, files, "seed")
+        expect(not (read := [text for text in texts if f"does not hold {text}." not in done.stdout]), f"these became numbers: {read}")
+        assert rows(cluster, "SELECT sum(v), count(*) FROM plain") == ["103.5,4"]
+        assert rows(cluster, "SELECT v FROM declared") == ['"1,5"']
+        expect((found := seed_into_lake(folder, cluster, "lake", "DOUBLE", '"1,5"')) == (1, []), f"a lake table got {found}")
+
+
+@case
+def a_seed_keeps_the_line_ends_in_its_text(folder):
+    """A quoted carriage return is stored, whatever ends the file's rows.
+
+    Bug: 1282
+    """
+    lines = ["\ufeffid,v", '1,"a\r\nb\rc"', "2", "3,null", ""]
+    files = {f"seeds/s{n}.csv": end.join(lines) for n, end in enumerate(["\n", "\r\n", "\r"])}
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        ok(dbt(folder, cluster, files, "seed"))
+        for n in range(len(files)):
+            found = rows(cluster, f"SELECT id, upper(hex(v)) FROM s{n} ORDER BY id")
+            expect(found == ["1,610D0A620D63", "2,", "3,"], f"s{n} has {found}")
+
+
+@case
+def an_incremental_model_is_not_rounded_to_the_types_of_its_first_run(folder):
+    """A column that began as NULL is an INT. A later 1.5 is refused, and a full refresh stores it.
+
+    Bug: 1281
+    """
+    refused = [("NULL", "1.5"), ("NULL", "'007'"), ("NULL", "true"), ("0", "1.5::DOUBLE"), ("1.5", "1.25"), ("[]", "[1.5]"),
+               ("{'a': NULL}", "{'A': 1.5}"), ("map('a', 1)", "map('a', 1.5)"), ("1::FLOAT", "0.1::DOUBLE"),
+               ("DATE '2027-01-01'", "TIMESTAMP '2027-01-01 10:00:00'")]
+    accepted = [("NULL", "2::BIGINT"), ("1.25", "1.5"), ("DATE '2027-01-01'", "NULL"), ("[1.5]", "[]"), ("1::DOUBLE", "1.5"),
+                ("'a'", "1.5"), ("{'a': 1, 'b': 1.5}", "{'a': 2, 'b': 2}")]
+    files = {f"models/m{n}.sql": "{{ config(materialized='incremental', unique_key=" + ("'id'" if n % 2 else "none") + ") }} SELECT "
+             "{% if is_incremental() %} 2 AS id, " + later + " AS V {% else %} 1 AS id, " + first + " AS v {% endif %} -- the end"
+             for n, (first, later) in enumerate(refused + accepted)}
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        ok(dbt(folder, cluster, files, "run"))
+        done = dbt(folder, cluster, {}, "run")
+        for n, values in enumerate(refused + accepted):
+            count = rows(cluster, f"SELECT count(*) FROM m{n}")
+            expect(count == ["1" if values in refused else "2"], f"the model of {values} has {count} rows: {done.stdout[-500:]}")
+        assert done.stdout.count("--full-refresh") >= len(refused), done.stdout
+        ok(dbt(folder, cluster, {"models/m0.sql": files["models/m0.sql"].replace("NULL", "1.5")}, "run", "-s", "m0", "--full-refresh"))
+        assert rows(cluster, "SELECT v FROM m0") == ["1.5"]
+
+
+@case
 def a_seed_does_not_lose_nanoseconds(folder):
     """A seed fails if the inferred type would cut its times.
 

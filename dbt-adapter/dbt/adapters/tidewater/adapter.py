@@ -9,11 +9,11 @@ import agate
 from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.contracts.relation import ComponentName
 from dbt.adapters.sql import SQLAdapter
-from dbt_common.clients import agate_helper
-from dbt_common.exceptions import DbtDatabaseError
+from dbt_common.exceptions import DbtDatabaseError, DbtRuntimeError
 
 from . import seeds
 from .connections import TidewaterConnections
+from .rounding import may_round
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -70,18 +70,31 @@ class TidewaterAdapter(SQLAdapter):
             # A lake table cannot be replaced, so it keeps its types.
             stored = {column.name.lower(): column.dtype for column in self.get_columns_in_relation(target)}
             publication = f"INSERT OVERWRITE {target} ({', '.join(names)})"
-        # The values that dbt has inferred lack leading zeros and nanoseconds.
-        texts = agate_helper.from_csv(table.original_abspath, table.column_names, config.get("delimiter", ","))
+        texts = seeds.read_texts(table.original_abspath, table.column_names, config.get("delimiter", ","))
         definitions, columns = [], []
         for position, name in enumerate(table.column_names):
             data_type = stored.get(name.lower()) or declared.get(name) or self.convert_type(table, position)
             written, inferred = texts.columns[position].values(), table.columns[position].values()
             accepts_rounding = name in declared and (not stored or declared[name].upper() == data_type in ("DOUBLE", "FLOAT"))
             if not accepts_rounding:
-                seeds.check_fit(name, data_type, inferred if seeds.NUMBER_TYPE.fullmatch(data_type) else written)
+                seeds.check_fit(name, data_type, written)
             definitions.append(f"{names[position]} {data_type}")
-            columns.append(written if data_type.startswith(("STRING", "VARCHAR", "CHAR", "BINARY")) else inferred)
+            is_text = isinstance(table.column_types[position], agate.Text)
+            columns.append(written if is_text or data_type.startswith(("STRING", "VARCHAR", "CHAR", "BINARY")) else inferred)
         self.add_query(seeds.load_script(definitions, list(zip(*columns, strict=True)), publication), abridge_sql_log=True)
+
+    @available
+    def check_increment(self, target: BaseRelation, source: str) -> None:
+        """Refuses the rows of an incremental model if a cast to its table's types could change them."""
+        columns = self.get_columns_in_relation(target)
+        selection = f"SELECT {', '.join(self.quote(column.name) for column in columns)} FROM"
+        given, stored = (self.add_query(f"{selection} {rows} LIMIT 0")[1].table.schema.types for rows in (source, target))
+        for column, *types in zip(columns, given, stored, strict=True):
+            if may_round(*types):
+                raise DbtRuntimeError(
+                    f"The column {column.name} of {target} has the type {column.dtype}, which may not hold what the model now gives."
+                    " Cast it to that type in the model, or cast it to another and run with --full-refresh."
+                )
 
     @available
     def swap_relation(self, old: BaseRelation, new: BaseRelation, backup: BaseRelation) -> None:

@@ -1,9 +1,12 @@
 """Turns a seed into a script that loads a temporary table, and then publishes it with one statement."""
 
+import csv
 import re
 from collections.abc import Iterator, Sequence
 from decimal import Decimal, InvalidOperation
 
+import agate
+from dbt_common.clients import agate_helper
 from dbt_common.exceptions import DbtRuntimeError
 
 MAX_DECIMAL_DIGITS = 38
@@ -16,6 +19,13 @@ STAGING_TABLE = "__dbt_seed"
 NUMBER_TYPE = re.compile(r"\w*INT|DECIMAL\(\d+, (?P<scale>\d+)\)|DOUBLE|FLOAT")
 TIME_OF_DAY = re.compile(r"\d[Tt ]\s*(?P<clock>\d[\d:]*)(?:[.,](?P<fraction>\d*))?\s*(?P<zone>\S*)")
 SECOND_DIGITS = 6
+
+
+def read_texts(path: str, names: Sequence[str], delimiter: str) -> agate.Table:
+    """Reads every column as text. dbt's own values lack leading zeros, nanoseconds, carriage returns, and the comma of `1,5`."""
+    with open(path, encoding="utf-8-sig", newline="") as file:
+        _, *rows = csv.reader(file, delimiter=delimiter)
+    return agate.Table(rows, names, agate_helper.build_type_tester(names))
 
 
 def number_type(name: str, numbers: Sequence[Decimal]) -> str:
@@ -36,7 +46,9 @@ def check_fit(name: str, data_type: str, values: Sequence[object]) -> None:
     """Refuses the values that a cast would round without an error."""
     for text in (str(value) for value in values if value is not None):
         if _rounds_number(text, data_type) or _rounds_time(text, data_type):
-            raise DbtRuntimeError(f"The column {name} has the type {data_type}, which does not hold {text}.")
+            raise DbtRuntimeError(
+                f"The column {name} has the type {data_type}, which does not hold {text}. Change that value, or the type in column_types."
+            )
 
 
 def _rounds_number(text: str, data_type: str) -> bool:
@@ -45,6 +57,9 @@ def _rounds_number(text: str, data_type: str) -> bool:
     try:
         value = Decimal(text)
     except InvalidOperation:
+        return True
+    # Python ignores these, so 2024_01 would become 202401.
+    if "_" in text:
         return True
     if not value.is_finite():
         return False

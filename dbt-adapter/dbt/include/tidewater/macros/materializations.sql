@@ -65,8 +65,9 @@
   {{ return(tidewater_end(kind)) }}
 {% endmacro %}
 
-{% macro tidewater_change(change) %}
+{% macro tidewater_change(source, change) %}
   {{ tidewater_begin() }}
+  {% do adapter.check_increment(this, source) %}
   {% call statement('main') %} {{ change }} {% endcall %}
   {{ return(tidewater_end('table')) }}
 {% endmacro %}
@@ -104,9 +105,9 @@
   {% set columns = adapter.get_columns_in_relation(this) %}
   {% set names, source = get_quoted_csv(columns | map(attribute='name')), "(" ~ sql ~ "\n)" %}
   {% if key and strategy == 'merge' %}
-    {{ return(tidewater_change(get_merge_sql(this, source, key, columns))) }}
+    {{ return(tidewater_change(source, get_merge_sql(this, source, key, columns))) }}
   {% endif %}
-  {{ return(tidewater_change("INSERT INTO " ~ this ~ " (" ~ names ~ ") SELECT " ~ names ~ " FROM " ~ source)) }}
+  {{ return(tidewater_change(source, "INSERT INTO " ~ this ~ " (" ~ names ~ ") SELECT " ~ names ~ " FROM " ~ source)) }}
 {% endmaterialization %}
 
 {% materialization snapshot, adapter='tidewater' %}
