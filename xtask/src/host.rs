@@ -1,6 +1,6 @@
 //! Finds the tests that this host cannot run. Each of them fails if it is run without its feature.
 
-use crate::succeeds;
+use crate::{TaskResult, succeeds};
 
 struct HostFeature {
     name: &'static str,
@@ -53,6 +53,18 @@ pub fn tests_to_skip() -> Vec<(&'static str, &'static str)> {
 /// Returns the name of a feature that this host lacks, if there is one.
 pub fn missing_feature() -> Option<&'static str> {
     missing().next().map(|feature| feature.name)
+}
+
+/// Only the history checker needs one.
+pub fn allows_process_namespace() -> bool {
+    succeeds("unshare", &["--pid", "--fork", "--mount-proc", "true"])
+}
+
+pub fn require_every_feature() -> TaskResult {
+    match missing_feature().or_else(|| (!allows_process_namespace()).then_some("a process namespace")) {
+        Some(feature) => Err(format!("Tests would be skipped: this host does not allow {feature}")),
+        None => Ok(()),
+    }
 }
 
 fn missing() -> impl Iterator<Item = &'static HostFeature> {

@@ -26,7 +26,8 @@ Usage: cargo xtask TASK
 
   test [ARGS]   Install what the tests need, and run them all. With ARGS, run only `cargo test ARGS`
   quick         Run the tests that need no other software
-  ci            Run `lint` and `test` side by side
+  ci [--no-skips]
+                Run `lint` and `test` side by side. With --no-skips, fail if this host cannot run every test
   dist          Build the Python wheel, the Spark jars and a tarball of the command, in target/dist
   python test [ARGS]
                 Build the wheel, and test the Python package. ARGS go to pytest
@@ -55,10 +56,8 @@ fn main() -> ExitCode {
     let started_in = env::current_dir().unwrap_or_else(|_| root.clone());
     let outcome = enter(&root).and_then(|()| match arguments[..] {
         ["bench", ref rest @ ..] => bench(&root, &started_in, rest),
-        ["ci"] => in_parallel(vec![
-            Box::new(|| timed("lint", lint::lint)),
-            Box::new(|| timed("testing", tiers::full)),
-        ]),
+        ["ci"] => ci(),
+        ["ci", "--no-skips"] => setup().and_then(|()| host::require_every_feature()).and_then(|()| ci()),
         ["quick"] => tiers::quick(),
         ["test"] => tiers::full(),
         ["test", ref rest @ ..] => tiers::selected(rest),
@@ -86,6 +85,10 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+fn ci() -> TaskResult {
+    in_parallel(vec![Box::new(|| timed("lint", lint::lint)), Box::new(|| timed("testing", tiers::full))])
 }
 
 fn build() -> TaskResult {

@@ -45,7 +45,7 @@ pub fn jobs() -> Result<Vec<Job>, String> {
     let cases = output(PYTHON, &["-B", RUNNER, "--list"])?;
     let job_of = |case| job(format!("reproductions {case}"), ".", &[PYTHON, "-B", RUNNER, "--case", case]);
     let mut jobs = Vec::from_iter(cases.lines().map(job_of));
-    if succeeds("unshare", &["--pid", "--fork", "--mount-proc", "true"]) {
+    if host::allows_process_namespace() {
         jobs.push(job("history short".into(), ".", &[PYTHON, "-B", "tools/history/history.py", "--short"]));
     } else {
         eprintln!("SKIPPED tools/history: this host does not allow a process namespace");
