@@ -14,7 +14,7 @@ from pathlib import Path
 import accounts
 import linearizable
 import names
-from lab import CALM_LIMIT_S, GRACE_S
+from lab import CALM_LIMIT_S, GRACE_S, RECOVERY_LIMITS_S
 from nemesis import LASTING
 from workload import COMPOUND, REPLACED_UNDER_INSERTS, TABLES
 
@@ -455,7 +455,7 @@ class Checker:
                 self.judge(
                     promises,
                     seconds is not None,
-                    f"{event['start']:.1f} s: the {what} were not all back {CALM_LIMIT_S} s after {event['episode']}",
+                    f"{event['start']:.1f} s: the {what} were not all back {RECOVERY_LIMITS_S[what]} s after {event['episode']}",
                 )
         for event in self.events["drain"]:
             self.judge(

@@ -409,11 +409,12 @@ class Client:
     def read_export(self, table=None):
         table = table or self.random.choice(["delta-ledger", "delta-days", f"days/day={self.random.randrange(4)}"])
         folder, start = self.lab.folder / "out" / table, self.lab.now()
+        digest_delta = self.random.choice([self.reference.digest_delta, self.reference.digest_by_deltalake])
         for _ in range(20):
             # A read that overlaps the replacement of its partition may find its files gone, or list only some of them.
             with contextlib.suppress(FileNotFoundError):
                 inode = folder.stat().st_ino
-                seen = self.reference.digest_delta(folder) if table.startswith("delta") else self.reference.digest_folder(folder)
+                seen = digest_delta(folder) if table.startswith("delta") else self.reference.digest_folder(folder)
                 if seen and inode == folder.stat().st_ino:
                     break
         else:

@@ -3,12 +3,13 @@
 import collections
 import shutil
 import signal
+import threading
 import time
 from typing import Any
 
 from aimed import injected, victim_of
 from damage import files_under, own_disk
-from inputs import fingerprint_of_folder
+from inputs import fingerprint, fingerprint_of_folder
 from lab import sh, until
 from scenarios import erase, pause_clients, stopped
 
@@ -16,6 +17,7 @@ COPIES = 3
 REPAIR_LIMIT_S = 120
 # A worker with under 60% of the mean share is given replicas.
 LEAST_SHARE = 0.55
+TOTALS = "SELECT route_id, count(*), sum(weight_g), count(DISTINCT shipment_id) FROM {} GROUP BY route_id"
 
 
 def stale_voter(nemesis: Any, client: Any) -> None:
@@ -76,7 +78,11 @@ def rebalancing(nemesis: Any, client: Any) -> None:
     lab, rng = nemesis.lab, nemesis.random
     table, size = f"spread_{next(lab.serials)}", ["--rows", 1_500_000, "--rows-per-file", 25_000, "--seed", lab.args.seed]
     lab.call("scans", "write", source := lab.scratch(), *size, offline=True)
-    expected = fingerprint_of_folder(source)
+    loads = [
+        (["table", "get", table], fingerprint_of_folder(source)),
+        (["run", TOTALS.format(table), "--output"], fingerprint(TOTALS.format(f"'{source}/*.parquet'"))),
+    ]
+    has_moved = threading.Event()
 
     def files() -> list[set[str]]:
         return [{path.name for path in files_under(lab.cluster.data(n) / "files")} for n in nemesis.everyone]
@@ -94,9 +100,11 @@ def rebalancing(nemesis: Any, client: Any) -> None:
         counts = list(map(len, held()))
         return sum(counts) == COPIES * len(names) and min(counts) >= LEAST_SHARE * sum(counts) / lab.size and fewest_copies() >= COPIES
 
-    def read() -> None:
-        if client.call({}, "table", "get", table, output := lab.scratch())["exit"] == 0:
-            lab.observe("2.6", "a table whose replicas move", fingerprint_of_folder(output), expected)
+    def keep_reading(words: list[str], expected: object) -> None:
+        while not has_moved.wait(1):
+            if client.call({}, *words, output := lab.scratch())["exit"] == 0:
+                lab.observe("2.6", f"`{words[0]}` on a table whose replicas move", fingerprint_of_folder(output), expected)
+            shutil.rmtree(output, ignore_errors=True)
 
     def move(cause: str, target: int) -> None:
         with nemesis.fault(cause, [target]):
@@ -111,7 +119,6 @@ def rebalancing(nemesis: Any, client: Any) -> None:
             before = held()[target]
             lab.start(target)
         until(lambda: held()[target] != before and fewest_copies() >= COPIES, REPAIR_LIMIT_S)
-        nemesis.threads.append(lab.thread(read))
         kind = rng.choice(["kill", "restart-leader", "pause", "pause-leader", "full-disk"])
         with injected(nemesis, kind, victim_of(nemesis, kind, [target, rng.choice(nemesis.everyone), lab.leader])):
             is_short = until(lambda: fewest_copies() < COPIES, rng.uniform(2, 14))
@@ -123,8 +130,10 @@ def rebalancing(nemesis: Any, client: Any) -> None:
         older = set().union(*files())
         if client.call({}, "scans", "save", table, *size)["exit"] == 0:
             names = set().union(*files()) - older
+            nemesis.threads += [lab.thread(keep_reading, *load) for load in loads]
             for cause in rng.sample(["drain", "empty-disk", "kill"], 3) if lab.size > COPIES else []:
                 move(cause, rng.choice(nemesis.everyone[1:]))
+        has_moved.set()
         nemesis.await_faults()
     client.call({}, "run", f"DROP TABLE IF EXISTS {table}")
 

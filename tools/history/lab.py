@@ -24,6 +24,8 @@ from resident import mapped_kib
 
 GRACE_S = 6
 CALM_LIMIT_S = 180
+# How long each may take to be whole again after an episode.
+RECOVERY_LIMITS_S = {"workers": 120, "calls": CALM_LIMIT_S, "replicas": CALM_LIMIT_S}
 GUESTS_HOST = "10.9.0.253"
 S3_PORT = 7444
 S3_KEY = "history"

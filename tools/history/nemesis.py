@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from client import Client
-from lab import CALM_LIMIT_S, CLIENTS_HOST, children, listing, until
+from lab import CALM_LIMIT_S, CLIENTS_HOST, RECOVERY_LIMITS_S, children, listing, until
 from workload import TABLES
 
 LASTING = ["partial", "partial", "deaf", "mute", "isolate", "lossy", "black-hole"]
@@ -459,7 +459,7 @@ class Nemesis:
 
         for what, condition in [("workers", are_all_up), ("calls", lambda: not late()), ("replicas", is_repaired)]:
             began = lab.now()
-            took[what] = round(lab.now() - start, 1) if until(condition, CALM_LIMIT_S, 0.3) else math.inf
+            took[what] = round(lab.now() - start, 1) if until(condition, RECOVERY_LIMITS_S[what], 0.3) else math.inf
             if what == "calls":
                 for child, call in late().items():
                     lab.record("hang", **call, jobs=lab.ask("job", "list")[1])

@@ -209,7 +209,10 @@ class Reference:
         return self.digest(pyarrow.concat_tables(tables, promote_options="permissive") if tables else None)
 
     def digest_folder(self, folder):
-        days = ((path, re.search(r"/day=(\d+)/", str(path))) for path in sorted(folder.rglob("*.parquet")))
+        return self.digest_paths(sorted(folder.rglob("*.parquet")))
+
+    def digest_paths(self, paths):
+        days = ((path, re.search(r"/day=(\d+)/", str(path))) for path in paths)
         return self.digest_files([(path, day and day[1]) for path, day in days])
 
     def digest_delta(self, folder):
@@ -223,6 +226,16 @@ class Reference:
                     live[action["add"]["path"]] = action["add"]["partitionValues"].get("day")
                 elif "remove" in action:
                     live.pop(action["remove"]["path"], None)
+
+    def digest_by_deltalake(self, folder):
+        """Returns nothing if that library cannot open the table. Its listing of the log may miss a commit that is made meanwhile."""
+        import deltalake
+
+        try:
+            paths = deltalake.DeltaTable(folder).file_uris()
+        except deltalake.exceptions.DeltaError:
+            return []
+        return self.digest_paths(paths)
 
     def write_dimension(self, path):
         with self.db.cursor() as cursor:
