@@ -12,7 +12,7 @@ from pathlib import Path
 import pyspark
 import pytest
 
-from harness import ROLLUP, check, descendants, eventually, plan_of, rows_of, without_plugin, write_scans
+from harness import HANG_TIMEOUT_S, ROLLUP, check, descendants, eventually, plan_of, rows_of, without_plugin, write_scans
 
 PRIVATE_RPC = {"spark.authenticate": "true", "spark.authenticate.secret": "dummy", "spark.network.crypto.enabled": "true"}
 PLUGIN = {"spark.plugins": "tidewater.spark.TidewaterPlugin"} | PRIVATE_RPC
@@ -33,18 +33,16 @@ def workers():
     return {pid: dict(option.partition("=")[::2] for option in command[2:]) for pid, command in found.items()}
 
 
-def signal_clients(number):
-    """Signals each `tidewater run` that this test's Spark has started."""
-    for pid, command in descendants(os.getpid()).items():
-        if command[1:2] == ["run"]:
-            with suppress(ProcessLookupError):
-                os.kill(pid, number)
-
-
-def has_more_workers_while_the_query_runs():
-    """Pauses the query. It could otherwise end, and its executor be removed, before a new one has started a worker."""
-    signal_clients(signal.SIGSTOP)
-    return len(workers()) > 1
+def write_gated_binary(binary, folder):
+    """Returns a script that stands for the binary. Its `run` waits for the file `open`, and leaves a copy of its report."""
+    (script := folder / "gated").write_text(f"""#!/bin/sh
+        [ "$1" = run ] || exec '{binary}' "$@"
+        until [ -e '{folder}/open' ]; do sleep 0.05; done
+        '{binary}' "$@" || exit
+        for word; do case $word in --report=*) cp "${{word#*=}}" '{folder}/report.json';; esac; done
+        """)
+    script.chmod(0o755)
+    return str(script)
 
 
 def executor_of(worker):
@@ -59,11 +57,12 @@ def is_alive(pidfd):
 class Client:
     """Asks the workers about their cluster, with the binary and the credentials that the driver has."""
 
-    def __init__(self, spark):
+    def __init__(self, spark, binary=None):
         self.folder = Path(spark.conf.get("spark.local.dir"))
+        self.binary = binary
 
     def run(self, *arguments):
-        binary = next(path for path in self.folder.rglob("tidewater") if path.is_file() and os.access(path, os.X_OK))
+        binary = self.binary or next(path for path in self.folder.rglob("tidewater") if path.is_file() and os.access(path, os.X_OK))
         keys = max(self.folder.rglob("client.pem"), key=os.path.getmtime).parent
         addresses = ",".join(options["--listen"] for options in workers().values())
         command = [binary, *arguments, "--json", f"--cluster={addresses}", f"--credentials={keys}"]
@@ -71,6 +70,11 @@ class Client:
 
     def states(self):
         return [worker["state"] for worker in self.run("cluster", "status")["workers"]]
+
+    def has_several_workers(self):
+        """The cluster may be founded anew meanwhile, and removed executors' folders deleted."""
+        with suppress(subprocess.CalledProcessError, FileNotFoundError):
+            return self.states().count("up") > 1
 
     def jobs(self):
         return [job["state"] for job in self.run("job", "list")]
@@ -126,8 +130,11 @@ def test_workers_survive_the_loss_of_processes_and_end_with_spark(start_spark, s
     eventually("even killed executors' folders to be deleted", lambda: not any(map(Path.exists, runtime_folders)))
 
 
-def test_a_query_gets_executors_from_dynamic_allocation_and_gives_them_back(start_spark, scans):
+def test_a_query_gets_executors_from_dynamic_allocation_and_gives_them_back(start_spark, scans, jar, tmp_path):
+    """The job is held back until a new worker has joined. It could otherwise end before an executor has started."""
+    binary = jar.parent.parent / "binary/tidewater"
     settings = PLUGIN | {
+        "spark.tidewater.binary": write_gated_binary(binary, tmp_path),
         "spark.executor.memory": "512m",
         "spark.dynamicAllocation.enabled": "true",
         "spark.dynamicAllocation.minExecutors": "1",
@@ -146,10 +153,15 @@ def test_a_query_gets_executors_from_dynamic_allocation_and_gives_them_back(star
             with ThreadPoolExecutor() as threads:
                 rows = threads.submit(lambda: rows_of(spark.sql(query)))
                 try:
-                    eventually("more executors to be started for the query", has_more_workers_while_the_query_runs)
+                    eventually("more executors to be started for the query", lambda: len(workers()) > 1)
+                    eventually("a new worker to join", Client(spark, binary).has_several_workers)
                 finally:
-                    eventually("the query to end", lambda: signal_clients(signal.SIGCONT) or rows.done())
-                assert rows.result() == expected
+                    (tmp_path / "open").touch()
+                assert rows.result(HANG_TIMEOUT_S) == expected
+            report = json.loads((tmp_path / "report.json").read_text())
+            assert report["shuffle"]["transfers"] > 0, f"one worker ran every task: {report}"
+            for name in ["open", "report.json"]:
+                (tmp_path / name).unlink()
     finally:
         spark.stop()
 

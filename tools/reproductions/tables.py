@@ -4,14 +4,71 @@ import json
 import os
 import shutil
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 from harness import Bug, Cluster, case, expect, main, ok, sh, tidewater, wait
 from steps import background, disks, has_failed_cleanly, last_line, machines, numbers, rows, slow_log, small_table, start, tables
 
 
 def jobs(cluster):
     return json.loads(ok(cluster.call("job", "list", "--json")).stdout)
+
+
+@case
+def a_confirmed_save_is_recovered_without_any_one_machine_although_the_logs_lag(folder):
+    """Every worker is killed as soon as a save is confirmed, while other saves run. A letter is a worker's failure domain."""
+    names = ["first", "second", "third"]
+
+    def check(cluster):
+        confirmed, is_cut = dict.fromkeys(names, 0), threading.Event()
+
+        def save(name):
+            (source := cluster.folder / f"{name}.csv").write_text("version,n\n" + "".join(f"{confirmed[name] + 1},{n}\n" for n in range(3000)))
+            job = ["run", "SELECT max(version) AS version, n FROM t GROUP BY n", "--table", f"t={source}", "--save", name]
+            with background(cluster, *(job if confirmed[name] % 2 else ["table", "put", name, source])) as client:
+                while client.poll() is None and not is_cut.wait(0.001):
+                    pass
+                assert client.returncode == 0 or is_cut.is_set(), client.stderr.read()
+                confirmed[name] += client.returncode == 0
+
+        def keep_saving(name):
+            while not is_cut.is_set():
+                save(name)
+
+        for name in names:
+            save(name)
+        followers = set(cluster.processes) - {cluster.leader()}
+        with ThreadPoolExecutor() as pool:
+            writers = [pool.submit(keep_saving, name) for name in names]
+            last, deadline = 2 + len(cluster.domains) % 2, time.monotonic() + 180
+            try:
+                while confirmed["first"] < last and not any(writer.done() for writer in writers):
+                    assert time.monotonic() < deadline, "no save was confirmed"
+                    for how in signal.SIGCONT, signal.SIGSTOP:
+                        cluster.signal(how, *followers)
+                        time.sleep(0.0005)
+            finally:
+                is_cut.set()
+                cluster.kill(*cluster.processes)
+        for writer in writers:
+            writer.result()
+        for lost in set(cluster.domains):
+            kept = [cluster.data(n) for n, domain in enumerate(cluster.domains) if domain != lost]
+            done = tidewater("recover", "--output", output := cluster.folder / f"without-{lost}", "--data", *kept)
+            for name, version in confirmed.items():
+                expect((output / "tables" / name).exists(), f"{output} lacks {name}: {done.stderr}")
+                found = duckdb.sql(f"SELECT version, list(n ORDER BY n) = range(3000) FROM '{output}/tables/{name}/*.parquet' GROUP BY 1").fetchall()
+                expect(found in ([(version, True)], [(version + 1, True)]), f"version {version} of {name} was confirmed, and {output} has {found}")
+
+    for layout in ["ab", "aab", "aaab", "aabb", "abc", "abcde", "aabbc"]:
+        (folder / layout).mkdir()
+        with machines(folder / layout, len(layout), domains=list(layout)) as cluster:
+            start(cluster)
+            cluster.ready()
+            check(cluster)
 
 
 @case
@@ -24,22 +81,28 @@ def compacting_a_table_keeps_a_confirmed_insert(folder):
         cluster.start()
         cluster.ready()
         ok(cluster.call("table", "put", "t", numbers(folder / "t.csv", 1_500_000)))
-        compact, version = "CREATE OR REPLACE TABLE t AS SELECT * FROM t", tables(cluster)["t"]["version"]
+        compact = "CREATE OR REPLACE TABLE t AS SELECT * FROM t"
 
         def is_running():
-            return any(job["state"] == "running" for job in json.loads(cluster.call("job", "list", "--json").stdout))
+            return any(job["state"] == "running" for job in jobs(cluster))
 
-        # The filter keeps every row, and takes seconds.
-        slowly = f"{compact} WHERE length(reverse(repeat(CAST(k AS VARCHAR), 1000))) > 0"
-        with background(cluster, "run", slowly) as compaction:
-            wait(is_running, "the compaction to start")
-            assert tables(cluster)["t"]["version"] == version, "the compaction ended too early"
-            insert = cluster.call("run", "INSERT INTO t VALUES (-1, 7)", timeout=10)
-            assert is_running(), "the compaction ended before the INSERT"
-            compaction.communicate(timeout=100)
-        kept = rows(cluster, "SELECT count(*) FROM t WHERE k = -1")
-        expect(insert.returncode != 0 or kept == ["1"],
-               f"the INSERT exited with 0 and the compaction with {compaction.returncode}, and the inserted row is gone")
+        def insert_during_a_compaction(slowness):
+            """Returns whether the compaction ran from before the INSERT until after it. The row must be kept in any case."""
+            version = tables(cluster)["t"]["version"]
+            # Each filter keeps every row, and takes seconds.
+            filters = " AND ".join(f"length(reverse(repeat(CAST(k AS VARCHAR), {1000 + n}))) > 0" for n in range(slowness))
+            with background(cluster, "run", f"{compact} WHERE {filters}") as compaction:
+                wait(lambda: is_running() or compaction.poll() is not None, "the compaction to start")
+                is_unchanged = tables(cluster)["t"]["version"] == version
+                insert = cluster.call("run", f"INSERT INTO t VALUES (-1, {slowness})", timeout=10)
+                has_overlapped = is_unchanged and is_running()
+                compaction.communicate(timeout=100)
+            kept = rows(cluster, f"SELECT count(*) FROM t WHERE k = -1 AND v = {slowness}")
+            expect(insert.returncode != 0 or kept == ["1"],
+                   f"the INSERT exited with 0 and the compaction with {compaction.returncode}, and the inserted row is gone")
+            return has_overlapped
+
+        assert any(map(insert_during_a_compaction, [1, 2, 4, 8, 16])), "every compaction ended before its INSERT"
         # Either statement may give way to the other, but each must work alone.
         ok(cluster.call("run", "INSERT INTO t VALUES (-2, 7)"))
         ok(cluster.call("run", compact))

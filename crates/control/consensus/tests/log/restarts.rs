@@ -264,6 +264,18 @@ fn a_copy_of_a_sole_member_that_has_no_seeds_stops_when_it_hears_from_the_cluste
 }
 
 #[test]
+fn a_copy_of_a_sole_member_that_leads_beside_a_connected_majority_stops_when_it_hears_from_it() {
+    let mut cluster = first_worker_with_its_first_disk();
+    // The others have not elected a leader yet, so the copy leads a term that nobody else does.
+    cluster.trust_disks = true;
+    cluster.start(0);
+    cluster.run_until("elected", ms(100), |cluster| cluster.process(0).leader().is_some());
+    cluster.cuts.clear();
+    cluster.run_until("stopped", ms(5000), |cluster| cluster.machines[0].has_diverged);
+    cluster.commit(ms(5000));
+}
+
+#[test]
 fn a_sole_member_of_release_0_2_needs_to_be_trusted_once_and_grows_no_more() {
     let mut cluster = sole_member_of_release_0_2();
     cluster.commit(ms(100));

@@ -5,7 +5,7 @@ use crate::lake::run_with_spark;
 use crate::server::Server;
 
 fn check_with_spark(call: &str) {
-    run_with_spark(&Cluster::start(3), &format!("import changes_spark; changes_spark.{call}"));
+    run_with_spark(&Cluster::start(3), &format!("import changes_spark; changes_spark.{call}"), Running::wait);
 }
 
 #[test]

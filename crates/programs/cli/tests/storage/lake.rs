@@ -2,29 +2,29 @@
 
 use std::process::Command;
 
-use crate::common::{Cluster, Running, check_workers, in_repository};
+use crate::common::{Cluster, Outcome, Running, check_workers, in_repository};
 use crate::server::Server;
 
 #[test]
 fn delta_tables_from_spark_give_the_answers_of_spark() {
-    check_with_spark("check_delta");
+    check_with_spark("check_delta", Running::wait_for_comparisons);
 }
 
 #[test]
 fn iceberg_tables_from_spark_give_the_answers_of_spark() {
-    check_with_spark("check_iceberg");
+    check_with_spark("check_iceberg", Running::wait_for_comparisons);
 }
 
 #[test]
 fn the_bounds_of_an_imported_iceberg_file_prune_no_rows() {
-    check_with_spark("check_imported_bounds");
+    check_with_spark("check_imported_bounds", Running::wait);
 }
 
-fn check_with_spark(function: &str) {
-    run_with_spark(&Cluster::start(2), &format!("import lake_spark; lake_spark.{function}()"));
+fn check_with_spark(function: &str, wait: fn(Running) -> Outcome) {
+    run_with_spark(&Cluster::start(2), &format!("import lake_spark; lake_spark.{function}()"), wait);
 }
 
-pub fn run_with_spark(cluster: &Cluster, code: &str) {
+pub fn run_with_spark(cluster: &Cluster, code: &str, wait: fn(Running) -> Outcome) {
     let jars = in_repository("target/tools/lake-jars");
     assert!(jars.exists(), "the tests need Delta's and Iceberg's jars: run `cargo xtask setup`");
     // Neither library supports a later Spark.
@@ -32,7 +32,7 @@ pub fn run_with_spark(cluster: &Cluster, code: &str) {
     let mut python = Command::new(in_repository("target/spark-4.1-venv/bin/python"));
     python.args(usual.get_args()).current_dir(cluster.path("")).env("LAKE_JARS", jars);
     python.envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    Running::start(&mut python).wait_for_comparisons().succeeded();
+    wait(Running::start(&mut python)).succeeded();
     check_workers(cluster);
 }
 
