@@ -218,7 +218,7 @@ An independent model reviewer judged the tests of `56b0f5d7` that had changed by
 | Test | What changed | What restores it |
 |---|---|---|
 | The two cases on 400 workers (bugs 830 and 839) | They overloaded the machine, so tests of their causes replaced them. Those check a table of sizes and a decision to split. Neither measures a worker's memory or its share of the rows | The cases from before `c1787f41`, run alone |
-| The two `every_…` comparisons, and the lake tests with Spark | A script has 900 s in place of 180, after three failures. One command's limit was wrong for hundreds of them, and the answers are checked as before. The shared helpers still give each command 180 s. But the tests of changes with Spark got the longer limit too | Give it only to the scripts that reached the old one |
+| The two `every_…` comparisons, and the lake tests with Spark | A script has 900 s in place of 180, after three failures. One command's limit was wrong for hundreds of them, and the answers are checked as before. The shared helpers still give each command 180 s. But the tests of changes with Spark got the longer limit too | **Restored** for those and for the imported bounds. Four scripts keep 900 s: the two `every_…` and the two `…_tables_from_spark…`. Which three of them failed was not recorded |
 | The simulator, and the models of consensus and control | Workers start as with `--replace-lost-disk`. That keeps the old demands, but no random fault meets the new default. `an_empty_disk_does_not_vouch_for_an_old_one` does | Seeds without the option, which check only safety |
 | `many_clients_that_open_a_long_table_at_once…` | A table's files must now exist, so it lists one file 12,000 times. The reply is as long, but the leader knows of only one file | Store 12,000 files |
 
@@ -242,9 +242,9 @@ An independent model reviewer judged the tests of `56b0f5d7` that had changed by
 - **Restored:** the verdicts of `history short`, its late deletes, its prepared INSERT and the drafts of living elastic workers. Exact doubles and required faults in `operators.py`. The optimizer's fuzzer,
   the list of untested functions, capture groups in huge patterns, and the control plane's fuzzing seeds. Both routes of small queries, and tiny queries as jobs. The cases of bugs 140 and 231,
   an idle planner's memory, and slow passes, for which only seed 775 is excused.
-- **Partly restored:** the syncs of a replacement have a case, but the other deleted cases have no list of successors. Retries race into a new folder again, but a late one may exit with 1 or 2 although the rows are published.
-- **Not restored:** the pool's places and reserved cores, `opt-level = 0` for the SQL crate, and a copy of a sole member that leads beside a connected majority. The simulator's lost queries, watchdog,
-  merges, drains and count of passes. `laggards <= 1`, the task of Spark's new worker, the crowd's join that spills, the history's old loads and limit, and reproductions that a host skips.
+- **Partly restored:** the deleted cases of replacements have [a list of successors](tests-of-rewrites.md), which leaves one gap. Retries race into a new folder again, but a late one may exit with 1 or 2 although the rows are published.
+- **Not restored:** the pool's places and reserved cores, and `opt-level = 0` for the SQL crate. The simulator's lost queries, watchdog,
+  merges, drains and count of passes. `laggards <= 1`, and the crowd's join that spills.
 
 ## Tests about jobs that were restored
 
@@ -261,3 +261,21 @@ These have had no second reader yet.
 
 Two were left alone. `reduce_side_merges_on_hundreds…` excuses each failed job only by its own lost input, and its second run must succeed. `a_job_finishes_beside_one_worker_that_keeps_restarting` takes its limit from
 one control run, but any other limit would be looser, and its links set the job's time more than the processors do.
+
+## Tests about clients and recovery that were restored
+
+These have had no second reader yet. Each passes, but none was run against a build with its bug.
+
+| Test | What it now requires | What still differs |
+|---|---|---|
+| `cargo xtask ci --no-skips` | A host that can run the fault tests, the reproductions and the checker | Only a release's run has the option. `.ci/run` still passes after a skip |
+| A copy of a sole member | Both set-ups: beside a connected majority with 100 ms, and beside a divided one | The copy needs `--trust-disk` |
+| Spark's dynamic allocation | The job shuffles between workers, so a new one has run a task | The job is held back until that worker has joined |
+| `spark_query_that_fails_elsewhere_cancels_its_job` | The client is paused until the plug-in closes its input, so the cube need not outlast the failing task | |
+| `compacting_a_table_keeps_a_confirmed_insert` | If the compaction ends before the INSERT, a slower one follows, up to 16 times as slow. The row must survive every round | |
+| `rebalancing` | A query and a read of the moving table run throughout | |
+| The history's reads of Delta exports | `deltalake` lists the files for half of them | It may try 20 times, like the other reader |
+| The recovery after any episode | Workers are up within 120 s | |
+| `a_confirmed_save_is_recovered_without_any_one_machine_although_the_logs_lag` | The old scenario `recover`, in all seven layouts. It is a reproduction, because the checker needs three machines | |
+
+The scripts that went back to 180 s took up to 66 s in one full run, and 130 s in another.
