@@ -219,7 +219,7 @@ An independent model reviewer judged the tests of `56b0f5d7` that had changed by
 |---|---|---|
 | The two cases on 400 workers (bugs 830 and 839) | They overloaded the machine, so tests of their causes replaced them. Those check a table of sizes and a decision to split. Neither measures a worker's memory or its share of the rows | The cases from before `c1787f41`, run alone |
 | The two `every_…` comparisons, and the lake tests with Spark | A script has 900 s in place of 180, after three failures. One command's limit was wrong for hundreds of them, and the answers are checked as before. The shared helpers still give each command 180 s. But the tests of changes with Spark got the longer limit too | **Restored** for those and for the imported bounds. Four scripts keep 900 s: the two `every_…` and the two `…_tables_from_spark…`. Which three of them failed was not recorded |
-| The simulator, and the models of consensus and control | Workers start as with `--replace-lost-disk`. That keeps the old demands, but no random fault meets the new default. `an_empty_disk_does_not_vouch_for_an_old_one` does | Seeds without the option, which check only safety |
+| The simulator, and the models of consensus and control | Workers start as with `--replace-lost-disk`. That keeps the old demands, but no random fault meets the new default. `an_empty_disk_does_not_vouch_for_an_old_one` does | **Restored:** new seeds of the simulator and of the consensus model run without the option |
 | `many_clients_that_open_a_long_table_at_once…` | A table's files must now exist, so it lists one file 12,000 times. The reply is as long, but the leader knows of only one file | Store 12,000 files |
 
 **These follow from a fix, or are as strict.**
@@ -241,14 +241,15 @@ An independent model reviewer judged the tests of `56b0f5d7` that had changed by
 
 - **Restored:** the verdicts of `history short`, its late deletes, its prepared INSERT and the drafts of living elastic workers. Exact doubles and required faults in `operators.py`. The optimizer's fuzzer,
   the list of untested functions, capture groups in huge patterns, and the control plane's fuzzing seeds. Both routes of small queries, and tiny queries as jobs. The cases of bugs 140 and 231,
-  an idle planner's memory, and slow passes, for which only seed 775 is excused.
-- **Partly restored:** the deleted cases of replacements have [a list of successors](tests-of-rewrites.md), which leaves one gap. Retries race into a new folder again, but a late one may exit with 1 or 2 although the rows are published.
-- **Not restored:** the pool's places and reserved cores, and `opt-level = 0` for the SQL crate. The simulator's lost queries, watchdog,
-  merges, drains and count of passes. `laggards <= 1`, and the crowd's join that spills.
+  an idle planner's memory, and slow passes, for which only seed 775 is excused. Retries that race into a new folder, and a copy of a sole member beside a connected majority.
+  The simulator's lost queries, drains and passes. No healthy laggard, the task of Spark's new worker, the crowd's join, and the history's old loads and limit.
+- **Partly restored:** the deleted cases of replacements have [a list of successors](tests-of-rewrites.md), which leaves one gap. The simulator's watchdog counts only first completions, but still gives extensions.
+  A skipped reproduction fails only a run with `--no-skips`.
+- **Not restored:** the pool's places and reserved cores, `opt-level = 0` for the SQL crate, and the simulator's merges.
 
 ## Tests about jobs that were restored
 
-These have had no second reader yet.
+[A second reader](#the-last-fixes-after-030) has judged these.
 
 | Test | What it now requires |
 |---|---|
@@ -264,7 +265,7 @@ one control run, but any other limit would be looser, and its links set the job'
 
 ## Tests about clients and recovery that were restored
 
-These have had no second reader yet. Each passes, but none was run against a build with its bug.
+[A second reader](#the-last-fixes-after-030) has judged these. Each passes, but none was run against a build with its bug.
 
 | Test | What it now requires | What still differs |
 |---|---|---|
@@ -279,3 +280,39 @@ These have had no second reader yet. Each passes, but none was run against a bui
 | `a_confirmed_save_is_recovered_without_any_one_machine_although_the_logs_lag` | The old scenario `recover`, in all seven layouts. It is a reproduction, because the checker needs three machines | |
 
 The scripts that went back to 180 s took up to 66 s in one full run, and 130 s in another.
+
+## The last fixes after 0.3.0
+
+An independent model reviewer judged the tests of `976bcfdd` that had changed by `b48b54fd`, and the control plane's fuzzer since `56b0f5d7`. It read the code, and ran none of them.
+No test was deleted, no seed was changed, and no limit on the system was raised.
+
+**These ask less than they did.**
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The simulator's uploads | After seed 1962 failed, an upload that was given up may also start again if faults left a file under two replicas | The old client was wrong. The real one starts again too, both try three times, and the last refusal is judged as before |
+| `max(fee)` in `input/doubts.rs`, and `max(l)` of bug 1106 | Both required an answer, and now require a refusal. The open case of 1106 reads a struct instead | They follow [the new types](one-type-for-a-column.md). But 0.3.0 ran `max(l)`, so that query of 1106 was given up, and not fixed |
+| `day` beside `strptime`, in `input/doubts.rs` | It is printed as a date, and was the file's text | A deliberate change from 0.3.0, which the changelog lists |
+
+**These were weaker, and were restored after this reading.**
+
+| Test | What had changed |
+|---|---|
+| `an_old_disk_does_not_recover_among_empty_disks`, and three other set-ups with empty disks | The model stopped passing `--replace-lost-disk`. Empty workers then never answered, so no answer could mislead the old disk |
+| The rehearsal of bug 1008 | As it was marked fixed, its running cluster became a stopped one. Both now have a case |
+| The printed array of bug 1100 | A query that also names a field replaced the first trigger. Both now run, and neither may be refused |
+
+**These are as strict, or stricter.**
+
+| Test | Why |
+|---|---|
+| The crowd's join | Its workload shrank, but the old one was no broadcast and could not show the bug. It now asserts a broadcast that spills under 1 MiB. Only its author saw it fail without the fix |
+| The percentile's two jobs | Only the wait in its set-up grew, from 60 s to 300, since the client is now mostly stopped |
+| `compacting_a_table_keeps_a_confirmed_insert` | Only a missed overlap is repeated. A lost row fails any round |
+| The other restored tests of the two sections above, and the simulator's drains | They add checks, narrow excuses or shorten limits. For laggards the scheduler changed, and the test's limit did not |
+| `a_skipped_fsync_is_caught` | The old one depended on how much of the founding the kernel had written. The saves still skip every fsync, and the checker must see the loss |
+| The cases of bugs 1111 to 1113 | Their table has 9 million rows in place of 6, and they find the last job by its state. The assertions are the same. Two now run in CI, and the third tries seven more moments, still only by hand |
+| Former open bugs, and refusals that became answers | They keep their checks, or require exact values. Bug 1103 passes because no length is declared before `cluster finalize` |
+| Retries into a new folder, and the refill of a tiny export | Every retry must succeed. The refill also covers Delta and `now()` |
+| `an_equality_that_can_fail_is_a_key` | It still requires an exact plan. The failure is now raised above the check's limit |
+| `tools/fuzz/src/control.rs` | It keeps its three conversations and its limits, and adds three. Workers now report a published table's files, without which the leader refuses it. They report every such file, so the fuzzer does not try one that was never stored |
