@@ -6,10 +6,12 @@ Bug 1090, found by an independent model tester of the fixes to exports.
 
 **Cause.** A partition time without an offset is read as UTC, and the copy did not record that this was a guess.
 
-**Fix.** A saved column that passes such times on is marked. A statement that scans a marked column logs its times as the target's files spell them, or its removed files.
+**It is open.** A Spark session in UTC would move the times in the same way.
 
-**What failed.** Keeping the spelling of every equal partition would bring back bug 1089. Refusing to read the column until its zone is stated would refuse every table that an older Spark has written in UTC.
+**What failed.** A saved column that passed such times on was marked, and a statement that scanned it logged its times without an offset. An independent
+model tester showed that true instants in such a column then lost their offsets (bug 1138), and that a cast or an INSERT still dropped the mark. A mark on a
+column cannot speak for each row, so it was taken out. Keeping the spelling of every equal partition would bring back bug 1089.
 
-**Test.** `rows_that_return_from_another_table_keep_times_without_an_offset` in `tools/reproductions/lakes.py`.
+**Fix to try.** Refuse the column until an option states its writer's zone. That also refuses every table that an older Spark has written in UTC, which 0.3.0 reads.
 
-**Cost.** The mark does not follow files, an expression, or an INSERT into a table that lacks it. Such values are instants in UTC, as they would be for a Spark session in UTC.
+**Test.** `rows_that_return_from_another_table_keep_times_without_an_offset` in `tools/reproductions/lakes.py`, which is expected to fail.

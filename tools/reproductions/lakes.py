@@ -12,7 +12,7 @@ from fixtures import computing, filling, retrying
 from fixtures.retrying import last_line
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, said, spark
 from fixtures.sharing import file_of_ids, is_refused, rest_catalog, rows, run, spark_session
-from harness import case, expect, local_cluster, main, ok, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 
 @case
@@ -757,11 +757,16 @@ def only_times_that_were_read_stay_without_an_offset(folder):
     expect(found == [[9, 3], [9, 9]], f"Spark reads the hours {found}")
 
 
-@case
+@open_bug
 def rows_that_return_from_another_table_keep_times_without_an_offset(folder):
     """Rows that go back into their Delta table through a temporary one keep their times.
 
     Bug: 1090
+    Class: WRONG
+    Promise: 1.1
+    Takes: partitions of instants that were logged outside UTC without an offset, and a session in UTC.
+    Cause: such a time is read as UTC, and the copy does not record that this was a guess.
+    Fix: refuse to read the column until the writer's zone is stated. See journal/bugs/times-returned-from-a-saved-table.md.
     """
     returns = [
         "INSERT OVERWRITE t SELECT * FROM k",

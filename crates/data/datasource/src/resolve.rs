@@ -409,10 +409,8 @@ fn merge_footers(
             field.metadata_mut().insert(DECLARED_TYPE_KEY, declared);
         }
     }
-    // The partitions of other writers declare nothing, and may lack their padding.
-    for (column, declared) in partition_types.counts.into_iter().filter(|(_, it)| it.len() == 1) {
-        inferred.spark_types.retain(|(name, _)| *name != column);
-        inferred.spark_types.extend(declared.into_keys().map(|it| (column.clone(), it)));
+    for column in partition_types.counts.keys() {
+        inferred.spark_types.extend(partition_types.common(column).map(|it| (column.clone(), it)));
     }
     Ok(inferred)
 }

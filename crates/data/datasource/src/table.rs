@@ -93,10 +93,6 @@ impl DeferredChecks {
     pub fn and_outside_utc(self, columns: Vec<(String, Failure)>) -> Self {
         Self { utc_only_columns: columns, ..self }
     }
-
-    pub fn is_only_for_utc(&self, column: &str) -> bool {
-        self.utc_only_columns.iter().any(|(name, _)| name == column)
-    }
 }
 
 /// Whether this is one of the usual names of UTC.

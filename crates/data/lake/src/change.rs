@@ -51,8 +51,8 @@ pub struct FileSwap {
     /// A digest of the request, if it has an id that may be used again. Otherwise it is zero.
     pub digest: i64,
     pub reads_table: bool,
-    /// The partition columns whose times without an offset it has read as UTC, from a Delta table or from a saved copy.
-    pub guessed_times: BTreeSet<String>,
+    /// The columns that it reads of the table, apart from the files that it rewrites.
+    pub scanned_columns: BTreeSet<String>,
     /// As [`tidewater_types::InputFile::name`] has them.
     pub removed: BTreeSet<String>,
     /// Their paths are relative to the [data folder](LakeWriter::data_folder) of the table as it was opened.

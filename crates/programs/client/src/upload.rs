@@ -181,7 +181,6 @@ fn stored_schema(schema: &Schema, declared: &Schema) -> Bytes {
     let mut fields = without_null_types(schema).fields().to_vec();
     for (field, declared) in fields.iter_mut().zip(declared.fields()) {
         declare_like(Arc::make_mut(field), declared);
-        crate::planner::guessed_times::mark_like(Arc::make_mut(field), declared);
     }
     encode_schema(&Schema::new(fields))
 }

@@ -62,17 +62,6 @@ impl DeltaWriter {
                     time => instants.extend(time),
                 }
             }
-            if sources(name).is_none() {
-                // The rows may have been deleted since they were copied.
-                for removal in self.table.removals(snapshot).map_err(|error| self.table.failure(error))? {
-                    if let Some(value) = removal.partition_values.get(name)
-                        && let Some(time) = microseconds(value).filter(|time| !instants.contains(time))
-                        && is_in_unknown_zone(value, || *is_from_delta_rs)
-                    {
-                        kept.0.entry((name.clone(), time)).or_insert_with(|| value.clone());
-                    }
-                }
-            }
             let is_mixed = |value: &&str| {
                 kept.spelling(name, value).is_some()
                     && microseconds(value).is_some_and(|time| instants.contains(&time))

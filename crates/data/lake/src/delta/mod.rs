@@ -14,7 +14,6 @@ mod layout;
 mod local_times;
 mod partition_set;
 mod read;
-mod removals;
 mod respelled_paths;
 mod restricted_store;
 mod statistics;

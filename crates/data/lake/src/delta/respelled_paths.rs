@@ -4,15 +4,19 @@
 //! keep the file.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use arrow::array::{Array, AsArray};
+use delta_kernel::engine::arrow_data::EngineDataArrowExt;
+use delta_kernel::schema::{DataType, StructField, StructType};
 use delta_kernel::snapshot::SnapshotRef;
+use delta_kernel::{KernelResult, Snapshot};
 use serde_json::Value;
 use tidewater_types::Failure;
 use url::Url;
 
 use super::engine::DeltaEngine;
 use super::read::read_commit;
-use super::removals::Removal;
 
 /// A relative path has no other spelling in Spark.
 fn is_absolute(path: &str) -> bool {
@@ -33,8 +37,8 @@ impl DeltaEngine {
         }
         let mut disputed = BTreeMap::new();
         if !spellings.is_empty() {
-            let removals = self.removals(snapshot).map_err(|error| self.failure(error))?;
-            for Removal { path, .. } in removals.into_iter().filter(|it| is_absolute(&it.path)) {
+            let removals = self.removed_paths(snapshot).map_err(|error| self.failure(error))?;
+            for path in removals.into_iter().filter(|it| is_absolute(it)) {
                 let Ok(location) = self.locate(&path) else { continue };
                 if spellings.get(&location).is_some_and(|added| added.iter().any(|it| *it != path)) {
                     disputed.extend(spellings.remove_entry(&location));
@@ -77,5 +81,22 @@ impl DeltaEngine {
             }
         }
         Ok(files)
+    }
+
+    fn removed_paths(&self, snapshot: &Snapshot) -> KernelResult<Vec<String>> {
+        let action = StructType::try_new([StructField::nullable("path", DataType::STRING)])?;
+        let schema = Arc::new(StructType::try_new([StructField::nullable("remove", action)])?);
+        let mut paths = Vec::new();
+        for batch in snapshot.log_segment().read_actions(&*self.engine, schema)? {
+            let batch = batch?.actions.try_into_record_batch()?;
+            let removals = batch.column(0).as_struct();
+            let logged = removals.column(0).as_string::<i32>().iter().enumerate();
+            paths.extend(
+                logged
+                    .filter(|(row, _)| removals.is_valid(*row))
+                    .filter_map(|(_, path)| path.map(String::from)),
+            );
+        }
+        Ok(paths)
     }
 }

@@ -69,7 +69,7 @@ impl SwapTarget for DeltaWriter {
             self.begin_update(snapshot, kind, &committer).map_err(|error| self.table.failure(error))?;
         let removed = self.remove_files(snapshot, swap, &mut update)?;
         let sources = |column: &String| match swap.intent.operation {
-            Insert | Overwrite | Merge if swap.guessed_times.contains(column) => None,
+            Insert | Overwrite | Merge if swap.scanned_columns.contains(column) => None,
             Insert | Overwrite => Some(&[][..]),
             _ => Some(&removed[..]),
         };

@@ -66,8 +66,6 @@ pub struct DeltaCommit<'a> {
     pub statistics: &'a WrittenStatistics,
     /// Whether the session is in UTC, in which a partition's time without an offset is then taken to be.
     pub is_in_utc: bool,
-    /// Whether the rows have times that a log had without an offset, although the query may not read this table.
-    pub has_guessed_times: bool,
     /// Is called with the path and the modification time, in milliseconds, of each file that the commit would remove.
     pub check_replaced: &'a dyn Fn(&str, i64) -> Result<(), Failure>,
     /// If the rows are delivered late, the commit fails for a partition that has had rows deleted since this time.
@@ -270,9 +268,7 @@ impl DeltaWriter {
             }
         }
         self.check_kept_paths(snapshot, &removed)?;
-        if commit.has_guessed_times
-            || commit.is_in_utc && (commit.appends_to_input || commit.if_partition_changed.is_some())
-        {
+        if commit.is_in_utc && (commit.appends_to_input || commit.if_partition_changed.is_some()) {
             added.local_times = self.local_times_to_keep(snapshot, &added, |_| None)?;
         }
         latest.send(update, committer, record, &added)

@@ -48,8 +48,6 @@ pub(super) struct DeltaTable {
     pub replaces_own_input: bool,
     /// Whether the result is computed from the table, and is appended to it.
     pub appends_to_input: bool,
-    /// See [`DeltaCommit::has_guessed_times`].
-    pub has_guessed_times: bool,
 }
 
 /// Lists the names in a local folder or in S3, or at least the first of them. A missing folder has none.
@@ -151,7 +149,6 @@ impl DeltaTable {
             committed_version,
             replaces_own_input: false,
             appends_to_input: false,
-            has_guessed_times: false,
         })
     }
 
@@ -244,7 +241,6 @@ impl DeltaTable {
             files: &files,
             statistics: &statistics,
             is_in_utc,
-            has_guessed_times: self.has_guessed_times,
             check_replaced: &check_replaced,
             submitted_ms: self
                 .owner

@@ -294,8 +294,7 @@ impl OutputLocation {
             Storage::Files(output) => {
                 output.write(result, &task_layout, dispatcher, progress, record).await.map(drop)
             }
-            Storage::Delta(mut table) => {
-                table.has_guessed_times = crate::planner::guessed_times::has_guessed_times(&result.schema);
+            Storage::Delta(table) => {
                 let new = table.new_data_folder();
                 // An upload cannot be completed under another name.
                 let of_job = result.staged.as_ref().and_then(|(job, _)| direct::s3_folder(job));
@@ -360,12 +359,14 @@ impl OutputLocation {
         let mut fields = Vec::from_iter(layout.schema.fields().iter().map(|field| field.as_ref().clone()));
         let mut metadata = schema.metadata().clone();
         for (level, &column) in layout.partition_columns.iter().enumerate() {
-            if let Some(length) = tidewater_sql::char_length(&fields[column]) {
+            if let Some(length) = tidewater_sql::char_length(schema.field(column)) {
                 metadata.insert(
                     format!("{PARTITION_TYPE_PREFIX}{}", fields[column].name()),
                     format!("char({length})"),
                 );
-            } else if let Some(existing) = &existing {
+            } else if let Some(existing) =
+                existing.as_ref().filter(|_| fields[column].data_type().is_temporal())
+            {
                 fields[column] =
                     existing.conform_time(level, self.time_zone.as_deref().is_some_and(is_utc))?;
             } else if matches!(fields[column].data_type(), DataType::Timestamp(_, Some(_))) {

@@ -98,7 +98,9 @@ impl<'a> Partitions<'a> {
                 .and_then(|(_, value)| PartitionKey::parse(value.as_deref(), column));
             keys.extend(key);
             match (self.folders.get(&keys).and_then(|it| it.file_name()), self.decimals[level]) {
-                (None, Some(decimals)) => place.push(with_decimals(&name.to_string_lossy(), decimals)),
+                (None, Some(decimals)) if matches!(keys.get(level), Some(PartitionKey::Number { .. })) => {
+                    place.push(with_decimals(&name.to_string_lossy(), decimals))
+                }
                 (existing, _) => place.push(existing.unwrap_or(name)),
             }
         }

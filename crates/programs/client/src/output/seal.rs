@@ -1,6 +1,6 @@
 //! Lets the clients of a job recognize a new folder that one of them has published without a [receipt](super::receipts).
 //!
-//! The seal is an extended attribute of the folder, which no reader sees. It has digests of the job's name and of the files' paths,
+//! The seal is an extended attribute of the folder, which no reader sees. It has digests of the job's name and of the files' paths and sizes,
 //! so it no longer counts once the folder has other files.
 
 use std::io;
@@ -28,7 +28,11 @@ pub(super) fn is_intact(folder: &Path, owner: &Owner) -> bool {
 
 fn digest_of_paths(folder: &Path) -> io::Result<u64> {
     entries_of(folder)?.iter().try_fold(0, |all, entry| {
-        let inner = if entry.file_type()?.is_dir() { digest_of_paths(&entry.path())? } else { 0 };
+        let inner = if entry.file_type()?.is_dir() {
+            digest_of_paths(&entry.path())?
+        } else {
+            entry.metadata()?.len()
+        };
         Ok(all ^ xxh3_64_with_seed(entry.file_name().as_encoded_bytes(), inner))
     })
 }

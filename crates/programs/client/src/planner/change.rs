@@ -21,7 +21,6 @@ use tidewater_sql::{PlanningCatalog, StatementKind, StatementPlan, TableInfo};
 use tidewater_types::{Failure, FileLocation, FilePositions, InputFile, TableOperation, WorkerId};
 
 use super::compaction::{self, COMPACTED_FILE_SIZE, CompactionGroup};
-use super::guessed_times::guessed_time;
 use super::lake_reads::{FilesRead, LakeReads, OpenTables};
 use super::protocol::{BindRequest, JobRequest};
 use super::session::BoundTable;
@@ -39,8 +38,8 @@ pub struct ChangeEffect {
     pub rows: Option<u64>,
     /// The version of a lake table on whose rows that depends.
     pub read: Option<LakeVersion>,
-    /// See [`tidewater_lake::FileSwap::guessed_times`].
-    pub guessed_times: BTreeSet<String>,
+    /// The columns that it reads of that table, apart from the files that it rewrites.
+    pub scanned_columns: BTreeSet<String>,
     /// What the rows that it writes must add up to, if that is known.
     pub balance: Option<RowBalance>,
 }
@@ -59,7 +58,6 @@ pub(super) struct PendingChange {
     /// These two are positions among the target's files.
     matched: BTreeSet<u32>,
     affected: BTreeSet<u32>,
-    guessed_times: BTreeSet<String>,
     /// By [`Tally`].
     totals: BTreeMap<i64, u64>,
     /// For OPTIMIZE. See [`tidewater_datasource::FileStatistics::hidden_partitions`].
@@ -98,7 +96,6 @@ impl PendingChange {
             },
             matched: BTreeSet::new(),
             affected: BTreeSet::new(),
-            guessed_times: BTreeSet::new(),
             totals: BTreeMap::new(),
             hidden_partitions: HashMap::new(),
             joint_holders: HashMap::new(),
@@ -170,13 +167,10 @@ impl PendingChange {
     }
 
     /// Notes the scans of a plan that is about to run. The later subsets are parts of what the scan of [`ALL_FILES`] has read.
-    pub fn record_scans(&mut self, scans: Vec<TableRead>, tables: &[BoundTable]) {
+    pub fn record_scans(&mut self, scans: Vec<TableRead>) {
         // OPTIMIZE changes no row, so it depends only on the files that it replaces.
         if self.operation != TableOperation::Optimize {
             for scan in scans {
-                let columns = scan.columns.fields().iter();
-                self.guessed_times
-                    .extend(columns.filter_map(|it| guessed_time(&tables[scan.table].table, it.name())));
                 let table = if scan.table == self.own_tables { self.target } else { scan.table };
                 self.record(table, FilesRead::Scan(scan));
             }
@@ -359,7 +353,7 @@ impl PendingChange {
                 _ => Some(changed.iter().sum()),
             },
             read: if reads_lake_table { tables[self.target].table.lake.clone() } else { None },
-            guessed_times: self.guessed_times.clone(),
+            scanned_columns: self.lake.as_ref().map(LakeReads::scanned_columns).unwrap_or_default(),
             balance: self.balance(&tables[self.target].table.files),
         }
     }

@@ -12,7 +12,6 @@
 mod change;
 mod child;
 mod compaction;
-pub(crate) mod guessed_times;
 mod lake_reads;
 mod parameters;
 mod partitions;

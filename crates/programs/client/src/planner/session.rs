@@ -214,8 +214,7 @@ impl PlannerSession {
     }
 
     fn result_schema(&self) -> Bytes {
-        let schema = written_types::result_schema(&self.plan, &self.catalog);
-        encode_schema(&super::guessed_times::mark(schema, &self.plan, &self.tables))
+        encode_schema(&written_types::result_schema(&self.plan, &self.catalog))
     }
 
     fn digest_lake_columns(&self, reads: &[TableRead]) -> u64 {
@@ -292,10 +291,7 @@ impl PlannerSession {
         let mut planned = self.planned.take().map_or_else(|| self.plan_next_job(request), Ok)?;
         let is_final = self.is_at_last_job();
         if let Some(change) = &mut self.change {
-            change.record_scans(
-                self.plan.prerequisite().unwrap_or(self.plan.plan()).table_reads(),
-                &self.tables,
-            );
+            change.record_scans(self.plan.prerequisite().unwrap_or(self.plan.plan()).table_reads());
             planned.tables.iter_mut().for_each(|table| *table = change.table_in_parent(*table));
             if change.lake.is_none() {
                 planned.plan.destination.removed_files = change.affected_files();
