@@ -1,29 +1,24 @@
 //! Follows one job to its end and delivers its result. `run`, `job wait` and `demo` share this.
 
-use std::fs::File;
-use std::io::{self, Write};
+mod delivery;
+mod output;
+mod report_file;
+
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
-use serde::de::IgnoredAny;
-use tidewater_client::InputFingerprint::Files;
 use tidewater_client::{
-    CheckedQuery, Client, FirstTry, JobIdentity, JobOptions, JobStaging, OutputLocation, OutputOptions,
-    OutputRequest, PendingPublication, PreparedJob, PublicationState, ReadTarget, RequestFingerprint,
-    TableSnapshot, unix_ms,
+    CheckedQuery, Client, JobIdentity, OutputLocation, OutputRequest, PendingPublication, PreparedJob,
+    unix_ms,
 };
 use tidewater_types::{
-    Cause, Failure, FailureKind, JobId, JobReport, JobState, Statement, StatementOutcome, StatementReport,
-    TableManifest,
+    Failure, FailureKind, JobId, JobReport, JobState, Statement, StatementOutcome, StatementReport,
 };
 use tokio::time::timeout;
 
+use self::report_file::{check_report_path, overwrite};
 use super::outcome::state_after;
-use super::{export, print_batches, print_rows, warn_of_quorum_risk};
 use crate::args::DeliveryArgs;
 use crate::args::deadline::Deadline;
 use crate::error::{Error, PUBLICATION, Result, invalid_path, kind_after_job};
@@ -93,18 +88,6 @@ impl JobMonitor {
         Ok(monitor)
     }
 
-    pub async fn check_output(&mut self) -> Result<()> {
-        if let Some((options, owner)) = self.output_with_owner() {
-            self.output = Some(OutputLocation::check(options, owner, PUBLICATION.clone()).await?);
-        }
-        Ok(())
-    }
-
-    /// The output, if there is one, and the name under which the job writes there.
-    pub fn output_with_owner(&self) -> Option<(OutputOptions, String)> {
-        Some((self.delivery.output_options()?, format!("job {}", self.id)))
-    }
-
     /// Follows another job of the query in the place of one that has failed.
     pub async fn restart(&mut self, id: JobId, query: &CheckedQuery) -> Result<()> {
         let earlier = self.output.clone();
@@ -118,12 +101,6 @@ impl JobMonitor {
             output.backdate_to(earlier, &given.path)?;
         }
         Ok(())
-    }
-
-    /// See [`OutputLocation::accept_commit_of`].
-    pub async fn accept_commit_of(&mut self, earlier: JobId) -> Result<()> {
-        let Some(output) = &mut self.output else { return Ok(()) };
-        Ok(output.accept_commit_of(earlier).await?)
     }
 
     pub fn report(&self) -> &JobReport {
@@ -184,103 +161,6 @@ impl JobMonitor {
         self.delivery.deadline
     }
 
-    /// Checks that a result with these columns can be written to the output, if there is one.
-    pub fn check_schema(&self, schema: &arrow::datatypes::Schema) -> Result<()> {
-        Ok(self.output.as_ref().map_or(Ok(()), |output| output.check_schema(schema))?)
-    }
-
-    /// See [`OutputLocation::set_time_zone`].
-    pub fn set_time_zone(&mut self, zone: Option<&str>) {
-        if let Some(output) = &mut self.output {
-            output.set_time_zone(zone);
-        }
-    }
-
-    /// See [`OutputLocation::bind_to_request`].
-    pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
-        self.request = None;
-        self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?;
-        self.request = Some(request);
-        Ok(())
-    }
-
-    pub fn request(&self) -> Option<OutputRequest> {
-        self.request
-    }
-
-    /// Whether the output was complete under the job's id when it was checked.
-    pub fn was_written_before(&self) -> bool {
-        self.output.as_ref().is_some_and(OutputLocation::is_complete)
-    }
-
-    /// Whether the output already had this request's rows, or a later one's. It then makes up for no other's failure.
-    pub fn has_found_work_done(&self) -> bool {
-        self.was_written_before() || self.was_superseded.load(Ordering::Relaxed)
-    }
-
-    /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster
-    /// cannot recognize such a retry, because the write has changed its input.
-    pub async fn has_written_own_input(
-        &mut self,
-        query: &CheckedQuery,
-        options: &JobOptions,
-    ) -> Result<bool> {
-        let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options()) else {
-            return Ok(false);
-        };
-        Ok(query
-            .fingerprint_without(&given.path, options)
-            .await?
-            .is_some_and(|it| output.bind_to_own_reader(it)))
-    }
-
-    /// See [`OutputLocation::lacks_expired_result`].
-    pub async fn lacks_expired_result(&self, client: &Client) -> Result<bool> {
-        let Some(output) = &self.output else { return Ok(false) };
-        Ok(output.lacks_expired_result(client, self.id).await?)
-    }
-
-    /// See [`OutputLocation::deliver_as`].
-    pub fn deliver_as(&mut self, client: &Client, first: FirstTry) {
-        self.output.iter_mut().for_each(|output| output.deliver_as(client, first));
-    }
-
-    /// See [`OutputLocation::is_partly_written`].
-    pub fn has_partly_written_output(&self) -> bool {
-        self.output.as_ref().is_some_and(OutputLocation::is_partly_written)
-    }
-
-    /// If the query writes to an output that its script reads, keeps it from undoing what others write meanwhile.
-    pub async fn protect_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> Result<()> {
-        self.has_listed_input = true;
-        if let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options())
-            && (given.replace_partitions || output.is_delta())
-            && (query.fingerprint_without(&given.path, options).await?.is_some()
-                || query.follows_reader_of(&given.path).await?)
-        {
-            match given.replace_partitions {
-                true => output.expect_unchanged_partitions()?,
-                false => output.expect_only_appends(),
-            }
-        }
-        Ok(())
-    }
-
-    /// Binds the output to a job that the cluster has accepted before. `retry` is the request that it has just recognized.
-    pub async fn bind_to_accepted_job(
-        &mut self,
-        client: &Client,
-        retry: Option<RequestFingerprint>,
-    ) -> Result<()> {
-        if self.output.is_none() {
-            return Ok(());
-        }
-        // If one of a retry's tables is empty, the cluster may have compared none of its files.
-        self.has_listed_input &= retry.is_some_and(|it| matches!(it.input, Files { .. }));
-        let original = client.job_fingerprint(self.id).await?;
-        self.bind_to_request(OutputRequest::Accepted { original, retry })
-    }
-
     /// Records that the job saves a table, which [`Self::deliver`] must then confirm.
     pub fn expect_save(&mut self) -> Result<()> {
         self.pending_save = Some(PUBLICATION.begin()?);
@@ -331,46 +211,10 @@ impl JobMonitor {
         }
     }
 
-    /// See [`PreparedJob::record_origin`].
-    pub async fn record_origin(
-        &mut self,
-        client: &Client,
-        name: JobIdentity,
-        job: &mut PreparedJob,
-    ) -> Result<()> {
-        Ok(job.record_origin(client, name, self.output.as_mut().zip(self.delivery.output_options())).await?)
-    }
-
-    /// See [`OutputOptions::with_those_of_job`]. If that adds any, the output must be checked again.
-    pub async fn adopt_output_options(&mut self, client: &Client) -> Result<()> {
-        let Some(given) = self.delivery.output_options() else { return Ok(()) };
-        let options = given.clone().with_those_of_job(client, self.id).await?;
-        if options != given {
-            note("The output is written with the options of the job's own statement.");
-            self.delivery.set_output_options(options);
-            self.output = None;
-        }
-        Ok(())
-    }
-
-    /// See [`OutputLocation::stage_directly`]. Rows that are also printed must be stored.
-    pub async fn stage_directly(
-        &self,
-        job: &mut PreparedJob,
-        is_private: bool,
-    ) -> Result<Option<JobStaging>> {
-        let Some(output) = self.output.as_ref().filter(|_| self.format().is_none()) else { return Ok(None) };
-        Ok(output.stage_directly(job, is_private).await?)
-    }
-
     /// Whether the job may have a result that is still to be delivered, after [`run_job`](super::run::run_job) has ended so.
     pub fn may_need_delivery(&self, outcome: &Result<()>) -> bool {
         let was_refused = matches!(outcome, Err(Error::Failed(_))) && self.report.state == JobState::Queued;
         outcome.is_err() && !was_refused && self.report.state != JobState::Failed
-    }
-
-    pub fn has_output(&self) -> bool {
-        self.output.is_some()
     }
 
     pub fn print_nothing(&mut self) {
@@ -446,153 +290,6 @@ impl JobMonitor {
                 Err(cause.reworded(format!("job {} failed: {cause}", self.id)).into())
             }
         }
-    }
-
-    pub async fn confirm_save(&mut self, client: &Client, interrupts: &Interrupts) -> Result<()> {
-        if self.has_unconfirmed_save {
-            warn_of_quorum_risk(interrupts.until_second(client.confirm_save()).await?);
-            self.has_unconfirmed_save = false;
-        }
-        Ok(())
-    }
-
-    /// Confirms, exports and prints the result of a successful job, as the options ask.
-    pub async fn deliver(&mut self, client: &Client, interrupts: &Interrupts) -> Result<()> {
-        self.confirm_save(client, interrupts).await?;
-        self.deliver_stored(self.open_result(client), interrupts).await
-    }
-
-    async fn open_result(&self, client: &Client) -> tidewater_client::Result<TableSnapshot> {
-        match TableSnapshot::open(client, ReadTarget::Result(self.id)).await {
-            Err(tidewater_client::Error::Failed(gone))
-                if gone.cause == Cause::ResultGone && !self.may_be_unlogged =>
-            {
-                let advice = "If it is still needed, run the statement again, with a new request id if it has one. That \
-                              also repeats any save";
-                Err(gone.reworded(format!("{gone}. {advice}")).into())
-            }
-            opened => opened,
-        }
-    }
-
-    /// Exports and prints a table that the statement has saved, as far as each was asked for.
-    pub async fn deliver_table(
-        &self,
-        client: &Client,
-        table: &str,
-        saved: &TableManifest,
-        interrupts: &Interrupts,
-    ) -> Result<()> {
-        self.deliver_stored(TableSnapshot::open_saved(client, table, saved), interrupts).await
-    }
-
-    /// Exports and prints rows that are computed in the client.
-    pub async fn deliver_rows(
-        &mut self,
-        schema: SchemaRef,
-        batches: impl Iterator<Item = tidewater_client::Result<RecordBatch>> + Send + 'static,
-    ) -> Result<()> {
-        let rows = Arc::new(AtomicU64::new(0));
-        let counter = rows.clone();
-        let batches = batches.inspect(move |batch| {
-            counter.fetch_add(batch.as_ref().map_or(0, |batch| batch.num_rows() as u64), Ordering::Relaxed);
-        });
-        match (&self.output, self.delivery.format) {
-            (Some(_), Some(_)) => {
-                let message =
-                    "a tiny query, which runs in the client, cannot have both --output and --format";
-                return Err(Failure::invalid(message).into());
-            }
-            (Some(output), None) => {
-                self.note_earlier_write();
-                output.write_batches(schema, batches).await?;
-                if output.was_superseded() {
-                    self.was_superseded.store(true, Ordering::Relaxed);
-                    note(super::SUPERSEDED);
-                }
-            }
-            (None, format) => {
-                print_batches(schema, batches, format.unwrap_or(Format::Table), usize::MAX).await?
-            }
-        }
-        self.succeed_locally(Some(rows.load(Ordering::Relaxed)));
-        Ok(())
-    }
-
-    /// Tells the user if the export will be skipped, since they may have deleted some of it and want it back.
-    fn note_earlier_write(&self) {
-        if self.was_written_before() {
-            PUBLICATION.record_published();
-            note("The output records that this job has written it before, so nothing is written again.");
-        }
-    }
-
-    async fn deliver_stored(
-        &self,
-        open: impl Future<Output = tidewater_client::Result<TableSnapshot>>,
-        interrupts: &Interrupts,
-    ) -> Result<()> {
-        self.note_earlier_write();
-        let output = self.output.as_ref().filter(|output| !output.is_complete());
-        if output.is_none() && self.delivery.format.is_none() {
-            return Ok(());
-        }
-        let is_saved = PUBLICATION.state() == PublicationState::Published;
-        let export_error = |error: Error| match error {
-            Error::Failed(cause) if is_saved && output.is_some() => Error::NotExported(cause),
-            other => other,
-        };
-        let delivering = async {
-            let snapshot = open.await.map_err(|error| export_error(error.into()))?;
-            if let Some(output) = output
-                && let Err(error) = self.export_checked(&snapshot, output.clone()).await
-            {
-                snapshot.close().await;
-                return Err(export_error(error));
-            }
-            if let Some(format) = self.delivery.format {
-                print_rows(&snapshot, format, usize::MAX).await?;
-            }
-            snapshot.close().await;
-            Ok::<_, Error>(())
-        };
-        interrupts.guard(delivering).await
-    }
-
-    async fn export_checked(&self, result: &TableSnapshot, mut output: OutputLocation) -> Result<()> {
-        let unlisted =
-            |given: &OutputOptions| (given.replace_partitions || output.is_delta()) && !self.has_listed_input;
-        let protected = match self.delivery.output_options().filter(unlisted) {
-            Some(given) => output.protect_input_of(result, &given).await,
-            None => Ok(()),
-        };
-        // A rival that publishes this very result changes the input, or removes the rows.
-        let (outcome, may_have_rival) = match protected {
-            Ok(()) => (export(result, &output).await, result.is_exported_once()),
-            Err(error) => (Err(error.into()), true),
-        };
-        match outcome {
-            Err(Error::Failed(_))
-                if may_have_rival && matches!(self.is_written_now(result).await, Ok(true)) =>
-            {
-                PUBLICATION.record_published();
-                Ok(())
-            }
-            outcome => {
-                outcome.map(|was_superseded| self.was_superseded.store(was_superseded, Ordering::Relaxed))
-            }
-        }
-    }
-
-    /// Whether another client has published this job's result since the output was checked.
-    async fn is_written_now(&self, result: &TableSnapshot) -> Result<bool> {
-        let Some((options, owner)) = self.output_with_owner() else { return Ok(false) };
-        if !options.replace_partitions && result.is_published_in(&options.path).await? {
-            return Ok(true);
-        }
-        let mut output = OutputLocation::check(options, owner, Default::default()).await?;
-        self.request.map_or(Ok(()), |request| output.bind_to_request(request))?;
-        Ok(output.is_complete())
     }
 
     /// Writes the report, whatever the outcome.
@@ -673,55 +370,5 @@ impl JobMonitor {
         let write =
             |path: &Path| overwrite(path, &(serde_json::to_string_pretty(&self.statement_report())? + "\n"));
         Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(invalid_path(path)))?)
-    }
-}
-
-/// Refuses to overwrite a file that has anything but an earlier report, such as the query or its input.
-fn check_report_path(path: &Path) -> Result<()> {
-    /// Every release has written these keys.
-    #[derive(serde::Deserialize)]
-    #[expect(dead_code, reason = "only their presence matters")]
-    struct Report {
-        id: String,
-        state: String,
-        redone: IgnoredAny,
-        shuffle: IgnoredAny,
-    }
-    // A pipe or a device loses nothing.
-    if !path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
-        return Ok(());
-    }
-    // A client that was killed may have left the end of a longer report after its own.
-    let text = io::BufReader::new(File::open(path).map_err(invalid_path(path))?);
-    let mut values = serde_json::Deserializer::from_reader(text).into_iter::<Report>();
-    if matches!((values.next(), values.next()), (Some(Ok(_)), None | Some(Err(_)))) {
-        return Ok(());
-    }
-    let path = path.display();
-    Err(Failure::invalid(format!(
-        "--report would overwrite {path}, which is not a report: name another file"
-    ))
-    .into())
-}
-
-/// Overwrites a file in place. Truncating it first would wait for the file system's journal, which is busy
-/// when workers on the same disk are deleting the job's runs, and that would delay the exit.
-fn overwrite(path: &Path, text: &str) -> io::Result<()> {
-    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
-    file.write_all(text.as_bytes())?;
-    if file.metadata()?.len() > text.len() as u64 { file.set_len(text.len() as u64) } else { Ok(()) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn nothing_is_left_of_a_longer_report() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        for text in ["a long report", "short", "a longer report still"] {
-            overwrite(file.path(), text).unwrap();
-            assert_eq!(std::fs::read_to_string(file.path()).unwrap(), text);
-        }
     }
 }

@@ -1,0 +1,60 @@
+//! The file that `--report` names.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+
+use serde::de::IgnoredAny;
+use tidewater_types::Failure;
+
+use crate::error::{Result, invalid_path};
+
+/// Refuses to overwrite a file that has anything but an earlier report, such as the query or its input.
+pub fn check_report_path(path: &Path) -> Result<()> {
+    /// Every release has written these keys.
+    #[derive(serde::Deserialize)]
+    #[expect(dead_code, reason = "only their presence matters")]
+    struct Report {
+        id: String,
+        state: String,
+        redone: IgnoredAny,
+        shuffle: IgnoredAny,
+    }
+    // A pipe or a device loses nothing.
+    if !path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
+        return Ok(());
+    }
+    // A client that was killed may have left the end of a longer report after its own.
+    let text = io::BufReader::new(File::open(path).map_err(invalid_path(path))?);
+    let mut values = serde_json::Deserializer::from_reader(text).into_iter::<Report>();
+    if matches!((values.next(), values.next()), (Some(Ok(_)), None | Some(Err(_)))) {
+        return Ok(());
+    }
+    let path = path.display();
+    Err(Failure::invalid(format!(
+        "--report would overwrite {path}, which is not a report: name another file"
+    ))
+    .into())
+}
+
+/// Overwrites a file in place. Truncating it first would wait for the file system's journal, which is busy
+/// when workers on the same disk are deleting the job's runs, and that would delay the exit.
+pub fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(text.as_bytes())?;
+    if file.metadata()?.len() > text.len() as u64 { file.set_len(text.len() as u64) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_left_of_a_longer_report() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in ["a long report", "short", "a longer report still"] {
+            overwrite(file.path(), text).unwrap();
+            assert_eq!(std::fs::read_to_string(file.path()).unwrap(), text);
+        }
+    }
+}
