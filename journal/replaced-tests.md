@@ -283,13 +283,14 @@ The scripts that went back to 180 s took up to 66 s in one full run, and 130 s i
 
 ## The last fixes after 0.3.0
 
-An independent model reviewer judged the tests of `976bcfdd` that had changed by `b48b54fd`, and the control plane's fuzzer since `56b0f5d7`. It read the code, and ran none of them.
+An independent model reviewer judged the tests of `976bcfdd` that had changed by `2570e368`, and the control plane's fuzzer since `56b0f5d7`. It read the code, and ran none of them.
 No test was deleted, no seed was changed, and no limit on the system was raised.
 
 **These ask less than they did.**
 
 | Test | What changed | Verdict |
 |---|---|---|
+| `text_replaces_the_partition_of_a_char` | The fix of bug 1136 took `WHERE c IN ('a', 'b', 'c')` out of this new case | Weaker. In a folder that mixes `CHAR` and text, `c = 'b'` misses a padded partition again, as in bug 1102. The old query should be a case of an open bug |
 | The simulator's uploads | After seed 1962 failed, an upload that was given up may also start again if faults left a file under two replicas | The old client was wrong. The real one starts again too, both try three times, and the last refusal is judged as before |
 | `max(fee)` in `input/doubts.rs`, and `max(l)` of bug 1106 | Both required an answer, and now require a refusal. The open case of 1106 reads a struct instead | They follow [the new types](one-type-for-a-column.md). But 0.3.0 ran `max(l)`, so that query of 1106 was given up, and not fixed |
 | `day` beside `strptime`, in `input/doubts.rs` | It is printed as a date, and was the file's text | A deliberate change from 0.3.0, which the changelog lists |
@@ -315,4 +316,6 @@ No test was deleted, no seed was changed, and no limit on the system was raised.
 | Former open bugs, and refusals that became answers | They keep their checks, or require exact values. Bug 1103 passes because no length is declared before `cluster finalize` |
 | Retries into a new folder, and the refill of a tiny export | Every retry must succeed. The refill also covers Delta and `now()` |
 | `an_equality_that_can_fail_is_a_key` | It still requires an exact plan. The failure is now raised above the check's limit |
+| The case of bug 1090 | Its fix was undone, so it is an open bug as before, with five statements in place of one |
+| The golden files of format 13 | That format is unreleased, and they were recorded anew. Those of earlier formats are unchanged |
 | `tools/fuzz/src/control.rs` | It keeps its three conversations and its limits, and adds three. Workers now report a published table's files, without which the leader refuses it. They report every such file, so the fuzzer does not try one that was never stored |
