@@ -162,7 +162,10 @@ impl CheckedQuery {
     pub fn is_cumulative(&self) -> bool {
         let mut snapshots = self.tables.iter().filter_map(QueryTable::snapshot);
         matches!(self.kind(), StatementKind::Insert { .. } | StatementKind::Change { .. })
-            || snapshots.any(|it| it.name.is_some() && it.name.as_deref() == self.written_table())
+            || matches!(
+                self.kind(),
+                StatementKind::CreateTable { if_exists: tidewater_sql::IfExists::Replace, .. }
+            ) && snapshots.any(|it| it.name.is_some() && it.name.as_deref() == self.written_table())
     }
 
     /// The first table that it reads and that was not given by a path.
