@@ -1010,5 +1010,29 @@ def a_programs_script_may_end_only_in_the_zone_that_it_began_with(folder):
     expect(found == scripts, f"the exit codes are {found}")
 
 
+@open_bug
+def jdbc_gives_an_instant_to_a_jvm_outside_utc(folder):
+    """`getTimestamp` returns the instant that the gateway sent.
+
+    Bug: 1283
+    Class: WRONG
+    Promise: 1.8
+    Takes: a JVM or a gateway outside UTC.
+    Cause: the driver shifts the value by the zones' offsets.
+    Fix: in the driver. The guide names the calls that are right.
+    """
+    (program := folder / "Time.java").write_text("""
+        public class Time { public static void main(String[] words) throws Exception {
+            java.util.TimeZone.setDefault(java.util.TimeZone.getTimeZone("America/Chicago"));
+            var row = java.sql.DriverManager.getConnection(words[0], "user", words[1]).createStatement()
+                .executeQuery("SELECT TIMESTAMPTZ '2024-01-01 10:00:00Z'");
+            row.next();
+            System.out.println(row.getTimestamp(1).toInstant());
+            System.exit(0);
+        } }""")
+    with local_cluster(folder, workers=1) as cluster, gateway(folder, *cluster) as connection:
+        expect((found := run_jdbc(program, connection)) == ["2024-01-01T10:00:00Z"], f"it got {found}")
+
+
 if __name__ == "__main__":
     main()

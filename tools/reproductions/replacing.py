@@ -369,5 +369,24 @@ def a_sealed_folder_with_emptied_files_is_not_confirmed(folder):
         expect(done.returncode or all(it.stat().st_size for it in folder.glob("out/*.parquet")), f"exit 0 with empty files: {done.stderr[:170]}")
 
 
+@open_bug
+def a_char_partition_is_found_beside_one_of_text(folder):
+    """A comparison finds the padded partitions of a folder in which plain text has replaced another.
+
+    Bug: 1102
+    Class: WRONG
+    Promise: 1.1
+    Takes: one folder with partitions from a CHAR(n) and from a STRING.
+    Cause: the column is a CHAR only if every file says so, since other strings must not be padded.
+    Fix: trim a CHAR in a folder's name, or refuse the export that would mix the two.
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("run", "CREATE TABLE t (n BIGINT, c CHAR(3)); INSERT INTO t VALUES (1, 'a'), (1, 'b')", *cluster))
+        for query in "SELECT * FROM t", "SELECT 2 AS n, 'a' AS c", "SELECT 3 AS n, 'c' AS c":
+            ok(tidewater("run", query, "--output", folder / "out", "--partition-by", "c", "--replace-partitions", *cluster))
+    done = tidewater("run", f"SELECT n FROM '{folder}/out' WHERE c IN ('a', 'b', 'c') ORDER BY c", "--format", "csv")
+    expect(done.stdout.split() == ["n", "2", "1", "3"], done.stdout + done.stderr)
+
+
 if __name__ == "__main__":
     main()
