@@ -47,6 +47,8 @@ pub struct DiskSpace {
     offered: Option<ByteCount>,
     /// The most that it could have had without the other jobs.
     max_space: Option<ByteCount>,
+    /// The most that has been missing from its offers for only a while.
+    awaited: ByteCount,
     /// What its runs and files took at the last review.
     held: ByteCount,
     /// Whether `offered` includes what the job held at the first offer. Under a new leader, that can be most of its space.
@@ -81,6 +83,7 @@ impl DiskSpace {
             last_pass: PassId { term, serial: 0 },
             offered: None,
             max_space: None,
+            awaited: ByteCount(0),
             held: ByteCount(0),
             counts_adopted_runs: false,
             trust: 1.0,
@@ -96,8 +99,9 @@ impl DiskSpace {
         self.offered = self.offered.max(Some(space));
     }
 
-    pub fn set_max_space(&mut self, space: ByteCount) {
-        self.max_space = self.max_space.max(Some(space));
+    pub fn set_max_space(&mut self, at_hand: ByteCount, awaited: ByteCount) {
+        self.max_space = self.max_space.max(Some(ByteCount(at_hand.0.saturating_add(awaited.0))));
+        self.awaited = self.awaited.max(awaited);
     }
 
     pub fn held(&self) -> ByteCount {
@@ -174,11 +178,12 @@ impl DiskSpace {
             stored + ByteCount((files.stored_bytes(task.stage..task.stage + 1).0 as f64 * left) as u64);
         // Later files may do with two replicas in place of three.
         let least = stored.0 + (needed.0 - stored.0) / 3 * 2;
-        if 2 * stored.0 < offered.0 || (least as f64) < TARGET_FILL * offered.0 as f64 {
+        let room = ByteCount(offered.0.saturating_add(self.awaited.0));
+        if 2 * stored.0 < offered.0 || (least as f64) < TARGET_FILL * room.0 as f64 {
             return Ok(());
         }
         let message = format!(
-            "the job's files need about {needed} with their replicas, and the workers had room for at most {offered}, so their \
+            "the job's files need about {needed} with their replicas, and the workers had room for at most {room}, so their \
              disk is full: drop a table, or add disk space or workers"
         );
         Err(Failure::new(FailureKind::Faults, message))

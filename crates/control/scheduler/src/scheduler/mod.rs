@@ -190,9 +190,9 @@ impl JobScheduler {
         self.space.offer(space);
     }
 
-    /// Says how much space the job could have in all if the others ended.
-    pub fn set_max_space(&mut self, space: ByteCount) {
-        self.space.set_max_space(space);
+    /// Says how much space the job could have in all if the others ended, and what absent members and deletions will add to it.
+    pub fn set_max_space(&mut self, at_hand: ByteCount, awaited: ByteCount) {
+        self.space.set_max_space(at_hand, awaited);
     }
 
     /// Returns about how much space the job's runs and files take.

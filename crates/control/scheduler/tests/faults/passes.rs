@@ -130,7 +130,7 @@ fn write_result_within(space_mib: u64) -> (Result<(), String>, ByteCount) {
     let mut cluster = SimCluster::new(1, &members, plan(external_table(&members, 8), vec![hashed]));
     (cluster.file_size, cluster.has_oversize_tasks) = (ByteCount::mib(1), false);
     cluster.offered_space = Some(ByteCount::mib(space_mib));
-    cluster.scheduler.set_max_space(ByteCount::mib(space_mib));
+    cluster.scheduler.set_max_space(ByteCount::mib(space_mib), ByteCount(0));
     (cluster.run().map(drop).map_err(|failure| failure.message), cluster.scheduler.held_space())
 }
 

@@ -346,7 +346,7 @@ impl JobManager {
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.weak_workers.review(cx, sessions, &mut self.running);
-        admission::offer_space(cx, sessions, &mut self.running);
+        admission::offer_space(cx, sessions, &mut self.running, self.admission.track_retired_space(cx));
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
         self.running.iter_mut().for_each(|(&id, job)| sharing::choose_lane(job, cx.age(id)));
         sharing::rebalance(&mut self.pools, &mut may_start_tasks(&mut self.running, &self.ending), cx.uptime);

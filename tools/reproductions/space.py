@@ -1,0 +1,72 @@
+"""Saves that fit on the disks, although those are full for a moment."""
+
+import concurrent.futures
+import contextlib
+import shutil
+import time
+
+import duckdb
+from fixtures.services import tmpfs
+from harness import Cluster, case, expect, main, ok, racy_bug, wait
+
+
+@contextlib.contextmanager
+def small_disks(folder, size, *flags, **more):
+    with contextlib.ExitStack() as stack:
+        for n in range(3):
+            stack.enter_context(tmpfs(folder / f"n{n}", size))
+        cluster = stack.enter_context(Cluster(folder, 3, *flags, **more))
+        cluster.start()
+        cluster.ready()
+        yield cluster, lambda: sum(shutil.disk_usage(cluster.data(n)).used for n in range(3)) >> 20
+
+
+def wide_save(folder, rows, percent):
+    duckdb.sql(f"COPY (SELECT i, (hash(i) >> 2)::BIGINT s FROM range({rows}) r(i)) TO '{folder}/t.parquet' (ROW_GROUP_SIZE 20000)")
+    columns = ", ".join(f"md5(concat(CAST(s AS STRING), '{n}')) c{n}" for n in range(12))
+    sql = f"SELECT s, count(*) n, {columns} FROM t GROUP BY s HAVING sum(i) % 100 < {percent}"
+    return "run", sql, "--table", f"t={folder}/t.parquet", "--task-memory", "2MiB", "--replicas", 2, "--save", "a"
+
+
+@case
+def a_save_may_use_the_room_of_a_table_that_was_just_dropped(folder):
+    """Dropping a table that takes 58% of the disks and saving it again at once succeeds.
+
+    Bug: 1278
+    """
+    save, failures = wide_save(folder, 8_000_000, 8), []
+    with small_disks(folder, "300m", cores=4, memory="256MiB") as (cluster, used_mib):
+        ok(cluster.call(*save))
+        for _ in range(4):
+            ok(cluster.call("table", "drop", "a"))
+            if (done := cluster.call(*save)).returncode:
+                failures.append(done.stderr.splitlines()[-1])
+                wait(lambda: used_mib() < 20, "empty disks")
+                ok(cluster.call(*save))
+    expect(not failures, f"{len(failures)} of 4 saves failed: {failures[:1]}")
+
+
+@racy_bug
+def a_save_of_half_the_disks_survives_a_restart(folder):
+    """A save of 295 MiB on 600 MiB of disks succeeds, although the leader is killed near its end and is back 9 s later.
+
+    Bug: 1279
+    Class: PROMISE
+    Promise: 4.1
+    Takes: one kill, near the end of a save of half the disks.
+    Cause: not traced. In one run of three, the disks stay full for all of a task's retries.
+    Fix: find out whether the files of tasks that are redone stay until the job ends.
+    """
+    save = wide_save(folder, 4_000_000, 9)
+    with small_disks(folder, "200m", "--network-rate", "12MB") as (cluster, used_mib), concurrent.futures.ThreadPoolExecutor() as pool:
+        leader = cluster.leader()
+        job = pool.submit(cluster.call, *save)
+        wait(lambda: used_mib() > 275 or job.done(), "most of the files", 150)
+        cluster.kill(leader)
+        time.sleep(9)
+        cluster.start(leader)
+        expect(job.result().returncode == 0, job.result().stderr.splitlines()[-1])
+
+
+if __name__ == "__main__":
+    main()
