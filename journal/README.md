@@ -327,3 +327,15 @@ The notes on single bugs are in [bugs/](bugs/README.md). These decisions each re
 - [Who reads the shell's terminal](shell-keyboard.md)
 - [Resolving columns](resolving-columns.md)
 - [Finding a text column's uses in the bound plan](uses-of-text-columns.md)
+- [Attempts that start again, and refills](attempts-and-refills.md)
+- [One type for each column of a text file](one-type-for-a-column.md)
+
+These record searches and the leads that were followed:
+
+- [What grows with workers, jobs and clients](what-grows-in-a-worker.md)
+- [The tests that went with the rewriting of plain folders](tests-of-rewrites.md)
+- [Leads about input files](leads-about-files.md)
+- [The leads about jobs](leads-about-jobs.md)
+- [Leads about members, storage and the simulator](leads-members.md)
+- [Leads on commits and lake tables](leads-of-commits.md)
+- [Suspected wrong answers in names and values](leads-on-values.md)

@@ -496,6 +496,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 613 | [A table outlived its schema](table-in-a-dropped-schema.md) |
 | 614 | [RENAME reached a table that `--table` hides](rename-behind-a-flag.md) |
 | 615 | [`LOCATION` mangled `@list.json`](location-of-a-list.md) |
+| 616 | [`information_schema` failed in a large catalog](large-information-schema.md) |
 | 617 | [One unreadable table failed `information_schema.columns`](unreadable-table-hid-all-columns.md) |
 | 618 | [A struct's field in a subquery came from the enclosing query](field-of-the-enclosing-query.md) |
 | 619 | [`public.orders.id` was a column of `staging.orders`](column-of-another-schema.md) |
@@ -559,6 +560,8 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 677 | [Structs with other names met in a CASE](structs-with-other-names.md) |
 | 678 | [A cast that rounds up ran before its guard](rounding-cast-before-its-guard.md) |
 | 679 | [A request id lost the declared types of a new table](declared-types-with-a-request-id.md) |
+| 680 | [A join's key failed although an earlier join had left no row](key-after-an-empty-join.md) |
+| 681 | [A row beyond LIMIT failed the query](row-beyond-the-limit.md) |
 | 682 and 944 | [A correlated subquery changed a nested -0, and refused months](outer-values-of-a-subquery.md) |
 | 683 | [A lambda could not read an array of some hundred elements](lambda-over-a-long-array.md) |
 | 684 | [`try_divide` failed for text with a fraction, and for an overflow](try-divide-failed.md) |
@@ -760,14 +763,18 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 881 | [JSON keys in another case gave a row of NULLs](json-keys-in-two-cases.md) |
 | 882 | [Iceberg's default isolation was taken for snapshot isolation](iceberg-is-serializable-by-default.md) |
 | 883 | [A worker with other mounts missed an older folder that was renamed in](renamed-folder-in-a-container.md) |
+| 884 | [A retry inserted twice after a recovery](request-ids-lost-in-a-recovery.md) |
 | 885 | [The page showed one job of a statement as the statement](page-showed-one-job.md) |
 | 886 | [Two kinds of failed write had no alert](alerts-that-were-missing.md) |
 | 887 | [The page hid a hot window's slow task](page-hid-a-slow-fragment.md) |
 | 888 | [The page's search, columns and forecasts said untrue things](page-untrue-details.md) |
+| 890 | [Lists of spilled blocks and exports to tmpfs were outside the memory cap](lists-of-spilled-blocks.md) |
 | 892 | [`kg <> 'NA'` failed on a column of numbers](comparison-with-a-null-marker.md) |
 | 893 | [An archived object or an Iceberg default failed queries that did not need it](unused-objects-and-defaults.md) |
 | 893 | [JDBC knew no decimal's precision or scale](flight-decimal-metadata.md) |
 | 894 | [The filter of old saves filled up](filter-of-old-saves-filled-up.md) |
+| 895 | [Twenty FULL JOINs could not share a key](chain-of-full-joins.md) |
+| 896 | [The documents contradicted each other](documents-that-contradict.md) |
 | 900 | [The shell went on after Ctrl-C](shell-lost-ctrl-c.md) |
 | 901 | [A new seed was rounded](dbt-seed-digits.md) |
 | 902 | [The gateway listed a committed lake change as failed](gateway-listed-a-commit-as-failed.md) |
@@ -817,6 +824,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 950 | [`--output 'x#format=delta'` wrote plain Parquet](options-in-an-output-path.md) |
 | 951 | [The planner crashed on a join with more keys than columns](sample-of-a-key-filter.md) |
 | 952 | [A table with deeper dotted names was saved, and could not be restored](deeper-dotted-names-saved.md) |
+| 953 | [An unused column failed a window until the cluster was finalized](lenient-columns-before-finalize.md) |
 | 955 | [`types=s.x:DOUBLE` was ignored through `SELECT *`](stated-field-ignored-in-its-struct.md) |
 | 956 | [pandas' `All` and sqlcmd's dashes were rows](margins-and-underlines.md) |
 | 957 | [A doubtful value was misread if it came after the sample](doubtful-values-after-the-sample.md) |
@@ -829,8 +837,10 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 964 | [Strings in JSON arrays matched other strings, or were stored as other text](strings-in-arrays-changed.md) |
 | 965 | [`totals=skip` dropped a numbered row of pandas](numbered-row-skipped-as-a-total.md) |
 | 966 | [The search after the sample stopped early, and failed on pruned files](search-after-the-sample.md) |
+| 967 | [A doubtful field failed a statement that did not use it](unused-field-beside-a-star.md) |
 | 968 | [`s.*` of a sampled Parquet table did not pad a CHAR field](star-of-a-struct-lost-its-padding.md) |
 | 970 | [`cluster status` dropped a member whose vote still counted](status-dropped-a-member-too-early.md) |
+| 980 | [Workers of 0.3.0 still write Delta folders that `deltalake` mishandles](old-workers-name-delta-folders.md) |
 | 981 | [A tiny export could not refill its output after 10 minutes](tiny-export-could-not-refill.md) |
 | 985 | [The shell ignored Ctrl-C behind a long paste](shell-ctrl-c-behind-paste.md) |
 | 986 | [The shell ignored corrections on a dumb terminal](shell-dumb-terminal.md) |
@@ -856,7 +866,9 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1006 | [A local cluster of 0.2.1 that was drained to one worker did not start](drained-to-one-and-upgraded.md) |
 | 1007 | [`recover` trusted a folder that a move had left behind](recover-trusted-a-folder-left-behind.md) |
 | 1009 | [Collecting again did not make merged outputs current](merged-recovery-never-became-current.md) |
+| 1010 | [`recover` took a folder for a copy after `chown -R`](recover-after-chown.md) |
 | 1011 | [A trusted copy stopped announcing its epoch when it restarted](trusted-copy-stopped-announcing.md) |
+| 1012 | [The loss of the leader just after a replacement stalled the cluster](leader-lost-after-a-replacement.md) |
 | 1020 | [The shell ran a line that a dumb terminal had cut](shell-cut-line.md) |
 | 1021 | [Alerts for lake tables were missing or misnamed](alerts-of-lake-tables.md) |
 | 1022 | [`dbt.type_float()` had 32 bits](dbt-type-float.md) |
@@ -871,11 +883,13 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1032 | [A statement that changed nothing ended an alert](alert-ended-without-a-change.md) |
 | 1033 | [Three of dbt's helpers gave other results than on other databases](dbt-macros-nulls-and-floats.md) |
 | 1034 | [A seed's times lost their nanoseconds](dbt-seed-nanoseconds.md) |
+| 1035 | [A terminated shell left its terminal without Ctrl-C](shell-left-terminal-without-ctrl-c.md) |
 | 1040 | [Copying a JSON file of sparse structs ran out of memory](sparse-structs.md) |
 | 1060 | [`job wait` forgot a lake change too early](lake-change-forgotten-early.md) |
 | 1061 | [A copy was taken for the table to change](copy-taken-for-the-changed-table.md) |
 | 1062 | [A paused UPDATE reported a lost file](paused-update-reported-a-lost-file.md) |
 | 1080 | [Restoring `Totals` and `totals` left one table](two-spellings-restored-as-one.md) |
+| 1081 | [A schema could not be created after its table was restored](schema-after-table-put.md) |
 | 1082 | [The retry of 0.3.0's export of a view was told to use a new id](older-export-of-a-view.md) |
 | 1083 | [A Delta table that was restored from its shallow clone was refused](restored-shallow-clone.md) |
 | 1084 | [A NULL struct that `deltalake` had written stopped every change](null-struct-of-deltalake.md) |
@@ -884,6 +898,83 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1087 | [A partition in text was judged without its neighbours](text-partitions-judged-alone.md) |
 | 1088 | [A late result undid a later RESTORE](late-result-undid-a-restore.md) |
 | 1089 | [A new instant lost its offset, and a time that a MERGE copied gained one](new-instant-lost-its-offset.md) |
+| 1090 | [Rows that returned to a Delta table had other times](times-returned-from-a-saved-table.md) |
 | 1100 | [Strings in an array of structs became numbers beside JSON](unnamed-field-beside-text.md) |
+| 1101 | [The constant `'007'` became 7 beside JSON's quoted numbers](constant-code-beside-quoted-numbers.md) |
+| 1103 | [A client of 0.3.0 saw the padding of a new table's CHAR(n)](char-padding-seen-by-old-clients.md) |
+| 1104 | [Workers of 0.3.0 broke a tie differently for a new client](second-read-on-old-workers.md) |
+| 1105 | [`greatest` of a long id and a string rounded the id](greatest-of-a-long-id.md) |
+| 1106 | [A new client's plans failed on workers of 0.3.0](new-kernels-on-old-workers.md) |
+| 1107 | [A sum in a lake table rounded the numbers beside it](sum-in-a-lake-table.md) |
+| 1108 | [`substr` of a time in a JSON array saw it in UTC](time-in-an-array-cut-in-utc.md) |
 | 1110 | [A refill followed the receipts' numbers against the order of the requests](receipts-overruled-labels.md) |
+| 1111 | [`job wait` gave up on a change that started again](wait-lost-a-restarting-change.md) |
+| 1112 | [`job wait` said that a cancelled change was never accepted](wait-denied-a-cancelled-change.md) |
+| 1113 | [`job cancel` missed a change that was just starting again](cancel-missed-a-successor.md) |
+| 1114 | [The oldest of over 16 attempts committed after a cancellation](cancel-missed-a-forgotten-attempt.md) |
+| 1115 | [A late refill wrote the partition of another day](refill-read-the-clock-again.md) |
+| 1116 | [A late refill kept a later request from being delivered](refill-blocked-a-correction.md) |
+| 1120 | [A checkpoint dropped all statistics](checkpoint-without-statistics.md) |
+| 1121 | [A retry failed beside the folder that had its job's rows](late-retry-denied-a-published-folder.md) |
+| 1122 | [A repeated commit lost its files if the table was renamed](repeated-commit-of-a-renamed-table.md) |
+| 1123 | [A commit lost its files if its repetition was refused](refusal-of-a-repeated-commit.md) |
+| 1124 | [A partition of another decimal scale made its column unreadable](partition-with-other-decimals.md) |
+| 1125 | [An unfinished upload in a pruned partition makes a retry exit with 2](stray-file-in-a-pruned-partition.md) |
+| 1126 and 1127 | [A flipped bit in a temporary file reached an output](unchecked-temporary-files-of-exports.md) |
+| 1128 and 1130 | [A very late retry inserted again into a table that had moved to Delta](late-retry-of-a-moved-table.md) |
+| 1129 | [A killed night could not run again after a late file](killed-night-could-not-run-again.md) |
+| 1131 | [Text did not replace the partition of a `CHAR(n)`](char-partition-not-replaced-by-text.md) |
+| 1132 | [`job wait` advised running `job wait`](wait-advised-itself.md) |
+| 1133 | [A direct output could not be published after 4,096 other statements](direct-output-forgotten-on-a-busy-cluster.md) |
+| 1134 | [A long partition value blocked every change of an Iceberg table](long-iceberg-partition-value.md) |
+| 1135 | [A NULL partition got decimals](null-partition-got-decimals.md) |
+| 1136 | [One export's `CHAR(n)` padded the partitions of others](char-partition-padded-the-others.md) |
+| 1137 | [`job wait` confirmed a folder whose files had been emptied](seal-ignored-sizes.md) |
+| 1152 | [A power cut during `cluster init` needs an operator](power-cut-during-init.md) |
+| 1153 | [One name made every recovered table unreadable](recovered-table-named-like-a-marker.md) |
+| 1154 | [A restored table gained a column if its path had options](backup-path-with-options.md) |
+| 1155 | [A paused client blamed the cluster](paused-client-found-no-majority.md) |
+| 1156 | [A job that began on half of the fleet stayed slow](inner-merge-row-stayed-short.md) |
+| 1159 | [`recover` relied on failure domains that had changed](recover-after-a-split-domain.md) |
+| 1160 | [A backup in a folder named `day=…` gains a column](backup-named-like-a-partition.md) |
+| 1161 | [After a rollback, every data folder counted as a copy](rollback-made-every-folder-a-copy.md) |
+| 1180 | [A job was refused if thousands of others had ended while it was planned](slow-planning-on-a-busy-cluster.md) |
+| 1181 | [A job that losses took to its time limit did not mention them](time-limit-hid-the-losses.md) |
+| 1182 | [Many small jobs could take the leader of a large cluster over its cap](small-jobs-on-a-large-cluster.md) |
+| 1183 | [Every executor fetched a tiny file from every task of a shared CTE](broadcast-of-a-shared-cte.md) |
+| 1184 | [A job hung if splits were mapped again while their broadcast was lost](remapping-without-a-broadcast.md) |
+| 1185 | [A job's files were not limited until it had ended](too-many-result-files.md) |
+| 1186 | [A tiny statement ignored its time limit](time-limit-of-a-tiny-statement.md) |
+| 1210 | [A field of a struct in GROUP BY was refused](field-of-a-grouped-struct.md) |
+| 1211 | [`.*` of a computed struct was refused](star-of-a-computed-struct.md) |
+| 1212 | [`JOIN UNNEST … ON` was refused](generator-with-a-condition.md) |
+| 1213 | [A macro could not read a field of its parameter](field-of-a-parameter.md) |
+| 1214 | [`SET n = DEFAULT` was refused](set-to-default.md) |
+| 1215 | [A percentile with a repeated grouping set was refused](percentile-of-a-repeated-set.md) |
+| 1216 | [An integer parameter chose the column to sort by](parameter-as-a-position.md) |
+| 1217 | [A backup lost the declared types of files that 0.3.0 wrote](types-that-older-files-lack.md) |
+| 1218 | [`date_trunc` failed for 9999-12-31](date-trunc-of-far-years.md) |
+| 1240 | [A function of text changed a column's type](type-changed-by-a-function-of-text.md) |
+| 1241 | [A last row with the category `All` or the brand `Total` was refused](last-row-named-all.md) |
+| 1242 | [`478.400` in a German spreadsheet's text was 478.4](points-between-tabs.md) |
+| 1243 | [An aggregate ordered an array's quoted numbers as text](aggregate-ordered-quoted-numbers.md) |
+| 1244 | [`array_distinct` and `to_json` merged the versions 1.1 and 1.10](versions-merged-in-an-array.md) |
+| 1245 | [A cast misread the local numbers of a JSON array](cast-of-local-numbers-in-an-array.md) |
+| 1246 | [A search of a date or a time silently used the file's spelling](search-with-two-possible-texts.md) |
+| 1247 | [The text of a typed field kept its tabs](tab-in-a-fields-text.md) |
+| 1248 | [The total of a large ledger counted as a row](total-of-a-ledger.md) |
+| 1270 | [A dbt hook's SET TIME ZONE was ignored](lone-set-time-zone.md) |
+| 1271 | [A JDBC batch of CREATE OR REPLACE ran once](batch-of-replacements-ran-once.md) |
+| 1272 | [A large bulk ingestion got an unlisted code](large-ingestion-code.md) |
+| 1273 | [The shell ran the statements of a refused transaction](shell-ran-a-refused-transaction.md) |
+| 1274 | [A CHAR did not replace a Delta partition that lacked its padding](delta-partition-beside-its-padded-char.md) |
+| 1275 | [A table's files had a CHAR with and without its padding](char-with-two-spellings.md) |
+| 1276 | [An old client's long VARCHAR blocked every change](long-varchar-from-an-old-client.md) |
+| 1277 | [A hook that set the default zone was refused](hook-that-sets-the-default-zone.md) |
+| 1278 | [A save failed for the room of a table that had just been dropped](save-right-after-a-drop.md) |
+| 1279 | [A restart failed a save that fitted](save-failed-during-a-restart.md) |
+| 1280 | [A seed read `1,5` as 15](dbt-seed-commas.md) |
+| 1281 | [An incremental model stored 1.5 as 1](dbt-incremental-rounding.md) |
+| 1282 | [A seed's text lost its carriage returns](dbt-seed-carriage-returns.md) |
+| 1283 | [JDBC's `getTimestamp` is hours off outside UTC](jdbc-shifted-timestamps.md) |
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |

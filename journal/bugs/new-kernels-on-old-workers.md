@@ -6,7 +6,7 @@ Bug 1106, found by an independent model tester of SQL values.
 
 **Cause.** Fixes of this round added four kernels and widened a fifth. A plan names kernels in strings, so no format version guards them.
 
-**Fix.** The four are deleted and the fifth is as it was. `guards.rs` composes the checks from `assert_true` and lambdas, and a domain carries nested floats as text.
+**Fix.** The four are deleted and the fifth is as it was. `guards.rs` composes the checks from `assert_true` and lambdas, and a domain carries nested floats as text. The bug stays open for JSON structs that are read whole, whose local dates only the new workers parse.
 
 **What failed.** The first remedy was an upgrade step, "workers first", which weakened a promise of 0.3.0. Planning differently before `cluster finalize` would have added code only for old workers.
 
