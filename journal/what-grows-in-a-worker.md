@@ -25,6 +25,17 @@ On 40 workers of 64 MiB, with TLS and each in a cgroup of its cap, every answer 
 | A queue that is full of tiny jobs | 33 MiB |
 | A queue that is full of rollups | 46 MiB, on the leader |
 
+On 400 such workers, all of them members and all on one machine of 32 cores, one run gave these peaks. The kernel killed nothing, and no worker died.
+
+| Load | Peak | Outcome |
+|---|---|---|
+| The rollup | 33 MiB | Exact |
+| The join on the hub | 36 MiB | Exact. The busiest worker got 9.4% of the rows |
+| 262 tiny jobs | 33 MiB | Exact, but they did not fill the queue |
+| 19 rollups and 21 small jobs | 56 MiB | The small jobs were exact. 19 more submissions failed, the first for lack of a majority, at a load average of over 500 |
+
+So a full queue is still untested at that size, and the loss of the leader was not traced.
+
 ## Why the exemption stays
 
 None of these has been seen to break the cap, but no budget covers them.

@@ -977,4 +977,8 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1281 | [An incremental model stored 1.5 as 1](dbt-incremental-rounding.md) |
 | 1282 | [A seed's text lost its carriage returns](dbt-seed-carriage-returns.md) |
 | 1283 | [JDBC's `getTimestamp` is hours off outside UTC](jdbc-shifted-timestamps.md) |
+| 1284 | [A large CSV file with `Total` in its last row fails its job](large-csv-with-a-label-in-its-last-row.md) |
+| 1285 | [A zero beside the brand `Total` is taken for a total](zero-taken-for-a-total.md) |
+| 1286 | [A dbt increment's integer or string is still rounded](increment-rounded-from-an-integer.md) |
+| 1287 | [A twin attempt commits after another has exited with 1](twin-commits-after-exit-1.md) |
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |

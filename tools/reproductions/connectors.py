@@ -1034,5 +1034,24 @@ def jdbc_gives_an_instant_to_a_jvm_outside_utc(folder):
         expect((found := run_jdbc(program, connection)) == ["2024-01-01T10:00:00Z"], f"it got {found}")
 
 
+@open_bug
+def an_increment_is_not_rounded_from_an_integer_or_a_string(folder):
+    """An incremental model's later values are stored as they are, or refused.
+
+    Bug: 1286
+    Class: WRONG
+    Cause: `may_round` passes every integer, and a string into a DATE.
+    Fix: refuse a string for a DATE, and an integer for a float that is too narrow.
+    """
+    pairs = [("1::DOUBLE", "9007199254740993"), ("1::FLOAT", "16777217"), ("DATE '2027-01-01'", "'2027-01-01 10:00:00'")]
+    model = "{{ config(materialized='incremental') }} SELECT {%% if is_incremental() %%} 2 AS id, %s {%% else %%} 1 AS id, %s {%% endif %%} AS v"
+    files = {f"models/m{n}.sql": model % (later, first) for n, (first, later) in enumerate(pairs)}
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        ok(dbt(folder, cluster, files, "run"))
+        dbt(folder, cluster, files, "run")
+        found = [(later.strip("'"), rows(cluster, f"SELECT v FROM m{n} WHERE id = 2")) for n, (_, later) in enumerate(pairs)]
+        expect(all(" ".join(got) in ("", given) for given, got in found), f"(given, stored): {found}")
+
+
 if __name__ == "__main__":
     main()

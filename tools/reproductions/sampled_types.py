@@ -585,5 +585,19 @@ def the_day_can_be_cut_from_the_latest_iso_timestamp(folder):
     expect_rows(t, ("SELECT left(max(ts), 10) FROM t", ["2027-01-31"]))
 
 
+@open_bug
+def a_zero_beside_the_brand_total_is_no_total(folder):
+    """A last row of the brand Total is data, although its change of 0.00 is the sum of +0.01 and -0.01.
+
+    Bug: 1285
+    Class: REFUSAL
+    Cause: `add_up_to` accepts a total of zero, and one column is enough.
+    Fix: let a zero prove nothing if another column is no sum.
+    """
+    (folder / "t.csv").write_text("st,brand,price,chg\n11,Shell,1.70,0.01\n12,Esso,1.72,-0.01\n13,Total,1.71,0.00\n")
+    done = tidewater("run", f"SELECT count(*) FROM '{folder}/t.csv'", "--format", "csv", "--workers", 1)
+    expect(done.stdout.split()[1:] == ["3"], f"exit {done.returncode}: {done.stderr[-300:]}")
+
+
 if __name__ == "__main__":
     main()

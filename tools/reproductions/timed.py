@@ -9,9 +9,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fixtures.changing import Database, database, said
+from fixtures.connecting import rows
 from fixtures.racing import distant, running_jobs, started
 from fixtures.restarting import NIGHT, UPDATE, doomed_update
-from harness import case, expect, main, ok, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, racy_bug, tidewater, wait
 from steps import machines, start
 
 
@@ -136,6 +137,57 @@ def a_very_late_retry_of_a_save_is_refused_whatever_its_table_is_now(folder):
         retries = [db.attempt(*request) for request in requests]
         refused = all(done.returncode == 2 and "almost certainly saved" in done.stderr for done in retries)
         expect(refused and db.rows("SELECT n FROM t") == ["1"], f"the retries gave {[said(done) for done in retries]}")
+
+
+@racy_bug
+def a_large_csv_whose_last_row_has_a_label_can_be_read(folder):
+    """A CSV file of 1.5 GB is read although its last row has the brand Total.
+
+    Bug: 1284
+    Class: REFUSAL
+    Cause: since the fix of bug 1248, one task parses the whole file, and reports no progress meanwhile.
+    Fix: report progress and check for cancellation in `WholeFile::has_total_at`.
+    """
+    numbers = ",1" * 20 + "\n"
+    with open(folder / "t.csv", "w") as file:
+        file.write("station,brand," + ",".join(f"c{n}" for n in range(20)) + "\n")
+        for _ in range(310):
+            file.write(("s,Shell" + numbers) * 100_000)
+        file.write("s,Total" + numbers)
+    done = tidewater("run", f"SELECT sum(c0) FROM '{folder}/t.csv'", "--format", "csv", "--workers", 1, "--cores", 1, "--memory", "128MiB", timeout=240)
+    expect(done.stdout.split()[1:] == ["31000001"], f"exit {done.returncode}: {done.stderr[-400:]}")
+
+
+@racy_bug
+def a_paused_twin_does_not_commit_after_exit_1(folder):
+    """If an attempt exits with 1 while its twin is paused, the twin no longer commits.
+
+    Bug: 1287
+    Class: WRONG
+    Cause: `Claims::give_up` revokes only listed attempts, so a twin that has not claimed the id yet looks like a later retry.
+    Fix: keep the time of the give-up, and let `Begin` carry its process's age.
+    """
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        rows(cluster, "CREATE TABLE t AS SELECT 0 AS n")
+        change = "run", "UPDATE t SET n = n + 1 WHERE n >= 0", *cluster, "--request-id"
+
+        def paused(has_claimed):
+            child = subprocess.Popen([options.binary, *change, "r"], stdin=subprocess.DEVNULL, stderr=-1, text=True)
+            while has_claimed and "turned" not in (child.stderr.readline() or "turned"):
+                pass
+            child.send_signal(signal.SIGSTOP)
+            return child
+
+        twin, first = paused(False), paused(True)
+        first.send_signal(signal.SIGINT)
+        first.send_signal(signal.SIGCONT)
+        first.communicate()
+        if first.returncode == 1:
+            ok(tidewater(*change, "new"))
+        twin.send_signal(signal.SIGCONT)
+        twin.communicate()
+        found = rows(cluster, "SELECT n FROM t")
+        expect(found != ["2"], f"exit {first.returncode}, a new id as the guide says, then the twin's exit {twin.returncode}: n is {found}")
 
 
 if __name__ == "__main__":
