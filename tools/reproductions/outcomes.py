@@ -811,5 +811,27 @@ def a_full_disk_is_no_bad_argument_at_any_step_of_a_replacement(folder):
         sh(f"umount -l {disk}")
 
 
+@case
+def job_wait_tells_of_a_statement_that_failed_before_any_job(folder):
+    """`job wait` says what `job show` says of an export that could read no replica of a file while it was planned.
+
+    Bug: 1300
+    """
+    scans = folder / "scans.csv"
+    scans.write_text("depot\n" + "".join(f"{n}\n" for n in range(400_000)))
+    with local_cluster(folder) as cluster:
+        ok(tidewater("table", "put", "scans", scans, *cluster))
+        for replica in [path for path in (folder / "cluster").glob("**/files/**/*") if path.is_file()]:
+            replica.unlink()
+        failed = run(cluster, "SELECT depot, count(*) AS n FROM scans GROUP BY depot", "--output", folder / "out", "--report", folder / "report")
+        assert failed.returncode == 1, said(failed)
+        job = json.loads((folder / "report").read_text())["id"]
+        shown = json.loads(ok(tidewater("job", "show", job, "--json", *cluster)).stdout)
+        assert (shown["state"], shown["job_state"]) == ("failed", None), shown
+        waited = tidewater("job", "wait", job, "--json", *cluster)
+        expect(waited.returncode == 1 and "succeeded" not in waited.stderr, said(waited))
+        expect(json.loads(waited.stdout) == shown, waited.stdout)
+
+
 if __name__ == "__main__":
     main()

@@ -48,6 +48,8 @@ pub struct JobMonitor {
     pending_save: Option<PendingPublication>,
     /// It is false if the statement ends in the client, so that no job has this id.
     has_final_job: bool,
+    /// The report of another client's statement that has no job with this id.
+    report_without_job: Option<StatementReport>,
     /// The report of the last job that ran before the statement's last step.
     intermediate_report: Option<JobReport>,
     /// Whether this client has listed the job's input itself, after it checked the output.
@@ -77,6 +79,7 @@ impl JobMonitor {
             has_unconfirmed_save: false,
             pending_save: None,
             has_final_job: true,
+            report_without_job: None,
             intermediate_report: None,
             has_listed_input: false,
             may_be_unlogged: false,
@@ -108,7 +111,8 @@ impl JobMonitor {
     }
 
     pub fn statement_report(&self) -> StatementReport {
-        StatementReport::new(self.report.clone(), self.statement.as_deref())
+        let of_job = || StatementReport::new(self.report.clone(), self.statement.as_deref());
+        self.report_without_job.clone().unwrap_or_else(of_job)
     }
 
     /// Waits until a statement that another client runs has a job with its id. Returns `None` if it ends without one.
@@ -127,10 +131,8 @@ impl JobMonitor {
     pub async fn follow_statement(&mut self, client: &Client) -> Result<()> {
         while let Some(statement) = client.statement_with_claim(self.id).await? {
             if !self.has_final_job {
-                self.report = JobReport {
-                    state: JobState::Succeeded,
-                    ..StatementReport::without_job(&statement).report
-                };
+                let shown = self.report_without_job.insert(StatementReport::without_job(&statement));
+                self.report = shown.report.clone();
             }
             match self.statement.insert(statement).outcome() {
                 None => tokio::time::sleep(STATEMENT_POLL_INTERVAL).await,
