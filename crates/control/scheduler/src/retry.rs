@@ -98,6 +98,10 @@ impl RetryTracker {
         now.saturating_sub(*self.outages.entry(task).or_insert(now))
     }
 
+    pub fn has_met_outage(&self, task: TaskId) -> bool {
+        self.outages.contains_key(&task)
+    }
+
     pub fn forget_unreadable_input(&mut self, task: TaskId) {
         self.outages.remove(&task);
         self.failures

@@ -132,7 +132,14 @@ impl FaultTracker {
         }
         let expected = speculation::expected_time(&self.job, &execution.graph, task);
         let has_waited = now >= started + expected + LONG_WAIT_FOR_INPUT;
-        let failures = if has_waited { FAILURES_PER_LONG_WAIT } else { 1 };
+        let failures = if has_waited {
+            FAILURES_PER_LONG_WAIT
+        } else if self.retries.has_met_outage(task) {
+            // The holders have had their time. Silent ones hold up each attempt, which must not lengthen the rest.
+            FAILURES_PER_LONG_WAIT.min(1 + now.saturating_sub(started).as_secs() as usize)
+        } else {
+            1
+        };
         (0..failures)
             .try_for_each(|_| self.retry(execution, task, worker, FailureCause::InputUnavailable, error, now))
     }

@@ -173,6 +173,27 @@ fn separate_outages_of_the_input_do_not_add_up() {
 }
 
 #[test]
+fn silent_holders_that_are_no_longer_awaited_fail_a_job_as_soon_as_dead_ones() {
+    let time_to_fail = |attempt_time: Duration| {
+        let mut script = Script::new(5);
+        let mut given_up = None;
+        while script.scheduler.outcome().is_none() {
+            let (worker, task) = script.next_task();
+            script.now += attempt_time;
+            given_up = given_up.or((script.now.as_secs() >= 90).then_some(script.now));
+            script.scheduler.set_file_awaited(FileId(1), given_up.is_none());
+            let error = TaskError::FileUnreadable { file: FileId(1), detail: "its holders are down".into() };
+            script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
+        }
+        (script.now - given_up.unwrap()).as_secs()
+    };
+    for attempt_time in [0, 1100, 2300, 4000].map(Duration::from_millis) {
+        let seconds = time_to_fail(attempt_time);
+        assert!((8..16).contains(&seconds), "{seconds} s with attempts of {attempt_time:?}");
+    }
+}
+
+#[test]
 fn a_task_that_has_crashed_a_worker_goes_to_another() {
     let mut script = Script::new(3);
     let mut crashed = Vec::new();
