@@ -4,8 +4,8 @@ import signal
 import subprocess
 import time
 
-from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, released, tidewater, wait
-from steps import machines, rows, start
+from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, released, sh, tidewater, wait
+from steps import last_line, machines, rows, start
 
 
 def restored(cluster, path):
@@ -134,6 +134,22 @@ def a_backup_in_a_folder_named_by_its_day_has_the_tables_columns(folder):
             found += rows(cluster, "SELECT * FROM r")
         assert found[0] == "1", found
         expect(found[1] == "1", f"the row was 1, and is now {found[1]}")
+
+
+@case
+def recover_does_not_take_a_full_disk_for_a_bad_argument(folder):
+    """`recover` does not exit with 2 because its output's disk has no inodes left.
+
+    Bug: 1303
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("run", "SELECT 1 AS n", "--save", "t", *cluster))
+    words = "recover", "--data", folder / "cluster/workers/1", "--output"
+    ok(tidewater(*words, folder / "control"))
+    sh(f"mkdir {folder}/disk && mount -t tmpfs -o nr_inodes=2 tmpfs {folder}/disk")
+    done = tidewater(*words, folder / "disk/out")
+    sh(f"umount {folder}/disk")
+    expect(done.returncode in (1, 3), f"exit {done.returncode}: {last_line(done)}")
 
 
 if __name__ == "__main__":

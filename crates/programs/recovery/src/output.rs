@@ -70,7 +70,9 @@ impl OutputFolder {
     /// Opens a folder that is new, empty, or from an earlier recovery of the same cluster as `sources`.
     pub fn open(path: &Path, sources: &[SourceFolder]) -> Result<Self, Failure> {
         let refuse = |why: String| Failure::invalid(format!("the output folder {} {why}", path.display()));
-        let unusable = |error: io::Error| refuse(format!("cannot be used: {error}"));
+        let unusable = |error: io::Error| {
+            Failure::unusable_path(&error, refuse(format!("cannot be used: {error}")).message)
+        };
         let root = path::absolute(path).map_err(unusable)?;
         let existing = root.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()).unwrap_or_default();
         if let Some(source) = sources.iter().find(|source| existing.starts_with(&source.path)) {
