@@ -51,6 +51,8 @@ const LOCAL_MEMORY_MIB: u32 = 160;
 /// What a task that copies holds at least and at most: a connection, and then a buffer and a part of an upload.
 const COPY_MEMORY_MIB: (u32, u32) = (2, 10);
 const REWRITE_MEMORY_MIB: u32 = 40;
+/// A rewrite that meets a longer value than its memory holds runs again, alone, with this much.
+const LARGE_REWRITE_MEMORY_MIB: [u32; 2] = [320, 2560];
 /// A task's reader gets a fifth of its memory.
 const REWRITE_MEMORY_PER_COLUMN: usize = 5 * READER_MEMORY_PER_COLUMN;
 
@@ -327,17 +329,17 @@ impl<'a> ExportDispatcher<'a> {
     /// After an attempt that could reach no replica, this waits until a majority has answered again.
     async fn run_locally(&self, task: &ExportTask, cancel: &CancellationToken) -> Result<Vec<StagedFile>> {
         for _ in 1..MAX_LOCAL_ATTEMPTS {
-            match (self.attempt_locally(task.clone(), cancel.clone()).await?, self.snapshot) {
+            match (self.attempt_locally(task, cancel).await?, self.snapshot) {
                 (Err(TaskError::FileUnreadable { .. }), Some(snapshot)) => {
                     snapshot.lease.next_renewal().await?
                 }
                 (outcome, _) => return Ok(outcome?),
             }
         }
-        Ok(self.attempt_locally(task.clone(), cancel.clone()).await??)
+        Ok(self.attempt_locally(task, cancel).await??)
     }
 
-    async fn attempt_locally(&self, task: ExportTask, cancel: CancellationToken) -> Result<ExportOutcome> {
+    async fn attempt_locally(&self, task: &ExportTask, cancel: &CancellationToken) -> Result<ExportOutcome> {
         let memory_mib = match &task.rewrite {
             None => {
                 (2 * (task.size().0 >> 20)).clamp(COPY_MEMORY_MIB.0.into(), COPY_MEMORY_MIB.1.into()) as u32
@@ -348,6 +350,21 @@ impl<'a> ExportDispatcher<'a> {
                 REWRITE_MEMORY_MIB.max(((columns * REWRITE_MEMORY_PER_COLUMN) >> 20) as u32)
             }
         };
+        let mut outcome = self.attempt_within(task.clone(), memory_mib, cancel.clone()).await?;
+        for larger in LARGE_REWRITE_MEMORY_MIB.into_iter().filter(|&larger| larger > memory_mib) {
+            if matches!(&outcome, Err(TaskError::Fatal(failure)) if failure.is_lack_of_memory()) {
+                outcome = self.attempt_within(task.clone(), larger, cancel.clone()).await?;
+            }
+        }
+        Ok(outcome)
+    }
+
+    async fn attempt_within(
+        &self,
+        task: ExportTask,
+        memory_mib: u32,
+        cancel: CancellationToken,
+    ) -> Result<ExportOutcome> {
         let _memory = self.local_memory.acquire_many(memory_mib.min(LOCAL_MEMORY_MIB)).await;
         // A copy to S3 fills its limit with parts. For a copy to a folder, the limit only spaces out the flushes.
         let limit_mib = match task.staging {
