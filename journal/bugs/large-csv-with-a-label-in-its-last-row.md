@@ -6,8 +6,11 @@ Bug 1284, found by an independent model tester of the last fixes.
 
 **Cause.** Since the fix of bug 1248, one task parses the whole file, and reports no progress meanwhile.
 
-**Fix.** None has been tried yet. The tester suggests this: report progress and check for cancellation in `WholeFile::has_total_at`.
+**Fix.** The check takes one batch of rows for each step of the scan, so the task reports progress as it does for any batch. The last batch is held back until then.
 
-**Test.** `a_large_csv_whose_last_row_has_a_label_can_be_read` in `tools/reproductions/timed.py`. It is expected to fail.
+**What failed.** With that alone, the case had not ended after 240 s, because each number was rewritten in two notations. Plain digits are now read once, and
+the case takes 44 s. Both figures are of a lightly optimised build on a busy machine.
 
-**Cost.** None so far.
+**Test.** `a_large_csv_whose_last_row_has_a_label_can_be_read` in `tools/reproductions/timed.py`.
+
+**Cost.** One task still reads such a file a second time, and more slowly than a scan if it has many fractions. `totals=keep` avoids that.

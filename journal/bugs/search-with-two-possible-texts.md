@@ -6,8 +6,12 @@ Bug 1246, found by an independent model tester of the fixes to input, which caus
 
 **Cause.** [Every function of text got the file's text](../one-type-for-a-column.md). We had assumed that whoever searches a column knows how the file spells it.
 
-**Fix.** A local notation can only be parsed. Timestamps with both separators in the sample have no text, so a search of them is refused. Those that are sampled only in the printed form are printed.
+**Fix.** A local notation can only be parsed. Timestamps with both separators in the sample have no text, so a search of them is refused. Otherwise the plan has the sample's separator, and the scan fails at the other.
 
-**Test.** `a_search_of_a_time_with_two_possible_texts_is_refused` in `tools/reproductions/sampled_types.py`.
+**What failed.** The first fix printed the timestamps that were sampled only in the printed form, and checked nothing later. A late space after a sample with `T` still made a
+second group, and a late `06:00` was seen as `06:00:00`.
 
-**Cost.** Both need `types`. A space that first comes after a sample with `T` is still seen as it is written.
+**Test.** `a_search_of_a_time_with_two_possible_texts_is_refused` and `a_second_separator_of_times_after_the_sample_fails_a_search` in `tools/reproductions/sampled_types.py`.
+
+**Cost.** Both need a cast or `types`, even for `left(ts, 10)`. Format 13 gains `Assumption::TimeSeparator`. Before `cluster finalize` a plan cannot have it, so a function
+sees a late separator as the file has it.

@@ -6,8 +6,8 @@ Bug 1285, found by an independent model tester of the last fixes.
 
 **Cause.** `add_up_to` accepts a total of zero, and one column is enough.
 
-**Fix.** None has been tried yet. The tester suggests this: let a zero prove nothing if another column is no sum.
+**Fix.** A zero counts only if every other number after the label is a sum too.
 
-**Test.** `a_zero_beside_the_brand_total_is_no_total` in `tools/reproductions/sampled_types.py`. It is expected to fail.
+**Test.** `a_zero_beside_the_brand_total_is_no_total` in `tools/reproductions/sampled_types.py`.
 
-**Cost.** None so far.
+**Cost.** A ledger's total of zero beside a mean or a closing balance is a row, as in 0.3.0, unless its label is in the first column.

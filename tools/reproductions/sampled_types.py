@@ -471,7 +471,7 @@ def a_last_row_named_all_or_total_is_data_unless_it_adds_up(folder):
     stations, many = "city;brand;n\nOslo;Shell;1.000,5\nAlta;Esso;20\n", "city;brand;n\n" + "Oslo;Shell;2\n" * 700_000
     for content, options, wanted in [
         ("group,n\nMen,10\nWomen,20\nAll,5\n", "", "35"),
-        ("group,n\nWomen,10\nMen,20\nAll,15\n", "", "45"),
+        ("group,n\nAll,10\nMen,20\nAll,15\n", "", "45"),
         ("group,n\nMen,10\nAll,5\nTotal,15\n", "#totals=skip", "15"),
         ("id,brand,n\n1,Shell,10\n2,Esso,20\n3,Total,5\n", "", "35"),
         (stations + "Molde;Total;30\n", "", "1050.5"),
@@ -585,18 +585,76 @@ def the_day_can_be_cut_from_the_latest_iso_timestamp(folder):
     expect_rows(t, ("SELECT left(max(ts), 10) FROM t", ["2027-01-31"]))
 
 
-@open_bug
+@case
 def a_zero_beside_the_brand_total_is_no_total(folder):
     """A last row of the brand Total is data, although its change of 0.00 is the sum of +0.01 and -0.01.
 
     Bug: 1285
-    Class: REFUSAL
-    Cause: `add_up_to` accepts a total of zero, and one column is enough.
-    Fix: let a zero prove nothing if another column is no sum.
     """
     (folder / "t.csv").write_text("st,brand,price,chg\n11,Shell,1.70,0.01\n12,Esso,1.72,-0.01\n13,Total,1.71,0.00\n")
     done = tidewater("run", f"SELECT count(*) FROM '{folder}/t.csv'", "--format", "csv", "--workers", 1)
     expect(done.stdout.split()[1:] == ["3"], f"exit {done.returncode}: {done.stderr[-300:]}")
+
+
+@case
+def a_rounded_total_is_not_a_row(folder):
+    """A total is refused although its rows were rounded, and a brand among many small numbers is still data.
+
+    Bug: 1321
+    """
+    def count(numbers, footer=""):
+        *above, last = numbers
+        lines = "".join(f"x,d,{it}\n" for it in above)
+        return rows("SELECT count(n) FROM t", text(folder, "t.csv", f"area,depot,n\n{lines}x,Total,{last}\n{footer}"), "--workers", 1)
+
+    for numbers in [33, 33, 33, 100], [1, 1, 1, 4], [0.1, 0.1, 0.1, 0.4], [-2, -2, -5], [1.2, 1.3, 1.1, 4]:
+        expect("may be the total" in (got := count(numbers)), f"expected a refusal of {numbers}, got {got}")
+    expect("may be the total" in (got := count([33, 33, 33, 100], "x,Mean,33\n")), f"expected a refusal above a footer, got {got}")
+    for numbers in [0, 1] * 20, [10, 20, 33], [0.1, 0.2, 0], [0, 0, 0], [1, 2]:
+        expect((got := count(numbers)) == [str(len(numbers))], f"expected each of {numbers}, got {got}")
+
+
+@case
+def the_margin_of_an_unsorted_pivot_table_is_not_a_row(folder):
+    """A last row `All` that may be a mean is refused in any order of the others, with any decimals, and under a LIMIT.
+
+    Bug: 1322
+    """
+    many = "b,10\na,20\n" * 30_000
+    for lines in "Women,10\nMen,20\nAll,15\n", "Men,10.25\nWomen,20.0\nAll,15.125\n", many + "All,15\n":
+        for sql in "SELECT count(n) FROM t", "SELECT n FROM t WHERE who = 'All' LIMIT 1":
+            got = rows(sql, text(folder, "t.csv", "who,n\n" + lines, "#sample_rows=2"), "--workers", 1)
+            expect(got == REFUSED or "may be the total" in got, f"expected a refusal of {lines[-30:]!r}, got {got}")
+        expect_rows(f"--table=t={folder}/t.csv#totals=keep", ("SELECT count(n) FROM t", [str(lines.count("\n"))]))
+
+
+@case
+def a_quoted_nan_leaves_an_array_of_numbers(folder):
+    """`[1.5, "NaN"]`, as Spark writes doubles, holds doubles. Other strings in an array stay text.
+
+    Bug: 1323
+    """
+    row = {"kg": [1.5, "NaN", 10, "-Infinity"], "stops": [{"kg": "Infinity"}, {"kg": 2}], "names": ["Nan"], "codes": ["1", "NaN"]}
+    expect_rows(text(folder, "t.json", json.dumps(row)),
+                ("SELECT get(kg, 0) + get(kg, 2), isnan(get(kg, 1)), array_min(kg) < 0, stops[0].kg > get(stops, 1).kg FROM t", ["11.5,true,true,true"]),
+                ("SELECT names[0], array_contains(codes, '01') FROM t", ["Nan,false"]))
+
+
+@case
+def a_second_separator_of_times_after_the_sample_fails_a_search(folder):
+    """A late `T` or space fails a function of text as an early one does, and no other use of the column.
+
+    Bug: 1246
+    """
+    for first, last in "T ", " T":
+        times = [f"2027-01-15{it}06:00:00" for it in first * 300 + last]
+        for name, lines in ("t.csv", ["ts", *times]), ("t.json", [json.dumps({"ts": it}) for it in times]):
+            t = text(folder, name, "\n".join(lines), "#sample_rows=300")
+            expect_rows(t, ("SELECT count(DISTINCT ts), count(DISTINCT left(CAST(ts AS STRING), 13)) FROM t", ["1,1"]))
+            got = rows("SELECT count(DISTINCT substr(ts, 1, 13)) FROM t", t, "--workers", 1)
+            expect(isinstance(got, str), f"expected a failure at {last!r} in {name}, got {got}")
+    late = text(folder, "t.csv", "ts\n" + "2027-01-15 06:00:00\n" * 300 + "2027-01-15 06:00\n", "#sample_rows=300")
+    expect_rows(late, ("SELECT min(length(ts)), left(max(ts), 10) FROM t", ["16,2027-01-15"]))
 
 
 if __name__ == "__main__":

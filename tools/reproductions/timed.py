@@ -139,14 +139,11 @@ def a_very_late_retry_of_a_save_is_refused_whatever_its_table_is_now(folder):
         expect(refused and db.rows("SELECT n FROM t") == ["1"], f"the retries gave {[said(done) for done in retries]}")
 
 
-@racy_bug
+@case
 def a_large_csv_whose_last_row_has_a_label_can_be_read(folder):
     """A CSV file of 1.5 GB is read although its last row has the brand Total.
 
     Bug: 1284
-    Class: REFUSAL
-    Cause: since the fix of bug 1248, one task parses the whole file, and reports no progress meanwhile.
-    Fix: report progress and check for cancellation in `WholeFile::has_total_at`.
     """
     numbers = ",1" * 20 + "\n"
     with open(folder / "t.csv", "w") as file:

@@ -102,6 +102,8 @@ pub enum Assumption {
         /// If this is set, any other fraction ends in zeros only in order to have this many places.
         min_places: Option<usize>,
     },
+    /// Only this byte, a `T` or a space, comes between a date and its time. A function of text reads the column.
+    TimeSeparator(u8),
 }
 
 /// What programs write for a missing value. Among numbers, dates or booleans, it can be nothing else.

@@ -182,7 +182,17 @@ impl Iterator for SplitScan {
     type Item = Result<RecordBatch, TaskError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        Some(self.next_filtered(None)?.map(ScanOutput::unfiltered))
+        next_rows(|| self.next_filtered(None).transpose()).transpose()
+    }
+}
+
+/// Passes over the steps in which a scan without a filter has only made progress.
+fn next_rows<E>(mut step: impl FnMut() -> Result<Option<ScanOutput>, E>) -> Result<Option<RecordBatch>, E> {
+    loop {
+        match step()? {
+            Some(ScanOutput::Skipped(0)) => {}
+            output => return Ok(output.map(ScanOutput::unfiltered)),
+        }
     }
 }
 
@@ -253,7 +263,7 @@ impl SliceSequence {
     }
 
     pub fn next(&mut self, open: &dyn FileOpener) -> Result<Option<RecordBatch>> {
-        Ok(self.next_filtered(open, None)?.map(ScanOutput::unfiltered))
+        next_rows(|| self.next_filtered(open, None))
     }
 
     fn next_filtered(
@@ -267,8 +277,6 @@ impl SliceSequence {
                     Some(ScanOutput::Rows(columns)) => {
                         return Ok(Some(ScanOutput::Rows(self.batch(columns)?)));
                     }
-                    // Only a filter may show the caller a batch with no rows, as when all of its rows are deleted.
-                    Some(ScanOutput::Skipped(0)) if filter.is_none() => continue,
                     Some(ScanOutput::Skipped(rows)) => return Ok(Some(ScanOutput::Skipped(rows))),
                     None => {}
                 }

@@ -28,7 +28,7 @@ type MayKeepAny<'a> = dyn Fn(usize, &[Option<ArrayRef>]) -> bool + 'a;
 /// Some consecutive rows of a scan.
 pub enum ScanOutput<T = RecordBatch> {
     Rows(T),
-    /// The [`RowFilter`] rejected this many rows.
+    /// The [`RowFilter`] rejected this many rows. Even without a filter, a reader skips zero rows to show that it is at work.
     Skipped(usize),
 }
 

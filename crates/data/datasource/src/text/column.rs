@@ -93,6 +93,11 @@ impl ColumnParser {
 
     /// The error is the first row whose field does not parse.
     pub fn parse(&self, fields: &BinaryArray, options: &ValueOptions) -> Result<ArrayRef, usize> {
+        if !self.assumptions.is_empty()
+            && let Some(row) = fields.iter().position(|it| it.is_some_and(|it| self.has_other_separator(it)))
+        {
+            return Err(row);
+        }
         let parsed = self.parse_all(fields, options);
         if parsed.is_ok() || !self.is_lenient {
             return parsed;
@@ -141,8 +146,18 @@ impl ColumnParser {
         self.parse_standard(standard.finish())
     }
 
+    /// This holds for the column's text as well as for its values.
+    fn has_other_separator(&self, field: &[u8]) -> bool {
+        let differs = |sampled| values::time_separator(field).is_some_and(|own| own != sampled);
+        self.assumptions
+            .iter()
+            .any(|it| matches!(*it, Assumption::TimeSeparator(sampled) if differs(sampled)))
+    }
+
     fn doubts_standard_forms(&self) -> bool {
-        self.assumptions.iter().any(|it| *it != Assumption::NotRewritten)
+        self.assumptions
+            .iter()
+            .any(|it| matches!(it, Assumption::NoAmbiguousPoint | Assumption::OnlySpellings { .. }))
             || !self.is_stated && matches!(self.field.data_type(), DataType::Timestamp(_, Some(_)))
     }
 
@@ -226,6 +241,10 @@ impl ColumnParser {
         let doubt = rewritten.and_then(|it| self.doubt_about_rewriting(text.trim_ascii(), &it, options));
         let doubt = doubt.or(self.doubt_about_form(field));
         let problem = match (types::lossless_type(standard.as_bytes()), self.zone) {
+            _ if self.has_other_separator(field) => format!(
+                "separates its date and its time otherwise than the first rows, and the query uses it as text. Cast it to \
+                 STRING, or give PATH#types={name}:VARCHAR to read it as it is written"
+            ),
             _ if *data_type == DataType::Utf8 => "is not text in UTF-8".into(),
             _ if let Some(doubt) = doubt => doubt.into(),
             _ if data_type.is_nested() && !self.is_stated => format!(

@@ -14,6 +14,8 @@ pub(crate) struct TextDoubts {
     pub(super) columns: Vec<(String, Doubt)>,
     /// The fractions of the columns that a later row could make [`DoubtKind::Respelled`].
     pub(super) fractions: Vec<(String, Fractions)>,
+    /// The columns of timestamps whose sample has one separator, with that separator.
+    pub(super) time_separators: Vec<(String, u8)>,
     pub(super) headers: Vec<DoubtfulHeader>,
 }
 
@@ -113,7 +115,10 @@ impl TextDoubts {
             (of_any || of_tenths).then(|| (name, fractions.assumption(of_any)))
         };
         self.fractions.sort_by_cached_key(|(name, _)| !uses.of(name).contains(&Matched));
-        self.fractions.drain(..).filter_map(assume).take(MAX_COLUMNS)
+        self.time_separators.retain(|(name, _)| !uses.of(name).is_disjoint(&[Parsed, Inspected].into()));
+        let separators =
+            self.time_separators.drain(..).map(|(name, it)| (name, Assumption::TimeSeparator(it)));
+        self.fractions.drain(..).filter_map(assume).take(MAX_COLUMNS).chain(separators)
     }
 
     pub fn settle_named_headers(&mut self, uses: &ColumnUses) {

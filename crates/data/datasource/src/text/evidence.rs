@@ -1,5 +1,7 @@
 //! What the sampled values of a column show: which types hold them in each notation, and what they look like.
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::DataType;
 use tidewater_types::{NULL_MARKERS, Notation, ValueOptions};
 
@@ -77,6 +79,7 @@ pub(super) struct ColumnEvidence {
     /// Whether it has any field that would not be NULL as text.
     pub has_fields: bool,
     pub has_bare_values: bool,
+    /// `"NaN"` and `"Infinity"` do not count, since JSON has no other way to write those numbers.
     pub has_strings: bool,
     /// Whether it has an empty field or a marker, other than the one that the option `null` gives.
     pub has_gaps: bool,
@@ -84,8 +87,8 @@ pub(super) struct ColumnEvidence {
     pub has_rewritten_dates: bool,
     /// Whether a Boolean, a time or a timestamp would be printed otherwise, as `TRUE` and `2027-01-31T09:30Z` would.
     has_unusual_form: bool,
-    /// Whether a `T`, and whether a space, has come between a date and a time.
-    pub time_separators: [bool; 2],
+    /// What has come between a date and a time.
+    pub time_separators: BTreeSet<u8>,
     pub spellings: Spellings,
     pub fractions: Fractions,
     /// What its JSON arrays and objects hold.
@@ -118,7 +121,8 @@ impl ColumnEvidence {
             self.has_gaps |= options.null.as_deref() != Some(text);
             return;
         }
-        self.has_strings |= syntax == Syntax::JsonString;
+        self.has_strings = self.has_strings
+            || syntax == Syntax::JsonString && values::double(text).is_none_or(f64::is_finite);
         if syntax == Syntax::JsonContainer
             && let Ok(value) = serde_json::from_str(text)
         {
@@ -135,8 +139,7 @@ impl ColumnEvidence {
         self.shapes[shape as usize] += 1;
         self.spellings.observe(text, shape, options.date_format.as_deref());
         self.has_unusual_form |= !has_usual_form(text);
-        let separator = text.as_bytes().get("2027-01-31".len());
-        self.time_separators.iter_mut().zip(b"T ").for_each(|(has, it)| *has |= separator == Some(it));
+        self.time_separators.extend(values::time_separator(field));
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
         self.has_whole_numbers |= shape == Shape::Digits && text != "0";
         self.triples += usize::from(
@@ -231,7 +234,7 @@ impl ColumnEvidence {
         self.has_padded_fractions |= other.has_padded_fractions;
         self.has_whole_numbers |= other.has_whole_numbers;
         self.has_unusual_form |= other.has_unusual_form;
-        self.time_separators.iter_mut().zip(other.time_separators).for_each(|(own, other)| *own |= other);
+        self.time_separators.extend(&other.time_separators);
         self.triples += other.triples;
         self.spellings.add(other.spellings);
         self.has_fields |= other.has_fields;

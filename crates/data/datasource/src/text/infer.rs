@@ -237,6 +237,12 @@ impl Typer {
                 self.checks
                     .spellings
                     .extend(verdict::spelling(evidence, data_type).map(|it| (path.into(), it)));
+                if let (DataType::Timestamp(..), &[&only]) =
+                    (data_type, &Vec::from_iter(&evidence.time_separators)[..])
+                    && !evidence.is_rewritten_as(data_type)
+                {
+                    self.checks.text.time_separators.push((path.into(), only));
+                }
             })
         };
         let (data_type, notation) = reading.unwrap_or_else(|doubt| {

@@ -75,6 +75,8 @@ pub(crate) struct TextSlice {
     batch_bytes: usize,
     start: u64,
     rows_read: u64,
+    /// The last batch waits here while its last row is checked, since a LIMIT would not ask for another.
+    unchecked: Option<DecodedColumns>,
 }
 
 impl TextSlice {
@@ -103,6 +105,7 @@ impl TextSlice {
             batch_bytes: budget.batch / 3,
             start: slice.start,
             rows_read: 0,
+            unchecked: None,
         })
     }
 
@@ -129,10 +132,8 @@ impl TextSlice {
                 .with_line_number(row_starts[row], parser.refuse(text.value(row), &self.options))
         })
     }
-}
 
-impl SliceReader for TextSlice {
-    fn next(&mut self, _: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>> {
+    fn read_batch(&mut self) -> Result<Option<DecodedColumns>> {
         let mut texts = Vec::from_iter(self.parsers.iter().map(|_| BinaryBuilder::with_capacity(0, 0)));
         let mut is_missing = vec![Vec::new(); texts.len()];
         let mut row_starts = Vec::new();
@@ -157,10 +158,19 @@ impl SliceReader for TextSlice {
         let arrays = texts.iter_mut().zip(is_missing).enumerate().map(|(column, (text, is_missing))| {
             self.fill_missing(column, self.parse(column, text.finish(), &row_starts)?, is_missing)
         });
-        Ok(Some(ScanOutput::Rows(DecodedColumns {
-            rows: row_starts.len(),
-            arrays: arrays.collect::<Result<_>>()?,
-        })))
+        Ok(Some(DecodedColumns { rows: row_starts.len(), arrays: arrays.collect::<Result<_>>()? }))
+    }
+}
+
+impl SliceReader for TextSlice {
+    fn next(&mut self, _: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>> {
+        if self.unchecked.is_none() {
+            self.unchecked = self.read_batch()?;
+        }
+        Ok(match self.rows.check_end()? {
+            true => self.unchecked.take().map(ScanOutput::Rows),
+            false => Some(ScanOutput::Skipped(0)),
+        })
     }
 
     fn stats(&self) -> ScanStats {

@@ -10,6 +10,11 @@ pub(super) trait TextRows: Send {
     /// Moves to the next row, if there is one. An error names its line.
     fn advance(&mut self) -> Result<bool>;
 
+    /// Does a batch of the work that is left to tell whether the last row was one. Returns whether none is left.
+    fn check_end(&mut self) -> Result<bool> {
+        Ok(true)
+    }
+
     /// The current row's value in one of the columns that were asked for, or `None` for NULL.
     fn field(&self, column: usize) -> Option<&[u8]>;
 

@@ -226,6 +226,11 @@ pub(super) fn timestamp(text: &str, unit: TimeUnit, allows_offset: bool, local: 
     }
 }
 
+/// The `T` or the space between the date and the time of a timestamp in the standard form.
+pub(super) fn time_separator(field: &[u8]) -> Option<u8> {
+    field.trim_ascii().get(DATE_LENGTH).copied().filter(|it| b"Tt ".contains(it))
+}
+
 /// Whether what follows the minus in `2027-01-31 08:00-10:00` may be the end of a period, and not an offset. Programs that
 /// leave out the seconds write a `T` before the time, and no zone is more than 12 hours behind UTC.
 pub(super) fn may_be_period(text: &str) -> bool {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_batch::Sink;
+use tidewater_datasource::ScanOutput;
 use tidewater_expr::relation::batch_of_values;
 use tidewater_join::BuildSide;
 use tidewater_physical_plan::{Branch, Source};
@@ -129,10 +130,14 @@ impl Loader<'_> {
                 let splits = InputSplits::new(input);
                 let scan = TableScan { attempt, branch, aggregation: None, budget };
                 (0..splits.count()).try_for_each(|split| {
-                    scan.open(input, splits.get(input, split), pipeline).try_for_each(|batch| {
+                    let mut scan = scan.open(input, splits.get(input, split), pipeline);
+                    while let Some(scanned) = scan.next_filtered(None) {
                         attempt.report_progress();
-                        pipeline.push(&batch?, sink)
-                    })
+                        if let ScanOutput::Rows(batch) = scanned? {
+                            pipeline.push(&batch, sink)?;
+                        }
+                    }
+                    Ok(())
                 })
             }
             Source::Exchange(_) => unreachable!("in a valid plan, only a stage reads an exchange"),

@@ -23,7 +23,7 @@ pub(super) use self::options::{StatedOptions, take_options};
 use self::records::RecordReader;
 pub(super) use self::sample::{detect_options, sample};
 pub(super) use self::split::find_split_points;
-use self::totals::{Label, WholeFile, label_column};
+use self::totals::{Label, LastRowCheck, WholeFile, label_column};
 use super::evidence::Syntax;
 use super::rows::TextRows;
 use super::stream::TextStream;
@@ -85,6 +85,7 @@ pub(super) struct CsvRows {
     has_rows: bool,
     /// It is set if these rows end their file, and its last row must be checked.
     whole_file: Option<WholeFile>,
+    last_row_check: Option<LastRowCheck>,
     /// The start of the current row, unless it is the first of the file.
     later_row: Option<u64>,
     /// The start of the first row, if it is a total. That is an error once a second row follows.
@@ -153,6 +154,7 @@ impl CsvRows {
             totals,
             has_rows: false,
             whole_file: None,
+            last_row_check: None,
             later_row: None,
             first_total: None,
         }
@@ -245,12 +247,21 @@ impl TextRows for CsvRows {
         }
         let Some((start, slice)) = self.later_row.zip(self.whole_file.take()) else { return Ok(false) };
         if self.totals == RowPolicy::Refuse && self.label().is_some() {
-            Err(self.refuse(start, SEEMS_A_TOTAL))
-        } else if label_column(&self.records).is_some() && slice.has_total_at(start, self.width)? {
-            Err(self.refuse(start, MAY_BE_A_TOTAL))
-        } else {
-            Ok(false)
+            return Err(self.refuse(start, SEEMS_A_TOTAL));
+        } else if label_column(&self.records).is_some() {
+            self.last_row_check = Some(slice.check_row_at(start, self.width)?);
         }
+        Ok(false)
+    }
+
+    fn check_end(&mut self) -> Result<bool> {
+        let Some(mut check) = self.last_row_check.take() else { return Ok(true) };
+        match check.step()? {
+            Some(true) => return Err(self.refuse(check.start, MAY_BE_A_TOTAL)),
+            Some(false) => {}
+            None => self.last_row_check = Some(check),
+        }
+        Ok(self.last_row_check.is_none())
     }
 
     fn field(&self, column: usize) -> Option<&[u8]> {

@@ -2,7 +2,9 @@
 //!
 //! `All`, or a label in a later column, is as often a category or a brand. Such a row is judged by its numbers.
 
-use tidewater_fileio::{OpenFile, Result, ScanMemory};
+use std::convert::identity;
+
+use tidewater_fileio::{BATCH_ROWS, OpenFile, Result, ScanMemory};
 use tidewater_types::CsvOptions;
 use tidewater_types::Notation::{American, European};
 
@@ -55,85 +57,132 @@ pub(super) fn label_column(record: &RecordReader) -> Option<usize> {
     record.trimmed_fields().position(|field| field == MARGIN || Label::of(field).is_some())
 }
 
+/// What doubles may lose of a sum.
+const EXACT: f64 = 1e-9;
+
+#[derive(Clone, Copy)]
+struct Number {
+    value: f64,
+    /// Half a unit of its last digit, which a report may have rounded away.
+    rounding: f64,
+}
+
+impl Number {
+    fn parse(standard: &str) -> Option<Self> {
+        let places = standard.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+        Some(Self { value: standard.parse().ok()?, rounding: 0.5 / 10f64.powi(places as i32) })
+    }
+
+    /// These are the same in every notation. Rewriting them too would make a check take many times as long as its scan.
+    fn of_digits(field: &[u8]) -> Option<Self> {
+        let append =
+            |value: f64, byte: &u8| byte.is_ascii_digit().then(|| 10.0 * value + f64::from(byte - b'0'));
+        let value = field.iter().try_fold(0.0, append).filter(|_| !field.is_empty())?;
+        Some(Self { value, rounding: 0.5 })
+    }
+}
+
 /// The numbers of one column, as one notation reads them.
 #[derive(Clone, Copy)]
 struct Numbers {
     sum: f64,
+    rounding: f64,
     min: f64,
     max: f64,
 }
 
 impl Numbers {
-    /// A ledger may add up to zero, but zeros alone show nothing.
-    fn add_up_to(self, total: f64, tolerance: f64) -> bool {
-        let scale = if total == 0.0 { -self.min * tolerance } else { total.abs() };
-        (total - self.sum).abs() < scale * tolerance
+    const NONE: Self = Self { sum: 0.0, rounding: 0.0, min: f64::INFINITY, max: f64::NEG_INFINITY };
+
+    fn add(&mut self, number: Option<Number>) {
+        let Some(Number { value, rounding }) = number else { return };
+        self.sum += value;
+        self.rounding += rounding;
+        self.min = self.min.min(value);
+        self.max = self.max.max(value);
+    }
+
+    fn add_up_to(self, total: Number, tolerance: f64) -> bool {
+        let Self { sum, min, max, .. } = self;
+        // Many small numbers could have been rounded from almost any sum, so only a total that is unlike them gets that slack.
+        let is_beyond_rows = min <= max && (total.value.min(sum) > max || total.value.max(sum) < min);
+        let rounding = if is_beyond_rows { self.rounding + total.rounding } else { 0.0 };
+        let scale = if total.value == 0.0 { (-min).max(0.0) * tolerance } else { total.value.abs() };
+        (total.value - sum).abs() <= rounding.max(scale * tolerance)
     }
 }
 
 /// What a total of the rows so far would hold.
 pub(super) struct RowsAbove {
-    /// Two for each column.
-    numbers: Vec<Numbers>,
+    /// Each column in both notations.
+    columns: Vec<[Numbers; 2]>,
     rows: usize,
-    /// The first field of the last row, for as long as those fields are sorted and none is a [`MARGIN`].
-    sorted_key: Option<Vec<u8>>,
+    /// Whether a row starts with [`MARGIN`], which is then a category.
+    has_margin: bool,
 }
 
 impl RowsAbove {
     pub fn new(columns: usize) -> Self {
-        let none = Numbers { sum: 0.0, min: f64::INFINITY, max: f64::NEG_INFINITY };
-        Self { numbers: vec![none; 2 * columns], rows: 0, sorted_key: Some(Vec::new()) }
+        Self { columns: vec![[Numbers::NONE; 2]; columns], rows: 0, has_margin: false }
     }
 
     pub fn add(&mut self, record: &RecordReader) {
-        for (above, number) in self.numbers.iter_mut().zip(numbers_of(record)) {
-            if let Some(it) = number {
-                *above = Numbers { sum: above.sum + it, min: above.min.min(it), max: above.max.max(it) };
-            }
+        for ([american, european], [first, second]) in self.columns.iter_mut().zip(numbers_of(record)) {
+            american.add(first);
+            european.add(second);
         }
-        let key = record.field(0);
-        let follows = |last: &Vec<u8>| &last[..] <= key || last.len() < key.len() && key[0].is_ascii_digit();
-        self.sorted_key =
-            self.sorted_key.take().filter(|it| key != MARGIN && follows(it)).map(|_| key.into());
+        self.has_margin |= record.field(0) == MARGIN;
         self.rows += 1;
     }
 
-    /// Whether the current record has a label, and in some column exactly the sum of these rows.
+    /// Whether the current record has a label, and in some column the sum of these rows.
     pub fn are_summed_by(&self, record: &RecordReader) -> bool {
-        const TOLERANCE: f64 = 1e-9;
         // An index counts 0, 1, 2, 3, and so has one such sum by chance.
-        let is_sum = |(above, number): (Numbers, f64)| {
-            number > self.rows as f64 + 1.0 && above.add_up_to(number, TOLERANCE)
-        };
-        self.rows > 1 && label_column(record).is_some() && self.beside(record, 0).any(is_sum)
+        let is_sum =
+            |above: Numbers, it: Number| it.value > self.rows as f64 + 1.0 && above.add_up_to(it, EXACT);
+        self.rows > 1 && label_column(record).is_some() && self.judge(record, 0, is_sum).any(identity)
     }
 
     /// The last row of a file needs less, since it alone could come near by chance.
     fn end_with(&self, record: &RecordReader) -> bool {
-        /// A report may have rounded each row.
+        /// A report may have rounded each row to tens or hundreds.
         const TOLERANCE: f64 = 0.01;
         let Some(label) = label_column(record) else { return false };
-        // pandas sorts a pivot table, whose margin may also be a mean, an extreme or a distinct count.
-        let may_be_margin =
-            |(above, it): (Numbers, f64)| (above.min..=above.max.max(above.sum)).contains(&it);
+        let after_label = |test: fn(Numbers, Number) -> bool| self.judge(record, label + 1, test);
+        // A ledger adds up to zero, but so do a few small changes. So a zero counts only if no other column speaks against it.
+        let is_balance = after_label(|above, it| above.add_up_to(it, TOLERANCE)).all(identity)
+            && after_label(|above, _| above.min < 0.0).any(identity);
+        // The margin of a pivot table may also be a mean, an extreme or a distinct count.
+        let may_be_margin = record.field(0) == MARGIN
+            && !self.has_margin
+            && after_label(|above, it| (above.min..=above.max.max(above.sum)).contains(&it.value))
+                .all(identity);
         self.are_summed_by(record)
-            || self.beside(record, label + 1).any(|(above, it)| above.add_up_to(it, TOLERANCE))
-            || record.field(0) == MARGIN
-                && self.sorted_key.is_some()
-                && self.beside(record, 1).all(may_be_margin)
+            || after_label(|above, it| it.value != 0.0 && above.add_up_to(it, TOLERANCE)).any(identity)
+            || is_balance
+            || may_be_margin
     }
 
-    fn beside(&self, record: &RecordReader, first_column: usize) -> impl Iterator<Item = (Numbers, f64)> {
-        let pairs = self.numbers.iter().zip(numbers_of(record)).skip(2 * first_column);
-        pairs.filter_map(|(&above, number)| Some((above, number?)))
+    /// For each column in which the record has a number, whether that passes the test in either notation.
+    fn judge(
+        &self,
+        record: &RecordReader,
+        first_column: usize,
+        test: impl Fn(Numbers, Number) -> bool,
+    ) -> impl Iterator<Item = bool> {
+        self.columns.iter().zip(numbers_of(record)).skip(first_column).filter_map(move |(above, numbers)| {
+            above.iter().zip(numbers).filter_map(|(&above, number)| Some(test(above, number?))).max()
+        })
     }
 }
 
-fn numbers_of(record: &RecordReader) -> impl Iterator<Item = Option<f64>> {
-    record.trimmed_fields().flat_map(|field| {
+fn numbers_of(record: &RecordReader) -> impl Iterator<Item = [Option<Number>; 2]> {
+    record.trimmed_fields().map(|field| {
+        if let Some(whole) = Number::of_digits(field) {
+            return [Some(whole); 2];
+        }
         let text = str::from_utf8(field).ok().filter(|it| it.ends_with(|last: char| last.is_ascii_digit()));
-        [American, European].map(|notation| number(text?, notation)?.parse().ok())
+        [American, European].map(|notation| Number::parse(&number(text?, notation)?))
     })
 }
 
@@ -145,21 +194,36 @@ pub(super) struct WholeFile {
 }
 
 impl WholeFile {
-    /// Whether the row at this offset sums up those before it.
-    pub fn has_total_at(&self, start: u64, width: usize) -> Result<bool> {
+    pub fn check_row_at(&self, start: u64, width: usize) -> Result<LastRowCheck> {
         let Self { file, options, budget } = self;
         let mut records =
             RecordReader::at_start(TextStream::open(file, 0..file.size, budget)?, options, budget)?;
         if options.has_header {
             records.advance_past_blank_lines()?;
         }
-        let mut above = RowsAbove::new(width);
-        while records.advance_past_blank_lines()? {
-            if records.start >= start {
-                return Ok(above.end_with(&records));
+        Ok(LastRowCheck { records, above: RowsAbove::new(width), start })
+    }
+}
+
+/// It takes one batch of rows at a time, so that its task shows progress.
+pub(super) struct LastRowCheck {
+    records: RecordReader,
+    above: RowsAbove,
+    /// The offset of the last row.
+    pub start: u64,
+}
+
+impl LastRowCheck {
+    /// Once it has reached the last row, returns whether that sums up the others.
+    pub fn step(&mut self) -> Result<Option<bool>> {
+        for _ in 0..BATCH_ROWS {
+            if !self.records.advance_past_blank_lines()? {
+                return Ok(Some(false));
+            } else if self.records.start >= self.start {
+                return Ok(Some(self.above.end_with(&self.records)));
             }
-            above.add(&records);
+            self.above.add(&self.records);
         }
-        Ok(false)
+        Ok(None)
     }
 }
