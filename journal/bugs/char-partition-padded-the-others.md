@@ -10,4 +10,4 @@ Bug 1136, found by an independent model tester of the fixes to commits. No relea
 
 **Test.** `one_char_partition_does_not_pad_the_strings_of_others` in `tools/reproductions/replacing.py`.
 
-**Cost.** In a folder that mixes both kinds, the column is plain text, and a filter sees the padding.
+**Cost.** In a folder that mixes both kinds, the column is plain text, unless [some value has padding](char-partitions-beside-text.md).

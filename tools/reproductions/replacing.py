@@ -369,16 +369,11 @@ def a_sealed_folder_with_emptied_files_is_not_confirmed(folder):
         expect(done.returncode or all(it.stat().st_size for it in folder.glob("out/*.parquet")), f"exit 0 with empty files: {done.stderr[:170]}")
 
 
-@open_bug
+@case
 def a_char_partition_is_found_beside_one_of_text(folder):
     """A comparison finds the padded partitions of a folder in which plain text has replaced another.
 
     Bug: 1102
-    Class: WRONG
-    Promise: 1.1
-    Takes: one folder with partitions from a CHAR(n) and from a STRING.
-    Cause: the column is a CHAR only if every file says so, since other strings must not be padded.
-    Fix: trim a CHAR in a folder's name, or refuse the export that would mix the two.
     """
     with local_cluster(folder, workers=1) as cluster:
         ok(tidewater("run", "CREATE TABLE t (n BIGINT, c CHAR(3)); INSERT INTO t VALUES (1, 'a'), (1, 'b')", *cluster))
@@ -386,6 +381,40 @@ def a_char_partition_is_found_beside_one_of_text(folder):
             ok(tidewater("run", query, "--output", folder / "out", "--partition-by", "c", "--replace-partitions", *cluster))
     done = tidewater("run", f"SELECT n FROM '{folder}/out' WHERE c IN ('a', 'b', 'c') ORDER BY c", "--format", "csv")
     expect(done.stdout.split() == ["n", "2", "1", "3"], done.stdout + done.stderr)
+
+
+@case
+def padded_partitions_beside_shorter_text_are_refused(folder):
+    """A partition column that is partly a padded CHAR and partly text needs `types`, unless the text has the CHAR's length.
+
+    Bug: 1102
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("run", "CREATE TABLE t (n BIGINT, c CHAR(3)); INSERT INTO t VALUES (1, 'a')", *cluster))
+        for value in "x", "xyz":
+            for query in f"SELECT 2 AS n, '{value}' AS c", "SELECT * FROM t":
+                ok(tidewater("run", query, "--output", folder / value, "--partition-by", "c", "--replace-partitions", *cluster))
+    done = tidewater("run", f"SELECT n FROM '{folder}/x' WHERE c = 'a'")
+    expect(done.returncode == 2 and "types=c:VARCHAR" in done.stderr, done.stdout + done.stderr)
+    assert lines_of(f"SELECT n FROM '{folder}/x#types=c:VARCHAR' WHERE rtrim(c) = 'a'") == ["1"]
+    assert lines_of(f"SELECT n FROM '{folder}/x' ORDER BY n") == ["1", "2"]
+    assert lines_of(f"SELECT n FROM '{folder}/xyz' WHERE c IN ('a', 'xyz') ORDER BY n") == ["1", "2"]
+
+
+@case
+def a_stored_char_stays_one_when_a_partition_is_replaced(folder):
+    """`c = 'a'` still finds a folder's CHAR(3) after later exports, and text that is too long for it changes nothing.
+
+    Bug: 1320
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        to = "--output", folder / "out", "--partition-by", "d", "--replace-partitions", *cluster
+        ok(tidewater("run", "CREATE TABLE t (d INT, c CHAR(3)); INSERT INTO t VALUES (1, 'a'), (2, 'a')", *cluster))
+        for query in "SELECT * FROM t", "SELECT * FROM t WHERE d = 2", "SELECT 2 AS d, 'a' AS c", "SELECT 2 AS d, 'long' AS c":
+            done = tidewater("run", query, *to)
+            found = lines_of(f"SELECT d FROM '{folder}/out' WHERE c = 'a' ORDER BY d")
+            expect(found == ["1", "2"], f"after {query}, the filter finds {found}")
+            assert "too long" in done.stderr if "long" in query else ok(done)
 
 
 if __name__ == "__main__":

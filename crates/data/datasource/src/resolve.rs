@@ -93,6 +93,7 @@ pub fn open_files(
     partition_names.extend(inferred.add_folder_columns(&folder_columns));
     crate::partition_columns::check_names(&partition_names)?;
     let is_stated = |name: &str| stated.iter().any(|it| it.name().to_lowercase() == name.to_lowercase());
+    inferred.declare_partitions(&files, is_stated, &spec);
     inferred.spark_types.retain(|(name, _)| !is_stated(name));
     inferred.apply_stated_types(stated, format, has_unseen_files, &spec)?;
 
@@ -111,18 +112,24 @@ pub fn open_files(
 pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
     let mut stored_types = StoredTypes::default();
     let mut merger = SchemaMerger::new();
+    let mut declared_types = DeclaredTypes::default();
     let mut partition_types = BTreeMap::new();
     for batch in files.chunks(FILES_PER_BATCH) {
         let read = |file, budget: &ScanMemory| footer_columns(file, &HashSet::new(), budget);
         for columns in read_footers(batch, &PathOpener, read, |it| Ok(it.ok()))?.iter().flatten() {
             merger.add("", &columns.types);
             stored_types.add(columns);
+            declared_types.add(&columns.annotations.declared_types);
             partition_types.extend(columns.annotations.partition_types.iter().cloned());
         }
     }
     let field = |column: MergedColumn<DataType>| {
         let data_type = if column.conflict.is_some() { DataType::Null } else { column.column_type };
-        stored_types.mark(Field::new(column.name, data_type, true))
+        let mut field = stored_types.mark(Field::new(column.name, data_type, true));
+        if let Some(declared) = declared_types.common(field.name()).filter(|it| it.starts_with("CHAR(")) {
+            field.metadata_mut().insert(DECLARED_TYPE_KEY, declared);
+        }
+        field
     };
     let partition = |(name, declared): (String, String)| {
         Field::new(name, DataType::Utf8, true).with_metadata([(DECLARED_TYPE_KEY, declared.to_uppercase())])
@@ -167,9 +174,44 @@ struct InferredSchema {
     checks: DeferredChecks,
     /// The columns for which Spark has recorded a [type](crate::DECLARED_TYPE). As in Spark, the first file decides.
     spark_types: Vec<(String, String)>,
+    partition_types: DeclaredTypes,
 }
 
 impl InferredSchema {
+    /// A partition column that only some files declare as a `CHAR` is one if padding changes no value, and is plain text if no
+    /// value has padding. Otherwise either reading would hide some partitions from a comparison.
+    fn declare_partitions(
+        &mut self,
+        files: &[InputFile],
+        is_stated: impl Fn(&str) -> bool,
+        spec: &TableSpec,
+    ) {
+        for column in self.partition_types.counts.keys().filter(|it| !is_stated(it)) {
+            if let Some(declared) = self.partition_types.common(column) {
+                self.spark_types.push((column.clone(), declared));
+                continue;
+            }
+            let value = |file: &InputFile| {
+                let name = file.name();
+                let folders = crate::partition_columns::partition_values(&name);
+                folders.filter(|(name, _)| is_same_name(name, column)).last()?.1
+            };
+            let values = HashSet::<String>::from_iter(files.iter().filter_map(value));
+            let Some(length) = values.iter().find(|it| it.ends_with(' ')).map(|it| it.chars().count()) else {
+                continue;
+            };
+            if values.iter().all(|it| it.chars().count() == length) {
+                self.spark_types.push((column.clone(), format!("char({length})")));
+            } else {
+                let failure = spec.invalid(format!(
+                    "the partition column \"{column}\" has both the padded values of a CHAR and other text. To read it as \
+                     the folders spell it, give PATH#types={column}:VARCHAR, and compare rtrim({column})"
+                ));
+                self.checks.conflicts.push((column.clone(), failure));
+            }
+        }
+    }
+
     fn declared(fields: Vec<Field>) -> Self {
         let mut merger = SchemaMerger::new();
         merger.add("", &Vec::from_iter(fields.iter().map(|it| (it.name().clone(), it.data_type().clone()))));
@@ -339,7 +381,6 @@ fn merge_footers(
     let mut dotted_names = DottedNames::default();
     let mut durations = HashSet::new();
     let mut declared_types = DeclaredTypes::default();
-    let mut partition_types = DeclaredTypes::default();
     let mut collations = BTreeMap::new();
     let mut last_spark_schema = Vec::new();
     let schema_parts: HashSet<_> =
@@ -357,7 +398,7 @@ fn merge_footers(
                 if declares_types(&file.name()) {
                     declared_types.add(&annotations.declared_types);
                 }
-                partition_types.add(&annotations.partition_types);
+                inferred.partition_types.add(&annotations.partition_types);
                 if previous.is_none() {
                     inferred.spark_types = spark_schema::declared_types(&annotations.spark_schema);
                 }
@@ -408,9 +449,6 @@ fn merge_footers(
             );
             field.metadata_mut().insert(DECLARED_TYPE_KEY, declared);
         }
-    }
-    for column in partition_types.counts.keys() {
-        inferred.spark_types.extend(partition_types.common(column).map(|it| (column.clone(), it)));
     }
     Ok(inferred)
 }

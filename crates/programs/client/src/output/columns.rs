@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use tidewater_datasource::{StoredAs, columns_of_files, modified_ns, retain_committed_in};
+use tidewater_datasource::{StoredAs, StringLength, columns_of_files, modified_ns, retain_committed_in};
 use tidewater_sql::{char_length, declare_like};
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile};
 
@@ -18,9 +18,11 @@ use super::tasks::OutputLayout;
 const MAX_SAMPLED: usize = 1000;
 
 /// Gives the stored columns of `result` the names and the types that they have in the `partitions` of `table`.
+/// `is_padded` says whether the name of some folder at a level ends in a space.
 pub(super) fn conform(
     table: &Path,
     partitions: Vec<&PathBuf>,
+    is_padded: impl Fn(usize) -> bool,
     result: OutputLayout,
 ) -> Result<OutputLayout, Failure> {
     let refuse = |why: String| {
@@ -32,10 +34,12 @@ pub(super) fn conform(
     };
     let mut columns = columns_of_files(&sample_files(partitions)?)?;
     let mut fields = result.schema.fields().to_vec();
-    for &position in &result.partition_columns {
+    for (level, &position) in result.partition_columns.iter().enumerate() {
         let is_declared = |it: &&Field| has_same_name(it, &fields[position]) && char_length(it).is_some();
         if let Some(column) = columns.iter().find(is_declared) {
-            declare_like(Arc::make_mut(&mut fields[position]), column);
+            // Without padding, the folder's values mean the same as plain text, so the result's need not change.
+            let fit = if is_padded(level) { pad_like } else { declare_like };
+            fit(Arc::make_mut(&mut fields[position]), column);
         }
     }
     // Some writers store the partition columns in the files too.
@@ -67,11 +71,25 @@ pub(super) fn conform(
         let [own, result] = [&column, &**field].map(|it| HashMap::<_, _>::from_iter(StoredAs::of_leaves(it)));
         let stored_as =
             |path: &str| *own.get(path).filter(|it| **it != Some(StoredAs::Null)).or(result.get(path))?;
-        *field = StoredAs::mark_leaves(&column.with_data_type(wanted), stored_as).into();
+        let mut fitted = StoredAs::mark_leaves(&column.clone().with_data_type(wanted), stored_as);
+        // Readers heed a declared type only if every file has it. But one file's TIMESTAMP would speak for the others.
+        if fitted.data_type() == field.data_type() && !fitted.data_type().is_temporal() {
+            declare_like(&mut fitted, field);
+        }
+        pad_like(&mut fitted, &column);
+        *field = fitted.into();
     }
     match columns.first() {
         Some(column) => Err(refuse(format!("has the column \"{}\", which the result lacks", column.name()))),
         None => Ok(OutputLayout { schema: Schema::new(fields), ..result }),
+    }
+}
+
+/// Converts text to the `CHAR(n)` that the folder's column is, if it is one.
+fn pad_like(field: &mut Field, column: &Field) {
+    if let (Some(characters), DataType::Utf8) = (char_length(column), field.data_type()) {
+        *field = StringLength { characters, is_padded: true }.apply_to(field.clone());
+        declare_like(field, column);
     }
 }
 

@@ -86,7 +86,14 @@ impl<'a> Partitions<'a> {
     /// See [`columns::conform`].
     pub fn conform(&self, result: OutputLayout) -> Result<OutputLayout, Failure> {
         let innermost = self.folders.iter().filter(|(keys, _)| keys.len() == self.columns.len());
-        columns::conform(self.table, innermost.map(|(_, folder)| folder).collect(), result)
+        let is_padded = |level| self.values_at(level).any(|it| it.ends_with(' '));
+        columns::conform(self.table, innermost.map(|(_, folder)| folder).collect(), is_padded, result)
+    }
+
+    /// The values that the folders of one level name, with any padding.
+    fn values_at(&self, level: usize) -> impl Iterator<Item = String> {
+        let folders = self.folders.iter().filter(move |(keys, _)| keys.len() == level + 1);
+        folders.filter_map(|(_, folder)| parse_partition_folder(&folder.file_name()?.to_string_lossy())?.1)
     }
 
     /// Spells a partition's relative path with the folders that the table already has for its values.
