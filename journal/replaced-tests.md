@@ -321,3 +321,11 @@ No test was deleted, no seed was changed, and no limit on the system was raised.
 | `tools/fuzz/src/control.rs` | It keeps its three conversations and its limits, and adds three. Workers now report a published table's files, without which the leader refuses it. They report every such file, so the fuzzer does not try one that was never stored |
 
 `a_backup_keeps_the_types_that_older_files_do_not_declare` now has new workers, since a cluster that is not finalized declares no `CHAR` (bug 1103). Its clients and assertions are the same. An independent model tester ran both versions without the fix, and they failed the same four checks.
+
+## Times without an offset, and a last row `All`
+
+| Test | Change |
+|---|---|
+| The cases of bugs 735, 939, 1089 and 1090 | They state `writer_zone`, and expect the same times from Spark. A new case requires the refusals without it |
+| `a_delta_partition_time_with_no_offset_needs_its_writers_zone`, `a_delta_partition_time_that_two_writers_could_mean_is_refused` and `outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_doubled` | They expected a session in UTC to guess the zone, which was bug 1090. They now expect the same answers once it is stated |
+| `a_last_row_named_all_or_total_is_data_unless_it_adds_up` | One file's last row was the mean of the others (bug 1322). That file must now be refused, and one in which `All` recurs takes its place |

@@ -13,3 +13,5 @@ Bug 939, found by an independent model tester of lake tables.
 **Test.** `a_query_that_writes_to_its_own_input_keeps_times_without_an_offset` in `tools/reproductions/lakes.py`.
 
 **Cost.** To give such times an offset, copy the rows to a new table.
+
+**Later.** Since [bug 1090](times-returned-from-a-saved-table.md), no session takes such a time for UTC, and the user states its zone.

@@ -13,3 +13,5 @@ went unnoticed while [they were taken for UTC too](delta-local-times-as-utc.md).
 **Test.** `outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_doubled` in `crates/programs/cli/tests/storage/publishing.rs`.
 
 **Cost.** The refusal comes after the job has run, and also if the table's writer did run in UTC. Outside UTC, the log is scanned once more for each partition column of instants.
+
+**Later.** Since [bug 1090](times-returned-from-a-saved-table.md), no session takes such a time for UTC, and the user states its zone.

@@ -17,7 +17,9 @@ the commit does not have the zone, as was checked with Spark 4.1. So any hour th
 Delta 4.4 also stores the column in the data files, but it writes offsets unless it is told not to, and the protocol does not require that column. It is not
 used, because Spark reads the log, and would disagree with it whenever the two zones differ. A case that asked for UTC's reading contradicted the audit's own case, whose log differs only in the hour, and was replaced by one that asks for the refusal.
 
-**Test.** `a_delta_partition_time_with_no_offset_is_read_only_in_utc` and `a_delta_partition_time_from_an_old_deltalake_is_in_utc` in
+**Test.** `a_delta_partition_time_with_no_offset_needs_its_writers_zone` and `a_delta_partition_time_from_an_old_deltalake_is_in_utc` in
 `crates/programs/cli/tests/storage/lake.rs`, and `a_delta_partition_time_that_two_writers_could_mean_is_refused` in `tools/reproductions/input.py`.
 
 **Cost.** For any other writer, those queries are refused even if it did run in UTC.
+
+**Later.** Since [bug 1090](times-returned-from-a-saved-table.md), no session takes such a time for UTC, and the user states its zone.

@@ -11,3 +11,5 @@ Bug 1089, found by an independent model tester of the fixes to exports.
 **Test.** `only_times_that_were_read_stay_without_an_offset` in `tools/reproductions/lakes.py`.
 
 **Cost.** `--output` in UTC still counts any read of its table. A copy through another table is bug 1090.
+
+**Later.** Since [bug 1090](times-returned-from-a-saved-table.md), no session takes such a time for UTC, and the user states its zone.

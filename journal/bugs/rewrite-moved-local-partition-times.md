@@ -13,3 +13,5 @@ Bug 735, found by an independent model tester of lake tables.
 **Test.** `optimize_keeps_the_times_of_partitions_without_an_offset` in `tools/reproductions/lakes.py`.
 
 **Cost.** Rows that a MERGE adds to such a partition while rewriting it get its local time too.
+
+**Later.** Since [bug 1090](times-returned-from-a-saved-table.md), no session takes such a time for UTC, and the user states its zone.

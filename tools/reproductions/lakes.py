@@ -12,7 +12,7 @@ from fixtures import computing, filling, retrying
 from fixtures.retrying import last_line
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, said, spark
 from fixtures.sharing import file_of_ids, is_refused, rest_catalog, rows, run, spark_session
-from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 
 @case
@@ -75,7 +75,8 @@ def optimize_keeps_the_times_of_partitions_without_an_offset(folder):
             spark(f"SET spark.databricks.delta.write.utcTimestampPartitionValues = {has_offsets}")
             spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT id, TIMESTAMP '2027-01-01 03:00:00' AS at FROM range(0, 2, 1, 2)")
             assert spark(f"SELECT id, string(at) FROM delta.`{table}`") == wanted
-            assert not is_refused(run(table, "OPTIMIZE t")) or has_offsets == "false"
+            assert is_refused(run(table, "OPTIMIZE t")) == (has_offsets == "false")
+            ok(run(f"{table}#writer_zone=America/Chicago", "OPTIMIZE t"))
             return spark(f"SELECT id, string(at) FROM delta.`{table}`")
 
         wanted = [[0, "2027-01-01 03:00:00"], [1, "2027-01-01 03:00:00"]]
@@ -672,7 +673,7 @@ def a_query_that_writes_to_its_own_input_keeps_times_without_an_offset(folder):
             ["SELECT * FROM t", "--output", table, "--replace-partitions"],
             ["SELECT * FROM t", "--output", table],
         ]:
-            ok(tidewater("run", sql, "--table", f"t={table}", *flags))
+            ok(tidewater("run", sql, "--table", f"t={table}#writer_zone=America/Chicago", *flags))
             found = spark(f"SELECT DISTINCT string(at) FROM delta.`{table}`")
             expect(found == [["2027-01-01 03:00:00"]], f"after {sql} {flags}, Spark reads {found}")
         ok(tidewater("run", "INSERT OVERWRITE t SELECT 1, TIMESTAMPTZ '2027-01-01 03:00:00Z'", "--table", f"t={table}"))
@@ -741,7 +742,7 @@ def hours_after(folder, *statements):
         for number, sql in enumerate(statements):
             table = folder / f"t{number}"
             spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT 1 AS id, TIMESTAMP '2027-01-01 09:00:00' AS at")
-            ok(tidewater("run", sql, "--table", f"t={table}", *cluster))
+            ok(tidewater("run", sql, "--table", f"t={table}#writer_zone=America/Chicago", *cluster))
             yield [hour for _, hour in spark(f"SELECT id, hour(at) FROM delta.`{table}`")]
 
 
@@ -757,16 +758,11 @@ def only_times_that_were_read_stay_without_an_offset(folder):
     expect(found == [[9, 3], [9, 9]], f"Spark reads the hours {found}")
 
 
-@open_bug
+@case
 def rows_that_return_from_another_table_keep_times_without_an_offset(folder):
     """Rows that go back into their Delta table through a temporary one keep their times.
 
     Bug: 1090
-    Class: WRONG
-    Promise: 1.1
-    Takes: partitions of instants that were logged outside UTC without an offset, and a session in UTC.
-    Cause: such a time is read as UTC, and the copy does not record that this was a guess.
-    Fix: refuse to read the column until the writer's zone is stated. See journal/bugs/times-returned-from-a-saved-table.md.
     """
     returns = [
         "INSERT OVERWRITE t SELECT * FROM k",
@@ -777,6 +773,35 @@ def rows_that_return_from_another_table_keep_times_without_an_offset(folder):
     ]
     found = list(hours_after(folder, *(f"CREATE TEMPORARY TABLE k AS SELECT * FROM t; {sql}" for sql in returns)))
     expect(found == [[9], [9], [9, 9], [9, 9], [9, 3]], f"Spark reads the hours {found}")
+
+
+@case
+def times_without_an_offset_need_their_writers_zone(folder):
+    """Whatever would read, rewrite or replace such a partition is refused in UTC too, and changes nothing.
+
+    Bug: 1090
+    """
+    table = folder / "t"
+    ok(tidewater("run", "SELECT n, TIMESTAMPTZ '2027-01-01 09:00:00Z' AS at FROM (VALUES (1), (2)) v(n)",
+                 "--output", table, "--output-format", "delta", "--partition-by", "at"))
+    commit = table / f"_delta_log/{0:020}.json"
+    commit.write_text(commit.read_text().replace("2027-01-01T09:00:00.000000Z", "2027-01-01 09:00:00"))
+    stated = f"{table}#writer_zone=America/Chicago"
+    with local_cluster(folder, workers=1) as cluster:
+        for done in [
+            run(table, "CREATE TABLE k AS SELECT * FROM t", *cluster),
+            run(table, "DELETE FROM t WHERE n = 1", *cluster),
+            run(table, "DELETE FROM t WHERE at = TIMESTAMPTZ '2027-01-01 09:00:00Z'", *cluster),
+            run(table, "DELETE FROM t WHERE at = TIMESTAMPTZ '2027-01-01 15:00:00Z'", *cluster),
+            run(table, "UPDATE t SET n = 3 WHERE n = 1", *cluster),
+            run(table, "MERGE INTO t USING (SELECT 1 AS n) s ON t.n = s.n WHEN MATCHED THEN DELETE", *cluster),
+            run(stated, "SELECT * FROM t", "--output", table, "--replace-partitions", *cluster),
+            tidewater("table", "put", "k", table, *cluster),
+        ]:
+            expect(done.returncode == 2 and "writer_zone" in done.stderr, f"{done.args}: {said(done)}")
+        assert list(table.glob("_delta_log/*.json")) == [commit]
+        ok(run(stated, "DELETE FROM t WHERE n = 1 AND at = TIMESTAMPTZ '2027-01-01 15:00:00Z'", *cluster))
+        assert ok(run(table, "SELECT n, hour(at) AS h FROM t", "--format", "csv")).stdout.split() == ["n,h", "2,15"]
 
 
 if __name__ == "__main__":

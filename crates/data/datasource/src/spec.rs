@@ -12,7 +12,7 @@ use tidewater_s3::without_passwords;
 use tidewater_types::Failure;
 
 /// A `#` starts the options only if one of these follows it, so a file's name may contain the character.
-const OPTION_NAMES: [&str; 20] = [
+const OPTION_NAMES: [&str; 21] = [
     "catalog",
     "columns",
     "date_format",
@@ -33,6 +33,7 @@ const OPTION_NAMES: [&str; 20] = [
     "types",
     "version",
     "warehouse",
+    "writer_zone",
 ];
 
 /// Whoever applies an option takes it out, and [`TableSpec::finish`] refuses those that are left.

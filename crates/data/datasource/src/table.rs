@@ -68,8 +68,6 @@ pub trait FileStatistics: Debug + Send + Sync {
 pub struct DeferredChecks {
     /// The columns that cannot be read, as when their types conflict between files.
     pub(crate) conflicts: Vec<(String, Failure)>,
-    /// The columns that can be read only in a session whose time zone is UTC.
-    pub(crate) utc_only_columns: Vec<(String, Failure)>,
     /// The files whose footers could not be read.
     pub(crate) unreadable_files: Vec<(InputFile, Failure)>,
     /// The columns of text files, and the parts of such columns, that are taken for text because no value of theirs was seen.
@@ -87,11 +85,6 @@ impl DeferredChecks {
     /// Fails the queries that use one of these columns.
     pub fn refusing(columns: Vec<(String, Failure)>) -> Self {
         Self { conflicts: columns, ..Self::default() }
-    }
-
-    /// Also fails the queries that use one of these columns in another time zone than UTC.
-    pub fn and_outside_utc(self, columns: Vec<(String, Failure)>) -> Self {
-        Self { utc_only_columns: columns, ..self }
     }
 }
 
@@ -170,8 +163,6 @@ impl InputTable {
     /// States the time zone of the statement that reads the table.
     pub fn set_time_zone(&mut self, zone: &str) {
         if !is_utc(zone) {
-            let checks = Arc::make_mut(&mut self.checks);
-            checks.conflicts.append(&mut checks.utc_only_columns);
             self.options.values.time_zone = (self.format != InputFormat::Parquet).then(|| zone.into());
         }
     }

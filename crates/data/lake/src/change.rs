@@ -51,8 +51,6 @@ pub struct FileSwap {
     /// A digest of the request, if it has an id that may be used again. Otherwise it is zero.
     pub digest: i64,
     pub reads_table: bool,
-    /// The columns that it reads of the table, apart from the files that it rewrites.
-    pub scanned_columns: BTreeSet<String>,
     /// As [`tidewater_types::InputFile::name`] has them.
     pub removed: BTreeSet<String>,
     /// Their paths are relative to the [data folder](LakeWriter::data_folder) of the table as it was opened.
@@ -84,6 +82,8 @@ impl LakeWriter {
         let mut spec = TableSpec::parse(path)?;
         let Some(format) = detect_format(&spec, allowed)? else { return Ok(None) };
         spec.take("format");
+        // Only the table's reader needs this.
+        spec.take("writer_zone");
         let [catalog, warehouse] = ["catalog", "warehouse"].map(|name| spec.take(name));
         spec.finish("a table that is changed")?;
         Ok(Some(match (format, catalog) {

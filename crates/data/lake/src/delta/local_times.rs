@@ -1,10 +1,12 @@
 //! Partitions of instants whose log has a local time of their writer, without its zone.
 //!
-//! A session in UTC reads such a time as if it were in UTC. That is a guess, which must not reach the log for rows that are only copied.
+//! Only the option `writer_zone` makes an instant of such a time. A file that is written from it logs that instant in UTC.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use arrow::array::timezone::Tz;
+use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::DataType;
 use delta_kernel::KernelResult;
 use delta_kernel::expressions::Scalar;
@@ -13,7 +15,6 @@ use delta_kernel::schema::PrimitiveType;
 use delta_kernel::snapshot::SnapshotRef;
 use tidewater_types::Failure;
 
-use super::add_actions::NewFiles;
 use super::layout::find_column;
 use super::read::{is_from_delta_rs, is_in_unknown_zone};
 use super::{DeltaCommit, DeltaWriter};
@@ -21,64 +22,14 @@ use super::{DeltaCommit, DeltaWriter};
 /// No time zone is further from UTC.
 const MAX_OFFSET_US: i64 = 18 * 3600 * 1_000_000;
 
-/// The local times of the files from which rows may have been copied, by their column and by what they were read as.
-#[derive(Default)]
-pub(super) struct LocalTimes(BTreeMap<(String, i64), String>);
-
-impl LocalTimes {
-    pub fn spelling(&self, column: &str, value: &str) -> Option<&String> {
-        self.0.get(&(column.into(), microseconds(value)?))
-    }
+/// Spells a local time as an instant. As in Spark, a time that the clocks repeat is the earlier one.
+pub(super) fn in_utc(value: &str, zone: Tz) -> Option<String> {
+    let local = string_to_datetime(&"+00:00".parse::<Tz>().ok()?, value).ok()?.naive_utc();
+    Some(format!("{}Z", local.and_local_timezone(zone).earliest()?.naive_utc()))
 }
 
 impl DeltaWriter {
-    /// A column's values come from its `sources`, or else from any of the table's files. This refuses to put rows of a local time
-    /// and rows of an instant into one file.
-    pub(super) fn local_times_to_keep<'a>(
-        &self,
-        snapshot: &SnapshotRef,
-        added: &NewFiles,
-        sources: impl Fn(&String) -> Option<&'a [ScanFile]>,
-    ) -> Result<LocalTimes, Failure> {
-        let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
-        let mut kept = LocalTimes::default();
-        for (position, name) in added.layout.partition_by.iter().enumerate() {
-            let data_type = find_column(&added.layout.schema, name).map(|column| column.data_type());
-            if !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
-                continue;
-            }
-            let values = match sources(name) {
-                Some(files) => {
-                    files.iter().filter_map(|file| file.partition_values.get(name).cloned()).collect()
-                }
-                None => self.partition_values(snapshot, name).map_err(|error| self.table.failure(error))?,
-            };
-            let mut instants = BTreeSet::new();
-            for value in &values {
-                match microseconds(value) {
-                    Some(time) if is_in_unknown_zone(value, || *is_from_delta_rs) => {
-                        kept.0.insert((name.clone(), time), value.clone());
-                    }
-                    time => instants.extend(time),
-                }
-            }
-            let is_mixed = |value: &&str| {
-                kept.spelling(name, value).is_some()
-                    && microseconds(value).is_some_and(|time| instants.contains(&time))
-            };
-            if let Some(time) =
-                added.files.iter().filter_map(|file| file.partition[position].as_deref()).find(is_mixed)
-            {
-                return Err(self.refuse(&format!(
-                    "has the partition {name}={time} both in UTC and in a time zone that the log does not name, so their \
-                     rows cannot be rewritten together: rewrite that partition with the engine that wrote it"
-                )));
-            }
-        }
-        Ok(kept)
-    }
-
-    /// Outside UTC, refuses a commit that may or may not replace a partition, depending on the zone of its writer.
+    /// Refuses a commit that may or may not replace a partition, depending on the zone of its writer.
     pub(super) fn check_local_times(
         &self,
         snapshot: &SnapshotRef,
@@ -86,7 +37,7 @@ impl DeltaWriter {
     ) -> Result<(), Failure> {
         for (position, name) in commit.layout.partition_by.iter().enumerate() {
             let data_type = find_column(&commit.layout.schema, name).map(|column| column.data_type());
-            if commit.is_in_utc || !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
+            if !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
                 continue;
             }
             let replaced = commit.files.iter().filter_map(|file| file.partition[position].as_deref());
@@ -99,8 +50,8 @@ impl DeltaWriter {
             if let Some(time) = local_times.find(|time| microseconds(time).is_some_and(is_near)) {
                 return Err(self.refuse(&format!(
                     "has the partition {name}={time}, and the log does not say in which time zone that was written, \
-                     so it may or may not be one to replace. Run the statement in UTC, where partitions keep the date \
-                     and the hour that their writer saw, or copy the rows to a new table"
+                     so it may or may not be one to replace. First give its times offsets, by INSERT OVERWRITE t SELECT * \
+                     FROM t with a path such as PATH#writer_zone=UTC"
                 )));
             }
         }

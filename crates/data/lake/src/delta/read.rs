@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::io::Cursor;
 use std::sync::Arc;
 
+use arrow::array::timezone::Tz;
 use arrow::datatypes::{DataType, Field, Schema};
 use delta_kernel::KernelError;
 use delta_kernel::engine::arrow_conversion::TryIntoArrow;
@@ -25,6 +26,7 @@ use tidewater_nested::{list_of, map_of, struct_of, unsupported};
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
 
 use super::engine::DeltaEngine;
+use super::local_times::in_utc;
 use super::statistics::DeltaStatistics;
 use crate::{storage, sum_type};
 
@@ -43,6 +45,8 @@ pub(crate) fn open_table(
 ) -> Result<InputTable, Failure> {
     let version = spec.take_parsed("version", "a number", |value| value.parse().ok())?;
     let stated = spec.take_columns("types")?;
+    let writer_zone =
+        spec.take_parsed("writer_zone", "a time zone, such as UTC or Europe/Oslo", |it| it.parse().ok())?;
     spec.finish("a Delta table")?;
     let table = DeltaEngine::open(&spec.path, allowed)?;
     let snapshot = match version {
@@ -70,14 +74,18 @@ pub(crate) fn open_table(
         columns.iter().map(|column| column.field.clone()).partition(|it| names.insert(it.name().clone()));
     let schema = Schema::new(fields);
     let mut doubts = AmbiguousPartitions::default();
-    let files = list_files(&table, &snapshot, &partitions, &mut doubts)?;
+    let files = list_files(&table, &snapshot, &partitions, writer_zone, &mut doubts)?;
     let mut input = InputTable::new(InputFormat::Parquet, files, schema.into());
     let refusal = |name: String| {
-        let failure = spec.invalid(format!(
-            "the partition column \"{name}\" has timestamps with no offset, and the log does not say in which time \
-             zone they were written. Query it in UTC, where they keep the date and the hour that the writer saw, or \
-             rewrite the table with offsets"
-        ));
+        let problem = match writer_zone {
+            Some(_) => "that do not exist in its writer_zone",
+            None => {
+                "and the log does not say in which time zone they were written. State that zone after the path, as in \
+                 PATH#writer_zone=UTC"
+            }
+        };
+        let failure =
+            spec.invalid(format!("the partition column \"{name}\" has timestamps with no offset {problem}"));
         (name, failure)
     };
     let escape_refusal = |name: String| {
@@ -99,10 +107,10 @@ pub(crate) fn open_table(
             );
         }
     }
-    let checks = DeferredChecks::refusing(
-        ambiguous.chain(collated).chain(doubts.escaped_bytes.into_iter().map(escape_refusal)).collect(),
-    );
-    input.checks = checks.and_outside_utc(doubts.local_times.into_iter().map(refusal).collect()).into();
+    let escaped = doubts.escaped_bytes.into_iter().map(escape_refusal);
+    let local = doubts.local_times.into_iter().map(refusal);
+    input.checks =
+        DeferredChecks::refusing(ambiguous.chain(collated).chain(escaped).chain(local).collect()).into();
     for column in snapshot.schema().fields() {
         if let Some(declared) = column.metadata().get(DECLARED_TYPE) {
             input.declare_type(column.name(), &declared.to_string());
@@ -217,6 +225,7 @@ fn list_files(
     table: &DeltaEngine,
     snapshot: &SnapshotRef,
     partitions: &[&DeltaColumn],
+    writer_zone: Option<Tz>,
     doubts: &mut AmbiguousPartitions,
 ) -> Result<Vec<InputFile>, Failure> {
     let failed = |error| table.failure(error);
@@ -226,14 +235,18 @@ fn list_files(
     let (mut files, mut logged_paths) = (Vec::new(), Vec::new());
     for batch in scan.scan_metadata(&*table.engine).map_err(failed)? {
         let collect = |listed: &mut Vec<ScanFile>, file| listed.push(file);
-        let listed = batch.and_then(|batch| batch.visit_scan_files(Vec::new(), collect)).map_err(failed)?;
+        let mut listed =
+            batch.and_then(|batch| batch.visit_scan_files(Vec::new(), collect)).map_err(failed)?;
         for column in
             partitions.iter().filter(|it| matches!(it.field.data_type(), DataType::Timestamp(_, Some(_))))
         {
-            let mut values =
-                listed.iter().filter_map(|file| file.partition_values.get(&column.physical_path[0]));
-            if values.any(|value| is_in_unknown_zone(value, || *is_from_delta_rs)) {
-                doubts.local_times.insert(column.field.name().clone());
+            let values =
+                listed.iter_mut().filter_map(|it| it.partition_values.get_mut(&column.physical_path[0]));
+            for value in values.filter(|value| is_in_unknown_zone(value, || *is_from_delta_rs)) {
+                match writer_zone.and_then(|zone| in_utc(value, zone)) {
+                    Some(instant) => *value = instant,
+                    None => _ = doubts.local_times.insert(column.field.name().clone()),
+                }
             }
         }
         for column in partitions.iter().filter(|it| *it.field.data_type() == DataType::Binary) {

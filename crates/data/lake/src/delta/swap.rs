@@ -55,25 +55,13 @@ impl SwapTarget for DeltaWriter {
     }
 
     fn send_swap(&self, swap: &FileSwap, _: &Self) -> Result<Reply, Failure> {
-        use TableOperation::{Insert, Merge, Overwrite};
-        let mut added = NewFiles {
-            layout: &swap.layout,
-            files: &swap.added,
-            statistics: &swap.statistics,
-            local_times: Default::default(),
-        };
+        let added = NewFiles { layout: &swap.layout, files: &swap.added, statistics: &swap.statistics };
         let Some(snapshot) = &self.snapshot else { return self.send_creation(swap.record(), &added) };
         let committer = CountingCommitter::default();
         let kind = update_kind(swap, &swap.layout.schema);
         let mut update =
             self.begin_update(snapshot, kind, &committer).map_err(|error| self.table.failure(error))?;
-        let removed = self.remove_files(snapshot, swap, &mut update)?;
-        let sources = |column: &String| match swap.intent.operation {
-            Insert | Overwrite | Merge if swap.scanned_columns.contains(column) => None,
-            Insert | Overwrite => Some(&[][..]),
-            _ => Some(&removed[..]),
-        };
-        added.local_times = self.local_times_to_keep(snapshot, &added, sources)?;
+        self.remove_files(snapshot, swap, &mut update)?;
         self.send(update, &committer, swap.record(), &added)
     }
 }
@@ -84,12 +72,9 @@ impl DeltaWriter {
         snapshot: &SnapshotRef,
         swap: &FileSwap,
         update: &mut delta_kernel::transaction::Transaction,
-    ) -> Result<Vec<ScanFile>, Failure> {
-        let mut removed = Vec::new();
+    ) -> Result<(), Failure> {
         let is_removed = |file: &ScanFile| {
-            let is_removed = self.table.locate(&file.path).is_ok_and(|name| swap.removed.contains(&name));
-            removed.extend(is_removed.then(|| file.clone()));
-            Ok(is_removed)
+            Ok(self.table.locate(&file.path).is_ok_and(|name| swap.removed.contains(&name)))
         };
         let found = match swap.removed.is_empty() {
             true => Ok(Default::default()),
@@ -101,7 +86,7 @@ impl DeltaWriter {
         if locations.len() != swap.removed.len() {
             return Err(self.refuse("no longer has a file that this statement has rewritten"));
         }
-        self.check_kept_paths(snapshot, &found).map(|()| removed)
+        self.check_kept_paths(snapshot, &found)
     }
 }
 

@@ -64,8 +64,6 @@ pub struct DeltaCommit<'a> {
     pub layout: &'a LakeLayout,
     pub files: &'a [DataFile],
     pub statistics: &'a WrittenStatistics,
-    /// Whether the session is in UTC, in which a partition's time without an offset is then taken to be.
-    pub is_in_utc: bool,
     /// Is called with the path and the modification time, in milliseconds, of each file that the commit would remove.
     pub check_replaced: &'a dyn Fn(&str, i64) -> Result<(), Failure>,
     /// If the rows are delivered late, the commit fails for a partition that has had rows deleted since this time.
@@ -234,12 +232,7 @@ impl DeltaWriter {
         if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));
         }
-        let mut added = NewFiles {
-            layout: commit.layout,
-            files: commit.files,
-            statistics: commit.statistics,
-            local_times: Default::default(),
-        };
+        let added = NewFiles { layout: commit.layout, files: commit.files, statistics: commit.statistics };
         let failure = |error| self.table.failure(error);
         let Some(snapshot) = &latest.snapshot else { return latest.send_creation(record, &added) };
         let committer = &CountingCommitter::default();
@@ -268,9 +261,6 @@ impl DeltaWriter {
             }
         }
         self.check_kept_paths(snapshot, &removed)?;
-        if commit.is_in_utc && (commit.appends_to_input || commit.if_partition_changed.is_some()) {
-            added.local_times = self.local_times_to_keep(snapshot, &added, |_| None)?;
-        }
         latest.send(update, committer, record, &added)
     }
 

@@ -118,8 +118,8 @@ fn delta_column_mapping_finds_a_column_in_any_case() {
 }
 
 #[test]
-fn a_delta_partition_time_with_no_offset_is_read_only_in_utc() {
-    check_case("a_delta_partition_time_with_no_offset_is_read_only_in_utc");
+fn a_delta_partition_time_with_no_offset_needs_its_writers_zone() {
+    check_case("a_delta_partition_time_with_no_offset_needs_its_writers_zone");
 }
 
 #[test]

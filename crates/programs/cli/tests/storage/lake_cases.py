@@ -285,7 +285,7 @@ def delta_column_mapping_finds_a_column_in_any_case():
     check("SELECT sum(renamed) FROM t", "t", [(11,)])
 
 
-def a_delta_partition_time_with_no_offset_is_read_only_in_utc():
+def a_delta_partition_time_with_no_offset_needs_its_writers_zone():
     os.mkdir("t")
     pq.write_table(pa.table({"n": [1]}), "t/a.parquet")
     by_hour = "SELECT hour(seen), sum(n) FROM t GROUP BY 1"
@@ -294,10 +294,18 @@ def a_delta_partition_time_with_no_offset_is_read_only_in_utc():
     write_delta_log(fields, {"a.parquet": {"seen": "2027-01-15T22:00:00.000000Z"}}, ["seen"])
     check(in_oslo + by_hour, "t", [(23, 1)])
     write_delta_log(fields, {"a.parquet": {"seen": "2027-01-15 23:00:00"}}, ["seen"])
-    check(by_hour, "t", [(23, 1)])
+    check(by_hour, "t#writer_zone=UTC", [(23, 1)])
+    check(by_hour, "t#writer_zone=Europe/Oslo", [(22, 1)])
+    check(in_oslo + by_hour, "t#writer_zone=Europe/Oslo", [(23, 1)])
     check(in_oslo + COUNT, "t", [(1,)])
     for sql in [by_hour, f"{COUNT} WHERE hour(seen) = 23", "SELECT seen FROM t"]:
         refused(in_oslo + sql, "t", "timestamps with no offset")
+        refused(sql, "t", "timestamps with no offset")
+    refused(COUNT, "t#writer_zone=Oslo", "must be a time zone")
+    write_delta_log(fields, {"a.parquet": {"seen": "2027-10-31 02:30:00.5"}}, ["seen"])
+    check(by_hour, "t#writer_zone=Europe/Oslo", [(0, 1)])
+    write_delta_log(fields, {"a.parquet": {"seen": "2027-03-28 02:30:00"}}, ["seen"])
+    refused(by_hour, "t#writer_zone=Europe/Oslo", "do not exist")
 
 
 def a_uuid_column_is_not_compared_with_the_bytes_of_its_text():

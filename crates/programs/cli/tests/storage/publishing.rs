@@ -1389,7 +1389,11 @@ fn outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_d
     let in_oslo = "--replace-partitions --time-zone Europe/Oslo";
     write("2027-01-15", 2, in_oslo).ended_with(2, "in which time zone");
     write("2027-01-16", 3, in_oslo).succeeded();
-    write("2027-01-15", 4, "--replace-partitions --time-zone Etc/UTC").succeeded();
+    let in_utc = "--replace-partitions --time-zone Etc/UTC";
+    write("2027-01-15", 4, in_utc).ended_with(2, "in which time zone");
+    let stated = format!("t={output}#writer_zone=UTC");
+    writer.start_over(&stated, "INSERT OVERWRITE t SELECT * FROM t", &[]).wait().succeeded();
+    write("2027-01-15", 4, in_utc).succeeded();
     assert_eq!(writer.totals(&output), ["2027-01-15T00:00:00Z,4", "2027-01-15T23:00:00Z,3"]);
 }
 

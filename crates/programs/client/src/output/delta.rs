@@ -213,7 +213,6 @@ impl DeltaTable {
         folder: &Path,
         layout: &OutputLayout,
         files: &[StagedFile],
-        is_in_utc: bool,
         is_shared: bool,
     ) -> Result<()> {
         let clean_up = || {
@@ -240,7 +239,6 @@ impl DeltaTable {
             layout: &layout,
             files: &files,
             statistics: &statistics,
-            is_in_utc,
             check_replaced: &check_replaced,
             submitted_ms: self
                 .owner

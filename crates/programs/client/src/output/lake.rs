@@ -138,14 +138,13 @@ impl LakeTarget {
             }
             let statistics =
                 WrittenStatistics::read(&root, &added, &layout).inspect_err(|_| remove_folder(&folder))?;
-            let ChangeEffect { removed_files: removed, read, scanned_columns, .. } = effect;
+            let ChangeEffect { removed_files: removed, read, .. } = effect;
             let swap = FileSwap {
                 intent,
                 layout,
                 id: commit_id(job),
                 digest,
                 reads_table: read.is_some(),
-                scanned_columns,
                 removed,
                 added,
                 statistics,

@@ -302,13 +302,12 @@ impl OutputLocation {
                 let shared = of_job.map(S3Url::parse).transpose()?.flatten();
                 let folder = of_job.map_or(new, PathBuf::from);
                 let files = write_data_folder(&folder, result, &task_layout, dispatcher, progress).await?;
-                let is_in_utc = self.time_zone.as_deref().is_some_and(is_utc);
                 run_blocking(move || {
                     let files = match &shared {
                         Some(url) => s3::with_published_sizes(url, files)?,
                         None => files,
                     };
-                    record.publish(|| table.commit(&folder, &layout, &files, is_in_utc, shared.is_some()))
+                    record.publish(|| table.commit(&folder, &layout, &files, shared.is_some()))
                 })
                 .await
             }
@@ -359,7 +358,8 @@ impl OutputLocation {
         let mut fields = Vec::from_iter(layout.schema.fields().iter().map(|field| field.as_ref().clone()));
         let mut metadata = schema.metadata().clone();
         for (level, &column) in layout.partition_columns.iter().enumerate() {
-            if let Some(length) = tidewater_sql::char_length(schema.field(column)) {
+            let padded_to = tidewater_datasource::StringLength::of(&fields[column]).map(|it| it.characters);
+            if let Some(length) = padded_to.or(tidewater_sql::char_length(schema.field(column))) {
                 metadata.insert(
                     format!("{PARTITION_TYPE_PREFIX}{}", fields[column].name()),
                     format!("char({length})"),

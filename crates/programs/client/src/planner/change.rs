@@ -38,8 +38,6 @@ pub struct ChangeEffect {
     pub rows: Option<u64>,
     /// The version of a lake table on whose rows that depends.
     pub read: Option<LakeVersion>,
-    /// The columns that it reads of that table, apart from the files that it rewrites.
-    pub scanned_columns: BTreeSet<String>,
     /// What the rows that it writes must add up to, if that is known.
     pub balance: Option<RowBalance>,
 }
@@ -353,7 +351,6 @@ impl PendingChange {
                 _ => Some(changed.iter().sum()),
             },
             read: if reads_lake_table { tables[self.target].table.lake.clone() } else { None },
-            scanned_columns: self.lake.as_ref().map(LakeReads::scanned_columns).unwrap_or_default(),
             balance: self.balance(&tables[self.target].table.files),
         }
     }

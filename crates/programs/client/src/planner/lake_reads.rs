@@ -93,14 +93,6 @@ impl LakeReads {
         self.reads.is_empty()
     }
 
-    pub fn scanned_columns(&self) -> BTreeSet<String> {
-        let scans = self.reads.iter().filter_map(|(_, files)| match files {
-            FilesRead::Scan(scan) => Some(scan.columns.fields()),
-            _ => None,
-        });
-        scans.flatten().map(|column| column.name().clone()).collect()
-    }
-
     /// Returns the target's latest version, if the change would have read there what it has read in `tables`.
     pub fn revalidate(
         &self,

@@ -76,7 +76,7 @@ def a_delta_timestamp_partition_without_an_offset_follows_the_time_zone(folder):
 
 @case
 def a_delta_partition_time_that_two_writers_could_mean_is_refused(folder):
-    """A Delta TIMESTAMP partition value with no offset is refused outside UTC, because no answer is right for every writer.
+    """A Delta TIMESTAMP partition value with no offset is refused unless its zone is stated, because no answer is right for every writer.
 
     See journal/bugs/delta-partition-time-without-offset.md.
     """
@@ -86,7 +86,7 @@ def a_delta_partition_time_that_two_writers_could_mean_is_refused(folder):
     by_hour, in_oslo = 'SELECT hour("at"), sum(n) FROM t GROUP BY 1', ("--time-zone", "Europe/Oslo")
     done = run(by_hour, folder / "t", *in_oslo)
     expect(done.returncode == 2 and '"at" has timestamps with no offset' in done.stderr and not done.stdout, str(done))
-    expect_none(problem(by_hour, folder / "t", [(22, 1)], "--time-zone", "UTC"), problem("SELECT sum(n) FROM t", folder / "t", [(1,)], *in_oslo))
+    expect_none(problem(by_hour, f"{folder}/t#writer_zone=UTC", [(22, 1)], "--time-zone", "UTC"), problem("SELECT sum(n) FROM t", folder / "t", [(1,)], *in_oslo))
 
 
 @case
