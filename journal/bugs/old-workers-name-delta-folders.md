@@ -6,10 +6,11 @@ Bug 980, found by an independent model tester.
 
 **Cause.** The workers name the folders, so the old ones still have bug 738.
 
-**Fix.** None. It is open until the workers are upgraded.
+**Fix.** That of [bug 1420](1420-an-export-mixes-two-builds.md): workers of another build write no partitions.
 
-**What failed.** Two remedies were considered, and not built. The client cannot rename an upload to S3. Refusing the commit would stop a nightly job in the middle of a rolling upgrade, for files that are valid Delta.
+**What failed.** We gave up at first, because an upload cannot be renamed, and a refusal would stop a nightly job during its upgrade. A second attempt had the client rename or copy
+the files before the commit. It worked, but took 80 lines to undo one of the old workers' several faults.
 
-**Test.** `old_workers_write_delta_folders_that_deltalake_can_change` in `tools/reproductions/passed_values.py`. It is expected to fail.
+**Test.** `old_workers_write_delta_folders_that_deltalake_can_change` in `tools/reproductions/passed_values.py`.
 
-**Cost.** None.
+**Cost.** See bug 1420.

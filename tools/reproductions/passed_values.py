@@ -225,16 +225,11 @@ def a_time_in_an_array_is_cut_as_it_is_written(folder):
     expect((done := run("SELECT substr(l[0], 12, 2) AS h FROM t", *t)).returncode or rows(done) == ["09"], f"it gives {done.stdout.split()[1:]}")
 
 
-@open_bug
+@case
 def old_workers_write_delta_folders_that_deltalake_can_change(folder):
     """With a new client, 0.3.0's workers must write a partition from which `deltalake` can delete.
 
     Bug: 980
-    Class: WRONG
-    Promise: 1.1, 27.5
-    Trigger: the workers are not upgraded yet, and a partition's value has a letter outside ASCII.
-    Cause: the workers name the folders, so those of 0.3.0 still have bug 738.
-    Suggested fix: none is known. An upload to S3 cannot be renamed, and refusing them would stop a nightly job during its upgrade.
     """
     from deltalake import DeltaTable
 

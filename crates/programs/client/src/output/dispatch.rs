@@ -4,6 +4,9 @@
 //! and finally the client runs the task itself. So an export succeeds whenever the client could have written it alone,
 //! and only the client's error is ever reported.
 //!
+//! Two builds may convert a value differently. So only the workers of the client's own build rewrite files, and the others
+//! only copy them.
+//!
 //! A worker whose mount or disk hangs still answers pings. So an attempt that takes far longer than the others gets a
 //! speculative attempt beside it, and the first to succeed is accepted.
 //!
@@ -26,6 +29,7 @@ use tidewater_export::{
 };
 use tidewater_rpc::{Dialer, NetError, Service};
 use tidewater_sys::CancellationToken;
+use tidewater_types::format::Build;
 use tidewater_types::{ByteCount, FileLocation, TaskError, WorkerId};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
@@ -81,6 +85,8 @@ pub(super) struct ExportDispatcher<'a> {
     snapshot: Option<&'a TableSnapshot>,
     opener: Arc<dyn FileOpener>,
     workers: Mutex<ExportWorkers>,
+    /// The workers whose build is not the client's.
+    other_builds: Vec<(WorkerId, Build)>,
     /// Signalled when a worker has got a slot back, or has been given up.
     workers_changed: Notify,
     speculative_tasks: Semaphore,
@@ -154,6 +160,7 @@ impl<'a> ExportDispatcher<'a> {
             snapshot: None,
             opener,
             workers: Mutex::default(),
+            other_builds: Vec::new(),
             workers_changed: Notify::new(),
             speculative_tasks: Semaphore::new(MAX_SPECULATIVE_TASKS),
             local_memory: Semaphore::new(LOCAL_MEMORY_MIB as usize),
@@ -165,6 +172,8 @@ impl<'a> ExportDispatcher<'a> {
         let mut dispatcher = Self { snapshot: Some(snapshot), ..Self::local(snapshot.client.file_opener()) };
         if snapshot.manifest().size() > MAX_LOCAL_RESULT {
             let workers = snapshot.client.cluster().await?.workers;
+            let others = workers.iter().filter(|it| it.build != Build::CURRENT);
+            dispatcher.other_builds = others.map(|it| (it.member.id, it.build)).collect();
             let usable = workers
                 .into_iter()
                 .filter(|it| it.state != WorkerLiveness::Down && !it.draining && it.slowness.is_none());
@@ -184,6 +193,9 @@ impl<'a> ExportDispatcher<'a> {
         tasks: Vec<ExportTask>,
         progress: &(dyn Fn(ByteCount) + Sync),
     ) -> (Vec<StagedFile>, Result<()>) {
+        if tasks.iter().any(|task| task.rewrite.is_some()) {
+            self.exclude_other_builds();
+        }
         let mut staged = Vec::new();
         let batches = batches(tasks, self.workers.lock().free_slots.values().sum());
         let running = async {
@@ -199,6 +211,19 @@ impl<'a> ExportDispatcher<'a> {
             None => running.await,
         };
         (staged, outcome)
+    }
+
+    fn exclude_other_builds(&self) {
+        let mut workers = self.workers.lock();
+        for (worker, build) in &self.other_builds {
+            if workers.free_slots.remove(worker).is_some() {
+                self.summary.lock().worker_error = Some(format!(
+                    "{worker} runs release {}, and this client {}",
+                    build.release,
+                    Build::CURRENT.release
+                ));
+            }
+        }
     }
 
     /// The tasks succeed or fail together, like one task.

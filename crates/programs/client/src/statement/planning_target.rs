@@ -1,6 +1,7 @@
 //! What the planner is told of the cluster.
 
 use tidewater_control::protocol::{CatalogVersion, WorkerLiveness};
+use tidewater_types::format::Build;
 use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, Member};
 
 use crate::{Client, Result};
@@ -14,6 +15,8 @@ pub struct PlanningTarget {
     pub free_disk: Option<ByteCount>,
     pub is_encrypted: bool,
     pub knows_digests: bool,
+    /// Whether the leader, and so every worker that runs a job's tasks, has the client's build.
+    pub has_own_build: bool,
     /// The catalog's version when the workers were listed.
     pub as_of: CatalogVersion,
 }
@@ -22,6 +25,8 @@ impl PlanningTarget {
     /// Describes the workers that are up now.
     pub async fn of(client: &Client) -> Result<Self> {
         let cluster = client.cluster().await?;
+        let has_own_build =
+            cluster.workers.iter().any(|it| it.member.id == cluster.leader && it.build == Build::CURRENT);
         // To a leader that was only just elected, healthy workers still appear to be joining.
         let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerLiveness::Down && !w.draining);
         let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
@@ -39,6 +44,14 @@ impl PlanningTarget {
         }
         let is_encrypted = client.leader.dialer.credentials().is_some_and(|it| it.encrypts());
         let knows_digests = cluster.cluster_version >= tidewater_types::format::FormatVersion(13);
-        Ok(Self { workers, io_limits, free_disk, is_encrypted, knows_digests, as_of: cluster.as_of })
+        Ok(Self {
+            workers,
+            io_limits,
+            free_disk,
+            is_encrypted,
+            knows_digests,
+            has_own_build,
+            as_of: cluster.as_of,
+        })
     }
 }

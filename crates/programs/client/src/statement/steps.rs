@@ -94,7 +94,7 @@ impl CheckedQuery {
             return Ok(QueryStep::Last(LastStep::Done(outcome)));
         }
         let target = if self.has_jobs() { PlanningTarget::of(client).await? } else { Default::default() };
-        let as_of = target.as_of;
+        let PlanningTarget { as_of, has_own_build, .. } = target;
         let as_of_time = tokio::time::Instant::now();
         self.apply_time_limit(options).await;
         let progress = self.guard(self.planner.advance(self.request(target, options)?)).await?;
@@ -150,7 +150,7 @@ impl CheckedQuery {
                 let mut job = PreparedJob {
                     plan,
                     min_disk: planned.min_disk,
-                    direct_task_size: planned.direct_task_size,
+                    direct_task_size: planned.direct_task_size.filter(|_| has_own_build),
                     reads,
                     fingerprint: self.fingerprint_to_record(options),
                     as_of,

@@ -1,0 +1,65 @@
+"""Exports beside workers of an earlier release."""
+
+import duckdb
+from harness import Cluster, case, expect, main, ok, options, released, wait
+
+
+def old_cluster(cluster, members):
+    cluster.peers, cluster.binary = [cluster.addresses[:members]] * len(cluster.addresses), released("0.3.0")
+    cluster.start(*range(members))
+    cluster.found(*range(members))
+    for n in range(members, len(cluster.addresses)):
+        cluster.start(n, flags=["--elastic"])
+    cluster.ready()
+
+
+def upgrade(cluster, *workers, flags=()):
+    for n in workers:
+        cluster.kill(n)
+        wait(lambda n=n: (shown := cluster.status()) and shown.get(n, {}).get("state") != "up", "the worker to be missed")
+        cluster.start(n, binary=options.binary, flags=flags)
+        cluster.ready()
+
+
+def expect_exact_export(folder, cluster, files=12):
+    """Appends local times of 12:00 in Tokyo, plain and in a struct, to a Delta table of instants. Each must be 03:00 UTC."""
+    db = duckdb.connect(config={"threads": 2})
+    (folder / "in").mkdir()
+    for n in range(files):
+        db.sql(f"""COPY (SELECT i, md5(i::VARCHAR) || md5((-i)::VARCHAR) s, t plain, {{'seen': t}} scan
+                   FROM range({n * 200000}, {n * 200000 + 200000}) r(i), (SELECT TIMESTAMP '2027-01-01 12:00:00' t)) TO '{folder}/in/{n}.parquet'""")
+    ok(cluster.call("run", "CREATE TABLE d (i BIGINT, s STRING, plain TIMESTAMP, scan STRUCT<seen: TIMESTAMP>)", "--table", f"d={folder}/d#format=delta"))
+    done = ok(cluster.call("run", "SELECT * FROM t", "--table", f"t={folder}/in", "--time-zone", "Asia/Tokyo", "--output", folder / "d", "--request-id", "night"))
+    got = db.sql(f"""SELECT epoch_ms(plain) // 3600000 % 24, epoch_ms(scan.seen) // 3600000 % 24, count(*)
+                     FROM '{folder}/d/tidewater-*/*.parquet' GROUP BY ALL ORDER BY ALL""").fetchall()
+    expect(got == [(3, 3, files * 200000)], f"exit 0; expected (plain hour, nested hour, rows) = [(3, 3, {files * 200000})], got {got}")
+
+
+@case
+def an_export_does_not_mix_two_builds(folder):
+    """One export converts all its rows alike, although one member of three still runs 0.3.0.
+
+    Bug: 1420
+    """
+    with Cluster(folder, 3, memory="128MiB") as cluster:
+        old_cluster(cluster, 3)
+        upgrade(cluster, 0, 1)
+        expect_exact_export(folder, cluster)
+
+
+@case
+def an_old_elastic_worker_writes_no_export_after_finalize(folder):
+    """Once `cluster finalize` has succeeded, no worker of 0.3.0 stores wrong values.
+
+    Bug: 1420
+    """
+    with Cluster(folder, 4, memory="128MiB") as cluster:
+        old_cluster(cluster, 3)
+        upgrade(cluster, 0, 1, 2)
+        ok(cluster.call("cluster", "finalize"))
+        # Tasks of 64 MiB go to the three holders first.
+        expect_exact_export(folder, cluster, files=16)
+
+
+if __name__ == "__main__":
+    main()
