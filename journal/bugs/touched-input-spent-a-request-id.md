@@ -19,3 +19,4 @@ A larger job still fails, as does any before `cluster finalize`. Since [bug 789]
 We also looked at passing the id to a successor, as after a lost race, and did not build it. That is safe only under a claim, and a statement of one job has none. An attempt that
 cannot restart would report a failure, its caller would use a new id, and a paused attempt could then apply the write again.
 What is left to try is a claim for every statement whose input has no digests.
+That changes how single jobs commit, and was not attempted for 0.3.1: a mistake there could apply a write twice, whereas this failure changes nothing.

@@ -197,6 +197,9 @@ def a_new_client_reads_nested_local_dates_on_old_workers(folder):
             return run("SELECT max(s) FROM t", *table(folder, "t", s={"day": day}), "--cluster", folder / "old", binary=binary)
 
         assert rows(read("2027-01-31")) and rows(read("1/31/2027", released("0.3.0")))
+        (folder / "s.json").write_text('{"s": {"day": "1/31/2027"}, "kg": [1.5, "NaN"]}')
+        stated = f"SELECT max(s).day, max(array_min(kg)) FROM '{folder}/s.json#types=s.day:VARCHAR'"
+        assert rows(run(stated, "--cluster", folder / "old")) == ["1/31/2027,1.5"]
         expect(not (done := read("1/31/2027")).returncode, done.stderr[:200])
 
 
@@ -288,6 +291,54 @@ def a_delete_works_although_an_older_client_stored_a_long_varchar(folder):
         ok(run("INSERT INTO t VALUES (1, 'abcdef'), (2, 'b')", *cluster, binary=released("0.3.0")))
         expect(not (done := run("DELETE FROM t WHERE k = 2", *cluster)).returncode, done.stderr)
         assert rows(run("SELECT c FROM t", *cluster)) == ["abcdef"]
+
+
+def load_after_0_3_0(folder, kind, options=""):
+    """Exports a day of JSON with 0.3.0, and then again with this build."""
+    (folder / "t.json").write_text('{"day": 1, "addr": {"zip": "10001"}}')
+    to = "--workers", 1, "--output", folder / kind, "--output-format", kind, "--partition-by", "day", "--replace-partitions"
+    ok(run(f"SELECT * FROM '{folder}/t.json'", *to, binary=released("0.3.0")))
+    return run(f"SELECT * FROM '{folder}/t.json{options}'", *to)
+
+
+@case
+def a_load_of_json_that_0_3_0_began_goes_on_with_types(folder):
+    """An output that has text for a struct's quoted number names the option with which it takes the same JSON again.
+
+    Bug: 1325
+    """
+    for kind in "delta", "parquet":
+        done = load_after_0_3_0(folder, kind)
+        expect(not done.returncode or "the option types" in done.stderr, done.stderr[-300:])
+        ok(load_after_0_3_0(folder, kind, "#types=addr.zip:VARCHAR"))
+        assert rows(run(f"SELECT addr.zip FROM '{folder / kind}'")) == ["10001"]
+
+
+@open_bug
+def a_load_of_json_that_0_3_0_began_goes_on_unchanged(folder):
+    """SELECT * of the same JSON can be written to the Delta table that 0.3.0 made of it.
+
+    Bug: 1325
+    Class: REFUSAL
+    Cause: since the fix of bug 769, a quoted number is a BIGINT in a struct that is read whole too.
+    Fix: none is known but `types`. See journal/bugs/json-load-refused-by-an-older-output.md.
+    """
+    expect(not (done := load_after_0_3_0(folder, "delta")).returncode, done.stderr[-300:])
+
+
+@open_bug
+def a_late_separator_of_times_is_seen_before_finalize(folder):
+    """One hour is not two groups on a cluster of 0.3.0 either, if a space first comes after a sample with `T`.
+
+    Bug: 1246
+    Class: WRONG
+    Cause: a plan of format 12 has no room for what the sample showed, so `substr` gets each field as it is written.
+    Fix: none for workers of 0.3.0. `cluster finalize` ends it, and a cast to STRING avoids it.
+    """
+    (folder / "t.csv").write_text("ts\n" + "2027-01-15T06:00:00\n" * 300 + "2027-01-15 06:00:00\n")
+    with old_cluster(folder):
+        done = run(f"SELECT count(DISTINCT substr(ts, 1, 13)) FROM '{folder}/t.csv#sample_rows=300'", "--cluster", folder / "old")
+    expect(done.returncode or rows(done) == ["1"], done.stdout)
 
 
 if __name__ == "__main__":

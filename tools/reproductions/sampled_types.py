@@ -657,5 +657,20 @@ def a_second_separator_of_times_after_the_sample_fails_a_search(folder):
     expect_rows(late, ("SELECT min(length(ts)), left(max(ts), 10) FROM t", ["16,2027-01-15"]))
 
 
+@open_bug
+def a_header_above_numbers_is_one_although_a_value_equals_a_name(folder):
+    """`word,n` above numbers is a header, as in 0.3.0, although one word is `word`.
+
+    Bug: 1324
+    Class: REFUSAL
+    Takes: a statement that names no column, and only one column of numbers.
+    Cause: the fix of bug 783, whose file without a header has the same form.
+    Fix: none is known but `header`. See journal/bugs/header-whose-name-is-a-value.md.
+    """
+    t = text(folder, "t.csv", "word,n\nthe,10\nword,3\nsea,2\n")
+    assert rows("SELECT count(n) FROM t", t) == rows("SELECT count(*) FROM t", t + "#header=true") == ["3"]
+    expect_rows(t, ("SELECT count(*) FROM t", ["3"]))
+
+
 if __name__ == "__main__":
     main()

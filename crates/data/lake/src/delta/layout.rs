@@ -40,7 +40,10 @@ impl DeltaWriter {
                 let wanted = column.data_type();
                 let found = field.data_type();
                 return Err(
-                    self.refuse(&format!("has \"{name}\" as {wanted}, and the result has {found}. Cast it"))
+                    self.refuse(&format!(
+                        "has \"{name}\" as {wanted}, and the result has {found}. Cast it, or give the option types if \
+                         it comes from CSV or JSON"
+                    ))
                 );
             }
             let padded_length = StringLength::of(field).filter(|it| it.is_padded);

@@ -28,7 +28,7 @@ pub(super) fn conform(
     let refuse = |why: String| {
         Failure::invalid(format!(
             "the output folder {} {why}. A partition needs the folder's columns and types: change the query, or \
-             write a new folder",
+             write a new folder. CSV and JSON input take the option types",
             table.display()
         ))
     };
