@@ -13,4 +13,5 @@ the case takes 44 s. Both figures are of a lightly optimised build on a busy mac
 
 **Test.** `a_large_csv_whose_last_row_has_a_label_can_be_read` in `tools/reproductions/timed.py`.
 
-**Cost.** One task still reads such a file a second time, and more slowly than a scan if it has many fractions. `totals=keep` avoids that.
+**Cost.** One task still reads such a file a second time. For 252 MiB of fractions the job took 19 s in place of 1.4 s, so a very large file on many workers can
+reach the default time limit. `totals=keep` avoids that.

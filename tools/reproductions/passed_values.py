@@ -296,7 +296,7 @@ def a_delete_works_although_an_older_client_stored_a_long_varchar(folder):
 def load_after_0_3_0(folder, kind, options=""):
     """Exports a day of JSON with 0.3.0, and then again with this build."""
     (folder / "t.json").write_text('{"day": 1, "addr": {"zip": "10001"}}')
-    to = "--workers", 1, "--output", folder / kind, "--output-format", kind, "--partition-by", "day", "--replace-partitions"
+    to = "--output", folder / kind, "--output-format", kind, "--partition-by", "day", "--replace-partitions"
     ok(run(f"SELECT * FROM '{folder}/t.json'", *to, binary=released("0.3.0")))
     return run(f"SELECT * FROM '{folder}/t.json{options}'", *to)
 
@@ -335,9 +335,9 @@ def a_late_separator_of_times_is_seen_before_finalize(folder):
     Cause: a plan of format 12 has no room for what the sample showed, so `substr` gets each field as it is written.
     Fix: none for workers of 0.3.0. `cluster finalize` ends it, and a cast to STRING avoids it.
     """
-    (folder / "t.csv").write_text("ts\n" + "2027-01-15T06:00:00\n" * 300 + "2027-01-15 06:00:00\n")
+    (folder / "t.csv").write_text("ts\n" + "2027-01-15T06:00:00\n" * 500_000 + "2027-01-15 06:00:00\n")
     with old_cluster(folder):
-        done = run(f"SELECT count(DISTINCT substr(ts, 1, 13)) FROM '{folder}/t.csv#sample_rows=300'", "--cluster", folder / "old")
+        done = run(f"SELECT count(DISTINCT substr(ts, 1, 13)) FROM '{folder}/t.csv'", "--cluster", folder / "old")
     expect(done.returncode or rows(done) == ["1"], done.stdout)
 
 

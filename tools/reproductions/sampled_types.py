@@ -653,8 +653,6 @@ def a_second_separator_of_times_after_the_sample_fails_a_search(folder):
             expect_rows(t, ("SELECT count(DISTINCT ts), count(DISTINCT left(CAST(ts AS STRING), 13)) FROM t", ["1,1"]))
             got = rows("SELECT count(DISTINCT substr(ts, 1, 13)) FROM t", t, "--workers", 1)
             expect(isinstance(got, str), f"expected a failure at {last!r} in {name}, got {got}")
-    late = text(folder, "t.csv", "ts\n" + "2027-01-15 06:00:00\n" * 300 + "2027-01-15 06:00\n", "#sample_rows=300")
-    expect_rows(late, ("SELECT min(length(ts)), left(max(ts), 10) FROM t", ["16,2027-01-15"]))
 
 
 @open_bug

@@ -94,7 +94,8 @@ impl ColumnParser {
     /// The error is the first row whose field does not parse.
     pub fn parse(&self, fields: &BinaryArray, options: &ValueOptions) -> Result<ArrayRef, usize> {
         if !self.assumptions.is_empty()
-            && let Some(row) = fields.iter().position(|it| it.is_some_and(|it| self.has_other_separator(it)))
+            && let Some(row) =
+                fields.iter().position(|it| it.is_some_and(|it| self.has_other_separator(it, options)))
         {
             return Err(row);
         }
@@ -147,11 +148,12 @@ impl ColumnParser {
     }
 
     /// This holds for the column's text as well as for its values.
-    fn has_other_separator(&self, field: &[u8]) -> bool {
+    fn has_other_separator(&self, field: &[u8], options: &ValueOptions) -> bool {
         let differs = |sampled| values::time_separator(field).is_some_and(|own| own != sampled);
         self.assumptions
             .iter()
             .any(|it| matches!(*it, Assumption::TimeSeparator(sampled) if differs(sampled)))
+            && !str::from_utf8(field).is_ok_and(|it| is_missing(it.trim_ascii(), options))
     }
 
     fn doubts_standard_forms(&self) -> bool {
@@ -241,7 +243,7 @@ impl ColumnParser {
         let doubt = rewritten.and_then(|it| self.doubt_about_rewriting(text.trim_ascii(), &it, options));
         let doubt = doubt.or(self.doubt_about_form(field));
         let problem = match (types::lossless_type(standard.as_bytes()), self.zone) {
-            _ if self.has_other_separator(field) => format!(
+            _ if self.has_other_separator(field, options) => format!(
                 "separates its date and its time otherwise than the first rows, and the query uses it as text. Cast it to \
                  STRING, or give PATH#types={name}:VARCHAR to read it as it is written"
             ),

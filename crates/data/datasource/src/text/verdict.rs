@@ -286,7 +286,11 @@ pub(super) fn spelling(column: &ColumnEvidence, data_type: &DataType) -> Option<
         _ if column.is_rewritten_as(data_type) => Some(Spelling::Local),
         DataType::Int64 | DataType::Decimal128(_, 0) | DataType::Date32 => None,
         // With both separators, equal times would have different texts.
-        DataType::Timestamp(..) if column.time_separators.len() > 1 => None,
+        DataType::Timestamp(..)
+            if !column.prints_otherwise(data_type) || column.time_separators.len() > 1 =>
+        {
+            None
+        }
         _ => Some(Spelling::Standard),
     }
 }
