@@ -35,6 +35,4 @@ leaves the two equal. The log's length in place of its last record misses a rest
 
 **A backup from 0.3.0** has no marker. It now counts as a copy if any log shows that its worker has run a later release, which would have left one.
 
-**What no fix can see (bug 1158).** A snapshot of a volume restores every inode, and 0.3.0 recorded nothing in a cluster that was never upgraded. Such a folder is, byte for byte, the present folder of a
-cluster that stopped when it was made, for which exit code 0 is promised. The promise therefore excludes them. On a file system without birth times, a restored
-marker may by chance get its old inode number.
+**What remains** is [bug 1158](recover-vouches-for-a-snapshot.md).

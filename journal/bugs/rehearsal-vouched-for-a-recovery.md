@@ -23,7 +23,7 @@ Found by an independent model tester of the fixes for old disks.
 **How it showed.** As above, if the survivor was down from before the rehearsal, so that no collected log had a later write.
 
 **Fix.** A recovery that succeeds is finished. The next collection in its output retires all the earlier ones, with no use of a clock.
-[The options](../recover-success.md#which-runs-add-up) explain what remains, which is bug 1151.
+That left [bug 1151](abandoned-recovery-vouched.md), whose fix has replaced this one.
 
 **Test.** The cases of this number in `tools/reproductions/vouching.py`. They also copy the output, and merge outputs of several machines.
 

@@ -1,5 +1,6 @@
 """What may count as confirmed, as current, or as gone: repeated statements, local clusters, `recover` and the status."""
 
+import datetime
 import json
 import os
 import shutil
@@ -12,9 +13,14 @@ from harness import Cluster, case, expect, local_cluster, main, ok, open_bug, op
 from steps import counts_its_rows, flip_a_bit, last_line, machines, slow_log, small_table, start, wait_until_down
 
 
-def recover(output, *folders):
+def now():
+    return datetime.datetime.now(datetime.timezone.utc).isoformat()
+
+
+def recover(output, *folders, stopped=None):
     """The exit code, and the value in each recovered table."""
-    done = tidewater("recover", "--output", output, *(word for it in folders for word in ("--data", it)))
+    flags = ["--stopped-since", stopped] if stopped else []
+    done = tidewater("recover", "--output", output, *flags, *(word for it in folders for word in ("--data", it)))
     def value(path):
         return ok(tidewater("run", f"SELECT v FROM '{path}'", "--format", "csv")).stdout.split()[1]
 
@@ -355,7 +361,7 @@ def recover_does_not_vouch_for_a_snapshot_of_a_volume(folder):
     Class: LOSS
     Promise: none, since 26.4 excludes old backups. This is what remains of bug 805.
     Cause: both folders are exactly as they would be if the cluster had stopped at the snapshot.
-    Fix: none is possible. See journal/bugs/recover-vouched-for-a-backup.md.
+    Fix: none is possible. See journal/bugs/recover-vouches-for-a-snapshot.md.
     """
     with machines(folder, 3) as cluster:
         start(cluster)
@@ -401,10 +407,11 @@ def a_rehearsal_does_not_vouch_for_a_member_that_stayed_down(folder):
     Bug: 1008
     """
     def merge(*folders):
+        stopped = now()
         for data in folders:
             recover(folder / f"part-{data.name}", data)
             sh(f"mkdir -p {folder}/merged && cp -a {folder}/part-{data.name}/. {folder}/merged")
-        return recover(folder / "merged")
+        return recover(folder / "merged", stopped=stopped)
 
     def rehearsal(*folders):
         assert recover(folder / "all", *folders) == recover(folder / "others", *folders[1:]) == merge(*folders) == (0, {"t": "old"})
@@ -415,22 +422,18 @@ def a_rehearsal_does_not_vouch_for_a_member_that_stayed_down(folder):
     expect(found == [(1, {})] * 5, f"'new' was confirmed, and `recover` gave {found}")
 
 
-@open_bug
+@case
 def an_abandoned_recovery_does_not_vouch_for_a_member_that_stayed_down(folder):
     """`recover` does not exit with 0 and an old table, although the cluster ran again between two parts of one recovery.
 
     Bug: 1151
-    Class: LOSS
-    Promise: 26.4
-    Takes: a run that exits with 1, a save without the later survivor, the loss of every member that has run since, and the same output.
-    Cause: every byte that the second run can read is as if the cluster had stayed down, and then it must exit with 0 (promise 26.8).
-    Fix: none, unless runs no longer add up. See journal/recover-success.md.
     """
     def rehearsal(_, second, __):
         assert recover(folder / "rescued", second) == (1, {})
 
-    found = recover(folder / "rescued", rehearse(folder, rehearsal))
-    expect(found[0] != 0, f"'new' was confirmed, and `recover` gave {found}")
+    survivor = rehearse(folder, rehearsal)
+    found = [recover(folder / "rescued", *folders, stopped=stopped) for stopped in (None, now()) for folders in ([survivor], [])]
+    expect(found == [(1, {})] * 4, f"'new' was confirmed, and `recover` gave {found}")
 
 
 @case
@@ -444,10 +447,11 @@ def a_part_that_succeeded_by_itself_counts_when_it_is_merged(folder):
         cluster.ready()
         save(cluster, "new")
     for _ in range(2):
+        stopped = now()
         assert recover(folder / "m1", cluster.data(0), cluster.data(1))[0] == 0
         assert recover(folder / "m2", cluster.data(2))[0] == 1
         sh(f"mkdir -p {folder}/all && cp -a {folder}/m1/. {folder}/all && cp -a {folder}/m2/. {folder}/all")
-        expect((found := recover(folder / "all")) == (0, {"t": "new"}), f"`recover` gave {found}")
+        expect((found := recover(folder / "all", stopped=stopped)) == (0, {"t": "new"}), f"`recover` gave {found}")
 
 
 @case
@@ -479,6 +483,7 @@ def the_manuals_loop_over_machines_succeeds_when_it_is_repeated(folder):
             save(cluster, "new")
             time.sleep(1)
             cluster.kill(0, 1, 2, 3)
+            stopped = now()
             for attempt in 0, 1:
                 for n in 0, 1:
                     if boots and (attempt, n) == (0, 1):
@@ -488,7 +493,7 @@ def the_manuals_loop_over_machines_succeeds_when_it_is_repeated(folder):
                         cluster.kill(1)
                     recover(folder / f"m{n}", cluster.data(n))
                     sh(f"mkdir -p {folder}/all && cp -a {folder}/m{n}/. {folder}/all")
-        return recover(folder / "all")
+        return recover(folder / "all", stopped=stopped)
 
     assert collect(part(folder, "plain"), False) == (0, {"t": "new"})
     found = collect(part(folder, "booted"), True)

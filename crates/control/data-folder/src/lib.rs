@@ -16,7 +16,7 @@ pub use folder::{
     DataFolder, DataFolderError, DataFolderLayout, OWNERSHIP_MARKER, RUNS_FOLDER, departure_marker,
     mark_departure,
 };
-pub use lineage::{LogLineage, file_identity};
+pub use lineage::LogLineage;
 pub use log_file::LogContents;
 pub use restart_marker::{DEFAULT_RUNTIME_DIR, remove_restart_markers};
 pub use salvage::LogImage;

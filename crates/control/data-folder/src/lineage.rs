@@ -130,7 +130,7 @@ fn stem_of(marker: &Metadata) -> String {
 }
 
 /// Returns a text that stays the same for one file or folder, and that no copy of it shares.
-pub fn file_identity(file: &Metadata) -> String {
+fn file_identity(file: &Metadata) -> String {
     // Not every file system keeps a birth time.
     let birth = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     format!("{}.{}", file.ino(), birth.unwrap_or_default().as_nanos())

@@ -23,6 +23,7 @@ mod source;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use tidewater_control::protocol::CatalogVersion;
 use tidewater_types::{ByteCount, Failure, FailureKind, FileId, TableManifest, format};
@@ -37,10 +38,12 @@ use crate::source::{FileReplicas, SourceFolder};
 /// Collects `data_folders` into `output`, and assembles every table that can be. As each file is
 /// collected, `progress` is given its size and that of all the files to collect.
 ///
-/// `trusts_copies` is the operator's word that no folder is a copy from before its cluster last ran.
+/// `trusts_copies` is the operator's word that no folder is a copy from before its cluster last ran, and
+/// `stopped_since` that the cluster has saved nothing since that time.
 pub fn recover(
     data_folders: &[PathBuf],
     trusts_copies: bool,
+    stopped_since: Option<SystemTime>,
     output: &Path,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<RecoveryReport, Failure> {
@@ -50,7 +53,7 @@ pub fn recover(
     let failed =
         |error: io::Error| Failure::new(FailureKind::Faults, format!("{}: {error}", output.display()));
     warnings.extend(collect(&sources, &mut folder, progress).map_err(failed)?);
-    assemble(&mut folder, trusts_copies, warnings).map_err(failed)
+    assemble(&mut folder, trusts_copies, stopped_since, warnings).map_err(failed)
 }
 
 /// Returns a warning for each file of which these folders hold only corrupt replicas.
@@ -87,9 +90,10 @@ fn collect(
 fn assemble(
     output: &mut OutputFolder,
     trusts_copies: bool,
+    stopped_since: Option<SystemTime>,
     mut warnings: Vec<String>,
 ) -> io::Result<RecoveryReport> {
-    let logs = CollectedLogs::new(output.logs(&mut warnings)?, trusts_copies);
+    let logs = CollectedLogs::new(output.logs(stopped_since, &mut warnings)?, trusts_copies);
     let committed = logs.committed_catalog();
     let latest = logs.latest_catalog();
     output.write("definitions.sql", definitions::script(committed.definitions())?.as_bytes())?;
@@ -145,9 +149,6 @@ fn assemble(
     report.explain_missing_files();
     report.explain_logs();
     uncommitted.into_iter().for_each(|table| report.add_uncommitted(table));
-    if report.errors.is_empty() {
-        output.record_success()?;
-    }
     Ok(report)
 }
 

@@ -17,8 +17,9 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
+use std::time::SystemTime;
 
-use tidewater_data_folder::{LogImage, file_identity};
+use tidewater_data_folder::LogImage;
 use tidewater_datasource::{ResultWriter, SCHEMA_PART, decode_schema, is_table_format_folder};
 use tidewater_sql::DeclaredType;
 use tidewater_storage::ReplicaMeta;
@@ -55,6 +56,8 @@ pub(crate) struct OutputFolder {
     root: PathBuf,
     cluster: ClusterId,
     files: BTreeMap<FileId, CollectedFile>,
+    /// The names of the sightings that this run has added.
+    sightings: Vec<String>,
     /// The marker file. It is locked, so that runs that share the folder take turns.
     _lock: File,
 }
@@ -102,7 +105,7 @@ impl OutputFolder {
             fs::create_dir_all(root.join(name))?;
         }
         root.ancestors().take(2).try_for_each(sync_folder)?;
-        let mut folder = Self { root, cluster, files: BTreeMap::new(), _lock: lock };
+        let mut folder = Self { root, cluster, files: BTreeMap::new(), sightings: Vec::new(), _lock: lock };
         for job in names_in(&folder.root.join("files"))?.iter().filter_map(|name| parse_hex(name)).map(JobId)
         {
             for name in names_in(&folder.folder_of(job))? {
@@ -118,9 +121,13 @@ impl OutputFolder {
         self.cluster
     }
 
-    pub fn add_logs(&self, logs: &[&SourceLog]) -> io::Result<()> {
+    pub fn add_logs(&mut self, logs: &[&SourceLog]) -> io::Result<()> {
         let folder = self.root.join("logs");
-        self.record(|sightings, _| sightings.facts_of_collection(logs))?;
+        self.sightings = Sightings::names_for(logs);
+        for name in &self.sightings {
+            File::create(folder.join(name))?;
+        }
+        sync_folder(&folder)?;
         logs.iter().try_for_each(|log| {
             let prefix = match (log.is_suspect, log.lacks_origin) {
                 (true, _) => SUSPECT_LOG_PREFIX,
@@ -131,27 +138,15 @@ impl OutputFolder {
         })
     }
 
-    /// Records that the recovery is complete, so that its logs do not count towards a later one.
-    pub fn record_success(&self) -> io::Result<()> {
-        self.record(|sightings, output| sightings.facts_of_success(output))
-    }
-
-    /// `facts` is also given an id of this output folder, which no copy of it shares.
-    fn record(&self, facts: impl Fn(&Sightings, &str) -> Vec<String>) -> io::Result<()> {
-        let folder = self.root.join("logs");
-        let id = file_identity(&fs::metadata(&folder)?);
-        for name in facts(&Sightings::parse(&names_in(&folder)?), &id) {
-            File::create(folder.join(name))?;
-        }
-        sync_folder(&folder)
-    }
-
     /// Reads the collected logs. One that cannot be read is left out with a warning.
-    pub fn logs(&self, warnings: &mut Vec<String>) -> io::Result<Vec<CollectedLog>> {
-        self.record(|sightings, output| sightings.facts_of_merge(output))?;
+    pub fn logs(
+        &self,
+        stopped_since: Option<SystemTime>,
+        warnings: &mut Vec<String>,
+    ) -> io::Result<Vec<CollectedLog>> {
         let folder = self.root.join("logs");
         let names = names_in(&folder)?;
-        let sightings = Sightings::parse(&names);
+        let sightings = Sightings::parse(&names, &self.sightings, stopped_since);
         let mut logs = Vec::new();
         for name in names.iter().filter(|name| name.starts_with(LOG_PREFIX)) {
             let path = folder.join(name);

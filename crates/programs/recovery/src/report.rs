@@ -35,7 +35,7 @@ pub enum LogState {
     /// The log was not in any of the data folders, or none of it could be read.
     Absent,
     Damaged,
-    /// The log is from a copy of a data folder, or was collected before the cluster last ran or for an earlier recovery.
+    /// The log is from a copy of a data folder, or the cluster may have run since it was collected.
     PossiblyOld,
     Intact,
 }
@@ -125,10 +125,11 @@ impl RecoveryReport {
         }
         if self.workers.iter().any(|worker| worker.log == LogState::PossiblyOld) {
             self.errors.push(format!(
-                "the logs of {} may be old, because they are from copies of data folders, or were collected before \
-                 the cluster last ran or for an earlier recovery. Collect those folders again if they survive. If a copy \
-                 was made after the cluster last ran, add --trust-copies. With an older one, that would hide the loss of \
-                 confirmed saves",
+                "the logs of {} may be old, because an earlier run collected them or they are from copies of data folders. \
+                 Name all the surviving folders in one run, or give the time since which the cluster has saved nothing \
+                 as --stopped-since. Logs that were collected before that time, or before another log was last written, \
+                 must be collected again. If a copy was made after the cluster last ran, add --trust-copies. With an \
+                 older one, that would hide the loss of confirmed saves",
                 describe(self.workers.iter().filter(|worker| worker.log == LogState::PossiblyOld))
             ));
         }

@@ -83,8 +83,8 @@ Examples:
     tidewater table put totals rescued/tables/totals --cluster 10.0.1.1:7440
 
   For folders on several machines, recover on each, copy the outputs into one,
-  and finish there:
-    tidewater recover --output rescued";
+  and finish there, with the time since which the cluster has saved nothing:
+    tidewater recover --output rescued --stopped-since 2027-01-09T06:00:00Z";
 
 pub const TABLE: &str = "\
 Example:

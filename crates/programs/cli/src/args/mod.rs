@@ -9,7 +9,7 @@ pub mod settings;
 mod shell;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
 use tidewater_client::{OutputOptions, PlannerLimits};
@@ -159,12 +159,21 @@ pub struct RecoverArgs {
     /// saves can be missing without an error
     #[arg(long)]
     pub trust_copies: bool,
+    /// State that the cluster has saved nothing since this time, such as 2027-01-09T06:00:00Z. The logs that earlier
+    /// runs have collected since then count too. With too early a time, confirmed saves can be missing without an error
+    #[arg(long, value_name = "TIME", value_parser = parse_instant)]
+    pub stopped_since: Option<SystemTime>,
     /// A new or empty folder, or that of an earlier recovery to add to. Tables appear in OUT/tables
     #[arg(long, value_name = "OUT")]
     pub output: PathBuf,
     /// Print JSON
     #[arg(long)]
     pub json: bool,
+}
+
+fn parse_instant(text: &str) -> Result<SystemTime, &'static str> {
+    let time = chrono::DateTime::parse_from_rfc3339(text);
+    time.map(SystemTime::from).map_err(|_| "write a time with its offset, such as 2027-01-09T06:00:00Z")
 }
 
 #[derive(Debug, Args)]

@@ -8,9 +8,9 @@ use crate::args::RecoverArgs;
 use crate::error::Result;
 use crate::terminal::{count, note, print, print_json, progress, table};
 
-pub fn execute(RecoverArgs { data, trust_copies, output, json }: RecoverArgs) -> Result<()> {
+pub fn execute(RecoverArgs { data, trust_copies, stopped_since, output, json }: RecoverArgs) -> Result<()> {
     let bar = progress::transfer("collecting", ByteCount(0));
-    let report = tidewater_recovery::recover(&data, trust_copies, &output, |size, total| {
+    let report = tidewater_recovery::recover(&data, trust_copies, stopped_since, &output, |size, total| {
         bar.set_length(total.0);
         bar.inc(size.0);
     })?;
@@ -28,7 +28,7 @@ pub fn execute(RecoverArgs { data, trust_copies, output, json }: RecoverArgs) ->
     report.warnings.iter().for_each(|warning| note(format!("warning: {warning}.")));
     if !report.errors.is_empty() {
         let message = format!(
-            "the recovery is incomplete: {}.\nIf other data folders survive, run this again with them and the \
+            "the recovery is incomplete: {}.\nIf other data folders survive, run this again with them too, and the \
              same --output.",
             report.errors.join("; ")
         );

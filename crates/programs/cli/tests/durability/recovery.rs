@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 use tidewater_client::Client;
@@ -18,15 +18,23 @@ const WARNING: &str = "cannot survive the loss of one machine";
 /// A replica starts with one page of checksums.
 const FIRST_DATA_PAGE: usize = 4096;
 
-/// Runs `recover` on these workers' folders, and checks that it leaves them as they were.
 fn recover(machines: &Machines, workers: &[usize], output: &str) -> Outcome {
+    recover_with(machines, workers, output, &[])
+}
+
+fn stopped_now() -> String {
+    format!("--stopped-since={}", humantime::format_rfc3339(SystemTime::now()))
+}
+
+/// Runs `recover` on these workers' folders, and checks that it leaves them as they were.
+fn recover_with(machines: &Machines, workers: &[usize], output: &str, options: &[&str]) -> Outcome {
     let folders = || workers.iter().map(|&worker| contents(machines.data(worker))).collect::<Vec<_>>();
     let before = folders();
     let mut recover = command(&["recover", "--json", "--output", &machines.path(output)]);
     for &worker in workers {
         recover.arg("--data").arg(machines.data(worker));
     }
-    let outcome = Running::start(&mut recover).wait();
+    let outcome = Running::start(recover.args(options)).wait();
     assert!(folders() == before, "a data folder was changed");
     outcome
 }
@@ -273,6 +281,7 @@ fn folders_on_separate_machines_add_up_in_any_order() {
         fs::write(machines.data(position % 3).join("files").join(name), bytes).unwrap();
     }
 
+    let stopped = stopped_now();
     for worker in 0..3 {
         let outcome = recover(&machines, &[worker], &format!("out-{worker}"));
         assert!(!PathBuf::from(machines.path(&format!("out-{worker}/tables/scans"))).exists(), "{outcome:?}");
@@ -282,10 +291,10 @@ fn folders_on_separate_machines_add_up_in_any_order() {
     // One file is damaged in transit.
     let collected = contents(machines.path("out-0/files")).into_keys().next().unwrap();
     flip(&PathBuf::from(machines.path("merged/files")).join(collected), |length| length / 2);
-    recover(&machines, &[], "merged").ended_with(1, "table scans lacks 1 of");
+    recover_with(&machines, &[], "merged", &[&stopped]).ended_with(1, "table scans lacks 1 of");
     // The two missing workers are no majority of five.
-    assert_eq!(recover(&machines, &[0], "merged").json()["has_every_confirmed_save"], true);
-    recover(&machines, &[], "merged").succeeded();
+    assert_eq!(recover_with(&machines, &[0], "merged", &[&stopped]).json()["has_every_confirmed_save"], true);
+    recover_with(&machines, &[], "merged", &[&stopped]).succeeded();
     assert!(
         contents(machines.path("merged/tables/scans"))
             .into_values()
@@ -325,9 +334,13 @@ fn the_newest_log_wins_and_a_stale_one_alone_is_not_passed_off_as_current() {
     machines.put("t", 20);
     commit_more(&machines);
     stop_all(&mut machines);
+    let stopped = stopped_now();
     recover(&machines, &[2], "out").ended_with(1, "may have been saved, replaced or dropped");
     assert_eq!(rows_in(&machines.path("out/unconfirmed/t")), 10);
-    assert_eq!(recover(&machines, &[0], "out").json()["has_every_confirmed_save"], true);
+    recover(&machines, &[0], "out").ended_with(1, "--stopped-since");
+    recover_with(&machines, &[0], "out", &[&stopped_now()]).ended_with(1, "must be collected again");
+    recover_with(&machines, &[0], "out", &["--stopped-since=2027-01-09T06:00:00"]).ended_with(2, "offset");
+    assert_eq!(recover_with(&machines, &[0], "out", &[&stopped]).json()["has_every_confirmed_save"], true);
     assert_eq!(rows_in(&machines.path("out/tables/t")), 20);
 }
 
