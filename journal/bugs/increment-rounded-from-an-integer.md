@@ -1,13 +1,15 @@
-# A dbt increment's integer or string is still rounded
+# A dbt increment's integer or string was still rounded
 
 Bug 1286, found by an independent model tester of the last fixes.
 
-**How it showed.** 16777217 became 16777216 in a FLOAT, and a string lost its time in a DATE.
+**How it showed.** 16777217 became 16777216 in a FLOAT, and a string lost its time in a DATE. Variations showed the same of a decimal in a float, of 2 in a BOOLEAN, and of nanoseconds.
 
-**Cause.** `may_round` passes every integer, and a string into a DATE.
+**Cause.** `may_round` passed every integer, since a bare NULL has that type, and every pair that it did not list.
 
-**Fix.** None has been tried yet. The tester suggests this: refuse a string for a DATE, and an integer for a float that is too narrow.
+**Fix.** Text for a float is refused by its type. For the other pairs, the adapter looks for a value that the cast would change, at any depth, and refuses the run if there is one.
 
-**Test.** `an_increment_is_not_rounded_from_an_integer_or_a_string` in `tools/reproductions/connectors.py`. It is expected to fail.
+**What was rejected.** Refusing them by type, as the tester suggested, would refuse `NULL` for a FLOAT, `0` for a DOUBLE and `'2027-01-02'` for a DATE.
 
-**Cost.** None so far.
+**Test.** `an_increment_is_not_rounded_from_an_integer_or_a_string` in `tools/reproductions/connectors.py`.
+
+**Cost.** The model's query runs once more for each such column. That is a statement of its own, so it misses a value that reaches the source just after it.

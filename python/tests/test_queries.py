@@ -19,6 +19,15 @@ FARES = "-- Fares by city\nSELECT city, sum(fare)::BIGINT AS fares FROM trips GR
 EXPECTED = {"city": ["Oslo", "Bergen"], "fares": [15, 7]}
 
 
+@pytest.mark.parametrize(("zone", "shown"), [("+05:30", "UTC"), ("-13:00", "UTC"), ("+05:00", "Etc/GMT-5"), ("Asia/Kolkata", "Asia/Kolkata")])
+def test_polars_gets_the_instants_of_any_zone(zone, shown):
+    sql = "SELECT t, [{'t': t}, NULL] AS list, map('k', t) AS map FROM (SELECT TIMESTAMPTZ '2027-01-31 10:00:00Z' AS t)"
+    frame = tw.sql(sql, time_zone=zone).to_polars()
+    instant = datetime.datetime(2027, 1, 31, 10, tzinfo=datetime.timezone.utc)
+    assert frame.row(0)[:2] == (instant, [{"t": instant}, None])
+    assert frame.schema["t"].time_zone == shown
+
+
 def test_a_result_converts_to_arrow_pandas_and_polars(trips):
     result = tw.sql(FARES, tables=trips)
     assert result.to_arrow().to_pydict() == EXPECTED

@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 _STREAM_START = re.compile(b"\xff")
 # Smaller results are read into memory, because a process may have only so many mappings.
 _MIN_MAPPED_BYTES = 64 << 10
+# Polars has only the zones of the time zone database, whose fixed offsets are the whole hours from -12 to +14.
+_POLARS_ZONE = re.compile(r"[A-Za-z].+|[+-](0\d|1[0-2]):00|\+1[34]:00")
 
 
 class Result:
@@ -51,9 +53,11 @@ class Result:
         return frame
 
     def to_polars(self) -> polars.DataFrame:
+        """Instants are shown in UTC if their zone is an offset that Polars lacks, such as +05:30."""
         import polars
 
-        return polars.DataFrame(self._table)
+        schema = pa.schema(map(_with_polars_zones, self._table.schema))
+        return polars.DataFrame(self._table if schema == self._table.schema else self._table.cast(schema))
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         """Lets any library that knows Arrow's PyCapsule interface read the rows without a copy."""
@@ -65,6 +69,19 @@ class Result:
     def __repr__(self) -> str:
         columns = ", ".join(f"{field.name}: {field.type}" for field in self._table.schema)
         return self._plan or f"Result(rows={len(self):,}, columns=[{columns}])"
+
+
+def _with_polars_zones(field: pa.Field) -> pa.Field:
+    own = field.type
+    if pa.types.is_timestamp(own) and own.tz and not _POLARS_ZONE.fullmatch(own.tz):
+        return field.with_type(pa.timestamp(own.unit, "UTC"))
+    if pa.types.is_struct(own):
+        return field.with_type(pa.struct(map(_with_polars_zones, own)))
+    if pa.types.is_map(own):
+        return field.with_type(pa.map_(_with_polars_zones(own.key_field), _with_polars_zones(own.item_field)))
+    if pa.types.is_list(own):
+        return field.with_type(pa.list_(_with_polars_zones(own.value_field)))
+    return field
 
 
 def _to_nullable_integers(column: pa.ChunkedArray) -> Any:

@@ -13,7 +13,7 @@ from dbt_common.exceptions import DbtDatabaseError, DbtRuntimeError
 
 from . import seeds
 from .connections import TidewaterConnections
-from .rounding import may_round
+from .rounding import loss_condition, may_round
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -61,7 +61,8 @@ class TidewaterAdapter(SQLAdapter):
             return load()
 
     @available
-    def publish_seed(self, target: BaseRelation, table: agate.Table, config: Mapping[str, Any]) -> None:
+    def publish_seed(self, target: BaseRelation, table: agate.Table, config: Mapping[str, Any]) -> int:
+        """Returns the number of rows."""
         declared = config.get("column_types", {})
         names = [self.quote_seed_column(name, config.get("quote_columns")) for name in table.column_names]
         publication = f"CREATE OR REPLACE TABLE {target} AS"
@@ -70,7 +71,7 @@ class TidewaterAdapter(SQLAdapter):
             # A lake table cannot be replaced, so it keeps its types.
             stored = {column.name.lower(): column.dtype for column in self.get_columns_in_relation(target)}
             publication = f"INSERT OVERWRITE {target} ({', '.join(names)})"
-        texts = seeds.read_texts(table.original_abspath, table.column_names, config.get("delimiter", ","))
+        texts, blank_lines = seeds.read_texts(table.original_abspath, table.column_names, config.get("delimiter", ","))
         definitions, columns = [], []
         for position, name in enumerate(table.column_names):
             data_type = stored.get(name.lower()) or declared.get(name) or self.convert_type(table, position)
@@ -81,7 +82,9 @@ class TidewaterAdapter(SQLAdapter):
             definitions.append(f"{names[position]} {data_type}")
             is_text = isinstance(table.column_types[position], agate.Text)
             columns.append(written if is_text or data_type.startswith(("STRING", "VARCHAR", "CHAR", "BINARY")) else inferred)
-        self.add_query(seeds.load_script(definitions, list(zip(*columns, strict=True)), publication), abridge_sql_log=True)
+        rows = [row for position, row in enumerate(zip(*columns, strict=True)) if position not in blank_lines]
+        self.add_query(seeds.load_script(definitions, rows, publication), abridge_sql_log=True)
+        return len(rows)
 
     @available
     def check_increment(self, target: BaseRelation, source: str) -> None:
@@ -89,8 +92,9 @@ class TidewaterAdapter(SQLAdapter):
         columns = self.get_columns_in_relation(target)
         selection = f"SELECT {', '.join(self.quote(column.name) for column in columns)} FROM"
         given, stored = (self.add_query(f"{selection} {rows} LIMIT 0")[1].table.schema.types for rows in (source, target))
-        for column, *types in zip(columns, given, stored, strict=True):
-            if may_round(*types):
+        for column, own, other in zip(columns, given, stored, strict=True):
+            loss = loss_condition(self.quote(column.name), own, other)
+            if may_round(own, other) or loss and self.add_query(f"SELECT 1 FROM {source} WHERE {loss} LIMIT 1")[1].fetchone():
                 raise DbtRuntimeError(
                     f"The column {column.name} of {target} has the type {column.dtype}, which may not hold what the model now gives."
                     " Cast it to that type in the model, or cast it to another and run with --full-refresh."

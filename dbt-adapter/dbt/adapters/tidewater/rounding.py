@@ -2,8 +2,13 @@
 
 import pyarrow as pa
 
+# The decimal digits that a float of this many bits always keeps.
+FLOAT_DIGITS = {32: 6, 64: 15}
+SECOND_DIGITS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
+
 
 def may_round(given: pa.DataType, stored: pa.DataType) -> bool:
+    """Whether the types alone are a reason to refuse the cast."""
     # A NULL without a type is an integer.
     if pa.types.is_null(given) or pa.types.is_integer(given):
         return False
@@ -11,4 +16,42 @@ def may_round(given: pa.DataType, stored: pa.DataType) -> bool:
         return any(may_round(given.field(n).type, stored.field(n).type) for n in range(given.num_fields))
     if pa.types.is_integer(stored) or pa.types.is_decimal(stored):
         return not pa.types.is_decimal(given) or bool(given.scale > getattr(stored, "scale", 0))
-    return bool(stored == pa.float32() and given == pa.float64() or pa.types.is_date(stored) and pa.types.is_timestamp(given))
+    if pa.types.is_floating(stored):
+        return bool(pa.types.is_string(given) or stored == pa.float32() and given == pa.float64())
+    return bool(pa.types.is_date(stored) and pa.types.is_timestamp(given))
+
+
+def loss_condition(value: str, given: pa.DataType, stored: pa.DataType, depth: int = 0) -> str:
+    """Returns SQL that is true where a cast changes `value`, although `may_round` allows it. It is empty if no value can change."""
+    if given == stored:
+        return ""
+    if pa.types.is_map(given) and pa.types.is_map(stored):
+        return loss_condition(f"map_entries({value})", pa.list_(given.field(0)), pa.list_(stored.field(0)), depth)
+    if pa.types.is_list(given) and pa.types.is_list(stored):
+        element = f"__dbt_element_{depth}"
+        condition = loss_condition(element, given.value_type, stored.value_type, depth + 1)
+        return condition and f"size(filter({value}, {element} -> {condition})) > 0"
+    if pa.types.is_struct(given) and pa.types.is_struct(stored):
+        fields = ((own.name.replace('"', '""'), own.type, other.type) for own, other in zip(given, stored, strict=False))
+        return " OR ".join(filter(None, (loss_condition(f'({value})."{name}"', own, other, depth) for name, own, other in fields)))
+    return _loss_of_leaf(value, given, stored)
+
+
+def _loss_of_leaf(value: str, given: pa.DataType, stored: pa.DataType) -> str:
+    is_exact = pa.types.is_integer(given) or pa.types.is_decimal(given)
+    if is_exact and pa.types.is_floating(stored):
+        digits = given.precision if pa.types.is_decimal(given) else len(str(2**given.bit_width))
+        if digits <= FLOAT_DIGITS[stored.bit_width]:
+            return ""
+        # A float stands for the number that it is printed as, so 0.1 is kept.
+        printed = f"CAST(CAST({value} AS {'FLOAT' if stored == pa.float32() else 'DOUBLE'}) AS STRING)"
+        return f"(TRY_CAST({printed} AS DECIMAL(38, {getattr(given, 'scale', 0)})) IS DISTINCT FROM {value})"
+    if pa.types.is_boolean(stored) and (is_exact or pa.types.is_floating(given)):
+        return f"{value} NOT IN (0, 1)"
+    if pa.types.is_date(stored) and pa.types.is_string(given):
+        return rf"regexp_like({value}, '\d[Tt ].*[^0:.Zz+\s]')"
+    if hasattr(stored, "unit"):
+        places = SECOND_DIGITS[stored.unit]
+        if pa.types.is_string(given) or SECOND_DIGITS[getattr(given, "unit", "s")] > places:
+            return rf"regexp_like(CAST({value} AS STRING), '\.\d{{{places}}}0*[1-9]')"
+    return ""

@@ -21,11 +21,15 @@ TIME_OF_DAY = re.compile(r"\d[Tt ]\s*(?P<clock>\d[\d:]*)(?:[.,](?P<fraction>\d*)
 SECOND_DIGITS = 6
 
 
-def read_texts(path: str, names: Sequence[str], delimiter: str) -> agate.Table:
-    """Reads every column as text. dbt's own values lack leading zeros, nanoseconds, carriage returns, and the comma of `1,5`."""
+def read_texts(path: str, names: Sequence[str], delimiter: str) -> tuple[agate.Table, set[int]]:
+    """Reads every column as text. dbt's own values lack leading zeros, nanoseconds, carriage returns, and the comma of `1,5`.
+
+    It also returns the positions of the rows that are only blank lines. With one column, such a line is how a NULL is written.
+    """
     with open(path, encoding="utf-8-sig", newline="") as file:
         _, *rows = csv.reader(file, delimiter=delimiter)
-    return agate.Table(rows, names, agate_helper.build_type_tester(names))
+    blank_lines = {position for position, row in enumerate(rows) if len(row) <= 1 < len(names) and not "".join(row).strip()}
+    return agate.Table(rows, names, agate_helper.build_type_tester(names)), blank_lines
 
 
 def number_type(name: str, numbers: Sequence[Decimal]) -> str:

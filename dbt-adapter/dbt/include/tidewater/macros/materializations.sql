@@ -87,8 +87,8 @@
   {% endif %}
   {% do store_result('agate_table', response='OK', agate_table=rows) %}
   {{ tidewater_begin() }}
-  {% do adapter.publish_seed(this, rows, model['config']) %}
-  {% set code, count = 'CREATE' if should_full_refresh() else 'INSERT', rows | length %}
+  {% set count = adapter.publish_seed(this, rows, model['config']) %}
+  {% set code = 'CREATE' if should_full_refresh() else 'INSERT' %}
   {% do store_raw_result('main', code ~ ' ' ~ count, code, count) %}
   {{ return(tidewater_end('table')) }}
 {% endmaterialization %}
