@@ -11,7 +11,7 @@ they take the statement.
 | A saved `sum` | Fixed, as [bug 943](bugs/saved-sum-rounded-its-neighbours.md) | It holds after `+`, `coalesce`, a window and an array. It still showed in [lake tables](bugs/sum-in-a-lake-table.md) and [some backups](bugs/types-that-older-files-lack.md), which are fixed too |
 | `timestampdiff` in a skipped hour | Not a bug | Instants and strings give Spark's 120 minutes. Times without a zone give 60, [as the manual says](keeping-types.md#differences-that-stay) |
 | A nested -0 in a correlated subquery | Fixed, as [bug 944](bugs/outer-values-of-a-subquery.md) | It keeps its sign in an array, in a struct and through `LEFT JOIN UNNEST … ON` |
-| The lengths of `VARCHAR(n)` and `CHAR(n)` | Fixed for columns, as [bug 945](bugs/declared-lengths-dropped.md) | Inside an array or a struct a length is still ignored, as in DuckDB and in a cast. Such a string is stored whole. Refusing those types would break the scripts of 0.3.0 and save no value, so the manual lists the difference |
+| The lengths of `VARCHAR(n)` and `CHAR(n)` | Fixed for columns, as [bug 945](bugs/declared-lengths-dropped.md) | Inside an array or a struct a length was at first still ignored, as in DuckDB and in a cast. It is [now refused](bugs/nested-lengths-ignored.md) |
 
 ## Random statements
 

@@ -10,6 +10,6 @@ Bug 680, found by an independent model tester of earlier leads.
 
 **Test.** `a_key_of_a_join_that_no_row_reaches_does_not_fail` in `tools/reproductions/conversions.py`. `refusals` in `crates/programs/cli/tests/slt`.
 
-**Cost.** Both sides of such a join are read twice. Three tables of 5 million rows took 3.7 s in place of 1.3 s (one run, lightly optimized, on a loaded machine). An empty table that is only cross joined to them is no condition, and still spares no key (bug 1219, open).
+**Cost.** Both sides of such a join are read twice. Three tables of 5 million rows took 3.7 s in place of 1.3 s (one run, lightly optimized, on a loaded machine). An empty table that is only cross joined to them was [bug 1219](key-beside-an-empty-cross-join.md).
 
 **What was rejected.** Passing the first error on with a task's output needs no second read. But every kind of join and exchange would have to carry it, and workers of 0.3.0 could not. The first version looked for failing rows by halving each batch, which took 32 s in place of 2.4 s if half of the rows failed. It now skips the rows that the key's own filters drop, and uses `TRY_CAST` for a cast of text.

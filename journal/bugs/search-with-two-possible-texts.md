@@ -15,5 +15,5 @@ too was tried and undone: before `cluster finalize`, a late `T` then split an ho
 
 **Test.** `a_search_of_a_time_with_two_possible_texts_is_refused` and `a_second_separator_of_times_after_the_sample_fails_a_search` in `tools/reproductions/sampled_types.py`.
 
-**Cost.** Both need a cast or `types`, even for `left(ts, 10)`. Format 13 gains `Assumption::TimeSeparator`. Before `cluster finalize` a plan cannot have it, so a function
+**Cost.** Both need a cast or `types`, except for [a cut of the day](day-of-the-latest-time.md). Format 13 gains `Assumption::TimeSeparator`. Before `cluster finalize` a plan cannot have it, so a function
 sees a late space as the file has it. `a_late_separator_of_times_is_seen_before_finalize` in `tools/reproductions/passed_values.py` is expected to fail.

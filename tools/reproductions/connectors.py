@@ -1034,23 +1034,60 @@ def jdbc_gives_an_instant_to_a_jvm_outside_utc(folder):
         expect((found := run_jdbc(program, connection)) == ["2024-01-01T10:00:00Z"], f"it got {found}")
 
 
-@open_bug
+@case
 def an_increment_is_not_rounded_from_an_integer_or_a_string(folder):
-    """An incremental model's later values are stored as they are, or refused.
+    """An incremental model's later values are stored if they fit exactly, and are otherwise refused.
 
     Bug: 1286
-    Class: WRONG
-    Cause: `may_round` passes every integer, and a string into a DATE.
-    Fix: refuse a string for a DATE, and an integer for a float that is too narrow.
     """
-    pairs = [("1::DOUBLE", "9007199254740993"), ("1::FLOAT", "16777217"), ("DATE '2027-01-01'", "'2027-01-01 10:00:00'")]
-    model = "{{ config(materialized='incremental') }} SELECT {%% if is_incremental() %%} 2 AS id, %s {%% else %%} 1 AS id, %s {%% endif %%} AS v"
-    files = {f"models/m{n}.sql": model % (later, first) for n, (first, later) in enumerate(pairs)}
+    day, time = "DATE '2027-01-01'", "TIMESTAMP '2027-01-01 10:00:00'"
+    refused = [("1::DOUBLE", "9007199254740993"), ("1::FLOAT", "16777217"), ("1::FLOAT", "1234567.89"), ("1::DOUBLE", "'007'"),
+               (day, "'2027-01-01 10:00:00'"), (time, "'2027-01-01 10:00:00.123456001'"), ("true", "2"),
+               (time, "'2027-01-01 10:00:00.123456789'::TIMESTAMP_NTZ(9)"),
+               ("[{'a b': 1::FLOAT, 'c': [1::FLOAT]}]", "[{'a b': 1, 'c': [NULL, 16777217]}]"), ("map('a', 1::FLOAT)", "map('a', 16777217)")]
+    accepted = [("1::DOUBLE", "9007199254740992"), ("1::FLOAT", "NULL"), ("1::FLOAT", "0.1::DECIMAL(38, 10)"), ("true", "0"),
+                (day, "'2027-01-02'"), (day, "'2027-01-02T00:00:00Z'"), (time, "'2027-01-01 10:00:00.123456000'"),
+                ("[1::FLOAT]", "[]"), ("[1::FLOAT]", "NULL"), ("{'a': 1::FLOAT}", "{'a': NULL}"), ("map('a', 1::FLOAT)", "map('a', 2)")]
+    files = {f"models/m{n}.sql": "{{ config(materialized='incremental', unique_key=" + ("'id'" if n % 2 else "none") + ") }} SELECT "
+             "{% if is_incremental() %} 2 AS id, " + later + " AS v {% else %} 1 AS id, " + first + " AS v {% endif %}"
+             for n, (first, later) in enumerate(refused + accepted)}
     with local_cluster(folder, workers=1, memory="256MiB") as cluster:
         ok(dbt(folder, cluster, files, "run"))
-        dbt(folder, cluster, files, "run")
-        found = [(later.strip("'"), rows(cluster, f"SELECT v FROM m{n} WHERE id = 2")) for n, (_, later) in enumerate(pairs)]
-        expect(all(" ".join(got) in ("", given) for given, got in found), f"(given, stored): {found}")
+        done = dbt(folder, cluster, {}, "run")
+        for n, values in enumerate(refused + accepted):
+            found = rows(cluster, f"SELECT count(*) FROM m{n}"), f'"m{n}" has the type' in done.stdout
+            expect(found == ((["1"], True) if values in refused else (["2"], False)), f"{values} gave {found}: {done.stdout[-3000:]}")
+
+
+@case
+def a_blank_line_in_a_seed_is_no_row(folder):
+    """A seed skips blank lines, unless it has only one column. A line of empty fields is a row.
+
+    Bug: 1362
+    """
+    files = {"seeds/two.csv": 'id,s\n\n1,"a\n\nb"\n \r\n,\n2,c\n\n', "seeds/one.csv": "id\n1\n\n2\n"}
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        done = ok(dbt(folder, cluster, files, "seed"))
+        expect((found := rows(cluster, "SELECT id, length(s) FROM two ORDER BY id")) == ["1,4", "2,1", ","], f"the seed has {found}")
+        assert rows(cluster, "SELECT count(*), count(id) FROM one") == ["3,2"]
+        assert done.stdout.count("INSERT 3") == 2, done.stdout
+
+
+@case
+def the_shell_goes_on_after_any_end_of_a_refused_transaction(folder):
+    """`AND NO CHAIN` ends it, and the words of a comment do not matter. `AND CHAIN` begins another.
+
+    Bug: 1361
+    """
+    ends = ["COMMIT AND NO CHAIN;", "ROLLBACK /* back to the start */;", "rollback -- to be safe\r;", "COMMIT AND /* no */ CHAIN;"]
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        rows(cluster, "CREATE TABLE t (x INT)")
+        with terminal(folder, *cluster, kind="dumb") as shell:
+            for n, end in enumerate(ends):
+                shell.send(f"BEGIN;\r{end}\rINSERT INTO t VALUES ({n});\rROLLBACK;\r")
+            shell.send("SELECT upper('the end');\r")
+            shell.expect("THE END")
+        expect((found := rows(cluster, "SELECT x FROM t ORDER BY x")) == ["0", "1", "2"], f"the table has {found}")
 
 
 if __name__ == "__main__":

@@ -267,22 +267,26 @@ def a_limit_leaves_a_long_value_its_memory(folder):
     expect(row == "1," + "1" * 900_000, f"got {len(row)} characters")
 
 
-@open_bug
+@case
 def a_key_does_not_fail_beside_an_empty_cross_join(folder):
-    """A join's key that cannot be cast does not fail the query if a cross join with an empty table has left no row.
+    """A join's key that cannot be cast fails the query only if a cross join has left a row.
 
     Bug: 1219
-    Class: REFUSAL
-    Promise: none exactly: 13.8 covers only conditions. DuckDB answers.
-    Takes: an empty table that no earlier condition joins to either side of the key.
-    Cause: the key's guards and its check (crates/query/sql/src/optimize/keys.rs) read only the inputs that are linked to the key.
-    Fix: also guard both by a test for rows in each of the other inputs.
     """
-    query = "SELECT count(*) FROM t AS u CROSS JOIN (SELECT 1 FROM t WHERE id < 0) JOIN t ON u.id = {}(t.s AS INT)"
+    key = "u.id = CAST(t.s AS INT)"
     flags = numbers_as_text(folder)
-    assert services.rows(query.format("TRY_CAST"), *flags) == ["0"]
-    done = tidewater("run", query.format("CAST"), "--format", "csv", *flags)
-    expect(done.stdout.split()[1:] == ["0"], f"expected the count 0, got {services.said(done)}")
+    for tables in [
+        f"t AS u CROSS JOIN (SELECT 1 FROM t WHERE id < ?) JOIN t ON {key}",
+        f"t AS u CROSS JOIN (SELECT count(*) FROM t HAVING count(*) < ?) JOIN t ON {key}",
+        f"t AS u JOIN t AS w ON u.id = w.id CROSS JOIN (SELECT 1 FROM t WHERE id < ?) JOIN t ON {key}",
+        f"t AS u CROSS JOIN (SELECT id FROM t WHERE id < ?) AS e JOIN t ON {key} AND e.id <> t.id",
+        f"t AS a JOIN t AS b ON a.id = b.id AND b.id < ? CROSS JOIN t AS u JOIN t ON {key}",
+        f"t AS u, t, t AS e WHERE e.id < ? AND {key}",
+    ]:
+        empty, filled = (tidewater("run", f"SELECT count(*) FROM {tables.replace('?', bound)}", "--format", "csv", *flags)
+                         for bound in ("0", "1000"))
+        expect(empty.stdout.split()[1:] == ["0"], f"expected the count 0 of {tables}, got {services.said(empty)}")
+        expect(filled.returncode == 1, f"expected a failure of {tables}, got {services.said(filled)}")
 
 
 if __name__ == "__main__":

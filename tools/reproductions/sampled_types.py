@@ -569,20 +569,48 @@ def a_ledgers_total_is_seen_in_any_number_of_slices(folder):
         expect("may be the total" in got, f"expected a failure at the total {total}, got {got}")
 
 
-@open_bug
+@case
 def the_day_can_be_cut_from_the_latest_iso_timestamp(folder):
-    """`left(max(ts), 10)` of times in UTC gives the day, as in 0.3.0.
+    """`left(max(ts), 10)` gives the day, as in 0.3.0, unless the file and the session may disagree about it.
 
     Bug: 1249
-    Class: REFUSAL
-    Promise: 12.16
-    Takes: a function of text on an aggregate, a group's key or an array's element. A cast to STRING or `types` avoids it.
-    Cause: such a value has no text from the file, and the fix of bug 1108 refuses whichever characters are read.
-    Fix: carry the text through aggregates that pick a row, as `max_by` would.
     """
-    t = text(folder, "t.json", '{"ts": "2027-01-31T09:30:00Z"}')
-    assert rows("SELECT max(left(ts, 10)) FROM t", t, "--workers", 1) == ["2027-01-31"]
-    expect_rows(t, ("SELECT left(max(ts), 10) FROM t", ["2027-01-31"]))
+    cuts = ["SELECT left(max(ts), 10) FROM t", "SELECT substring(ts FROM 1 FOR 10) FROM t GROUP BY ts",
+            "SELECT substr(l[0], 1, 7) || substr(min(ts) OVER (), 8, 3) FROM t"]
+    for offset, zone, is_answered in [("Z", "UTC", True), ("+00:00", "UTC", True), ("", "Asia/Tokyo", True),
+                                      ("-02:00", "UTC", False), ("Z", "Asia/Tokyo", False)]:
+        time = f"2027-01-31T23:30:00{offset}"
+        t = text(folder, "t.json", json.dumps({"ts": time, "l": [time]}))
+        for sql in cuts:
+            got = rows(sql, t, "--time-zone", zone)
+            expect(got == (["2027-01-31"] if is_answered else REFUSED), f"{sql} of {time} in {zone} gave {got}")
+    expect_rows(text(folder, "t.csv", "ts,local\n2027-01-31T23:30:00,31.01.2027 23:30\n"),
+                ("SELECT left(max(ts), 11) FROM t", REFUSED), ("SELECT substr(max(ts), 2, 10) FROM t", REFUSED),
+                ("SELECT left(max(ts), -3) FROM t", REFUSED), ("SELECT left(max(local), 10) FROM t", REFUSED))
+
+
+@case
+def a_time_of_another_form_after_the_sample_fails_only_what_would_see_it(folder):
+    """A late space in place of `T` does not split an hour into two groups, and a late offset does not move a day.
+
+    Bug: 1246, 1249
+    """
+    t = text(folder, "t.csv", "n,ts\n" + "1,2027-01-31T23:00:00Z\n" * 500_000 + "1,2027-01-31 23:30:00-02:00\n")
+    expect("separates its date" in (got := rows("SELECT count(DISTINCT substr(ts, 1, 13)) FROM t", t, "--workers", 1)), f"got {got}")
+    expect("not in UTC" in (got := rows("SELECT left(max(ts), 10) FROM t", t, "--workers", 1)), f"got {got}")
+    assert rows("SELECT max(left(ts, 10)), count(DISTINCT ts) FROM t", t, "--workers", 1) == ["2027-01-31,2"]
+
+
+@case
+def a_late_version_is_seen_in_any_number_of_columns(folder):
+    """The version 1.10 is refused after a sample with 1.1, although 39 other such columns come first.
+
+    Bug: 957
+    """
+    names = [f"v{n}" for n in range(40)]
+    t = text(folder, "t.csv", ",".join(names) + "\n" + ("1.1," * 39 + "1.1\n") * 100_000 + "1.1," * 39 + "1.10\n")
+    for sql in "SELECT DISTINCT * FROM t", f"SELECT {', '.join(f'max({name})' for name in names)} FROM t":
+        expect("last zeros" in (got := rows(sql, t, "--workers", 1)), f"expected a failure at 1.10, got {got}")
 
 
 @case

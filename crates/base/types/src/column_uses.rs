@@ -20,6 +20,8 @@ pub enum ColumnUse {
     Inspected,
     /// Likewise, a function with a pattern of dates gets its values, and so ignores that pattern.
     ReadAsDate,
+    /// Likewise, `left` or `substr` gets its printed timestamps, and reads no more than their dates.
+    CutToDay,
     /// Its values become text, with or without a cast in the statement.
     Printed,
     /// Its values are given another type than text.

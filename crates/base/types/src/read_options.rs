@@ -104,6 +104,8 @@ pub enum Assumption {
     },
     /// Only this byte, a `T` or a space, comes between a date and its time. A function of text reads the column.
     TimeSeparator(u8),
+    /// No instant has an offset other than zero, so each is printed with the date that the file has.
+    NoOffset,
 }
 
 /// What programs write for a missing value. Among numbers, dates or booleans, it can be nothing else.

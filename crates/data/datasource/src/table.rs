@@ -182,11 +182,12 @@ impl InputTable {
     /// Drops the doubts about columns that do not matter for these uses.
     pub fn settle_doubts(&mut self, uses: &ColumnUses) {
         let doubts = &mut Arc::make_mut(&mut self.checks).text;
-        doubts.settle(uses);
+        doubts.settle(uses, self.options.values.time_zone.is_none());
         self.options.values.assumptions.extend(doubts.take_assumptions(uses));
         for field in self.schema.fields().iter().filter(|_| self.format != InputFormat::Parquet) {
             let name = field.name();
-            let as_text = [ColumnUse::Printed, ColumnUse::Inspected, ColumnUse::ReadAsDate].into();
+            let as_text =
+                [ColumnUse::Printed, ColumnUse::Inspected, ColumnUse::ReadAsDate, ColumnUse::CutToDay].into();
             if !uses.of(name).is_disjoint(&as_text) && !self.options.stated_columns.contains(name) {
                 self.options.values.assumptions.push((name.clone(), Assumption::NotRewritten));
             }

@@ -48,14 +48,28 @@ impl DeclaredType {
     }
 
     /// What CREATE TABLE or ADD COLUMN declares.
-    pub(crate) fn of_column(column: &ast::ColumnDef) -> Option<Self> {
+    pub(crate) fn of_column(column: &ast::ColumnDef) -> datafusion_common::Result<Option<Self>> {
+        match part_with_length(&column.data_type) {
+            None => Ok(Self::named(&column.data_type)),
+            Some(part) => datafusion_common::not_impl_err!(
+                "{part} inside the column {}, since only a whole column's length is enforced: write STRING",
+                column.name
+            ),
+        }
+    }
+
+    fn named(name: &ast::DataType) -> Option<Self> {
         use ast::CharacterLength::IntegerLength;
         use ast::DataType::*;
-        Some(match column.data_type {
+        Some(match *name {
             Timestamp(_, ast::TimezoneInfo::WithoutTimeZone) | TimestampNtz(_) => Self::WithoutZone,
             Timestamp(_, ast::TimezoneInfo::None) | Datetime(_) => Self::Instant,
             Char(Some(IntegerLength { length, .. })) => Self::Char(length as usize),
-            Varchar(Some(IntegerLength { length, .. })) => Self::Varchar(length as usize),
+            Varchar(Some(IntegerLength { length, .. }))
+            | Nvarchar(Some(IntegerLength { length, .. }))
+            | CharVarying(Some(IntegerLength { length, .. }))
+            | CharacterVarying(Some(IntegerLength { length, .. }))
+            | String(Some(length)) => Self::Varchar(length as usize),
             _ => return None,
         })
     }
@@ -96,6 +110,21 @@ impl DeclaredType {
             _ => None,
         }
     }
+}
+
+/// The first `CHAR(n)` or `VARCHAR(n)` within a nested type.
+fn part_with_length(name: &ast::DataType) -> Option<&ast::DataType> {
+    use ast::ArrayElemTypeDef::{AngleBracket, SquareBracket};
+    let parts: Vec<&ast::DataType> = match name {
+        ast::DataType::Array(AngleBracket(element) | SquareBracket(element, _)) => vec![element],
+        ast::DataType::Map(key, value, _) => vec![key, value],
+        ast::DataType::Struct(fields, _) => fields.iter().map(|field| &field.field_type).collect(),
+        _ => Vec::new(),
+    };
+    parts.into_iter().find_map(|part| match DeclaredType::named(part) {
+        Some(DeclaredType::Char(_) | DeclaredType::Varchar(_)) => Some(part),
+        _ => part_with_length(part),
+    })
 }
 
 /// The value of a table's column, whose instants are in the session's zone.

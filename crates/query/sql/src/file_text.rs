@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use datafusion_common::Result;
+use datafusion_common::{Result, ScalarValue};
 use tidewater_expr::Operation;
 use tidewater_types::{NULL_MARKERS, Spelling};
 
@@ -28,6 +28,8 @@ const WHITE_SPACE: &str = " \t\n\r\x0C";
 pub enum Reading {
     /// It searches, cuts or counts its characters.
     Characters,
+    /// It cuts out a part of a timestamp's date, which is printed as it is written.
+    Day,
     Parsing,
     /// It parses text by a pattern of dates, which it ignores if it gets a date.
     DatePattern,
@@ -41,6 +43,21 @@ impl Reading {
             _ => (takes_text && !FORMATTERS.contains(&function)).then_some(Self::Characters),
         }
     }
+}
+
+/// Whether a call reads its first argument as [`Reading::Day`].
+pub fn cuts_day(function: &str, arguments: &[TypedExpr]) -> bool {
+    const DATE_LENGTH: i64 = "2027-01-31".len() as i64;
+    let constant = |argument: &TypedExpr| match argument.value()?.cast_to(&DataType::Int64) {
+        Ok(ScalarValue::Int64(Some(number @ 1..=DATE_LENGTH))) => Some(number),
+        _ => None,
+    };
+    let end = match (function, arguments) {
+        ("left", [_, length]) => constant(length),
+        ("substr", [_, start, length]) => constant(start).zip(constant(length)).map(|it| it.0 + it.1 - 1),
+        _ => None,
+    };
+    end.is_some_and(|end| end <= DATE_LENGTH) && matches!(arguments[0].storage, DataType::Timestamp(..))
 }
 
 /// Without a pattern, such a function is a cast.
@@ -93,17 +110,20 @@ impl FileTexts {
     pub fn argument(&self, value: TypedExpr, reading: Reading, noting: Noting) -> Result<TypedExpr> {
         let is_wanted = |text: &FileText| match reading {
             // Whoever sees 01.02.2027 printed as 2027-02-01 may search for either.
-            Reading::Characters => text.spelling == Spelling::Standard,
+            Reading::Characters | Reading::Day => text.spelling == Spelling::Standard,
             Reading::Parsing => true,
             Reading::DatePattern => text.spelling == Spelling::Local,
         };
         if let Some(text) = self.of(&value).filter(is_wanted) {
-            return noting.add(Note::Parsed, &text.raw(), text.trimmed()?);
+            // Like a cast to DATE, a cut of the day does not depend on how the time is written.
+            let note = if reading == Reading::Day { Note::Cast } else { Note::Parsed };
+            return noting.add(note, &text.raw(), text.trimmed()?);
         }
         let note = match (reading, value.storage.is_string()) {
             (Reading::Characters, true) => return Ok(value),
             (_, true) => Note::Parsed,
             (Reading::DatePattern, false) => Note::ReadAsDate,
+            (Reading::Day, false) => Note::CutToDay,
             (_, false) => Note::Inspected,
         };
         noting.add(note, &value.clone(), value)

@@ -72,7 +72,9 @@ pub use self::statement::{
 };
 pub use self::statement_plan::StatementPlan;
 pub use self::table_ref::{TableName, TableRef};
-pub use self::text::{Placeholders, is_complete_script, split_script, statements_of};
+pub use self::text::{
+    Placeholders, is_complete_script, is_in_transaction_after, split_script, statements_of,
+};
 pub use self::wildcards::{names_assumed_absent, starred_names, tables_read_whole};
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.

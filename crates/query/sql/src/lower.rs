@@ -19,7 +19,7 @@ use crate::clock::Clock;
 use crate::coerce::{self, OnFailure};
 use crate::column_uses::notes::Note;
 use crate::context::{Context, WITHOUT_ZONE};
-use crate::file_text::{FileTexts, Reading, reads_dates};
+use crate::file_text::{FileTexts, Reading, cuts_day, reads_dates};
 use crate::functions::lambdas;
 use crate::names::display_name;
 use crate::operators::{self, binary, negative};
@@ -136,7 +136,9 @@ impl<'a> ExprLowerer<'a> {
         if values.iter().any(|value| value.storage.is_nested()) {
             return Ok(values);
         }
+        let cuts_day = cuts_day(function.names[0], &values);
         let read = |(position, value)| match reading(position) {
+            Some(_) if cuts_day && position == 0 => self.read(value, Reading::Day),
             Some(reading) => self.read(value, reading),
             None => Ok(value),
         };

@@ -56,9 +56,11 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         _ => named_in_public(&[], &statement),
     };
     let declared_types = match &statement {
-        ast::Statement::CreateTable(create) => create.columns.iter().map(DeclaredType::of_column).collect(),
+        ast::Statement::CreateTable(create) => {
+            create.columns.iter().map(DeclaredType::of_column).collect::<Result<_>>()?
+        }
         ast::Statement::AlterTable(alter) => {
-            added_columns(alter).iter().flatten().map(DeclaredType::of_column).collect()
+            added_columns(alter).iter().flatten().map(DeclaredType::of_column).collect::<Result<_>>()?
         }
         _ => Vec::new(),
     };

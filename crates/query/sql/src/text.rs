@@ -8,6 +8,7 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Time64NanosecondType, TimestampNanosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use tidewater_types::Failure;
 
@@ -43,6 +44,24 @@ pub fn is_complete_script(sql: &str) -> bool {
     tokenize(sql).is_ok_and(|tokens| {
         let last = tokens.iter().rfind(|(token, _)| !matches!(token, Token::Whitespace(_)));
         last.is_none_or(|(token, _)| *token == Token::SemiColon)
+    })
+}
+
+/// Whether an engine that has transactions would be in one after this statement.
+pub fn is_in_transaction_after(statement: &str, was_in_one: bool) -> Result<bool, Failure> {
+    use Keyword::{ABORT, AND, BEGIN, CHAIN, COMMIT, END, ROLLBACK, START, TO};
+    let keyword = |(token, _)| match token {
+        Token::Whitespace(_) => None,
+        Token::Word(word) => Some(word.keyword),
+        _ => Some(Keyword::NoKeyword),
+    };
+    let words = Vec::from_iter(tokenize(statement)?.into_iter().filter_map(keyword));
+    Ok(match words.first() {
+        Some(BEGIN | START) => true,
+        Some(COMMIT | ROLLBACK | END | ABORT) => {
+            was_in_one && (words.contains(&TO) || words.windows(2).any(|pair| pair == [AND, CHAIN]))
+        }
+        _ => was_in_one,
     })
 }
 

@@ -166,6 +166,11 @@ impl ColumnParser {
     /// What is wrong with a field that fits the type, but that inference would not have accepted in the sample.
     fn doubt_about_form(&self, field: &[u8]) -> Option<&'static str> {
         let text = str::from_utf8(field).ok().filter(|_| self.doubts_standard_forms())?.trim_ascii();
+        if self.assumptions.contains(&Assumption::NoOffset) && values::has_other_zone(text) {
+            return Some(
+                "is not in UTC as the first rows are, and the query cuts out its day as text. Give the option types",
+            );
+        }
         if self.field.data_type().is_temporal() {
             return values::may_be_period(text)
                 .then_some("may be a period, and not an instant. Give the option types");

@@ -16,6 +16,8 @@ pub(crate) struct TextDoubts {
     pub(super) fractions: Vec<(String, Fractions)>,
     /// The columns of timestamps whose sample has one separator, with that separator.
     pub(super) time_separators: Vec<(String, u8)>,
+    /// The columns of inferred instants.
+    pub(super) instants: Vec<String>,
     pub(super) headers: Vec<DoubtfulHeader>,
 }
 
@@ -43,6 +45,10 @@ pub(super) enum DoubtKind {
     Rewritten,
     /// As `Rewritten`, but in the standard notation, as `1.50` is. A cast to text may be meant to format them.
     Reprinted,
+    /// Instants that the file has in other zones than UTC, so that even their dates may be printed otherwise.
+    Offsets,
+    /// Instants in UTC. They are like `Offsets` for a session in another zone.
+    Utc,
     /// Numbers that JSON has as strings.
     Quoted,
     /// Whole numbers that are too long for a BIGINT, as tracking numbers are.
@@ -65,8 +71,9 @@ impl DoubtKind {
             Self::Nested => has(&[Computed]),
             Self::Misleading => has(&[Converted]),
             Self::Unordered => has(&[Ordered]),
-            Self::Rewritten => has(&[Printed, Inspected, ReadAsDate]),
+            Self::Rewritten => has(&[Printed, Inspected, ReadAsDate, CutToDay]),
             Self::Reprinted => has(&[Inspected]),
+            Self::Offsets | Self::Utc => has(&[CutToDay]),
             Self::Quoted => has(&[BesideText]),
             Self::Long => has(&[BesideText, MatchedAsFloat]),
             Self::Respelled => has(&[Matched]),
@@ -101,24 +108,24 @@ impl DoubtfulHeader {
 }
 
 impl TextDoubts {
-    pub fn settle(&mut self, uses: &ColumnUses) {
+    pub fn settle(&mut self, uses: &ColumnUses, is_session_in_utc: bool) {
+        self.columns.retain(|(_, doubt)| !(doubt.kind == DoubtKind::Utc && is_session_in_utc));
         self.columns.retain(|(path, doubt)| doubt.kind.matters_for(&uses.of(path)));
     }
 
     /// What the scan must check for these uses.
     pub fn take_assumptions(&mut self, uses: &ColumnUses) -> impl Iterator<Item = (String, Assumption)> {
-        /// Each takes up to 3 KiB of a plan.
-        const MAX_COLUMNS: usize = 32;
         let assume = |(name, fractions): (String, Fractions)| {
             let [of_any, of_tenths] =
                 [DoubtKind::Respelled, DoubtKind::Versions].map(|kind| kind.matters_for(&uses.of(&name)));
-            (of_any || of_tenths).then(|| (name, fractions.assumption(of_any)))
+            Some((name, fractions.assumption(of_any).filter(|_| of_any || of_tenths)?))
         };
-        self.fractions.sort_by_cached_key(|(name, _)| !uses.of(name).contains(&Matched));
+        self.instants.retain(|name| uses.of(name).contains(&CutToDay));
+        let offsets = self.instants.drain(..).map(|name| (name, Assumption::NoOffset));
         self.time_separators.retain(|(name, _)| !uses.of(name).is_disjoint(&[Parsed, Inspected].into()));
         let separators =
             self.time_separators.drain(..).map(|(name, it)| (name, Assumption::TimeSeparator(it)));
-        self.fractions.drain(..).filter_map(assume).take(MAX_COLUMNS).chain(separators)
+        self.fractions.drain(..).filter_map(assume).chain(separators).chain(offsets)
     }
 
     pub fn settle_named_headers(&mut self, uses: &ColumnUses) {

@@ -89,6 +89,8 @@ pub(super) struct ColumnEvidence {
     has_unusual_form: bool,
     /// What has come between a date and a time.
     pub time_separators: BTreeSet<u8>,
+    /// Whether a timestamp has an offset other than zero.
+    pub has_other_zones: bool,
     pub spellings: Spellings,
     pub fractions: Fractions,
     /// What its JSON arrays and objects hold.
@@ -140,6 +142,7 @@ impl ColumnEvidence {
         self.spellings.observe(text, shape, options.date_format.as_deref());
         self.has_unusual_form |= !has_usual_form(text);
         self.time_separators.extend(values::time_separator(field));
+        self.has_other_zones |= values::has_other_zone(text);
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
         self.has_whole_numbers |= shape == Shape::Digits && text != "0";
         self.triples += usize::from(
@@ -235,6 +238,7 @@ impl ColumnEvidence {
         self.has_whole_numbers |= other.has_whole_numbers;
         self.has_unusual_form |= other.has_unusual_form;
         self.time_separators.extend(&other.time_separators);
+        self.has_other_zones |= other.has_other_zones;
         self.triples += other.triples;
         self.spellings.add(other.spellings);
         self.has_fields |= other.has_fields;

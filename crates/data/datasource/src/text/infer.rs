@@ -256,6 +256,9 @@ impl Typer {
         {
             self.checks.text.fractions.push((path.into(), evidence.fractions.clone()));
         }
+        if matches!(data_type, DataType::Timestamp(_, Some(_))) && !self.stated_types.contains_key(path) {
+            self.checks.text.instants.push(path.into());
+        }
         self.checks.text.columns.extend(doubts.into_iter().map(|doubt| (path.into(), doubt)));
         if notation != Notation::Standard {
             self.values.notations.push((path.into(), notation));

@@ -80,6 +80,8 @@ pub(super) struct Fractions {
 struct Places {
     least: usize,
     greatest: usize,
+    /// Its places without the last zeros.
+    needed: usize,
     /// Whether it ends in `.1` or `.10`, which is where versions are first taken for each other.
     is_tenth: bool,
 }
@@ -100,9 +102,11 @@ impl<'a> Fraction<'a> {
         self.text.starts_with('-') || self.digits == "00"
     }
 
-    /// It leaves out the last zeros.
+    /// It leaves out the last zeros. That of a number like 1.1 is its whole part, which takes less room in a plan.
     fn hash(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(self.text.trim_end_matches('0').as_bytes())
+        let number = self.text.trim_end_matches('0');
+        let whole = number.strip_suffix(".1").and_then(|whole| whole.parse().ok());
+        whole.unwrap_or_else(|| xxhash_rust::xxh3::xxh3_64(number.as_bytes()))
     }
 }
 
@@ -114,7 +118,8 @@ impl Fractions {
         self.has_amounts |= fraction.is_amount();
         let places = fraction.digits.len();
         let is_tenth = matches!(fraction.digits, "1" | "10");
-        self.note(fraction.hash(), Places { least: places, greatest: places, is_tenth });
+        let needed = fraction.digits.trim_end_matches('0').len();
+        self.note(fraction.hash(), Places { least: places, greatest: places, needed, is_tenth });
     }
 
     pub fn add(&mut self, other: &Self) {
@@ -142,12 +147,14 @@ impl Fractions {
     }
 
     /// What a later value must agree with. Since all tasks allow a number the same one spelling, no two can pass unseen.
-    pub fn assumption(&self, of_any: bool) -> Assumption {
-        let known = self.numbers.iter().filter(|it| of_any || it.1.is_tenth);
+    pub fn assumption(&self, of_any: bool) -> Option<Assumption> {
+        let min_places = self.numbers.values().map(|it| it.least).min().filter(|_| of_any);
+        // Leaving out what `min_places` implies keeps the plan of a wide table small.
+        let is_listed = |it: &Places| min_places.map_or(it.is_tenth, |min| it.least != it.needed.max(min));
+        let known = self.numbers.iter().filter(|it| is_listed(it.1));
         let mut known = Vec::from_iter(known.map(|(&number, places)| (number, places.least)));
         known.sort_unstable();
-        let min_places = known.iter().map(|it| it.1).min().filter(|_| of_any);
-        Assumption::OnlySpellings { known, min_places }
+        (of_any || !known.is_empty()).then_some(Assumption::OnlySpellings { known, min_places })
     }
 
     pub fn is_respelled(text: &str, known: &[(u64, usize)], min_places: Option<usize>) -> bool {

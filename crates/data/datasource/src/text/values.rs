@@ -241,6 +241,13 @@ pub(super) fn may_be_period(text: &str) -> bool {
     end.contains(':') && (start.starts_with(' ') && has_minutes_only(start) || end > "12:00")
 }
 
+/// Whether a timestamp in the standard form ends in an offset or a zone other than UTC.
+pub(super) fn has_other_zone(text: &str) -> bool {
+    let time = text.get(DATE_LENGTH + 1..).unwrap_or_default();
+    let zone = time.trim_start_matches(|it: char| it.is_ascii_digit() || ":. ".contains(it));
+    !["", "Z", "z", "UTC", "GMT"].contains(&zone.trim_start_matches(['+', '-', '0', ':', ' ']))
+}
+
 /// Whether the unit can hold the seconds of `hh:mm:ss.fff`. No unit holds a leap second.
 fn has_exact_seconds(time: &str, unit: TimeUnit) -> bool {
     let max_fraction_digits = match unit {

@@ -130,6 +130,11 @@ impl Conventions {
                 "has values that print otherwise than the file has them, but the query also uses it as text",
             ),
             (
+                matches!(data_type, DataType::Timestamp(_, Some(_))),
+                if column.has_other_zones { DoubtKind::Offsets } else { DoubtKind::Utc },
+                "has times whose day may be another in the session's time zone, and the query cuts it out as text",
+            ),
+            (
                 data_type.is_numeric() && !column.has_bare_values,
                 DoubtKind::Quoted,
                 "has numbers in quotes, but the query matches it with strings, and different strings can be one number",

@@ -17,6 +17,7 @@ pub enum Note {
     Parsed,
     Inspected,
     ReadAsDate,
+    CutToDay,
     /// A constant with a string such as `'007'`, which folding could turn into a number unseen.
     Code,
     /// A key that only breaks ties.
@@ -25,7 +26,15 @@ pub enum Note {
 
 impl Note {
     pub(super) fn of(position: &ScalarExpr) -> Option<Self> {
-        let all = [Self::Cast, Self::Parsed, Self::Inspected, Self::ReadAsDate, Self::Code, Self::Tie];
+        let all = [
+            Self::Cast,
+            Self::Parsed,
+            Self::Inspected,
+            Self::ReadAsDate,
+            Self::CutToDay,
+            Self::Code,
+            Self::Tie,
+        ];
         all.into_iter().find(|note| note.position() == *position)
     }
 

@@ -258,6 +258,7 @@ impl Tracer<'_> {
             Note::Parsed => self.record(&subject.leaves, Parsed),
             Note::Inspected => self.record(&subject.leaves, Inspected),
             Note::ReadAsDate => self.record(&subject.leaves, ReadAsDate),
+            Note::CutToDay => self.record(&subject.leaves, CutToDay),
             Note::Code | Note::Tie => {}
         }
         Traced::new(to)

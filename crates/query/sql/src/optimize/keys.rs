@@ -44,7 +44,7 @@ struct Keys<'a> {
 impl Keys<'_> {
     fn rewrite(mut self, terms: Vec<Term>) -> Vec<Term> {
         let mut checks = Vec::new();
-        for mut term in terms {
+        for mut term in terms.iter().cloned() {
             if term.can_fail
                 && let Some((left, symbol, right)) = scalars::as_equality(&term.scalar)
                 && self.inputs_of(left).is_disjoint(&self.inputs_of(right))
@@ -57,9 +57,10 @@ impl Keys<'_> {
                         let Attempt { has_failed, value_or_null } =
                             self.plan.attempt(key, self.filters_of(key));
                         if symbol != EQUALS || !self.can_only_overflow(key) {
+                            let tests = self.tests_for_cross_joins(&term, &terms);
                             match self.tests_for_partner(other) {
-                                Some(guards) => return (only_if(guards, key), true),
-                                None => checks.push(self.check(key, &has_failed, &term)),
+                                Some(guards) => return (only_if([guards, tests].concat(), key), true),
+                                None => checks.push(self.check(&only_if(tests, key), &has_failed, &term)),
                             }
                         }
                         (value_or_null, false)
@@ -91,8 +92,11 @@ impl Keys<'_> {
 
     /// The inputs that a key reads, and all that the guards join to those.
     fn linked_inputs(&self, key: &ScalarExpr) -> BTreeSet<usize> {
-        let links = Vec::from_iter(self.guards.iter().map(|guard| self.inputs_of(&guard.scalar)));
-        let mut linked = self.inputs_of(key);
+        self.linked_by(&self.guards, self.inputs_of(key))
+    }
+
+    fn linked_by(&self, terms: &[Term], mut linked: BTreeSet<usize>) -> BTreeSet<usize> {
+        let links = Vec::from_iter(terms.iter().map(|term| self.inputs_of(&term.scalar)));
         while let Some(more) = links.iter().find(|it| !it.is_disjoint(&linked) && !it.is_subset(&linked)) {
             linked.extend(more);
         }
@@ -110,6 +114,41 @@ impl Keys<'_> {
         Some(tests.collect::<Option<Vec<_>>>()?.concat())
     }
 
+    /// Constant conditions that all hold unless the sides of an equality are cross joined to something empty. No row is then
+    /// left, whatever the key is. `terms` are all of the joins' terms.
+    fn tests_for_cross_joins(&mut self, equality: &Term, terms: &[Term]) -> Vec<ScalarExpr> {
+        let linked = self.linked_inputs(&equality.scalar);
+        let linked_later = self.linked_by(terms, linked.clone());
+        let is_crossed = |input: &usize| {
+            !linked.contains(input) && (Some(input) < linked.last() || !linked_later.contains(input))
+        };
+        let mut crossed = BTreeSet::from_iter((0..self.inputs.len()).filter(is_crossed));
+        let mut terms = terms.to_vec();
+        terms.retain(|term| !term.can_fail && self.inputs_of(&term.scalar).is_subset(&crossed));
+        let mut tests = Vec::new();
+        while let Some(first) = crossed.pop_first() {
+            let part = self.linked_by(&terms, [first].into());
+            crossed = &crossed - &part;
+            let own = terms.iter().filter(|term| self.inputs_of(&term.scalar).is_subset(&part));
+            let inputs = part.iter().map(|&input| self.inputs[input].clone());
+            let rel = cross_product(inputs.collect()).filter(own.cloned().collect());
+            // A later term may be what keeps such a part small, so it is read only if that is cheap.
+            let may_be_read_twice = !linked_later.contains(&first) && !rel.operators().any(may_get_check);
+            match self.tests_for_rows(&rel) {
+                Some(cheap) => tests.extend(cheap),
+                None => tests.extend(may_be_read_twice.then(|| self.has_row(&rel))),
+            }
+        }
+        tests
+    }
+
+    fn has_row(&mut self, rel: &Rel) -> ScalarExpr {
+        const NAME: &str = "the other side has a row";
+        let first = self.plan.duplicate(&mut rel.clone()).0.first_rows(1);
+        let found = self.plan.add_constant(first, scalars::literal(true), NAME, DataType::Boolean);
+        scalars::not(scalars::is_null(found))
+    }
+
     /// An integer that does not fit its type equals no key of the other side, so NULL gives the exact answer.
     fn can_only_overflow(&self, key: &ScalarExpr) -> bool {
         let Some((left, "+" | "-" | "*", right)) = scalars::as_binary(key) else { return false };
@@ -121,7 +160,6 @@ impl Keys<'_> {
     /// Constant conditions that all hold exactly if a relation has a row. Each reads only one table, and stops at its first row.
     /// There are none if that cannot tell.
     fn tests_for_rows(&mut self, rel: &Rel) -> Option<Vec<ScalarExpr>> {
-        const NAME: &str = "the other side has a row";
         let filters_a_leaf = rel.operators().all(|it| match it {
             Rel::Scan { .. } | Rel::Values { .. } | Rel::Map { .. } => true,
             Rel::Filter { terms, .. } => !terms.iter().any(|term| term.can_fail),
@@ -130,11 +168,7 @@ impl Keys<'_> {
         Some(match rel {
             Rel::Scan { table, .. } if self.estimator.is_known_to_have_rows(*table) => Vec::new(),
             Rel::Values { rows, .. } => Vec::from_iter(rows.is_empty().then(|| scalars::literal(false))),
-            Rel::Scan { .. } | Rel::Filter { .. } if filters_a_leaf => {
-                let first = self.plan.duplicate(&mut rel.clone()).0.first_rows(1);
-                let found = self.plan.add_constant(first, scalars::literal(true), NAME, DataType::Boolean);
-                vec![scalars::not(scalars::is_null(found))]
-            }
+            Rel::Scan { .. } | Rel::Filter { .. } if filters_a_leaf => vec![self.has_row(rel)],
             Rel::Shared { subplan, .. } => self.tests_for_rows(&self.plan.subplans[*subplan].clone())?,
             Rel::Aggregate(aggregate) if aggregate.sets.iter().any(Vec::is_empty) => Vec::new(),
             Rel::Join(join) if join.kind == JoinType::Left || join.keeps_each_row_once() => {
@@ -185,9 +219,6 @@ impl Keys<'_> {
         let mut failure = scalars::is_null(key.clone());
         let mut copies = Vec::new();
         for &input in &linked {
-            // A copy would get checks of its own, so a chain of joins would double them at each step.
-            let may_get_check =
-                |it: &Rel| matches!(it, Rel::Join(join) if join.terms.iter().any(|term| term.can_fail));
             if self.inputs[input].operators().any(may_get_check) {
                 self.plan.share(&mut self.inputs[input]);
             }
@@ -201,6 +232,11 @@ impl Keys<'_> {
         let found = self.plan.add_constant(pairs, failure, &name, DataType::Boolean);
         Term::total(scalars::is_null(found), name)
     }
+}
+
+/// A copy of such a join would get checks of its own, so a chain of joins would double them at each step.
+fn may_get_check(rel: &Rel) -> bool {
+    matches!(rel, Rel::Join(join) if join.terms.iter().any(|term| term.can_fail))
 }
 
 fn cross_product(inputs: Vec<Rel>) -> Rel {

@@ -19,7 +19,8 @@ use rustyline::completion::Completer;
 use rustyline::{Helper, Highlighter, Hinter, Validator};
 use signal_hook::consts::SIGINT;
 use tidewater_client::{
-    Client, ScalarFunction, TemporarySchema, creates_temporary, is_complete_script, statements_of,
+    Client, ScalarFunction, TemporarySchema, creates_temporary, is_complete_script, is_in_transaction_after,
+    statements_of,
 };
 use tidewater_types::{Failure, FailureKind};
 
@@ -91,7 +92,7 @@ fn read_statements(
         let mut has_failed = false;
         for statement in statements_of(&script)? {
             let is_refused = is_in_refused_transaction;
-            is_in_refused_transaction = is_in_transaction_after(statement, is_refused);
+            is_in_refused_transaction = is_in_transaction_after(statement, is_refused)?;
             if is_refused && !std::mem::replace(&mut has_failed, true) {
                 note(match is_in_refused_transaction {
                     true => {
@@ -119,19 +120,6 @@ fn read_statements(
         }
     }
     Ok(())
-}
-
-/// Whether an engine that has transactions would be in one after this statement.
-fn is_in_transaction_after(statement: &str, was_in_one: bool) -> bool {
-    let statement = statement.to_ascii_uppercase();
-    let words = Vec::from_iter(statement.split(|it: char| !it.is_alphabetic()));
-    match words[0] {
-        "BEGIN" | "START" => true,
-        "COMMIT" | "ROLLBACK" | "END" | "ABORT" => {
-            was_in_one && (words.contains(&"TO") || words.contains(&"CHAIN"))
-        }
-        _ => was_in_one,
-    }
 }
 
 fn is_exit_command(line: &str) -> bool {
