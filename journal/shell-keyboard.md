@@ -16,4 +16,4 @@ pseudoterminal and editor, so dropping it needs no flush, and works in the middl
 
 A dumb terminal stays in canonical mode, so that the kernel echoes and edits. Ctrl-C is made an end of line there, and so arrives in order too.
 
-The cost is that the shell cannot go on in the background after Ctrl-Z, and that it consumes what is typed after `exit`.
+The cost is that the shell consumes what is typed after `exit`.

@@ -10,7 +10,7 @@ Bug 957, found by checking the fixes of sampled types with variations.
 
 **Test.** `a_doubtful_value_after_the_sample_fails_as_it_does_in_it` in `tools/reproductions/sampled_types.py`.
 
-**Cost.** `ValueOptions::assumptions` is new in format 13, so its checks start with `cluster finalize`. Columns of instants get one more pass.
+**Cost.** `ValueOptions::assumptions` is new in format 13, so its checks [start with `cluster finalize`](late-values-before-finalize.md). Columns of instants get one more pass.
 
 **What was rejected.** Failing at every late `1.10` would refuse ordinary prices.
 

@@ -6,7 +6,7 @@ Bug 1286, found by an independent model tester of the last fixes.
 
 **Cause.** `may_round` passed every integer, since a bare NULL has that type, and every pair that it did not list.
 
-**Fix.** Text for a float is refused by its type. For the other pairs, the adapter looks for a value that the cast would change, at any depth, and refuses the run if there is one.
+**Fix.** For these pairs, the adapter looks for a value that the cast would change, at any depth, and refuses the run if there is one.
 
 **What was rejected.** Refusing them by type, as the tester suggested, would refuse `NULL` for a FLOAT, `0` for a DOUBLE and `'2027-01-02'` for a DATE.
 

@@ -2,9 +2,9 @@
 
 Bug 1361, found by an independent model tester of the last fixes, as a lead. The fix of [bug 1273](shell-ran-a-refused-transaction.md) caused it.
 
-**How it showed.** After `COMMIT AND NO CHAIN` or `ROLLBACK /* back to the start */`, the next statements were still refused.
+**How it showed.** After `COMMIT AND NO CHAIN` or `ROLLBACK /* back to the start */`, the next statements were still refused. So were those after a fragment that began with `start_date`.
 
-**Cause.** The shell looked for `TO` and `CHAIN` anywhere in the text.
+**Cause.** The shell looked for `TO` and `CHAIN` anywhere in the text, and split words at `_`.
 
 **Fix.** It uses the SQL tokenizer, and looks for `AND CHAIN`.
 

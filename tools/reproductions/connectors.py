@@ -1074,8 +1074,74 @@ def a_blank_line_in_a_seed_is_no_row(folder):
 
 
 @case
+def dbt_finds_the_columns_of_whatever_a_model_can_read(folder):
+    """`get_columns_in_relation` serves a quoted identifier and the catalog's own tables, and is empty only for a missing table.
+
+    Bug: 1364
+    """
+    sources = """sources:
+    - {name: public, quoting: {identifier: false}, tables: [{name: a, identifier: '"Order Lines"'}, {name: b, identifier: '"No Lines"'}]}
+    - {name: information_schema, tables: [{name: schemata}]}
+    - {name: absent, tables: [{name: c}]}"""
+    names = [("public", "a"), ("public", "b"), ("information_schema", "schemata"), ("absent", "c")]
+    items = (f"{{{{ adapter.get_columns_in_relation(source{name}) | length }}}} > 0 AS {name[1]}" for name in names)
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        rows(cluster, 'CREATE TABLE "Order Lines" AS SELECT 1 AS n')
+        done = dbt(folder, cluster, {"models/s.yml": sources, "models/m.sql": "SELECT " + ", ".join(items)}, "run")
+        expect(done.returncode == 0, done.stdout[-500:])
+        expect((found := rows(cluster, "SELECT * FROM m")) == ["true,false,true,false"], f"the model has {found}")
+
+
+@case
+def a_day_with_an_empty_column_can_be_added_by_dbt(folder):
+    """An incremental model takes a CSV file in which a column of integers has no values.
+
+    Bug: 1365
+    """
+    (folder / "day.csv").write_text("id,delay\n1,5\n")
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        rows(cluster, f"CREATE TABLE today LOCATION '{folder}/day.csv'")
+        ok(dbt(folder, cluster, {"models/m.sql": "{{ config(materialized='incremental') }} SELECT * FROM today"}, "run"))
+        (folder / "day.csv").write_text("id,delay\n2,\n")
+        done = dbt(folder, cluster, {}, "run")
+        expect(rows(cluster, "SELECT * FROM m ORDER BY id") == ["1,5", "2,"], done.stdout[-500:])
+
+
+@case
+def a_stopped_shell_goes_on_in_the_background_and_shows_its_line_in_the_foreground(folder):
+    """After Ctrl-Z, `fg` draws the line that Enter would run, and `bg` lets a statement end.
+
+    Bug: 1366, 1367
+    """
+    import pexpect
+
+    variables = os.environ | {"TERM": "xterm", "HOME": str(folder)}
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        rows(cluster, SLOW_TABLES)
+        with pexpect.spawn("bash", ["--norc"], encoding="utf-8", env=variables, dimensions=(50, 200), timeout=200) as bash:
+            bash.send(f"{options.binary} shell --cluster {cluster[1]}\r")
+            bash.expect("tidewater> ")
+            bash.send(f"SELECT upper('the end'), ({SLOW_COUNT});")
+            bash.expect(r"\);")
+            bash.send("\x1a")
+            bash.expect("Stopped")
+            bash.send("fg\r")
+            expect(bash.expect(["the end", pexpect.TIMEOUT]) == 0, "the line was not drawn again")
+            bash.send("\r")
+            bash.expect("Job [0-9a-f]+")
+            bash.send("\x1a")
+            bash.expect("Stopped")
+            shown = bash.before
+            bash.send("bg; sleep 2; jobs -s; echo $((6 * 7)) seen\r")
+            bash.expect("42 seen")
+            expect("Stopped" not in bash.before, "the shell stopped again in the background")
+            if "THE END" not in shown + bash.before:
+                bash.expect("THE END")
+
+
+@case
 def the_shell_goes_on_after_any_end_of_a_refused_transaction(folder):
-    """`AND NO CHAIN` ends it, and the words of a comment do not matter. `AND CHAIN` begins another.
+    """`AND NO CHAIN` ends it, and the words of a comment do not matter. `AND CHAIN` begins another, and `start_date` none.
 
     Bug: 1361
     """
@@ -1085,9 +1151,9 @@ def the_shell_goes_on_after_any_end_of_a_refused_transaction(folder):
         with terminal(folder, *cluster, kind="dumb") as shell:
             for n, end in enumerate(ends):
                 shell.send(f"BEGIN;\r{end}\rINSERT INTO t VALUES ({n});\rROLLBACK;\r")
-            shell.send("SELECT upper('the end');\r")
+            shell.send("start_date FROM t;\rINSERT INTO t VALUES (9);\rROLLBACK;\rSELECT upper('the end');\r")
             shell.expect("THE END")
-        expect((found := rows(cluster, "SELECT x FROM t ORDER BY x")) == ["0", "1", "2"], f"the table has {found}")
+        expect((found := rows(cluster, "SELECT x FROM t ORDER BY x")) == ["0", "1", "2", "9"], f"the table has {found}")
 
 
 if __name__ == "__main__":

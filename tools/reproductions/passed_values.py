@@ -228,6 +228,26 @@ def a_time_in_an_array_is_cut_as_it_is_written(folder):
     expect((done := run("SELECT substr(l[0], 12, 2) AS h FROM t", *t)).returncode or rows(done) == ["09"], f"it gives {done.stdout.split()[1:]}")
 
 
+@open_bug
+def old_workers_keep_a_late_version_apart(folder):
+    """With a new client, 0.3.0's workers must keep 1.10 apart from 1.1 after the sample, or fail.
+
+    Bug: 1368
+    Class: WRONG
+    Promise: 1.1, 27.5
+    Trigger: the cluster is not finalized, and both values first come after the sample of a file of over 8 MiB.
+    Cause: a plan in format 12 has no assumptions for the scan to check.
+    Suggested fix: bind the statement again for such a cluster, with a guard of `regexp_like`. That doubles the time of its scan.
+    """
+    (folder / "t.csv").write_text("n,v\n" + "1,0.9\n" * 1_500_000 + "1,1.1\n1,1.10\n")
+    with old_cluster(folder):
+        def count(options):
+            return run("SELECT count(DISTINCT v) FROM t", "--table", f"t={folder}/t.csv{options}", "--cluster", folder / "old")
+
+        assert rows(count("#types=v:VARCHAR")) == ["3"]
+        expect((done := count("")).returncode or rows(done) == ["3"], f"it counts {done.stdout.split()[1:]}")
+
+
 @case
 def old_workers_write_delta_folders_that_deltalake_can_change(folder):
     """With a new client, 0.3.0's workers must write a partition from which `deltalake` can delete.

@@ -576,7 +576,8 @@ def the_day_can_be_cut_from_the_latest_iso_timestamp(folder):
     Bug: 1249
     """
     cuts = ["SELECT left(max(ts), 10) FROM t", "SELECT substring(ts FROM 1 FOR 10) FROM t GROUP BY ts",
-            "SELECT substr(l[0], 1, 7) || substr(min(ts) OVER (), 8, 3) FROM t"]
+            "SELECT substr(l[0], 1, 7) || substr(min(ts) OVER (), 8, 3) FROM t",
+            "SELECT left(coalesce(lag(ts) OVER (ORDER BY ts), ts), 10) FROM (SELECT DISTINCT * FROM t)"]
     for offset, zone, is_answered in [("Z", "UTC", True), ("+00:00", "UTC", True), ("", "Asia/Tokyo", True),
                                       ("-02:00", "UTC", False), ("Z", "Asia/Tokyo", False)]:
         time = f"2027-01-31T23:30:00{offset}"

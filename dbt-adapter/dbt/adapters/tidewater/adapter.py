@@ -55,6 +55,19 @@ class TidewaterAdapter(SQLAdapter):
         return ["append", "merge"]
 
     @available
+    def is_missing(self, relation: BaseRelation) -> bool:
+        """The catalog's listing cannot tell alone: it lacks its own tables, and an identifier may come with its quotes."""
+        if self.execute_macro("tidewater_location", kwargs={"relation": relation}):
+            return False
+        try:
+            self.execute(f"DESCRIBE {relation}")
+        except DbtDatabaseError as error:
+            # A view's error may be about a table that it reads.
+            name = relation.identifier.strip('"`').lower()
+            return "has no table" in error.msg and any(f'{start}{name}"' in error.msg.lower() for start in '".')
+        return False
+
+    @available
     def read_seed(self, load: Callable[[], agate.Table]) -> agate.Table:
         """agate rounds each number to the precision of the decimal context, which is 28 digits by default."""
         with decimal.localcontext(decimal.Context(prec=decimal.MAX_PREC)):

@@ -9,16 +9,14 @@ SECOND_DIGITS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 
 def may_round(given: pa.DataType, stored: pa.DataType) -> bool:
     """Whether the types alone are a reason to refuse the cast."""
-    # A NULL without a type is an integer.
-    if pa.types.is_null(given) or pa.types.is_integer(given):
+    # A NULL without a type is an integer, and a text file's column without values is a string.
+    if pa.types.is_null(given) or pa.types.is_integer(given) or pa.types.is_string(given):
         return False
     if given.num_fields and given.num_fields == stored.num_fields:
         return any(may_round(given.field(n).type, stored.field(n).type) for n in range(given.num_fields))
     if pa.types.is_integer(stored) or pa.types.is_decimal(stored):
         return not pa.types.is_decimal(given) or bool(given.scale > getattr(stored, "scale", 0))
-    if pa.types.is_floating(stored):
-        return bool(pa.types.is_string(given) or stored == pa.float32() and given == pa.float64())
-    return bool(pa.types.is_date(stored) and pa.types.is_timestamp(given))
+    return bool(stored == pa.float32() and given == pa.float64() or pa.types.is_date(stored) and pa.types.is_timestamp(given))
 
 
 def loss_condition(value: str, given: pa.DataType, stored: pa.DataType, depth: int = 0) -> str:
@@ -38,15 +36,16 @@ def loss_condition(value: str, given: pa.DataType, stored: pa.DataType, depth: i
 
 
 def _loss_of_leaf(value: str, given: pa.DataType, stored: pa.DataType) -> str:
-    is_exact = pa.types.is_integer(given) or pa.types.is_decimal(given)
-    if is_exact and pa.types.is_floating(stored):
+    if pa.types.is_string(given) and (_is_exact(stored) or pa.types.is_floating(stored)):
+        return f"{value} IS NOT NULL"
+    if _is_exact(given) and pa.types.is_floating(stored):
         digits = given.precision if pa.types.is_decimal(given) else len(str(2**given.bit_width))
         if digits <= FLOAT_DIGITS[stored.bit_width]:
             return ""
         # A float stands for the number that it is printed as, so 0.1 is kept.
         printed = f"CAST(CAST({value} AS {'FLOAT' if stored == pa.float32() else 'DOUBLE'}) AS STRING)"
         return f"(TRY_CAST({printed} AS DECIMAL(38, {getattr(given, 'scale', 0)})) IS DISTINCT FROM {value})"
-    if pa.types.is_boolean(stored) and (is_exact or pa.types.is_floating(given)):
+    if pa.types.is_boolean(stored) and (_is_exact(given) or pa.types.is_floating(given)):
         return f"{value} NOT IN (0, 1)"
     if pa.types.is_date(stored) and pa.types.is_string(given):
         return rf"regexp_like({value}, '\d[Tt ].*[^0:.Zz+\s]')"
@@ -55,3 +54,7 @@ def _loss_of_leaf(value: str, given: pa.DataType, stored: pa.DataType) -> str:
         if pa.types.is_string(given) or SECOND_DIGITS[getattr(given, "unit", "s")] > places:
             return rf"regexp_like(CAST({value} AS STRING), '\.\d{{{places}}}0*[1-9]')"
     return ""
+
+
+def _is_exact(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_integer(data_type) or pa.types.is_decimal(data_type))

@@ -22,7 +22,7 @@
 {% endmacro %}
 
 {% macro tidewater__get_columns_in_relation(relation) %}
-  {% if relation is not string and tidewater_location(relation) | length == 0 %}
+  {% if relation is not string and adapter.is_missing(relation) %}
     {{ return([]) }}
   {% endif %}
   {{ return(sql_convert_columns_in_relation(run_query("DESCRIBE " ~ relation))) }}

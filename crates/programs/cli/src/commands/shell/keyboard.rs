@@ -24,7 +24,11 @@ use tokio::task::{JoinHandle, spawn_blocking};
 pub const MAX_LINE_BYTES: usize = 4096;
 /// The terminals on which the line editor does not work.
 const DUMB_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
-/// `kill %1` resumes a stopped shell, which gets this long to end before its use of the terminal stops it again.
+/// Ctrl-L, at which the editor clears the screen and draws its line again.
+const REPAINT_KEY: u8 = 0x0c;
+/// No signal tells a running shell that `fg` has given it the terminal.
+const FOREGROUND_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a terminated shell tries to restore the terminal.
 const TIME_TO_TERMINATE: Duration = Duration::from_millis(500);
 const DISABLED_KEY: u8 = 0;
 const BRACKETED_PASTE_ON: &str = "\x1b[?2004h";
@@ -48,9 +52,22 @@ struct State {
     /// The segment after the latest Ctrl-C, until the shell takes it.
     next: Option<Segment>,
     statement: Option<Pid>,
+    has_open_line: bool,
 }
 
 impl State {
+    /// Enter must not run a line that the screen no longer shows.
+    fn show_open_line(&mut self) {
+        if self.has_open_line && self.statement.is_none() {
+            self.send(&[REPAINT_KEY]);
+        }
+    }
+
+    fn send(&mut self, bytes: &[u8]) {
+        self.has_open_line = !matches!(bytes.last(), None | Some(b'\r' | b'\n'));
+        self.sender.iter().for_each(|sender| _ = sender.send(bytes.to_vec()));
+    }
+
     fn interrupt(&mut self) {
         let (sender, segment) = channel();
         self.next = Some(segment);
@@ -91,20 +108,28 @@ impl Keyboard {
             });
         }
         tcsetattr(&terminal, OptionalActions::Now, &mode)?;
+        let (sender, segment) = channel();
+        let state = Arc::new(Mutex::new(State {
+            sender: Some(sender),
+            next: Some(segment),
+            statement: None,
+            has_open_line: false,
+        }));
+        let shared = state.clone();
         let device = terminal.clone();
         // After Ctrl-Z, the user's own shell leaves the terminal in its usual mode.
         let resuming = tokio::spawn(async move {
             while resumed.recv().await.is_some() {
-                if is_in_background(&device) {
-                    tokio::time::sleep(TIME_TO_TERMINATE).await;
+                while is_in_background(&device) {
+                    tokio::time::sleep(FOREGROUND_POLL_INTERVAL).await;
                 }
                 _ = tcsetattr(&device, OptionalActions::Now, &mode);
+                if !is_dumb {
+                    shared.lock().show_open_line();
+                }
                 send_to_terminal(is_dumb, BRACKETED_PASTE_ON);
             }
         });
-        let (sender, segment) = channel();
-        let state =
-            Arc::new(Mutex::new(State { sender: Some(sender), next: Some(segment), statement: None }));
         let shared = state.clone();
         let device = terminal.clone();
         std::thread::spawn(move || read_terminal(&device, &shared, ctrl_c));
@@ -156,11 +181,15 @@ fn is_in_background(terminal: &OwnedFd) -> bool {
 fn read_terminal(terminal: &OwnedFd, state: &Mutex<State>, ctrl_c: u8) {
     let mut buffer = [0; MAX_LINE_BYTES];
     // A terminal that has hung up no longer counts as one.
-    // It waits in `poll`, since a read would stop a shell that is resumed in the background to receive SIGTERM.
+    // It waits in `poll`, since a read would stop a shell in the background, and its statement too.
     while terminal.is_terminal()
         && retry_on_intr(|| poll(&mut [PollFd::new(terminal, PollFlags::IN)], None)).is_ok()
-        && let Ok(length) = retry_on_intr(|| rustix::io::read(terminal, &mut buffer))
     {
+        if is_in_background(terminal) {
+            std::thread::sleep(FOREGROUND_POLL_INTERVAL);
+            continue;
+        }
+        let Ok(length) = retry_on_intr(|| rustix::io::read(terminal, &mut buffer)) else { break };
         let mut state = state.lock();
         if length == 0 {
             // Ctrl-D ends only the segment, since a later Ctrl-C must still cancel its statements.
@@ -170,7 +199,7 @@ fn read_terminal(terminal: &OwnedFd, state: &Mutex<State>, ctrl_c: u8) {
             if position > 0 {
                 state.interrupt();
             }
-            state.sender.iter().for_each(|sender| _ = sender.send(bytes.to_vec()));
+            state.send(bytes);
         }
     }
     state.lock().sender = None;
