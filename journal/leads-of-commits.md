@@ -14,3 +14,4 @@ Testers had seen these once, or suspected them from the code.
 | UUID text into an Iceberg `uuid` column | Not a bug. A UUID is 16 bytes of BINARY, and the manual gives the conversion. INSERT and UPDATE of its text fail, and change nothing. Their message now has that conversion |
 | The month-to-date script after its ids become text | Fixed, as [bug 1025](bugs/month-to-date-id-type.md) |
 | A partition value of 300 bytes in Iceberg | Fixed, as [bug 1134](bugs/long-iceberg-partition-value.md) |
+| `job cancel` exits with 0 when it is too late | Not a bug. Codes 1 to 3 promise that nothing was published, and 4 asks for a repeat, so each would be false. Scripts of 0.3.0 also cancel jobs that may have ended. The manual and the help now say so, and point to `job wait` |

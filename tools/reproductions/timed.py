@@ -155,14 +155,11 @@ def a_large_csv_whose_last_row_has_a_label_can_be_read(folder):
     expect(done.stdout.split()[1:] == ["31000001"], f"exit {done.returncode}: {done.stderr[-400:]}")
 
 
-@racy_bug
+@case
 def a_paused_twin_does_not_commit_after_exit_1(folder):
     """If an attempt exits with 1 while its twin is paused, the twin no longer commits.
 
     Bug: 1287
-    Class: WRONG
-    Cause: `Claims::give_up` revokes only listed attempts, so a twin that has not claimed the id yet looks like a later retry.
-    Fix: keep the time of the give-up, and let `Begin` carry its process's age.
     """
     with local_cluster(folder, workers=1, memory="256MiB") as cluster:
         rows(cluster, "CREATE TABLE t AS SELECT 0 AS n")

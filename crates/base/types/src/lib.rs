@@ -74,8 +74,8 @@ pub use report::{
 pub use run_set::RunSet;
 pub use stages::{StageKind, StageNode, StagePlan, StageSink, StageSource};
 pub use statement::{
-    Alert, Destination, DisplayedState, Statement, StatementOutcome, StatementReport, StatementState,
-    TableOperation, abbreviated,
+    Alert, Destination, DisplayedState, LeaderTime, Statement, StatementOutcome, StatementReport,
+    StatementState, TableOperation, abbreviated,
 };
 pub use table::{StoredFile, TableManifest};
 pub use task::{

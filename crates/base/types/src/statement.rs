@@ -51,6 +51,16 @@ pub struct Statement {
     /// Whether the cluster has listed this attempt in the claim, so that it can be revoked.
     #[serde(with = "OptionalSince::<13>")]
     pub has_claimed: bool,
+    /// When this attempt's process started, or slightly later. It is recorded only with a request id.
+    #[serde(with = "OptionalSince::<13>")]
+    pub launched: Option<LeaderTime>,
+}
+
+/// A moment by the monotonic clock of one term's leader. It orders the events of clients whose own clocks differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaderTime {
+    pub term: u64,
+    pub clock_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +177,7 @@ impl Statement {
             claim: None,
             has_lost_race: false,
             has_claimed: false,
+            launched: None,
         }
     }
 

@@ -12,8 +12,8 @@ use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{Build, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
     Alert, ByteCount, Cause, Definition, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan,
-    JobReport, JobState, Member, NameChange, NameScope, QuorumRisk, SaveMode, Slowdown, Statement,
-    TableManifest, TableState, WorkerId, abbreviated,
+    JobReport, JobState, LeaderTime, Member, NameChange, NameScope, QuorumRisk, SaveMode, Slowdown,
+    Statement, TableManifest, TableState, WorkerId, abbreviated,
 };
 
 pub use crate::catalog::WriteFilterPiece;
@@ -154,6 +154,7 @@ pub struct RequestState {
     /// The id that stands for the request now, if the job with this one has lost a race at its commit.
     pub successor: Option<JobId>,
     pub first_try: Option<FirstTry>,
+    pub answered_at: Option<LeaderTime>,
 }
 
 /// What a retry needs in order to compute an ended job's rows again, and to deliver them in that job's place.
@@ -185,7 +186,8 @@ pub struct ClaimRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClaimStep {
     /// Comes before the first job. It is refused if a different request has the id, or if it would repeat a forgotten save.
-    Begin { request: RequestFingerprint, saves_table: bool },
+    /// `launched` is [`Statement::launched`].
+    Begin { request: RequestFingerprint, saves_table: bool, launched: Option<LeaderTime> },
     /// Comes before a commit to a lake table. Like the job with the request's id, it is refused to a revoked attempt.
     Commit,
     /// Comes before a failure is reported, and revokes the other attempts. It is refused if one of them may have committed.

@@ -6,6 +6,7 @@
 //! An attempt that is about to report a failure gives the claim up. That revokes the other attempts, which may only be
 //! paused, since its caller is then free to run the request again under a new id. `job cancel` revokes all of them.
 //! **An attempt that has begun may commit only while the claim lists it as live,** so forgetting one revokes it too.
+//! An attempt whose process is older than the id's latest revocation counts as having begun, which tells it from a retry.
 //!
 //! A job's outcome never changes. So if the last job loses a race at its commit, the claim passes to a *successor* id, under
 //! which the request starts again.
@@ -13,7 +14,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Failure, FailureKind, JobId, Statement, StatementState};
+use tidewater_types::{Failure, FailureKind, JobId, LeaderTime, Statement, StatementState};
 
 use super::Catalog;
 use super::jobs::MAX_NAMED_OUTCOMES;
@@ -21,12 +22,17 @@ use crate::fingerprint::RequestText;
 use crate::protocol::{ClaimRequest, ClaimState, ClaimStep, RequestFingerprint, RequestState};
 
 const MAX_ATTEMPTS: usize = 16;
+const MAX_REVOCATIONS: usize = 1024;
 /// Stands for the attempts that had begun to commit when the claim ran out of room. It never gives up.
 const FORGOTTEN_ATTEMPTS: u64 = u64::MAX;
 
-/// Oldest first.
+/// Both queues have their oldest entry first.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Claims(VecDeque<Claim>);
+pub(crate) struct Claims {
+    claims: VecDeque<Claim>,
+    /// When each id was last given up or cancelled. This outlasts the claim, and needs none.
+    revocations: VecDeque<(JobId, LeaderTime)>,
+}
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Claim {
@@ -48,11 +54,11 @@ enum AttemptState {
 
 impl Claims {
     fn find(&self, id: JobId) -> Option<&Claim> {
-        self.0.iter().rfind(|claim| claim.id == id)
+        self.claims.iter().rfind(|claim| claim.id == id)
     }
 
     fn find_mut(&mut self, id: JobId) -> Option<&mut Claim> {
-        self.0.iter_mut().rfind(|claim| claim.id == id)
+        self.claims.iter_mut().rfind(|claim| claim.id == id)
     }
 
     pub fn has(&self, id: JobId) -> bool {
@@ -78,6 +84,12 @@ impl Claims {
             ClaimState::Revoked
         } else {
             ClaimState::Open
+        })
+    }
+
+    pub(super) fn was_revoked_since(&self, id: JobId, launched: Option<LeaderTime>) -> bool {
+        launched.is_some_and(|launched| {
+            self.revocations.iter().any(|&(revoked, at)| revoked == id && launched < at)
         })
     }
 
@@ -107,15 +119,15 @@ impl Claims {
     }
 
     pub(super) fn remove(&mut self, id: JobId) {
-        self.0.retain(|claim| claim.id != id);
+        self.claims.retain(|claim| claim.id != id);
     }
 
     fn begin(&mut self, id: JobId, attempt: u64, text: RequestText) {
         if !self.has(id) {
-            if self.0.len() == MAX_NAMED_OUTCOMES {
-                self.0.pop_front();
+            if self.claims.len() == MAX_NAMED_OUTCOMES {
+                self.claims.pop_front();
             }
-            self.0.push_back(Claim { id, text, attempts: Vec::new(), is_committed: false });
+            self.claims.push_back(Claim { id, text, attempts: Vec::new(), is_committed: false });
         }
         self.advance(id, attempt, AttemptState::Running);
     }
@@ -137,21 +149,27 @@ impl Claims {
         }
     }
 
-    fn revoke(&mut self, id: JobId) -> Result<(), Failure> {
-        let Some(Claim { attempts, is_committed, .. }) = self.find_mut(id) else { return Ok(()) };
-        if *is_committed || attempts.iter().any(|&(_, state)| state == AttemptState::Committing) {
-            return Err(Failure::data("another attempt with the same request id has begun to commit"));
+    fn revoke(&mut self, id: JobId, at: LeaderTime) -> Result<(), Failure> {
+        if let Some(Claim { attempts, is_committed, .. }) = self.find_mut(id) {
+            if *is_committed || attempts.iter().any(|&(_, state)| state == AttemptState::Committing) {
+                return Err(Failure::data("another attempt with the same request id has begun to commit"));
+            }
+            attempts.iter_mut().for_each(|(_, state)| *state = AttemptState::Revoked);
         }
-        attempts.iter_mut().for_each(|(_, state)| *state = AttemptState::Revoked);
+        self.revocations.retain(|&(revoked, _)| revoked != id);
+        if self.revocations.len() == MAX_REVOCATIONS {
+            self.revocations.pop_front();
+        }
+        self.revocations.push_back((id, at));
         Ok(())
     }
 
     /// The id is free again if no other attempt is left.
-    fn give_up(&mut self, id: JobId, attempt: u64) -> Result<(), Failure> {
-        let Some(Claim { attempts, .. }) = self.find_mut(id) else { return Ok(()) };
+    fn give_up(&mut self, id: JobId, attempt: u64, at: LeaderTime) -> Result<(), Failure> {
+        let Some(Claim { attempts, .. }) = self.find_mut(id) else { return self.revoke(id, at) };
         attempts.retain(|&(known, _)| known != attempt);
         let was_last = attempts.is_empty();
-        self.revoke(id)?;
+        self.revoke(id, at)?;
         if was_last {
             self.remove(id);
         }
@@ -166,17 +184,26 @@ impl Catalog {
             may_be_old_export: self.jobs.may_be_old_export(id),
             successor: self.jobs.successor(id),
             first_try: self.jobs.first_try(id),
+            answered_at: None,
         }
     }
 
-    pub(super) fn claim(&mut self, ClaimRequest { id, attempt, step }: ClaimRequest) -> Result<(), Failure> {
+    pub(super) fn claim(
+        &mut self,
+        ClaimRequest { id, attempt, step }: ClaimRequest,
+        at: LeaderTime,
+    ) -> Result<(), Failure> {
         match step {
-            ClaimStep::Begin { request, saves_table } => {
+            ClaimStep::Begin { request, saves_table, launched } => {
                 if !self.check_retry(id, Some(&request))? {
                     if saves_table {
                         self.jobs.check_never_saved(id)?;
                     }
-                    self.claims.check_not_revoked(id, attempt, false)?;
+                    self.claims.check_not_revoked(
+                        id,
+                        attempt,
+                        self.claims.was_revoked_since(id, launched),
+                    )?;
                     self.claims.begin(id, attempt, request.text());
                 } else {
                     // It follows another attempt's job, and starts again if that loses a race.
@@ -196,11 +223,13 @@ impl Catalog {
             {
                 Err(Failure::data(format!("job {id} has the same request id")))
             }
-            ClaimStep::GiveUp if !self.claims.has(id) && !self.jobs.knows(id) => {
-                self.jobs.check_never_saved(id)
+            ClaimStep::GiveUp => {
+                if !self.claims.has(id) && !self.jobs.knows(id) {
+                    self.jobs.check_never_saved(id)?;
+                }
+                self.claims.give_up(id, attempt, at)
             }
-            ClaimStep::GiveUp => self.claims.give_up(id, attempt),
-            ClaimStep::Cancel => self.claims.revoke(self.jobs.successor(id).unwrap_or(id)),
+            ClaimStep::Cancel => self.claims.revoke(self.jobs.successor(id).unwrap_or(id), at),
         }
     }
 }

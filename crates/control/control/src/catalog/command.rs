@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_types::format::{self, OptionalSince, Since};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, JobId, JobMetadata, JobReport, JobState, NameScope,
+    ByteCount, Failure, FailureKind, FileId, JobId, JobMetadata, JobReport, JobState, LeaderTime, NameScope,
     OutputDestination, OutputReport, RedoneReport, SaveMode, Statement, WorkerId,
 };
 
@@ -81,7 +81,7 @@ pub(crate) enum CatalogCommand {
     #[serde(serialize_with = "Since::<12>::variant")]
     ChangeName(Box<NameRequest>),
     #[serde(serialize_with = "Since::<13>::variant")]
-    Claim(Box<ClaimRequest>),
+    Claim(Box<(ClaimRequest, LeaderTime)>),
     #[serde(serialize_with = "Since::<13>::variant")]
     InheritWrites(WriteFilterPiece),
     /// Records that members outside the split failure domains know of this many splits.
@@ -168,7 +168,7 @@ impl CatalogCommand {
                 | Self::RecordStarts(_)
                 | Self::RecordStatement(_)
                 | Self::DismissAlertsOf(_)
-                | Self::Claim(_)
+                | Self::Claim(..)
                 | Self::InheritWrites(_)
                 | Self::ForgetSplitDomains(_)
         )

@@ -154,7 +154,10 @@ impl Catalog {
             CatalogCommand::ChangeName(request) => {
                 return self.change_name(*request);
             }
-            CatalogCommand::Claim(request) => self.claim(*request),
+            CatalogCommand::Claim(timed) => {
+                let (request, at) = *timed;
+                self.claim(request, at)
+            }
             CatalogCommand::InheritWrites(piece) => {
                 let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
                 let free = ByteCount(room.0.saturating_sub(self.footprint().0));
@@ -436,7 +439,8 @@ impl Catalog {
         let id = job.id;
         let statement = job.metadata.statement.take();
         if let Some(statement) = statement.as_ref().filter(|it| it.id == id) {
-            self.claims.check_not_revoked(id, statement.attempt, statement.has_claimed)?;
+            let has_begun = statement.has_claimed || self.claims.was_revoked_since(id, statement.launched);
+            self.claims.check_not_revoked(id, statement.attempt, has_begun)?;
         }
         let may_restart = job.destination.may_restart;
         self.jobs.accept(job, self.version)?;

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tidewater_consensus::ReadId;
 use tidewater_scheduler::JobScheduler;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, JobPlan, MAX_FILE_SIZE, NameAction,
-    SaveMode, StoredFile, TEMPORARY_PREFIX, TableManifest, WorkerId, ensure_valid,
+    ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, JobPlan, LeaderTime, MAX_FILE_SIZE,
+    NameAction, SaveMode, StoredFile, TEMPORARY_PREFIX, TableManifest, WorkerId, ensure_valid,
 };
 
 use super::jobs::JobManager;
@@ -23,7 +23,7 @@ use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, bo
 use crate::context::ControlContext;
 use crate::message::{ElasticCommand, WorkerCommand};
 use crate::protocol::{
-    CatalogVersion, ClaimStep, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId,
+    CatalogVersion, ClaimStep, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, RequestState,
     UploadRequest, listed,
 };
 
@@ -63,6 +63,10 @@ pub(super) enum WaitFor {
     Removal(WorkerId),
     /// A [`ClientRequest::ConfirmSave`], with the index of its barrier entry.
     Barrier(u64),
+}
+
+fn leader_time(cx: &ControlContext) -> LeaderTime {
+    LeaderTime { term: cx.term, clock_ms: cx.now.as_millis() as u64 }
 }
 
 /// The parts of the leader that requests act on.
@@ -193,19 +197,12 @@ impl RequestHandler<'_> {
                 }
                 propose(cx, &CatalogCommand::ChangeName(request.clone()), None, None)
             }
-            ClientRequest::Claim(request) => {
-                let is_used = cx.catalog.claims.has(request.id) || cx.catalog.jobs.knows(request.id);
-                match request.step {
-                    ClaimStep::GiveUp if !is_used => {
-                        cx.catalog.jobs.check_never_saved(request.id)?;
-                        RequestAction::IfCurrent(ClientReply::Done)
-                    }
-                    ClaimStep::Cancel if cx.catalog.request_state(request.id) == Default::default() => {
-                        RequestAction::IfCurrent(ClientReply::Done)
-                    }
-                    _ => propose(cx, &CatalogCommand::Claim(request.clone()), None, None),
+            ClientRequest::Claim(request) => match request.step {
+                ClaimStep::Cancel if cx.catalog.request_state(request.id) == Default::default() => {
+                    RequestAction::IfCurrent(ClientReply::Done)
                 }
-            }
+                _ => propose(cx, &CatalogCommand::Claim((**request, leader_time(cx)).into()), None, None),
+            },
             ClientRequest::InheritWrites(piece) => {
                 if piece.is_too_long() {
                     return Err(Failure::invalid("a piece of the recovered request ids is too long"));
@@ -213,7 +210,9 @@ impl RequestHandler<'_> {
                 propose(cx, &CatalogCommand::InheritWrites(piece.clone()), None, None)
             }
             &ClientRequest::RequestState(id) => {
-                RequestAction::IfCurrent(ClientReply::RequestState(cx.catalog.request_state(id)))
+                let state =
+                    RequestState { answered_at: Some(leader_time(cx)), ..cx.catalog.request_state(id) };
+                RequestAction::IfCurrent(ClientReply::RequestState(state))
             }
             ClientRequest::KeepSchema(name) => {
                 self.leases.renew_schema(cx, name);

@@ -616,6 +616,8 @@ pub enum JobCommand {
         delivery: DeliveryArgs,
     },
     /// Cancel a job
+    ///
+    /// It exits with 0 even if it came too late. `job wait` gives the job's exit code.
     #[command(after_help = examples::JOB_CANCEL)]
     Cancel(JobArgs),
     /// End the alert for a table or an output that a job failed to write, without writing it

@@ -1,5 +1,6 @@
 //! `tidewater run`, which checks a query, plans it, submits it, follows the job and fetches the result.
 
+mod launch;
 mod retries;
 mod steps;
 
@@ -29,6 +30,7 @@ const PLANNING: &str = "Planning";
 
 /// Runs each statement of the text in turn, and stops at the first that fails.
 pub async fn run(mut args: RunArgs) -> Result<()> {
+    let launched = launch::process_start();
     if args.events {
         events::enable();
     }
@@ -63,6 +65,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     let mut last = QueryRun {
         temporary_schema: temporary_schema.clone(),
         args: &args,
+        launched,
         name,
         monitor,
         tracker,
@@ -120,6 +123,7 @@ async fn read_script(args: &RunArgs) -> Result<String> {
 /// Runs one statement.
 struct QueryRun<'a> {
     args: &'a RunArgs,
+    launched: std::time::Instant,
     name: JobIdentity,
     monitor: JobMonitor,
     tracker: StatementTracker,
@@ -173,6 +177,7 @@ impl QueryRun<'_> {
             let monitor = JobMonitor::new(name.id, delivery).await?;
             let mut run = QueryRun {
                 args: self.args,
+                launched: self.launched,
                 name,
                 tracker: StatementTracker::new(name, None, monitor.deadline().map(Into::into), None)
                     .for_user(user_name().as_deref(), self.args.priority),
@@ -238,6 +243,7 @@ impl QueryRun<'_> {
                 (&self.args.cluster, query.kind().target(), query.changed_path())
             {
                 let client = &self.client.insert(self.connect(cluster)?).clone();
+                interrupts.guard(self.tracker.measure_launch(client, self.launched)).await?;
                 interrupts.guard(self.follow_successor(client, query)).await?;
                 match interrupts.guard(query.resolve_names(Some(client))).await {
                     Err(Error::Failed(failure)) if failure.kind == FailureKind::Invalid => {}

@@ -66,6 +66,7 @@ impl Frontend for Steps<'_, '_> {
             if interrupts.guard(run.monitor.has_written_own_input(query, options)).await? {
                 return run.skip_published_request().map(Some);
             }
+            interrupts.guard(run.tracker.measure_launch(client, run.launched)).await?;
             let fingerprint = query.fingerprint(options);
             run.is_retry = interrupts.guard(client.recognize(run.name.id, fingerprint)).await?;
             if run.is_retry && interrupts.guard(run.prepare_refill(client, query, options)).await? {
