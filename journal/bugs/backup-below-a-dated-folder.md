@@ -10,4 +10,4 @@ Bug 946, found by an independent model tester of the operator's tools.
 
 **Test.** `a_restore_from_a_dated_folder_has_the_tables_columns` in `tools/reproductions`.
 
-**Cost.** A backup whose own folder is named `day=…` cannot be told from a partition.
+**Cost.** It left [bug 1160](backup-named-like-a-partition.md), a backup whose own folder is named `day=…`.

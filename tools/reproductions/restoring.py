@@ -4,7 +4,7 @@ import signal
 import subprocess
 import time
 
-from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, released, sh, tidewater, wait
+from harness import LocalCluster, case, expect, local_cluster, main, ok, options, released, sh, tidewater, wait
 from steps import last_line, machines, rows, start
 
 
@@ -112,16 +112,11 @@ def recover_does_not_vouch_by_failure_domains_that_have_since_changed(folder):
     expect(found == (4, 0, ["old"]), f"the exit codes of the save of 'new' and of `recover`, and the table, are {found}")
 
 
-@open_bug
+@case
 def a_backup_in_a_folder_named_by_its_day_has_the_tables_columns(folder):
     """`table put` of what `table get` wrote to backups/t/day=2027-01-09 adds no column.
 
     Bug: 1160
-    Class: WRONG
-    Promise: tables.md (variant of the backup below a dated folder; input.md excepts only the folders above an export)
-    Takes: the date in the last folder of the path. 0.3.0 has it too.
-    Cause: client/src/upload.rs `is_backup` takes any last folder with `=` for one partition of a partitioned export.
-    Fix: let `table get` mark its files or its folder as a whole table, or warn that a column is added.
     """
     with machines(folder, 3) as cluster:
         start(cluster)
@@ -134,6 +129,18 @@ def a_backup_in_a_folder_named_by_its_day_has_the_tables_columns(folder):
             found += rows(cluster, "SELECT * FROM r")
         assert found[0] == "1", found
         expect(found[1] == "1", f"the row was 1, and is now {found[1]}")
+
+        def restored(path):
+            ok(cluster.call("table", "put", "r", path))
+            return rows(cluster, "SELECT * FROM r")
+
+        expect(restored((folder / "day=2027-01-09/t").rename(folder / "day=2027-01-09/run=2")) == ["1"], "a renamed backup has changed")
+        ok(cluster.call("run", "CREATE TABLE days AS SELECT 1 AS k, 5 AS day; INSERT INTO days VALUES (2, NULL)"))
+        ok(cluster.call("table", "get", "days", folder / "days/day=monday"))
+        expect(sorted(restored(folder / "days/day=monday")) == ["1,5", "2,"], "the table's own column of that name has changed")
+        ok(cluster.call("run", "SELECT * FROM days", "--output", folder / "export", "--partition-by", "day"))
+        expect(restored(folder / "export/day=5") == ["1,5"], "one partition of an export has lost its column")
+        expect(restored(folder / "t") == ["1,2027-01-09"], "a folder of dated backups has lost its column")
 
 
 @case

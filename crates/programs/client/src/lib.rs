@@ -11,6 +11,7 @@
 //! - A reader sees exactly one version of a table, because it holds a lease on that version while it reads.
 //! - Memory does not grow with the size of a table or a result.
 
+mod backup_names;
 mod binding;
 mod claims;
 mod client;

@@ -29,7 +29,7 @@ use tidewater_types::{
 
 use crate::open_upload::OpenUpload;
 
-use crate::{Client, Error, Result, run_blocking};
+use crate::{Client, Error, Result, backup_names, run_blocking};
 
 /// Files of this size spread well and are quick to repair, and a terabyte of them still fits in a manifest.
 const FILE_SIZE: ByteCount = ByteCount::mib(128);
@@ -164,17 +164,22 @@ async fn upload_declared(
 }
 
 /// Whether `path` is the folder of an export without partitions. A folder above it, such as `day=2027-01-09`, is then no part of the table.
+/// Nor is its own name, if `table get` has written it.
 fn is_backup(path: &str, files: &[InputFile]) -> bool {
     let below_last_parent = path.rsplit("../").next().unwrap_or(path);
     let given = PathBuf::from_iter(
         Path::new(below_last_parent).components().filter(|it| matches!(it, Component::Normal(_))),
     );
-    let is_part = |file: &InputFile| {
-        file.name().rsplit_once('/').is_some_and(|(folder, name)| {
-            Path::new(folder).ends_with(&given) && (is_exported_file_name(name) || name == SCHEMA_PART)
-        })
+    let is_plain_name = given.file_name().is_some_and(|name| !name.to_string_lossy().contains('='));
+    let is_whole = |name: &str| {
+        name == SCHEMA_PART || is_exported_file_name(name) && (is_plain_name || backup_names::is_marked(name))
     };
-    given.file_name().is_some_and(|name| !name.to_string_lossy().contains('=')) && files.iter().all(is_part)
+    let is_part = |file: &InputFile| {
+        file.name()
+            .rsplit_once('/')
+            .is_some_and(|(folder, name)| Path::new(folder).ends_with(&given) && is_whole(name))
+    };
+    given.file_name().is_some() && files.iter().all(is_part)
 }
 
 fn stored_schema(schema: &Schema, declared: &Schema) -> Bytes {

@@ -74,6 +74,8 @@ pub struct OutputLocation {
     partition_by: Vec<String>,
     /// The zone of the result's local times. It is `None` if that is not known.
     time_zone: Option<String>,
+    /// Whether it gets a whole table, from `table get`.
+    is_backup: bool,
     record: PublicationRecord,
 }
 
@@ -117,18 +119,24 @@ impl OutputLocation {
             } else {
                 Storage::Files(files?.checked_as_plain_folder()?)
             };
-            Ok(Self { storage, partition_by, time_zone: Some(UTC.into()), record })
+            Ok(Self { storage, partition_by, time_zone: Some(UTC.into()), is_backup: false, record })
         })
         .await
     }
 
-    /// Like [`Self::check`], for a new folder. It refuses a Delta table, as it does any folder that is not empty.
+    /// Like [`Self::check`], for the new folder of `table get`. It refuses a Delta table, as it does any folder that is not empty.
     pub async fn check_new_folder(path: PathBuf, owner: String, record: PublicationRecord) -> Result<Self> {
         let files = run_blocking(move || {
             FileOutput::check(&path, Owner::new(owner), false)?.checked_as_plain_folder()
         })
         .await?;
-        Ok(Self { storage: Storage::Files(files), partition_by: Vec::new(), time_zone: None, record })
+        Ok(Self {
+            storage: Storage::Files(files),
+            partition_by: Vec::new(),
+            time_zone: None,
+            is_backup: true,
+            record,
+        })
     }
 
     fn owner_mut(&mut self) -> &mut Owner {
@@ -416,7 +424,9 @@ impl TableSnapshot {
         owner.late = order.filter(|_| owner.order != order).map(LateDelivery::new);
         owner.order = order;
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
-        output.write(ExportSources::of_snapshot(self).await?, &dispatcher, &progress).await?;
+        let mut sources = ExportSources::of_snapshot(self).await?;
+        sources.is_backup = output.is_backup;
+        output.write(sources, &dispatcher, &progress).await?;
         if let Some(job) = self.direct.clone() {
             run_blocking(move || {
                 direct::discard(&job);

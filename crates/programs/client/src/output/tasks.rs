@@ -17,7 +17,7 @@ use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError};
 
 use super::direct::read_listings;
 use super::dispatch::MAX_LOCAL_ATTEMPTS;
-use crate::{Error, Result, TableSnapshot, run_blocking};
+use crate::{Error, Result, TableSnapshot, backup_names, run_blocking};
 
 /// A task that rewrites takes files up to this size in all. Larger tasks make fewer files, and use fewer workers.
 const TASK_SIZE: ByteCount = ByteCount::mib(64);
@@ -81,6 +81,8 @@ pub(super) struct ExportSources {
     files: Vec<ExportSource>,
     /// Whether other readers would see different types in the files, which must then be rewritten.
     has_mixed_types: bool,
+    /// Whether the files get [the names of a backup](backup_names).
+    pub is_backup: bool,
     /// The files that the job has staged itself, if there are any. `files` then has only the remaining rows.
     pub staged: Option<(DirectOutput, Vec<StagedFile>)>,
     pub spool: Option<Spool>,
@@ -145,6 +147,7 @@ impl ExportSources {
             schema: snapshot.schema(),
             files,
             has_mixed_types,
+            is_backup: false,
             staged: direct.map(|it| (it, staged)),
             spool: None,
         })
@@ -171,6 +174,7 @@ impl ExportSources {
             schema,
             files,
             has_mixed_types: false,
+            is_backup: false,
             staged: None,
             spool: Some(Spool { file: spooled, hash }),
         })
@@ -189,6 +193,7 @@ impl ExportSources {
         let mut last_name = None::<FileName>;
         let task = |(group, index): (Vec<ExportSource>, u32)| {
             let id = FileId(group.iter().fold(0, |id: u64, file| id.rotate_left(1) ^ file.id.0));
+            let id = if self.is_backup { backup_names::marked(id) } else { id };
             last_name = group.first().and_then(|file| file.name).or(last_name.map(|name| name.after(1)));
             ExportTask {
                 name: last_name.unwrap_or(FileName { index, id }),
