@@ -1,11 +1,14 @@
-# An unfinished upload in a pruned partition makes a retry exit with 2
+# An unfinished upload in a pruned partition made a retry exit with 2
 
-Bug 1125, found by an independent model tester, as a lead. **It is open.**
+Bug 1125, found by an independent model tester, as a lead.
 
-**How it shows.** While `day=3/a.csv.part` exists, a query of day 1 is refused, and so is the retry of one. The retry succeeds once the upload has ended.
+**How it showed.** While `day=3/a.csv.part` existed, a query of day 1 was refused, and so was the retry of one.
 
-**Cause.** The listing refuses a file of no known format, before any partition is pruned. A file that starts like Parquet fails only the queries that read it.
+**Cause.** The listing refused a file of no known format, before any partition was pruned.
 
-**Fix to try.** List the file, leave it out of the sample, and record it among the table's unreadable files. Every reader must then be shown to check those, or it would read half a CSV file.
+**Fix.** Such a file is listed if it is in a partition and its name has the table's format before a further suffix. It is left out of the sample, and `build_input`
+refuses a table that still has it, so no task can read half a CSV file. The list of unreadable files would not do: it compares whole entries, which planning changes.
 
-**Test.** `a_retry_passes_an_unfinished_upload_in_a_pruned_partition` in `tools/reproductions/request_ids.py`, which is expected to fail.
+**Test.** The cases of this number in `tools/reproductions/request_ids.py`.
+
+**Cost.** The file's folder already counts towards the type of its partition column. A file such as `notes.docx` still fails every query.

@@ -8,7 +8,7 @@ import time
 
 from fixtures.changing import database, parquet, said
 from fixtures.racing import rows, run, running_jobs, started
-from harness import case, expect, local_cluster, main, ok, open_bug, released, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, released, sh, tidewater, wait
 
 ZERO = "(SELECT count(*) FROM range(9000000) AS r(i) WHERE md5(CAST(i AS STRING)) = '')"
 
@@ -253,15 +253,11 @@ def a_request_id_survives_the_recovery_of_its_table(folder):
         expect(found == ["0", "1", "2"], f"after the retry, the table has {found}")
 
 
-@open_bug
+@case
 def a_retry_passes_an_unfinished_upload_in_a_pruned_partition(folder):
     """A retry gets its job while a file is being uploaded to a partition that it does not read.
 
     Bug: 1125
-    Class: REFUSAL
-    Promise: 9.6
-    Cause: the listing (datasource/src/listing) refuses a file of no known format before any partition is pruned.
-    Fix: see journal/bugs/stray-file-in-a-pruned-partition.md.
     """
     for day in 1, 2:
         (folder / f"scans/day={day}").mkdir(parents=True)
@@ -272,6 +268,30 @@ def a_retry_passes_an_unfinished_upload_in_a_pruned_partition(folder):
         (folder / "scans/day=2/a.csv.part").write_text("n\n2")
         retry = db.attempt(*save)
         expect(retry.returncode == 0, said(retry))
+
+
+@case
+def an_unfinished_upload_is_never_read_or_skipped(folder):
+    """A query that needs the partition of an unfinished upload is refused, and one that prunes it sees nothing of that file.
+
+    Bug: 1125
+    """
+    with database(folder) as plain:
+        for suffix, whole, half in ("csv", "n\n1\n", "n,more\nx,2"), ("json", '{"n":1}', '{"n":"x","more":2}'), ("parquet", None, "PA"):
+            for day in 1, 2:
+                (folder / f"{suffix}/day={day}").mkdir(parents=True)
+            first = folder / f"{suffix}/day=1/a.{suffix}"
+            first.write_text(whole) if whole else parquet(first, n=[1])
+            (folder / f"{suffix}/day=2/a.{suffix}.part").write_text(half)
+            for path in suffix, f"{suffix}/*/*":
+                db = plain.having(t=path)
+                found = db.rows("SELECT * FROM t WHERE day = 1"), db.rows("SELECT sum(n) FROM t WHERE day < 2")
+                expect(found == (["1,1"], ["1"]), f"{path}: {found}")
+                for sql in "SELECT * FROM t", "SELECT count(*) FROM t", "SELECT DISTINCT day FROM t", "SELECT max(day) FROM t", "SELECT n FROM t LIMIT 2":
+                    done = db.attempt(sql)
+                    expect(done.returncode == 2 and ".part" in done.stderr, f"{path}, {sql}: {said(done)}")
+            done = tidewater("table", "put", "copy", folder / suffix, *plain.flags)
+            expect(done.returncode == 2, f"table put of {suffix}: {said(done)}")
 
 
 if __name__ == "__main__":

@@ -43,13 +43,16 @@ pub fn open_files(
     let Listing {
         format,
         files,
+        unfinished,
         partition_fields,
         folder_columns,
         are_values_listed,
         declared,
         declaration_digest,
     } = listing::list(&mut spec, allowed)?;
-    let mut sampled = sample_files(&files, &mut spec)?;
+    let finished =
+        files.iter().filter(|file| unfinished.is_empty() || !unfinished.contains_key(&file.name()));
+    let mut sampled = sample_files(&Vec::from_iter(finished), &mut spec)?;
     if format != InputFormat::Parquet && !(partition_fields.is_empty() && folder_columns.is_empty()) {
         sampled = without_refused_objects(sampled, open)?;
     }
@@ -79,6 +82,7 @@ pub fn open_files(
     };
     inferred.checks.has_identical_files &= sampled.len() == files.len() && stated.is_empty();
     inferred.checks.may_lack_columns = may_lack_columns;
+    inferred.checks.unfinished_files = unfinished;
 
     if format == InputFormat::Parquet && !are_values_listed && sampled.len() < files.len() {
         // The workers check the other files against these names.
@@ -142,18 +146,18 @@ fn is_same_name(one: &str, other: &str) -> bool {
     one.to_lowercase() == other.to_lowercase()
 }
 
-fn sample_files(files: &[InputFile], spec: &mut TableSpec) -> Result<Vec<InputFile>, Failure> {
+fn sample_files(files: &[&InputFile], spec: &mut TableSpec) -> Result<Vec<InputFile>, Failure> {
     let parse =
         |value: &str| if value == "all" { Some(usize::MAX) } else { value.parse().ok().filter(|&n| n > 0) };
     let limit = match spec.take_parsed("schema_files", "a number of files, or all", parse)? {
         Some(limit) => limit,
-        None if files.iter().any(InputFile::is_object_store) => MAX_SCHEMA_OBJECTS,
+        None if files.iter().any(|file| file.is_object_store()) => MAX_SCHEMA_OBJECTS,
         None => MAX_SCHEMA_FILES,
     };
-    Ok(even_sample(files, limit))
+    Ok(even_sample(files, limit).into_iter().cloned().collect())
 }
 
-fn even_sample(files: &[InputFile], limit: usize) -> Vec<InputFile> {
+fn even_sample<T: Clone>(files: &[T], limit: usize) -> Vec<T> {
     let count = limit.min(files.len());
     (0..count).map(|index| files[index * (files.len() - 1) / (count - 1).max(1)].clone()).collect()
 }

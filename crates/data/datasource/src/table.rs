@@ -70,6 +70,8 @@ pub struct DeferredChecks {
     pub(crate) conflicts: Vec<(String, Failure)>,
     /// The files whose footers could not be read.
     pub(crate) unreadable_files: Vec<(InputFile, Failure)>,
+    /// See [`crate::listing::Listing::unfinished`].
+    pub(crate) unfinished_files: HashMap<String, Failure>,
     /// The columns of text files, and the parts of such columns, that are taken for text because no value of theirs was seen.
     pub(crate) untyped_columns: Vec<String>,
     pub(crate) text: text::TextDoubts,
@@ -395,8 +397,16 @@ impl InputTable {
         self.checks.conflicts.iter().flat_map(with_structs).collect()
     }
 
+    /// A scan would take half a text file for a whole one, so no task may get an unfinished upload.
+    fn check_finished(&self) -> Result<(), Failure> {
+        let unfinished = &self.checks.unfinished_files;
+        let mut files = self.files.iter().take_while(|_| !unfinished.is_empty());
+        files.find_map(|file| unfinished.get(&file.name()).cloned()).map_or(Ok(()), Err)
+    }
+
     /// Fails if these columns cannot be read from the files that pruning has left. Call it before reading them.
     pub fn check_columns(&self, used: &Schema, open: &dyn FileOpener) -> Result<(), Failure> {
+        self.check_finished()?;
         let nested = used.fields().iter().filter(|it| it.data_type().is_nested());
         let nested = Vec::from_iter(nested.map(|it| it.name().to_lowercase()));
         let is_used = |name: &String| {
@@ -436,6 +446,7 @@ pub fn build_input(
     split_size: ByteCount,
     open: &dyn FileOpener,
 ) -> Result<JobInput, Failure> {
+    table.check_finished()?;
     let spacing = split_size.0.max(1);
     let is_large = |file: &InputFile| table.format != InputFormat::Parquet && file.size.0 / 3 * 2 > spacing;
     let large = Vec::from_iter(table.files.iter().filter(|file| is_large(file)).cloned());

@@ -10,7 +10,7 @@ use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
 use super::databricks::COMMITTED;
 use super::folder::{check_depth, unreadable};
-use super::names::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden, is_hidden_file};
+use super::names::{ListedFile, WILDCARDS, format_of, format_of_upload, is_hidden, is_hidden_file};
 use super::table_format::{self, MARKERS, TableMarker};
 use super::wildcards;
 use crate::AllowedPaths;
@@ -117,11 +117,15 @@ impl Walker {
         }
         self.check_not_table_format(canonical_path.parent().expect("a file is in a folder"), |_| true)?;
         table_format::check_data_file(&canonical_path.to_string_lossy())?;
-        let Some(format) = format_of_file(path, metadata, self.stated)? else {
+        let (format, refusal) = if let Some(format) = format_of_file(path, metadata, self.stated)? {
+            (format, None)
+        } else if let Some((format, refusal)) = format_of_upload(&path.to_string_lossy(), metadata.len())? {
+            (format, Some(refusal))
+        } else {
             self.has_skipped_files = true;
-            return check_skippable(&path.to_string_lossy(), metadata.len());
+            return Ok(());
         };
-        let found = listed_file(path, metadata, format, self.started)?;
+        let found = ListedFile { refusal, ..listed_file(path, metadata, format, self.started)? };
         match self.positions.get(canonical_path).map(|&position| &self.found[position]) {
             // A glob such as `**/*` matches a file both by itself and through its folder.
             Some(earlier) if earlier.file.name() == found.file.name() => Ok(()),
@@ -210,5 +214,11 @@ pub(super) fn listed_file(
     let location = FileLocation::Path { path: name.into(), modified_ns: modified_ns(metadata) };
     let file =
         InputFile { stamp: listing.stamp(metadata), ..InputFile::new(location, ByteCount(metadata.len())) };
-    Ok(ListedFile { format, file, path: path.to_string_lossy().into(), may_be_beside_commits: true })
+    Ok(ListedFile {
+        format,
+        file,
+        path: path.to_string_lossy().into(),
+        may_be_beside_commits: true,
+        refusal: None,
+    })
 }

@@ -16,6 +16,7 @@ mod replacements;
 mod table_format;
 mod wildcards;
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use arrow::datatypes::Field;
@@ -23,6 +24,7 @@ use tidewater_s3::S3Url;
 use tidewater_types::{Failure, InputFile, InputFormat};
 
 pub use self::databricks::retain_committed_in;
+use self::names::ListedFile;
 pub(crate) use self::names::WILDCARDS;
 pub use self::names::{SCHEMA_PART, STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
 pub use self::objects::table_format_above;
@@ -35,6 +37,8 @@ use crate::spec::TableSpec;
 pub(crate) struct Listing {
     pub format: InputFormat,
     pub files: Vec<InputFile>,
+    /// The names of those that are unfinished uploads, each with the error of a query that does not prune it.
+    pub unfinished: HashMap<String, Failure>,
     /// The partition columns of an explicit list.
     pub partition_fields: Vec<Field>,
     pub folder_columns: Vec<FolderColumn>,
@@ -53,6 +57,7 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
         return Ok(Listing {
             format,
             files,
+            unfinished: HashMap::new(),
             partition_fields: partition_columns,
             folder_columns: Vec::new(),
             are_values_listed: true,
@@ -72,7 +77,13 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
     databricks::retain_committed(&mut found, &spec.path, allowed)?;
     found.sort_by_cached_key(|found| found.file.name());
     let format = found.first().map_or(stated.unwrap_or(InputFormat::Parquet), |found| found.format);
-    if let Some(other) = found.iter().find(|other| other.format != format) {
+    let other = found.iter().find(|other| other.format != format);
+    if let Some(refusal) = found.iter().find_map(|found| found.refusal.clone())
+        && (other.is_some() || found.iter().all(|found| found.refusal.is_some()))
+    {
+        return Err(refusal);
+    }
+    if let Some(other) = other {
         return Err(Failure::invalid(format!(
             "{} mixes {format} and {}, such as {} and {}: pick one with a glob",
             spec.path,
@@ -86,8 +97,18 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
         Some(wildcard) => spec.path[..wildcard].rsplit_once('/').map_or("", |(folder, _)| folder),
         None => &spec.path,
     };
+    let mut unfinished = HashMap::new();
+    for ListedFile { file, path, refusal, .. } in &found {
+        let Some(refusal) = refusal.clone() else { continue };
+        let below_root = path.strip_prefix(root).and_then(|it| it.rsplit_once('/'));
+        if !below_root.is_some_and(|(folders, _)| folders.contains('=')) {
+            return Err(refusal);
+        }
+        unfinished.insert(file.name(), refusal);
+    }
     Ok(Listing {
         format,
+        unfinished,
         partition_fields: Vec::new(),
         folder_columns: folder_columns(root, found.iter().map(|found| found.path.as_str())),
         files: found.into_iter().map(|found| found.file).collect(),

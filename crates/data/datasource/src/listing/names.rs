@@ -23,6 +23,8 @@ pub(super) struct ListedFile {
     pub path: String,
     /// Whether its folder has the commit markers of Databricks, or the listing could not have seen them.
     pub may_be_beside_commits: bool,
+    /// Present for an [unfinished upload](format_of_upload), which must be pruned and never read.
+    pub refusal: Option<Failure>,
 }
 
 /// Returns whether a file's name is one that an export writes. Spark's names start with `part-` too.
@@ -120,8 +122,18 @@ pub(super) fn parse_format(name: &str) -> Option<InputFormat> {
     format_by_suffix(&format!(".{name}"))
 }
 
+/// For a file of no known format. If its name is like `a.csv.part`, this returns the format that it will have, and the error of a
+/// query that needs it. It returns `None` if the file can be skipped.
+pub(super) fn format_of_upload(path: &str, size: u64) -> Result<Option<(InputFormat, Failure)>, Failure> {
+    let Err(refusal) = check_skippable(path, size) else { return Ok(None) };
+    match lowercase_name(path).split('.').skip(1).find_map(parse_format) {
+        Some(format) => Ok(Some((format, refusal))),
+        None => Err(refusal),
+    }
+}
+
 /// Succeeds if a file of no known format can be left out of a table without losing rows.
-pub(super) fn check_skippable(path: &str, size: u64) -> Result<(), Failure> {
+fn check_skippable(path: &str, size: u64) -> Result<(), Failure> {
     let name = lowercase_name(path);
     let stem = [".md", ".txt", ".rst"].iter().find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(&name);
     if size == 0 || matches!(stem, "readme" | "license" | "notice" | "changelog") {

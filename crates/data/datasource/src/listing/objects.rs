@@ -10,7 +10,7 @@ use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 use super::databricks::{COMMITTED, split};
 use super::exports::ExportRoots;
 use super::names::{
-    ListedFile, WILDCARDS, check_skippable, format_by_suffix, format_of, is_hidden, is_hidden_file,
+    ListedFile, WILDCARDS, format_by_suffix, format_of, format_of_upload, is_hidden, is_hidden_file,
     matches_name, parse_glob_part, skips_file,
 };
 use super::table_format::{self, MARKERS, SNAPSHOT_PREFIX, TableMarker};
@@ -143,12 +143,16 @@ fn listed_object(
             read => read.map(|()| start).map_err(tidewater_s3::S3Error::into_client_failure),
         }
     })?;
-    let Some(format) = format.or(otherwise) else {
-        return check_skippable(&path, object.size).map(|()| None);
+    let (format, refusal) = if let Some(format) = format.or(otherwise) {
+        (format, None)
+    } else if let Some((format, refusal)) = format_of_upload(&path, object.size)? {
+        (format, Some(refusal))
+    } else {
+        return Ok(None);
     };
     let location = FileLocation::Object { url: path.as_str().into(), etag: object.etag.into() };
     let file = InputFile::new(location, ByteCount(object.size));
-    Ok(Some(ListedFile { format, file, path, may_be_beside_commits: false }))
+    Ok(Some(ListedFile { format, file, path, may_be_beside_commits: false, refusal }))
 }
 
 /// The folders that hold a key, from the bucket's root (`""`) inwards. Each but the root ends in a slash.
