@@ -11,3 +11,6 @@ Bug 760, found by an independent model tester who followed the manual as a user.
 **Test.** `a_column_of_local_times_can_be_added_to_a_delta_table` in `tools/reproductions/lakes.py`.
 
 **Cost.** A table whose first commit has been cleaned up counts as another engine's.
+
+**The refusal that is left is no bug.** Spark 4.1 with Delta 4.4 refuses the same column with `DELTA_FEATURES_REQUIRE_MANUAL_ENABLEMENT`, both in `ADD COLUMN` and in an INSERT
+that merges schemas. The test shows the first, and that the remedy in our message works.

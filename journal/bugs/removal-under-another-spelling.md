@@ -13,3 +13,7 @@ Bug 741, found by an independent model tester of lake tables.
 **Cost.** Tables with absolute paths, such as shallow clones, read their log twice. So does each checkpoint.
 
 **What failed.** Qualifying every path as the log is read, as Spark does, was weighed and not built. Our own removals would then be respelled too, and `deltalake`, which also pairs by text, would bring their rows back.
+
+**Why the refusal stays.** Ordering the two actions by their times was tried on two tables. In one the file was added and removed, and in the other it was then added
+again with its old `modificationTime`, as a restore does. `deltalake` wrote the same two actions into both checkpoints, although the tables' rows differ, so any answer would be wrong for one.
+`a_checkpoint_with_two_spellings_of_a_file_is_read_without_its_commits` in `tools/reproductions/lakes.py` shows both, and is expected to fail.

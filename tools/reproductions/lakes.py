@@ -246,6 +246,39 @@ def a_delta_file_that_spark_has_removed_is_not_read(folder):
     expect(rows(folder / "plain") == ["1", "2", "3", "4"], "a file that was added again is not read")
 
 
+@open_bug
+def a_checkpoint_with_two_spellings_of_a_file_is_read_without_its_commits(folder):
+    """A Delta table is read although its checkpoint adds and removes a file under two spellings, and the commits are gone.
+
+    Bug: 741
+    Class: REFUSAL
+    Cause: the checkpoint does not say which came last, and the kernel pairs the two by their text.
+    Fix: none is known. See journal/bugs/removal-under-another-spelling.md.
+    """
+    from deltalake import DeltaTable, write_deltalake
+
+    pq.write_table(pa.table({"id": [2]}), file := folder / "a.parquet")
+    now = int(time.time() * 1000)
+    add = {"add": {"path": str(file), "size": file.stat().st_size, "partitionValues": {}, "modificationTime": now, "dataChange": True}}
+    remove = {"remove": {"path": file.as_uri(), "deletionTimestamp": now + 1, "dataChange": True}}
+
+    def checkpoint(name, actions, ids):
+        write_deltalake(table := folder / name, pa.table({"id": [1]}))
+        for version, action in enumerate([*actions, {"commitInfo": {}}], 1):
+            (table / f"_delta_log/{version:020}.json").write_text(json.dumps(action))
+        DeltaTable(table).create_checkpoint()
+        assert rows(table) == ids
+        for commit in sorted(table.glob("_delta_log/*.json"))[:-1]:
+            commit.unlink()
+        logged = pq.read_table(next(table.glob("_delta_log/*.parquet"))).to_pylist()
+        return [row[kind] for kind in ("add", "remove") for row in logged if row[kind] and row[kind]["path"].endswith("/a.parquet")]
+
+    assert checkpoint("removed", [add, remove], ["1"]) == checkpoint("restored", [add, remove, add], ["1", "2"])
+    done = run(folder / "removed", "SELECT * FROM t", "--format", "csv")
+    assert done.returncode == 2 or done.stdout.split()[1:] == ["1"], said(done)
+    expect(done.returncode == 0, said(done))
+
+
 @case
 def spark_replaces_a_timestamp_partition_of_tidewater(folder):
     """Spark's dynamic partition overwrite replaces the rows that Tidewater has put into a TIMESTAMP partition of a Delta table.
@@ -655,6 +688,14 @@ def a_column_of_local_times_can_be_added_to_a_delta_table(folder):
         for name, column in ("scans", "delivered_at"), ("control", "at"):
             found = spark(f"SELECT typeof({column}), hour({column}) FROM delta.`{folder / name}` WHERE {column} IS NOT NULL")
             expect(found == [["timestamp_ntz", 10]], f"Spark reads {found}")
+        table = f"delta.`{folder}/theirs`"
+        spark(f"CREATE TABLE {table} (id INT) USING delta")
+        refusal = spark(f"ALTER TABLE {table} ADD COLUMN at TIMESTAMP_NTZ", may_fail=True)
+        assert "DELTA_FEATURES_REQUIRE_MANUAL_ENABLEMENT" in refusal, refusal
+        alter = folder / "theirs", "ALTER TABLE t ADD COLUMN at TIMESTAMP_NTZ"
+        expect(run(*alter).returncode == 2, "Spark's table has gained a feature that Spark itself would not add")
+        spark(f"ALTER TABLE {table} SET TBLPROPERTIES ('delta.feature.timestampNtz' = 'supported')")
+        ok(run(*alter))
 
 
 @case
