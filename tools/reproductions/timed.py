@@ -12,7 +12,7 @@ from fixtures.changing import Database, database, said
 from fixtures.connecting import rows
 from fixtures.racing import distant, running_jobs, started
 from fixtures.restarting import NIGHT, UPDATE, doomed_update
-from harness import case, expect, local_cluster, main, ok, options, racy_bug, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
 from steps import machines, start
 
 

@@ -13,7 +13,7 @@ fn request(sql: u32) -> RequestFingerprint {
 }
 
 fn begin(sql: u32) -> ClaimStep {
-    ClaimStep::Begin { request: request(sql), saves_table: true }
+    ClaimStep::Begin { request: request(sql), saves_table: true, launched: None }
 }
 
 fn is_done(cluster: &mut TestCluster, request: ClientRequest) -> bool {
