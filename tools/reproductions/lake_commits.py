@@ -12,7 +12,7 @@ import pyarrow as pa
 from fixtures import services
 from fixtures.changing import SLOW, Catalog, beside, database, expect_serial, lossy_s3, said
 from fixtures.services import answer, part, rest_catalog, rows, slow_input, tmpfs
-from harness import case, expect, local_cluster, main, ok, options, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
 
 
 def repeated_commits(folder, *faults):
@@ -56,6 +56,64 @@ def a_commit_keeps_its_files_if_its_repetition_is_refused(folder):
     """
     found = list(repeated_commits(folder, (False, False, 401), (True, False, 401), (True, False, 302), (True, True, 404)))
     expect(found == [(1, ["1"]), (0, ["2"]), (0, ["2"]), (4, ["2"])], f"the exit codes and the rows: {found}")
+
+
+def renamed_creations(folder, *faults):
+    """Creates a table for each fault: the status of the reply, and whether another table has taken the name. Before that reply, the
+    table is created and renamed. Yields each exit code, the renamed table's rows, and whether the first name has a table."""
+    with database(folder) as db, Catalog(folder) as catalog:
+        def answer(method, path, body):
+            if catalog.awaited not in body:
+                return catalog.send(method, path, body)
+            catalog.answer = catalog.send
+            assert catalog.send(method, path, body)[0] == 200
+            catalog.post("tables/rename", source={"namespace": ["db"], "name": name}, destination={"namespace": ["db"], "name": name + "_new"})
+            if is_reused:
+                own.run("CREATE TABLE t AS SELECT 8 AS id")
+            return status, b""
+
+        for number, fault in enumerate(faults):
+            name, (status, is_reused) = f"t{number}", fault
+            own = db.having(t=catalog.table(name))
+            catalog.answer = answer
+            done = own.attempt("CREATE TABLE t AS SELECT 7 AS id")
+            read = db.having(t=catalog.table(name + "_new")).attempt("SELECT sum(id) AS n FROM t", "--format", "csv")
+            yield done.returncode, read.stdout.split()[1:] or said(read), own.attempt("SELECT * FROM t").returncode == 0
+
+
+@case
+def a_created_iceberg_table_keeps_its_files_if_it_is_renamed(folder):
+    """The files of an applied CREATE TABLE AS stay, although its reply is a failure and the table has another name by then.
+
+    Bug: 1341
+    """
+    *found, conflict = renamed_creations(folder, (504, True), (401, False), (401, True), (409, True))
+    wanted = [(4, ["7"], True), (4, ["7"], False), (4, ["7"], True)]
+    expect(found == wanted and conflict[1] == ["7"], f"the exit codes and the rows: {found}, {conflict}")
+
+
+@case
+def an_iceberg_table_is_created_once(folder):
+    """A creation is not sent again if its table may have been renamed, since the two tables would share their files.
+
+    Bug: 1342
+    """
+    found = list(renamed_creations(folder, (504, False), (409, False)))
+    expect(found == [(4, ["7"], False)] * 2, f"the exit codes, the rows and whether there is a second table: {found}")
+
+
+@open_bug
+def a_repeated_creation_is_not_taken_for_a_lost_race(folder):
+    """A CREATE TABLE AS that a proxy sends twice does not say that nothing ran, although another table has taken its name in between.
+
+    Bug: 1343
+    Class: MISREPORT
+    Promise: 5.3
+    Cause: the reply, 409, and the table of that name are those of an ordinary lost race.
+    Fix: see journal/bugs/repeated-creation-taken-for-a-race.md.
+    """
+    [(code, *_)] = renamed_creations(folder, (409, True))
+    expect(code in (0, 4), f"the table was created, and the exit code is {code}")
 
 
 @case

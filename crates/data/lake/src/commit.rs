@@ -33,6 +33,9 @@ pub enum Rejection {
     Overtaken,
     /// The table has been created, dropped, replaced or altered.
     Redefined,
+    /// The catalog has refused to create the table, and another has its name. The added files must stay, since a proxy may have
+    /// sent the request twice, and the table of the first may have been renamed.
+    NameTaken,
     Failed(Failure),
 }
 
@@ -81,6 +84,9 @@ pub(crate) enum Position {
 
 /// One version of a table that may not exist.
 pub(crate) trait TableHistory: Sized {
+    /// Whether a table can take another name and keep its files, so that its absence does not show that it was never created.
+    const CAN_BE_RENAMED: bool = false;
+
     /// Returns the latest version of whichever table has this one's name.
     fn reopened(&self) -> Result<Self, Failure>;
 
@@ -114,6 +120,10 @@ pub(crate) fn commit<T: TableHistory>(
                 tries.count_lost_race();
             }
             Ok(Reply::Refused(sent, failure)) => {
+                tries.add(sent);
+                tries.final_failure = Some(failure);
+            }
+            Ok(Reply::Failed(sent, failure)) if T::CAN_BE_RENAMED && sent.table.is_none() => {
                 tries.add(sent);
                 tries.final_failure = Some(failure);
             }
@@ -168,7 +178,7 @@ impl Tries {
     }
 
     /// Returns whether a try has been applied. It fails if the commit must not be sent to `latest`.
-    fn settle(&mut self, latest: &impl TableHistory, record: CommitRecord) -> Result<bool, Rejection> {
+    fn settle<T: TableHistory>(&mut self, latest: &T, record: CommitRecord) -> Result<bool, Rejection> {
         let recorded = latest.recorded(record.id)?;
         if self.was_sent && recorded == Some(record.digest) {
             return Ok(true);
@@ -180,8 +190,16 @@ impl Tries {
                 true => Position::OtherCommit,
                 false => latest.commit_at(sent.position, record)?,
             };
+            let may_be_elsewhere = T::CAN_BE_RENAMED && sent.table.is_none();
             match position {
                 Position::OwnCommit => return Ok(true),
+                Position::OtherCommit if may_be_elsewhere && self.final_failure.is_none() => {
+                    self.unsettled = None;
+                    return Err(Rejection::NameTaken);
+                }
+                _ if may_be_elsewhere => {
+                    return Err(self.final_failure.take().map_or(Rejection::Redefined, Rejection::Failed));
+                }
                 Position::Free if sent.may_be_in_flight => {}
                 Position::Free | Position::OtherCommit => self.unsettled = None,
                 Position::Forgotten => {

@@ -76,6 +76,8 @@ impl IcebergWriter {
 }
 
 impl TableHistory for IcebergWriter {
+    const CAN_BE_RENAMED: bool = true;
+
     fn reopened(&self) -> Result<Self, Failure> {
         Ok(Self { current: self.catalog.load(None)?, ..self.clone() })
     }

@@ -259,7 +259,7 @@ impl DeltaTable {
             CommitOutcome::Applied => {}
             CommitOutcome::NotApplied(Rejection::Recorded(version)) => self.check_request(version)?,
             CommitOutcome::NotApplied(Rejection::Failed(failure)) => return Err(failure.into()),
-            CommitOutcome::NotApplied(Rejection::Overtaken | Rejection::Redefined) => {
+            CommitOutcome::NotApplied(Rejection::Overtaken | Rejection::Redefined | Rejection::NameTaken) => {
                 return Err(Failure::invalid(format!(
                     "the query reads {}, and another writer has changed its rows, so nothing was written. Run the \
                      statement again, with a new request id if it has one, or use INSERT, which starts again by itself",

@@ -188,10 +188,14 @@ impl LakeTarget {
                 break rejection;
             }
         };
-        written.discard().await;
+        if rejection != Rejection::NameTaken {
+            written.discard().await;
+        }
         match rejection {
             Rejection::Recorded(digest) => Ok(Some(digest)),
-            Rejection::Overtaken | Rejection::Redefined => Err(change_conflict(&self.name).into()),
+            Rejection::Overtaken | Rejection::Redefined | Rejection::NameTaken => {
+                Err(change_conflict(&self.name).into())
+            }
             Rejection::Failed(failure) => Err(failure.into()),
         }
     }
