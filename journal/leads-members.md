@@ -24,9 +24,7 @@ One stream of random numbers decides the workload and the network, so any new me
 | `many_lasting_broken_links_are_found_together`, once failed by 10 and 56 | 0 to 499 | One | Seed 230 took 269 s of 300, with the old pattern: [bug 1156](bugs/inner-merge-row-stayed-short.md), fixed. Seed 338 took 390 s |
 | `copies_of_runs_keep_every_promise`, once failed by 670 | 1,000 to 6,999 | Four | Seeds 4167, 5623, 5895 and 6223 drew graphs of stages for three to seven workers, some of them lost |
 
-**Bug 1157 is open: some jobs are slower than these tests allow.** In seed 338, 49 of 100 workers and then two leaders had broken links. Most attempts failed for five minutes, and two jobs ended after
-24 failures to read one file. The other four were still starting tasks at the limit, and had run some up to eleven times. None was followed beyond the limit, which is a third of the shortest that is promised.
-The limits are unchanged, so a change of draws fails one of the two tests now and then. No case pins the bug, because the next change of a message would move it to other seeds.
+The five seeds over the limit are [bug 1157](bugs/jobs-outlast-the-simulators-limits.md).
 
 Seed 1962 also failed, by a fault of the simulated client. The leader gave up an upload just after one holder's disk was rolled back and another lost a replica. A real client then starts again, and the simulated one now does.
 
@@ -49,3 +47,13 @@ The same steps then ran 3,076 times without a failure. The cause is unknown.
 | The simulator's drains | A lost file excuses an open drain only if a table lists it. A worker that was drained while it was down may keep no listed file | Stricter |
 | The simulator's uploads | One that was given up starts again, twice at most, if faults left a file under two replicas | It passes in one more case, in which the refusal is required |
 | `a_skipped_fsync_is_caught` | As above, with the same assertion | As strict |
+
+Such a worker waits only if its folder is empty. Three ways to that or to a hang were examined:
+
+| Guess | Finding |
+|---|---|
+| `cluster init` returns before the log is written | No. It needs the leader's reply, and a worker leads only after an entry of its term is durable |
+| The worker hangs as it exits | Not in 828 repeats of the test's steps, at a load average of about 100 |
+| Another test had drawn the same addresses | Possible: they were one of 65,024 random choices. The worker then waits for the port, `cluster init` finds the other test's cluster and exits with 0, and the folder stays empty |
+
+The last gives the same symptom when it is staged, but nothing proves that it happened. Tests now reserve their addresses, and a failing test prints what its running processes have said.

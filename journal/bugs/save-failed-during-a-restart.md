@@ -6,7 +6,16 @@ Bug 1279, found by an independent model tester of the latest fixes.
 
 **Cause.** The verdict of bug 846 used the space that the new leader had offered, which lacked the absent member's.
 
-**Fix.** It adds the share of absent members. The bug stays open: in one run of three the disks then stayed full for 24 retries, perhaps with the files of tasks that were redone.
+**Fix.** It adds the share of absent members.
+
+**Still open.** The save can also fail because the files of tasks that are redone stay until the job ends. With `--replicas 2` on three workers, one loss has two thirds of the finished tasks redone.
+In a run that failed, the disks held 113, 183 and 183 MiB of files for a result of 295 MiB, so only one had room. This part is older than the verdict: on disks of 180 MiB, 0.3.0 fails in the same way.
+Neither of two fixes was built, since both change what guards a save, and this failure loses nothing:
+
+| Fix | Gain | Risk |
+|---|---|---|
+| Copy a file that is down to one replica, and keep its task | By estimate 50 MiB of the 184. The restarted worker's own tasks are still redone, because it has forgotten their files | A job's end must wait for copies, and that wait needs its own limits |
+| Let the leader name the files to delete | All of it | Workers delete only by the catalog, because a command can arrive after another leader has adopted the file |
 
 **What failed.** Comparing with the most that the job could have without other jobs. The case of bug 846 then failed late in one run of three.
 

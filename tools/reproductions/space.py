@@ -54,8 +54,8 @@ def a_save_of_half_the_disks_survives_a_restart(folder):
     Class: PROMISE
     Promise: 4.1
     Takes: one kill, near the end of a save of half the disks.
-    Cause: not traced. In one run of three, the disks stay full for all of a task's retries.
-    Fix: find out whether the files of tasks that are redone stay until the job ends.
+    Cause: the files of tasks that are redone stay until the job ends, and fill two of the three disks.
+    Fix: delete them sooner, or copy a file's last replica in place of redoing its task. See journal/bugs/save-failed-during-a-restart.md.
     """
     save = wide_save(folder, 4_000_000, 9)
     with small_disks(folder, "200m", "--network-rate", "12MB") as (cluster, used_mib), concurrent.futures.ThreadPoolExecutor() as pool:

@@ -10,6 +10,7 @@ mod machines;
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::io::Read;
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -46,7 +47,12 @@ pub fn in_repository(path: &str) -> PathBuf {
 
 /// Returns a prefix of loopback addresses that no other test uses, such as "127.3.77.".
 pub fn own_network() -> String {
-    format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>())
+    eventually("a free network", || {
+        let network = format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>());
+        // The socket stays bound until this process ends, which keeps every other test from the same choice.
+        std::mem::forget(UdpSocket::bind(format!("{network}254:7439")).ok()?);
+        Some(network)
+    })
 }
 
 pub fn read_json(path: &str) -> Value {
@@ -204,6 +210,9 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("{} had said:\n{}", self.line, String::from_utf8_lossy(&self.outputs[1].lock()));
+        }
         let _ = self.child.kill();
         let _ = self.child.wait();
     }

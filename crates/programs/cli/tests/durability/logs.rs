@@ -98,6 +98,7 @@ fn workers_that_have_all_lost_their_logs_do_not_found_a_new_cluster() {
 fn a_worker_that_is_pinned_to_a_cluster_neither_founds_nor_serves_another() {
     let mut machines = Machines::start(&["a"]);
     machines.kill(0);
+    assert!(machines.data(0).join("log/log").exists(), "`cluster init` succeeded, but left no log");
     let start_pinned = || Running::start(machines.node(0, &[]).args(["--cluster-id", "0123456789abcdef"]));
     start_pinned().wait().ended_with(1, "--cluster-id is 0123456789abcdef");
     fs::remove_dir_all(machines.data(0)).unwrap();

@@ -1,0 +1,24 @@
+# Some jobs outlast the simulator's limits
+
+Bug 1157, found by a model fixer in seeds [beyond those that the tests run](../leads-members.md#seeds-that-passed-because-their-draws-changed). It is open.
+
+**How it showed.** Five of 6,500 seeds exceeded their limit of 300 s. In seed 338 of `many_lasting_broken_links_are_found_together`, 49 of 100 workers and then two leaders had broken links.
+Most attempts failed for five minutes, and two jobs ended after 24 failures to read one file. That took 390 s.
+
+The others are of `copies_of_runs_keep_every_promise`. With the limit raised for one trial, each ended and kept every other promise:
+
+| Seed | Workers | Virtual seconds | Without faults |
+|---|---|---|---|
+| 4167 | 3 | 398 | 55 |
+| 5623 | 7 | 366 | 47 |
+| 5895 | 6 | 610 | 52 |
+| 6223 | 7 | 352 | 89 |
+
+So none is a hang, and all are within the shortest time that is promised, which is three times the limit. Without faults a seed draws other jobs, so the last column is only a guide.
+
+**Cause.** Not traced to one decision. All four have graphs of stages, reduce-side merges and oversize tasks on a small cluster that loses workers. They ran some tasks up to eleven times.
+
+**Fix.** None. The limits are unchanged, so a change of the draws can bring such a seed into either test.
+
+**Test.** `expected_failure_graphs_of_stages_end_in_time_on_three_workers_that_lose_one` in `tools/sim/tests/seeds.rs`. A fixed seed would stop showing the bug at the next change of a message.
+So the test fixes the four seeds' common traits, under which 2 of the first 300 seeds were late, and searches up to 10,000. No test shows the pattern of seed 338.
