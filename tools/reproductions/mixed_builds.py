@@ -13,11 +13,11 @@ def old_cluster(cluster, members):
     cluster.ready()
 
 
-def upgrade(cluster, *workers, flags=()):
+def upgrade(cluster, *workers):
     for n in workers:
         cluster.kill(n)
         wait(lambda n=n: (shown := cluster.status()) and shown.get(n, {}).get("state") != "up", "the worker to be missed")
-        cluster.start(n, binary=options.binary, flags=flags)
+        cluster.start(n, binary=options.binary)
         cluster.ready()
 
 
@@ -29,7 +29,7 @@ def expect_exact_export(folder, cluster, files=12):
         db.sql(f"""COPY (SELECT i, md5(i::VARCHAR) || md5((-i)::VARCHAR) s, t plain, {{'seen': t}} scan
                    FROM range({n * 200000}, {n * 200000 + 200000}) r(i), (SELECT TIMESTAMP '2027-01-01 12:00:00' t)) TO '{folder}/in/{n}.parquet'""")
     ok(cluster.call("run", "CREATE TABLE d (i BIGINT, s STRING, plain TIMESTAMP, scan STRUCT<seen: TIMESTAMP>)", "--table", f"d={folder}/d#format=delta"))
-    done = ok(cluster.call("run", "SELECT * FROM t", "--table", f"t={folder}/in", "--time-zone", "Asia/Tokyo", "--output", folder / "d", "--request-id", "night"))
+    ok(cluster.call("run", "SELECT * FROM t", "--table", f"t={folder}/in", "--time-zone", "Asia/Tokyo", "--output", folder / "d", "--request-id", "night"))
     got = db.sql(f"""SELECT epoch_ms(plain) // 3600000 % 24, epoch_ms(scan.seen) // 3600000 % 24, count(*)
                      FROM '{folder}/d/tidewater-*/*.parquet' GROUP BY ALL ORDER BY ALL""").fetchall()
     expect(got == [(3, 3, files * 200000)], f"exit 0; expected (plain hour, nested hour, rows) = [(3, 3, {files * 200000})], got {got}")
