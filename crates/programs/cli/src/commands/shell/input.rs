@@ -52,11 +52,13 @@ impl Input {
         let Some(keyboard) = self.session().keyboard.clone() else {
             return tokio::runtime::Handle::current().block_on(read_unedited(&self.interrupts));
         };
+        // No prompt is drawn over another job's. This fails after a hangup, which the input's end then shows.
+        _ = keyboard.tty.acquire();
         if self.session().is_signalled.swap(false, Ordering::SeqCst) {
             keyboard.interrupt();
         }
         match keyboard.take_segment() {
-            Some(segment) if keyboard.is_dumb => self.lines = Some(segment),
+            Some(segment) if keyboard.tty.is_dumb => self.lines = Some(segment),
             Some(segment) => self.edit(segment)?,
             None => {}
         }
@@ -64,7 +66,7 @@ impl Input {
             Some(lines) => read_from_dumb_terminal(prompt, lines),
             None => self.editor.readline(prompt),
         };
-        keyboard.mark_pastes();
+        keyboard.tty.mark_pastes();
         match line {
             _ if keyboard.is_interrupted() => Ok(Line::Interrupted),
             Ok(line) => Ok(Line::Text(line)),

@@ -3,48 +3,39 @@
 //! The kernel holds only 4 KiB of unread input, and does not see a Ctrl-C that waits behind more. So a thread takes
 //! every byte as it arrives. It gets Ctrl-C as a byte too, since a signal would not say which input came before it.
 
-use std::io::{self, IsTerminal, Write};
-use std::os::fd::{AsFd, OwnedFd};
-use std::process::Child;
+use std::io::{self, IsTerminal, Read};
+use std::os::unix::net::UnixStream;
+use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use nix::sys::signal::{SIGTTIN, SigSet};
+use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::retry_on_intr;
-use rustix::process::{Pid, Signal, getpgrp, kill_process};
-use rustix::termios::{
-    InputModes, LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcgetpgrp, tcsetattr,
-};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
+
+use super::tty::{SignalKey, Tty};
 
 /// The kernel cuts a line that it edits itself to this length, which includes the line feed.
 pub const MAX_LINE_BYTES: usize = 4096;
-/// The terminals on which the line editor does not work.
-const DUMB_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
-/// Ctrl-L, at which the editor clears the screen and draws its line again.
-const REPAINT_KEY: u8 = 0x0c;
-/// No signal tells a running shell that `fg` has given it the terminal.
-const FOREGROUND_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a terminated shell tries to restore the terminal.
-const TIME_TO_TERMINATE: Duration = Duration::from_millis(500);
-const DISABLED_KEY: u8 = 0;
-const BRACKETED_PASTE_ON: &str = "\x1b[?2004h";
-const BRACKETED_PASTE_OFF: &str = "\x1b[?2004l";
+/// How long a terminated shell tries to restore the terminal. One that takes no output must not keep it alive.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(5);
+/// F1 does nothing but end a search or a numeric argument, and the editor draws its line again after such an argument.
+/// Unlike Ctrl-L, these keys keep the screen, and the editor ignores them inside a paste.
+const REPAINT_KEYS: &[u8] = b"\x1bOP\x1b1\x1bOP";
+/// Ctrl-Q and Ctrl-V, after which the editor takes any key for text.
+const QUOTING_KEYS: [u8; 2] = [0x11, 0x16];
 
 /// The input up to the next Ctrl-C, or to its end.
 pub type Segment = Receiver<Vec<u8>>;
 
 pub struct Keyboard {
-    /// Whether the kernel echoes and edits the lines.
-    pub is_dumb: bool,
-    /// The original standard input, which the editor replaces.
-    terminal: Arc<OwnedFd>,
-    original_mode: Termios,
+    pub tty: Arc<Tty>,
     state: Arc<Mutex<State>>,
-    resuming: JoinHandle<()>,
 }
 
 struct State {
@@ -52,19 +43,10 @@ struct State {
     /// The segment after the latest Ctrl-C, until the shell takes it.
     next: Option<Segment>,
     statement: Option<Pid>,
-    has_open_line: bool,
 }
 
 impl State {
-    /// Enter must not run a line that the screen no longer shows.
-    fn show_open_line(&mut self) {
-        if self.has_open_line && self.statement.is_none() {
-            self.send(&[REPAINT_KEY]);
-        }
-    }
-
-    fn send(&mut self, bytes: &[u8]) {
-        self.has_open_line = !matches!(bytes.last(), None | Some(b'\r' | b'\n'));
+    fn send(&self, bytes: &[u8]) {
         self.sender.iter().for_each(|sender| _ = sender.send(bytes.to_vec()));
     }
 
@@ -78,62 +60,29 @@ impl State {
 
 impl Keyboard {
     pub fn open() -> io::Result<Self> {
-        let name = std::env::var("TERM").unwrap_or_default().to_lowercase();
-        let is_dumb = DUMB_TERMINALS.contains(&name.as_str());
-        let terminal = Arc::new(io::stdin().as_fd().try_clone_to_owned()?);
-        let original_mode = tcgetattr(&terminal)?;
-        let mut mode = original_mode.clone();
-        let ctrl_c = std::mem::replace(&mut mode.special_codes[SpecialCodeIndex::VINTR], DISABLED_KEY);
-        if is_dumb {
-            mode.local_modes.insert(LocalModes::ICANON);
-            mode.special_codes[SpecialCodeIndex::VEOL] = ctrl_c;
-        } else {
-            mode.local_modes.remove(LocalModes::ICANON | LocalModes::ECHO | LocalModes::IEXTEN);
-            mode.input_modes.remove(InputModes::ICRNL | InputModes::IXON);
-            mode.special_codes[SpecialCodeIndex::VMIN] = 1;
-        }
-        let mut resumed = signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
+        let tty = Arc::new(Tty::of_standard_input()?);
         for fatal in [Signal::TERM, Signal::QUIT] {
             let mut received = signal(SignalKind::from_raw(fatal.as_raw()))?;
-            let (device, original_mode) = (terminal.clone(), original_mode.clone());
+            let tty = tty.clone();
             tokio::spawn(async move {
                 if received.recv().await.is_some() {
-                    if !is_in_background(&device) {
-                        // A terminal that takes no output must not keep the shell alive.
-                        let restoring = spawn_blocking(move || restore(&device, is_dumb, &original_mode));
-                        _ = tokio::time::timeout(TIME_TO_TERMINATE, restoring).await;
-                    }
+                    _ = tokio::time::timeout(RESTORE_TIMEOUT, spawn_blocking(move || tty.close())).await;
                     _ = signal_hook::low_level::emulate_default_handler(fatal.as_raw());
                 }
             });
         }
-        tcsetattr(&terminal, OptionalActions::Now, &mode)?;
+        let (resumed, notifier) = UnixStream::pair()?;
+        signal_hook::low_level::pipe::register(Signal::CONT.as_raw(), notifier)?;
+        tty.acquire()?;
         let (sender, segment) = channel();
-        let state = Arc::new(Mutex::new(State {
-            sender: Some(sender),
-            next: Some(segment),
-            statement: None,
-            has_open_line: false,
-        }));
-        let shared = state.clone();
-        let device = terminal.clone();
-        // After Ctrl-Z, the user's own shell leaves the terminal in its usual mode.
-        let resuming = tokio::spawn(async move {
-            while resumed.recv().await.is_some() {
-                while is_in_background(&device) {
-                    tokio::time::sleep(FOREGROUND_POLL_INTERVAL).await;
-                }
-                _ = tcsetattr(&device, OptionalActions::Now, &mode);
-                if !is_dumb {
-                    shared.lock().show_open_line();
-                }
-                send_to_terminal(is_dumb, BRACKETED_PASTE_ON);
-            }
+        let state =
+            Arc::new(Mutex::new(State { sender: Some(sender), next: Some(segment), statement: None }));
+        let keyboard = Self { tty: tty.clone(), state: state.clone() };
+        std::thread::spawn(move || {
+            _ = read_terminal(&tty, &state, &resumed);
+            state.lock().sender = None;
         });
-        let shared = state.clone();
-        let device = terminal.clone();
-        std::thread::spawn(move || read_terminal(&device, &shared, ctrl_c));
-        Ok(Self { is_dumb, terminal, original_mode, state, resuming })
+        Ok(keyboard)
     }
 
     /// Has the effect of Ctrl-C.
@@ -151,63 +100,68 @@ impl Keyboard {
         self.state.lock().next.take()
     }
 
-    /// Chooses the process that gets a signal at each Ctrl-C.
-    pub fn set_statement(&self, child: Option<&Child>) {
-        self.state.lock().statement = child.map(Pid::from_child);
+    /// Starts the process that gets a signal at each Ctrl-C.
+    pub fn start_statement(&self, command: &mut Command) -> io::Result<Child> {
+        // Ctrl-Z waits for this lock. A child that stops before its `exec` keeps its parent from stopping.
+        let mut state = self.state.lock();
+        command.spawn().inspect(|child| state.statement = Some(Pid::from_child(child)))
     }
 
-    /// The editor turns this off after each line. A tab that is pasted ahead would then ask for a completion.
-    pub fn mark_pastes(&self) {
-        send_to_terminal(self.is_dumb, BRACKETED_PASTE_ON);
+    pub fn end_statement(&self) {
+        self.state.lock().statement = None;
     }
 }
 
 impl Drop for Keyboard {
     fn drop(&mut self) {
-        self.resuming.abort();
-        restore(&self.terminal, self.is_dumb, &self.original_mode);
+        self.tty.close();
     }
 }
 
-fn restore(terminal: &OwnedFd, is_dumb: bool, original_mode: &Termios) {
-    _ = tcsetattr(terminal, OptionalActions::Now, original_mode);
-    send_to_terminal(is_dumb, BRACKETED_PASTE_OFF);
-}
-
-fn is_in_background(terminal: &OwnedFd) -> bool {
-    tcgetpgrp(terminal).is_ok_and(|foreground| foreground != getpgrp())
-}
-
-fn read_terminal(terminal: &OwnedFd, state: &Mutex<State>, ctrl_c: u8) {
+/// `resumed` gets a byte at each SIGCONT.
+fn read_terminal(tty: &Tty, state: &Mutex<State>, mut resumed: &UnixStream) -> io::Result<()> {
+    // A read in the background then fails, and does not stop the process group.
+    SigSet::from(SIGTTIN).thread_block()?;
     let mut buffer = [0; MAX_LINE_BYTES];
+    let mut last_key = None;
     // A terminal that has hung up no longer counts as one.
-    // It waits in `poll`, since a read would stop a shell in the background, and its statement too.
-    while terminal.is_terminal()
-        && retry_on_intr(|| poll(&mut [PollFd::new(terminal, PollFlags::IN)], None)).is_ok()
-    {
-        if is_in_background(terminal) {
-            std::thread::sleep(FOREGROUND_POLL_INTERVAL);
+    while tty.device.is_terminal() {
+        let mut ready = [PollFd::new(resumed, PollFlags::IN), PollFd::new(&tty.device, PollFlags::IN)];
+        retry_on_intr(|| poll(&mut ready, None))?;
+        if !ready[0].revents().is_empty() {
+            resumed.read_exact(&mut [0])?;
+            tty.acquire()?;
+            if !tty.is_dumb && !last_key.is_some_and(|key| QUOTING_KEYS.contains(&key)) {
+                state.lock().send(REPAINT_KEYS);
+            }
             continue;
         }
-        let Ok(length) = retry_on_intr(|| rustix::io::read(terminal, &mut buffer)) else { break };
+        let length = match retry_on_intr(|| rustix::io::read(&tty.device, &mut buffer)) {
+            Err(Errno::IO) => {
+                tty.acquire()?;
+                continue;
+            }
+            length => length?,
+        };
         let mut state = state.lock();
         if length == 0 {
             // Ctrl-D ends only the segment, since a later Ctrl-C must still cancel its statements.
             state.sender = Some(channel().0);
         }
-        for (position, bytes) in buffer[..length].split(|&byte| byte == ctrl_c).enumerate() {
-            if position > 0 {
-                state.interrupt();
+        for keys in buffer[..length].split_inclusive(|&byte| tty.signal_key(byte).is_some()) {
+            let signal_key = keys.last().and_then(|&byte| tty.signal_key(byte));
+            let keys = &keys[..keys.len() - usize::from(signal_key.is_some())];
+            last_key = keys.last().copied().or(last_key);
+            state.send(keys);
+            match signal_key {
+                Some(SignalKey::Interrupt) => state.interrupt(),
+                Some(SignalKey::Suspend) => {
+                    tty.suspend()?;
+                    MutexGuard::unlocked(&mut state, || tty.acquire())?;
+                }
+                None => {}
             }
-            state.send(bytes);
         }
     }
-    state.lock().sender = None;
-}
-
-fn send_to_terminal(is_dumb: bool, sequence: &str) {
-    let mut output = io::stdout();
-    if output.is_terminal() && !is_dumb {
-        _ = output.write_all(sequence.as_bytes()).and_then(|()| output.flush());
-    }
+    Ok(())
 }

@@ -5,6 +5,7 @@
 
 mod input;
 mod keyboard;
+mod tty;
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
@@ -175,10 +176,12 @@ impl Session {
         if let Some(format) = format {
             command.args(["--format", format]).stdout(Stdio::piped()).stderr(Stdio::null());
         }
-        let child = command.spawn()?;
-        self.keyboard.iter().for_each(|keyboard| keyboard.set_statement(Some(&child)));
+        let child = match &self.keyboard {
+            Some(keyboard) => keyboard.start_statement(&mut command)?,
+            None => command.spawn()?,
+        };
         let output = self.send_statement(sql, child);
-        self.keyboard.iter().for_each(|keyboard| keyboard.set_statement(None));
+        self.keyboard.iter().for_each(|keyboard| keyboard.end_statement());
         output
     }
 
