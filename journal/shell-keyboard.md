@@ -14,6 +14,9 @@ Only the chosen option was built.
 Ctrl-C arrives as a byte, and not as a signal, since a signal does not say which bytes came before it. It ends a *segment* of the input. Each segment has its own
 pseudoterminal and editor, so dropping it needs no flush, and works in the middle of a paste. The shell sends the signal to the statement's process itself.
 
+Ctrl-Z and `Ctrl-\` arrive as bytes too, so that the shell can [give the terminal back](bugs/shell-suspended-in-its-own-mode.md) before it stops. It
+[never uses the terminal from the background](bugs/shell-stopped-in-the-background.md).
+
 A dumb terminal stays in canonical mode, so that the kernel echoes and edits. Ctrl-C is made an end of line there, and so arrives in order too.
 
 The cost is that the shell consumes what is typed after `exit`.

@@ -6,10 +6,12 @@ Bug 1367, found by an independent model tester of the clients. [The shell's own 
 
 **Cause.** The editor reads a pseudoterminal, so it no longer learnt of the stop.
 
-**Fix.** If a line is unfinished when the shell returns to the foreground, the editor gets Ctrl-L.
+**Fix.** Whenever the shell returns to the foreground, the editor gets keys that only make it draw its prompt and line again.
 
 **What was rejected.** Dropping the input, as Ctrl-C does, could cut a statement that is typed just after `fg`, whose rest would then run.
+The first fix sent Ctrl-L for an unfinished line. That clears the screen, becomes text inside a paste, and left an empty prompt undrawn.
+A key bound to rustyline's `Repaint` needs more dependencies.
 
-**Test.** `a_stopped_shell_goes_on_in_the_background_and_shows_its_line_in_the_foreground` in `tools/reproductions/connectors.py`.
+**Test.** `the_pending_line_is_shown_after_ctrl_z_and_fg` in `tools/reproductions/job_control.py`.
 
-**Cost.** The screen is then cleared.
+**Cost.** The keys depend on rustyline's bindings. Nothing is drawn directly after Ctrl-V, which would make text of them.

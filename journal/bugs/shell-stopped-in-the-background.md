@@ -6,8 +6,8 @@ Bug 1366, found by an independent model tester of the clients. [The shell's own 
 
 **Cause.** The shell set the terminal's mode from the background, for which the kernel stops the whole process group.
 
-**Fix.** It sets the mode and reads only in the foreground.
+**Fix.** It sets the mode and draws a prompt only in the foreground. Its reader blocks SIGTTIN, since Ctrl-Z could come between a check and a read.
 
-**Test.** `a_stopped_shell_goes_on_in_the_background_and_shows_its_line_in_the_foreground` in `tools/reproductions/connectors.py`.
+**Test.** `a_statement_goes_on_after_ctrl_z_and_bg` in `tools/reproductions/job_control.py`.
 
-**Cost.** In the background it polls every 50 ms, since `fg` sends a running job no signal.
+**Cost.** In the background it polls every 50 ms, since `fg` sends a running job no signal. `jobs` shows a shell that waits for `fg` as running.

@@ -12,7 +12,7 @@ import time
 
 import duckdb
 from fixtures import connecting, services
-from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, dbt, jobs, package_variables, pause_during_the_first_job, rows, settle, terminal
+from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, dbt, jobs, package_variables, pause_during_the_first_job, rows, terminal
 from fixtures.retrying import run
 from fixtures.services import TOKEN, gateway, parquet
 from harness import case, expect, local_cluster, main, ok, open_bug, options, racy_bug, tidewater, wait
@@ -41,14 +41,11 @@ def the_shell_keeps_the_lines_that_are_typed_while_a_statement_runs(folder):
                 shell.expect("Job [0-9a-f]+")
                 if not types_ahead:
                     shell.expect("tidewater> ")
-                for line in ["DELETE FROM scans\r", "WHERE x = 1"]:
-                    shell.send(line)
-                    time.sleep(0.1) if types_ahead else settle(shell, 0.5)
-                if types_ahead:
-                    shell.expect("tidewater> ")
-                settle(shell)
+                shell.send("DELETE FROM scans\r")
+                shell.send("WHERE x = 1")
+                shell.expect("-> ")
                 shell.send(";\r")
-                settle(shell, 3)
+                shell.expect("tidewater> ")
             return rows(cluster, "SELECT count(*) FROM scans")
 
         assert rows_left(types_ahead=False) == ["9"]
@@ -725,10 +722,10 @@ def ctrl_c_works_after_ctrl_d_on_a_dumb_terminal(folder):
                 shell.send(f"INSERT INTO t {SLOW_COUNT};\r")
                 wait(lambda: any(job["state"] == "running" for job in jobs(cluster)), "the job")
                 shell.send("DELETE FROM keep;\r" + key)
-                time.sleep(0.3)
+                shell.expect_exact("DELETE FROM keep;")
                 assert any(job["state"] == "running" for job in jobs(cluster))
                 shell.send("\x03")
-                time.sleep(1)
+                shell.expect("tidewater> ")
                 shell.send("exit\r")
                 shell.read()
             found[name] = rows(cluster, "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM keep)")
@@ -1105,38 +1102,6 @@ def a_day_with_an_empty_column_can_be_added_by_dbt(folder):
         (folder / "day.csv").write_text("id,delay\n2,\n")
         done = dbt(folder, cluster, {}, "run")
         expect(rows(cluster, "SELECT * FROM m ORDER BY id") == ["1,5", "2,"], done.stdout[-500:])
-
-
-@case
-def a_stopped_shell_goes_on_in_the_background_and_shows_its_line_in_the_foreground(folder):
-    """After Ctrl-Z, `fg` draws the line that Enter would run, and `bg` lets a statement end.
-
-    Bug: 1366, 1367
-    """
-    import pexpect
-
-    variables = os.environ | {"TERM": "xterm", "HOME": str(folder)}
-    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
-        rows(cluster, SLOW_TABLES)
-        with pexpect.spawn("bash", ["--norc"], encoding="utf-8", env=variables, dimensions=(50, 200), timeout=200) as bash:
-            bash.send(f"{options.binary} shell --cluster {cluster[1]}\r")
-            bash.expect("tidewater> ")
-            bash.send(f"SELECT upper('the end'), ({SLOW_COUNT});")
-            bash.expect(r"\);")
-            bash.send("\x1a")
-            bash.expect("Stopped")
-            bash.send("fg\r")
-            expect(bash.expect(["the end", pexpect.TIMEOUT]) == 0, "the line was not drawn again")
-            bash.send("\r")
-            bash.expect("Job [0-9a-f]+")
-            bash.send("\x1a")
-            bash.expect("Stopped")
-            shown = bash.before
-            bash.send("bg; sleep 2; jobs -s; echo $((6 * 7)) seen\r")
-            bash.expect("42 seen")
-            expect("Stopped" not in bash.before, "the shell stopped again in the background")
-            if "THE END" not in shown + bash.before:
-                bash.expect("THE END")
 
 
 @case
