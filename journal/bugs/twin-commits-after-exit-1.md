@@ -9,7 +9,7 @@ of a statement that is one job, which never claims.
 
 **Fix.** The catalog keeps when each of the last 1,024 ids was given up or cancelled, as the leader's term and its monotonic clock. An attempt asks
 for that clock and subtracts its process's age. Its claim, or its only job, is refused if that is earlier. The check can only refuse, and
-every error of measurement makes the attempt look younger, so a retry is never refused.
+a delay makes the attempt look younger, so it never gets a retry refused.
 
 | Considered | Why not |
 |---|---|
@@ -22,5 +22,5 @@ every error of measurement makes the attempt look younger, so a retry is never r
 **Test.** The cases of this number in `tools/reproductions/twins.py` and `timed.py`.
 
 **Cost.** Two more round trips for a statement with a request id, and a log entry for each that fails. A launcher that forks before a failure, runs no child,
-and execs the retry afterwards gets exit code 1 once. A twin that is launched within one request's delay of the failure still counts as a retry, as does
+and execs the retry afterwards gets exit code 1 once ([bug 1345](retry-forked-before-the-failure.md)). A twin that is launched within one request's delay of the failure still counts as a retry, as does
 one that is launched after it. [Bug 1340](twin-under-the-next-leader.md) is what else is left.

@@ -24,6 +24,7 @@ def held(db, request):
     """Starts an attempt that waits for its SQL, and yields a function that sends that and returns the exit code."""
     os.mkfifo(pipe := db.folder / f"{request}.sql")
     with started(db.flags, f"--file={pipe}", "--request-id", request) as twin, open(pipe, "w") as file:
+        pipe.unlink()
 
         def finish(sql):
             file.write(sql)
@@ -91,6 +92,43 @@ def a_retry_that_replaces_its_shell_is_no_twin(folder):
         first, retry = (shlex.join(map(str, [options.binary, "run", sql, *db.flags, "--request-id", "r"])) for sql in (FAILING, UPDATE))
         done = subprocess.run(["sh", "-c", f"{first} || exec {retry}"], capture_output=True, text=True)
         expect(db.rows("SELECT n FROM t") == ["1"], done.stderr)
+
+
+@case
+def overlapping_retries_do_not_fail_each_other_for_ever(folder):
+    """After one failure, a request succeeds although each of its attempts is launched before the previous one has ended.
+
+    Bug: 1344
+    """
+    with database(folder) as db, contextlib.ExitStack() as stack:
+        db.run("CREATE TABLE own AS SELECT 0 AS n; CREATE TABLE t AS SELECT 0 AS n")
+        finish, codes = stack.enter_context(held(db, "r")), []
+        for sql in FAILING, UPDATE, UPDATE:
+            previous, finish = finish, stack.enter_context(held(db, "r"))
+            time.sleep(MAX_REQUEST_DELAY_S)
+            codes.append(previous(sql))
+        found = [*codes, finish(UPDATE)], db.rows("SELECT n FROM t")
+        expect(found == ([1, 1, 4, 0], ["1"]), f"the exit codes and the rows are {found}")
+
+
+@open_bug
+def a_retry_that_waited_in_its_own_process_is_no_twin(folder):
+    """A retry succeeds although its process was forked before the failure, as with `flock --no-fork`.
+
+    Bug: 1345
+    Class: REFUSAL
+    Cause: the kernel records the time of a fork, and not that of an `exec`.
+    Fix: see journal/bugs/retry-forked-before-the-failure.md.
+    """
+    with database(folder) as db:
+        db.run("CREATE TABLE own AS SELECT 0 AS n; CREATE TABLE t AS SELECT 0 AS n")
+        os.mkfifo(turn := folder / "turn")
+        with started(db.flags, UPDATE, "--request-id", "r", prefix=["sh", "-c", 'read line < "$0"; exec "$@"', turn]) as retry:
+            time.sleep(MAX_REQUEST_DELAY_S)
+            fail(db, "r")
+            turn.write_text("go\n")
+            told = retry.communicate()[1]
+        expect(retry.returncode == 0, told)
 
 
 @open_bug

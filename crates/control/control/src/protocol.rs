@@ -191,7 +191,8 @@ pub enum ClaimStep {
     /// Comes before a commit to a lake table. Like the job with the request's id, it is refused to a revoked attempt.
     Commit,
     /// Comes before a failure is reported, and revokes the other attempts. It is refused if one of them may have committed.
-    GiveUp,
+    /// `launched` is present if this attempt has not claimed the id.
+    GiveUp { launched: Option<LeaderTime> },
     /// Revokes every attempt, also if the id has passed to a successor. It is refused if one of them may have committed.
     Cancel,
 }

@@ -11,7 +11,7 @@ use tidewater_types::{
 };
 
 use crate::error::{Error, Result, no_job, unexpected_reply};
-use crate::{Client, JobIdentity, request_label};
+use crate::{Client, JobIdentity, StatementTracker, request_label};
 
 /// Whether `id` is that of an attempt at a request that ends in its client, so that no job will have it.
 fn is_attempt_without_job(statement: &Statement, id: JobId) -> bool {
@@ -142,8 +142,9 @@ impl Client {
     }
 
     /// Keeps the other attempts at a request that have begun from committing. It fails if that is too late.
-    pub async fn give_up_request(&self, id: JobId, attempt: u64) -> Result<()> {
-        self.claim(ClaimRequest { id, attempt, step: ClaimStep::GiveUp }).await.map(drop)
+    pub async fn give_up_request(&self, id: JobId, own: &StatementTracker) -> Result<()> {
+        let step = ClaimStep::GiveUp { launched: own.launched().filter(|_| !own.has_claimed()) };
+        self.claim(ClaimRequest { id, attempt: own.attempt(), step }).await.map(drop)
     }
 
     /// Whether no attempt that has claimed the id can commit any more.

@@ -31,7 +31,16 @@ const FORGOTTEN_ATTEMPTS: u64 = u64::MAX;
 pub(crate) struct Claims {
     claims: VecDeque<Claim>,
     /// When each id was last given up or cancelled. This outlasts the claim, and needs none.
-    revocations: VecDeque<(JobId, LeaderTime)>,
+    revocations: VecDeque<Revocation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Revocation {
+    id: JobId,
+    at: LeaderTime,
+    /// Whether it came from an attempt that the previous revocation had kept from beginning. Two such in a row are refused,
+    /// or overlapping retries could fail each other for ever.
+    is_secondary: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -88,9 +97,7 @@ impl Claims {
     }
 
     pub(super) fn was_revoked_since(&self, id: JobId, launched: Option<LeaderTime>) -> bool {
-        launched.is_some_and(|launched| {
-            self.revocations.iter().any(|&(revoked, at)| revoked == id && launched < at)
-        })
+        launched.is_some_and(|launched| self.revocations.iter().any(|it| it.id == id && launched < it.at))
     }
 
     pub(super) fn check_not_revoked(&self, id: JobId, attempt: u64, has_begun: bool) -> Result<(), Failure> {
@@ -149,27 +156,34 @@ impl Claims {
         }
     }
 
-    fn revoke(&mut self, id: JobId, at: LeaderTime) -> Result<(), Failure> {
+    fn revoke(&mut self, revocation @ Revocation { id, .. }: Revocation) -> Result<(), Failure> {
         if let Some(Claim { attempts, is_committed, .. }) = self.find_mut(id) {
             if *is_committed || attempts.iter().any(|&(_, state)| state == AttemptState::Committing) {
                 return Err(Failure::data("another attempt with the same request id has begun to commit"));
             }
             attempts.iter_mut().for_each(|(_, state)| *state = AttemptState::Revoked);
         }
-        self.revocations.retain(|&(revoked, _)| revoked != id);
+        self.revocations.retain(|it| it.id != id);
         if self.revocations.len() == MAX_REVOCATIONS {
             self.revocations.pop_front();
         }
-        self.revocations.push_back((id, at));
+        self.revocations.push_back(revocation);
         Ok(())
     }
 
     /// The id is free again if no other attempt is left.
-    fn give_up(&mut self, id: JobId, attempt: u64, at: LeaderTime) -> Result<(), Failure> {
-        let Some(Claim { attempts, .. }) = self.find_mut(id) else { return self.revoke(id, at) };
+    fn give_up(
+        &mut self,
+        attempt: u64,
+        revocation @ Revocation { id, .. }: Revocation,
+    ) -> Result<(), Failure> {
+        if revocation.is_secondary && self.revocations.iter().any(|it| it.id == id && it.is_secondary) {
+            return Err(Failure::data("a later attempt with the same request id may be starting"));
+        }
+        let Some(Claim { attempts, .. }) = self.find_mut(id) else { return self.revoke(revocation) };
         attempts.retain(|&(known, _)| known != attempt);
         let was_last = attempts.is_empty();
-        self.revoke(id, at)?;
+        self.revoke(revocation)?;
         if was_last {
             self.remove(id);
         }
@@ -216,20 +230,24 @@ impl Catalog {
                 self.claims.advance(id, attempt, AttemptState::Committing);
                 Ok(())
             }
-            ClaimStep::GiveUp
+            ClaimStep::GiveUp { .. }
                 if self.jobs.is_open(id)
                     || self.jobs.outcome(id) == Some(Ok(()))
                     || self.jobs.successor(id).is_some() =>
             {
                 Err(Failure::data(format!("job {id} has the same request id")))
             }
-            ClaimStep::GiveUp => {
+            ClaimStep::GiveUp { launched } => {
                 if !self.claims.has(id) && !self.jobs.knows(id) {
                     self.jobs.check_never_saved(id)?;
                 }
-                self.claims.give_up(id, attempt, at)
+                let is_secondary = self.claims.was_revoked_since(id, launched);
+                self.claims.give_up(attempt, Revocation { id, at, is_secondary })
             }
-            ClaimStep::Cancel => self.claims.revoke(self.jobs.successor(id).unwrap_or(id), at),
+            ClaimStep::Cancel => {
+                let id = self.jobs.successor(id).unwrap_or(id);
+                self.claims.revoke(Revocation { id, at, is_secondary: false })
+            }
         }
     }
 }

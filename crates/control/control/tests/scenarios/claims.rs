@@ -7,6 +7,7 @@ use crate::client::plan;
 use crate::cluster::TestCluster;
 
 const ID: JobId = JobId(7);
+const GIVE_UP: ClaimStep = ClaimStep::GiveUp { launched: None };
 
 fn request(sql: u32) -> RequestFingerprint {
     RequestFingerprint { sql, ..Default::default() }
@@ -41,17 +42,17 @@ fn a_claimed_id_is_refused_to_another_request_until_it_is_given_up() {
     assert!(claim(cluster, 1, begin(1)));
     cluster.restart(cluster.leader().unwrap());
     assert!(!claim(cluster, 2, begin(2)) && !submit(cluster, 2, 2));
-    assert!(claim(cluster, 1, ClaimStep::GiveUp) && submit(cluster, 2, 2));
+    assert!(claim(cluster, 1, GIVE_UP) && submit(cluster, 2, 2));
 }
 
 #[test]
 fn an_attempt_cannot_commit_once_another_has_given_up() {
     let cluster = &mut TestCluster::new(3);
-    assert!(claim(cluster, 1, begin(1)) && claim(cluster, 2, ClaimStep::GiveUp));
+    assert!(claim(cluster, 1, begin(1)) && claim(cluster, 2, GIVE_UP));
     assert!(!claim(cluster, 1, begin(1)));
     assert!(!claim(cluster, 1, ClaimStep::Commit) && !submit(cluster, 1, 1));
     assert!(claim(cluster, 3, begin(1)) && submit(cluster, 3, 1));
-    assert!(!claim(cluster, 4, ClaimStep::GiveUp));
+    assert!(!claim(cluster, 4, GIVE_UP));
 }
 
 #[test]
@@ -59,7 +60,7 @@ fn a_cancellation_reaches_an_attempt_that_many_others_have_followed() {
     let cluster = &mut TestCluster::new(3);
     assert!((1..40).all(|attempt| claim(cluster, attempt, begin(1))) && claim(cluster, 0, ClaimStep::Cancel));
     assert!((1..40).all(|attempt| !claim(cluster, attempt, ClaimStep::Commit)));
-    assert!((2..40).all(|attempt| claim(cluster, attempt, ClaimStep::GiveUp)));
+    assert!((2..40).all(|attempt| claim(cluster, attempt, GIVE_UP)));
     assert!(!claim(cluster, 1, ClaimStep::Commit));
 }
 
@@ -67,7 +68,7 @@ fn a_cancellation_reaches_an_attempt_that_many_others_have_followed() {
 fn a_commit_stays_in_doubt_however_many_follow_it() {
     let cluster = &mut TestCluster::new(3);
     assert!((1..40).all(|it| claim(cluster, it, begin(1)) && claim(cluster, it, ClaimStep::Commit)));
-    assert!((2..40).all(|attempt| !claim(cluster, attempt, ClaimStep::GiveUp)));
+    assert!((2..40).all(|attempt| !claim(cluster, attempt, GIVE_UP)));
 }
 
 #[test]
@@ -79,6 +80,6 @@ fn no_attempt_can_give_up_once_another_has_begun_to_commit() {
     for killed in 2..40 {
         assert!(claim(cluster, killed, begin(1)));
     }
-    assert!(!claim(cluster, 39, ClaimStep::GiveUp));
-    assert!(claim(cluster, 1, ClaimStep::GiveUp));
+    assert!(!claim(cluster, 39, GIVE_UP));
+    assert!(claim(cluster, 1, GIVE_UP));
 }

@@ -228,7 +228,10 @@ fn a_write_is_never_repeated_however_many_requests_follow_it() {
     let reply = retry(&mut cluster, first);
     assert!(matches!(&reply, ClientReply::Refused(why) if why.message.contains("too long ago")), "{reply:?}");
     assert_eq!(cluster.open("totals"), saved);
-    for step in [ClaimStep::Begin { request: FIRST, saves_table: true, launched: None }, ClaimStep::GiveUp] {
+    for step in [
+        ClaimStep::Begin { request: FIRST, saves_table: true, launched: None },
+        ClaimStep::GiveUp { launched: None },
+    ] {
         let reply =
             cluster.request(ClientRequest::Claim(ClaimRequest { id: first, attempt: 1, step }.into()));
         assert!(

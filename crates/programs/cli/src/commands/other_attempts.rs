@@ -98,7 +98,7 @@ impl OtherAttempts<'_> {
         let client = client?;
         let id = client.latest_id(JobIdentity::new(Some(request_id)).id).await?;
         // An attempt that is only paused must not commit once this one has reported a failure.
-        let give_up = async || match client.give_up_request(id, self.tracker.attempt()).await {
+        let give_up = async || match client.give_up_request(id, self.tracker).await {
             Err(tidewater_client::Error::Failed(too_late)) if too_late.cause != Cause::SavedLongAgo => {
                 Ok(Some(too_late.message))
             }

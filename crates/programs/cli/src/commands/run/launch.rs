@@ -9,7 +9,7 @@ const TICK_MS: u64 = 10;
 const CHILD_FAULTS_FIELD: usize = 8;
 const START_TIME_FIELD: usize = 19;
 
-/// The result is never too early. Call this before any child process is started.
+/// The result is never before the fork. Call this before any child process is started.
 pub fn process_start() -> Instant {
     process_age().and_then(|age| Instant::now().checked_sub(age)).unwrap_or_else(Instant::now)
 }
