@@ -329,3 +329,11 @@ No test was deleted, no seed was changed, and no limit on the system was raised.
 | The cases of bugs 735, 939, 1089 and 1090 | They state `writer_zone`, and expect the same times from Spark. A new case requires the refusals without it |
 | `a_delta_partition_time_with_no_offset_needs_its_writers_zone`, `a_delta_partition_time_that_two_writers_could_mean_is_refused` and `outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_doubled` | They expected a session in UTC to guess the zone, which was bug 1090. They now expect the same answers once it is stated |
 | `a_last_row_named_all_or_total_is_data_unless_it_adds_up` | One file's last row was the mean of the others (bug 1322). That file must now be refused, and one in which `All` recurs takes its place |
+
+## `job wait` after an export whose outcome is unknown
+
+`the_majority_is_lost_and_returns` failed once. An export had lost the majority and exited with 4, and its job then succeeded. `job wait` exited with 4, since nobody had delivered the result.
+The audit's checker allowed that code only without a majority, because it dates from when `job wait` exited with 0 there, which was a bug. So the checker was wrong.
+
+It now allows 4 from `job wait` only after an export that itself exited with 4, which a fault must still explain. It also reports a 0 for an export that wrote nothing, which it accepted before.
+The workload, the seeds and the limits are the same. `job_wait_misreports_an_outcome` tests both rules.

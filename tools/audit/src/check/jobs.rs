@@ -49,6 +49,10 @@ impl<'a> RequestHistory<'a> {
         self.calls.iter().any(|call| matches!(call.operation, Operation::Cancel { .. }) && call.began <= then)
     }
 
+    fn is_unwritten_export(&self) -> bool {
+        self.submissions().all(|sent| sent.table.is_none() && sent.call.content.is_none())
+    }
+
     fn has_failed(&self) -> bool {
         self.calls.iter().any(|call| call.state() == Some(ObservedState::Failed))
     }
@@ -59,6 +63,12 @@ impl<'a> RequestHistory<'a> {
         for &call in &self.calls {
             if known.is_some() && call.exit == Exit::Code(2) {
                 report.report_call(Promise::Once, call, "a job that was accepted has been forgotten");
+            }
+            if matches!(call.operation, Operation::Wait { .. })
+                && call.succeeded()
+                && self.is_unwritten_export()
+            {
+                report.report_call(Promise::ExitCodes, call, "it confirms an export that wrote nothing");
             }
             let Some(job) = &call.job else { continue };
             if *id.get_or_insert(&job.id) != &job.id {

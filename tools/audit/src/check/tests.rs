@@ -98,6 +98,23 @@ fn a_run_counted_twice() {
 }
 
 #[test]
+fn job_wait_misreports_an_outcome() {
+    let wait = |code| RecordedCall {
+        job: job(1, Some(ObservedState::Succeeded)),
+        ..call((300, 301), Operation::Wait { request: 1 }, code)
+    };
+    let saving = save((99, 120), 1, 1, 4);
+    let mut export = saving.clone();
+    if let Operation::Run(run) = &mut export.operation {
+        run.save = None;
+    }
+    expect(&[], 4, &[saving.clone(), wait(0)]);
+    expect(&[Available], 4, &[saving, wait(4)]);
+    expect(&[], 4, &[export.clone(), wait(4)]);
+    expect(&[ExitCodes], 4, &[export, wait(0)]);
+}
+
+#[test]
 fn a_hostile_query_succeeds_or_fails_for_another_cause() {
     let hostile = |cause: &str, code| call((1, 2), Operation::Hostile { cause: Some(cause.into()) }, code);
     expect(&[], 0, &[hostile("the cause", 1)]);

@@ -57,6 +57,12 @@ fn is_explained_by_faults(call: &RecordedCall, requests: &RequestHistories, outa
     // A job's failure is reported again to every later call, so outages during its whole life count.
     let first = request.map_or(call, |request| request.calls[0]);
     match (call.exit, cause) {
+        // `job wait` repeats the outcome of an export, and the export's own call must be explained.
+        (Exit::Code(4), None)
+            if matches!(call.operation, Operation::Wait { .. }) && is_unknown_export(first) =>
+        {
+            true
+        }
         (Exit::Code(4), _) => outages.around(call.began, call).any(|outage| !outages.has_majority(outage)),
         // Other checks decide whether the table or the job should have existed.
         (Exit::Code(2), _) => !matches!(
@@ -76,6 +82,10 @@ fn is_explained_by_faults(call: &RecordedCall, requests: &RequestHistories, outa
         }
         (_, cause) => cause.is_none(),
     }
+}
+
+fn is_unknown_export(call: &RecordedCall) -> bool {
+    matches!(call.operation, Operation::Run(RollupRequest { save: None, .. })) && call.exit == Exit::Code(4)
 }
 
 fn check_deaths(calls: &[&RecordedCall], outage: &Outage, report: &mut CheckReport) {
