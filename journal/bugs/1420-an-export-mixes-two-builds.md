@@ -10,4 +10,4 @@ Bug 1420, found by an independent model tester who checked a record against the 
 
 **Test.** Both cases of `tools/reproductions/mixed_builds.py`.
 
-**Cost.** A client with no worker of its own release writes every partitioned or converted export itself. So the workers should be upgraded from 0.3.0 first. A rollback in the middle of a job with direct output still gives the older release's files, all of them.
+**Cost.** A client with no worker of its own release writes every partitioned or converted export itself. So the workers should be upgraded from 0.3.0 first.

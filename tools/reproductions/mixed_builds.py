@@ -1,5 +1,8 @@
 """Exports beside workers of an earlier release."""
 
+import json
+from concurrent.futures import ThreadPoolExecutor
+
 import duckdb
 from harness import Cluster, case, expect, main, ok, options, released, wait
 
@@ -21,7 +24,7 @@ def upgrade(cluster, *workers):
         cluster.ready()
 
 
-def expect_exact_export(folder, cluster, files=12):
+def expect_exact_export(folder, cluster, *flags, files=12, fault=lambda: None):
     """Appends local times of 12:00 in Tokyo, plain and in a struct, to a Delta table of instants. Each must be 03:00 UTC."""
     db = duckdb.connect(config={"threads": 2})
     (folder / "in").mkdir()
@@ -29,7 +32,12 @@ def expect_exact_export(folder, cluster, files=12):
         db.sql(f"""COPY (SELECT i, md5(i::VARCHAR) || md5((-i)::VARCHAR) s, t plain, {{'seen': t}} scan
                    FROM range({n * 200000}, {n * 200000 + 200000}) r(i), (SELECT TIMESTAMP '2027-01-01 12:00:00' t)) TO '{folder}/in/{n}.parquet'""")
     ok(cluster.call("run", "CREATE TABLE d (i BIGINT, s STRING, plain TIMESTAMP, scan STRUCT<seen: TIMESTAMP>)", "--table", f"d={folder}/d#format=delta"))
-    ok(cluster.call("run", "SELECT * FROM t", "--table", f"t={folder}/in", "--time-zone", "Asia/Tokyo", "--output", folder / "d", "--request-id", "night"))
+    slow = "SELECT * FROM t WHERE length(reverse(repeat(s, 20))) > 0", "--table", f"t={folder}/in"
+    with ThreadPoolExecutor() as pool:
+        client = pool.submit(cluster.call, "run", *slow, "--time-zone", "Asia/Tokyo", "--output", folder / "d", *flags, timeout=300)
+        wait(lambda: any("reverse" in job["sql"] for job in json.loads(ok(cluster.call("job", "list", "--json")).stdout)), "the job")
+        fault()
+        ok(client.result())
     got = db.sql(f"""SELECT epoch_ms(plain) // 3600000 % 24, epoch_ms(scan.seen) // 3600000 % 24, count(*)
                      FROM '{folder}/d/tidewater-*/*.parquet' GROUP BY ALL ORDER BY ALL""").fetchall()
     expect(got == [(3, 3, files * 200000)], f"exit 0; expected (plain hour, nested hour, rows) = [(3, 3, {files * 200000})], got {got}")
@@ -44,7 +52,7 @@ def an_export_does_not_mix_two_builds(folder):
     with Cluster(folder, 3, memory="128MiB") as cluster:
         old_cluster(cluster, 3)
         upgrade(cluster, 0, 1)
-        expect_exact_export(folder, cluster)
+        expect_exact_export(folder, cluster, "--request-id", "night")
 
 
 @case
@@ -58,7 +66,20 @@ def an_old_elastic_worker_writes_no_export_after_finalize(folder):
         upgrade(cluster, 0, 1, 2)
         ok(cluster.call("cluster", "finalize"))
         # Tasks of 64 MiB go to the three holders first.
-        expect_exact_export(folder, cluster, files=16)
+        expect_exact_export(folder, cluster, "--request-id", "night", files=16)
+
+
+@case
+def a_large_export_is_exact_across_a_rollback(folder):
+    """An export that could be direct is exact, although a rollback starts its job again on 0.3.0.
+
+    Bug: 1421
+    """
+    with Cluster(folder, 3, memory="128MiB") as cluster:
+        old_cluster(cluster, 3)
+        upgrade(cluster, 0, 1)
+        wait(lambda: cluster.leader() < 2, "a leader of the new build")
+        expect_exact_export(folder, cluster, fault=lambda: (cluster.kill(1), cluster.start(1)))
 
 
 if __name__ == "__main__":

@@ -15,7 +15,8 @@ pub struct PlanningTarget {
     pub free_disk: Option<ByteCount>,
     pub is_encrypted: bool,
     pub knows_digests: bool,
-    /// Whether the leader, and so every worker that runs a job's tasks, has the client's build.
+    /// Whether the leader, and so every worker that runs a job's tasks, has the client's build, and no older one can
+    /// take over.
     pub has_own_build: bool,
     /// The catalog's version when the workers were listed.
     pub as_of: CatalogVersion,
@@ -25,8 +26,8 @@ impl PlanningTarget {
     /// Describes the workers that are up now.
     pub async fn of(client: &Client) -> Result<Self> {
         let cluster = client.cluster().await?;
-        let has_own_build =
-            cluster.workers.iter().any(|it| it.member.id == cluster.leader && it.build == Build::CURRENT);
+        let has_own_build = cluster.cluster_version == Build::CURRENT.formats.newest
+            && cluster.workers.iter().any(|it| it.member.id == cluster.leader && it.build == Build::CURRENT);
         // To a leader that was only just elected, healthy workers still appear to be joining.
         let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerLiveness::Down && !w.draining);
         let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
