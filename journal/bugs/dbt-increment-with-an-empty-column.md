@@ -10,4 +10,4 @@ Bug 1365, found by an independent model tester of the clients. The fix of [bug 1
 
 **Test.** `a_day_with_an_empty_column_can_be_added_by_dbt` in `tools/reproductions/connectors.py`.
 
-**Cost.** The model's query runs once more for such a column.
+**Cost.** None.

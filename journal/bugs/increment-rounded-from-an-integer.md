@@ -6,10 +6,11 @@ Bug 1286, found by an independent model tester of the last fixes.
 
 **Cause.** `may_round` passed every integer, since a bare NULL has that type, and every pair that it did not list.
 
-**Fix.** For these pairs, the adapter looks for a value that the cast would change, at any depth, and refuses the run if there is one.
+**Fix.** For these pairs, the INSERT or MERGE asserts that the cast changes no value, at any depth.
 
 **What was rejected.** Refusing them by type, as the tester suggested, would refuse `NULL` for a FLOAT, `0` for a DOUBLE and `'2027-01-02'` for a DATE.
+The first fix searched for such values in a query of its own. That ran the model twice, and could miss a value that came between the two.
 
 **Test.** `an_increment_is_not_rounded_from_an_integer_or_a_string` in `tools/reproductions/connectors.py`.
 
-**Cost.** The model's query runs once more for each such column. That is a statement of its own, so it misses a value that reaches the source just after it.
+**Cost.** One condition for each row of such a column.

@@ -12,5 +12,5 @@ Bug 1219, found by checking the fix of [bug 680](key-after-an-empty-join.md) wit
 
 **Test.** `a_key_does_not_fail_beside_an_empty_cross_join` in `tools/reproductions/conversions.py`.
 
-**Cost.** Beside a key that can fail, a cross joined part is read twice, a table only up to its first row. A part that is itself a join or a filtered aggregate is not tested
+**Cost.** Beside a key that can fail, a cross joined part is read twice, a table only up to its first row. A part that is itself a join or a filtered aggregate is [not tested](key-beside-an-empty-subquery.md)
 if it has a condition that can fail, or if a later condition links it to the key, since its copy could be far more work than the query.

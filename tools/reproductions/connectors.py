@@ -1054,6 +1054,10 @@ def an_increment_is_not_rounded_from_an_integer_or_a_string(folder):
         for n, values in enumerate(refused + accepted):
             found = rows(cluster, f"SELECT count(*) FROM m{n}"), f'"m{n}" has the type' in done.stdout
             expect(found == ((["1"], True) if values in refused else (["2"], False)), f"{values} gave {found}: {done.stdout[-3000:]}")
+        rows(cluster, "CREATE TABLE big AS SELECT * FROM (VALUES (3, 3), (4, 16777217)) AS t(id, v)")
+        dropping = "{{ config(materialized='incremental') }} SELECT big.* FROM big JOIN m0 ON big.id = m0.id + 2"
+        ok(dbt(folder, cluster, {"models/m1.sql": dropping}, "run", "-s", "m1"))
+        assert rows(cluster, "SELECT id FROM m1 ORDER BY id") == ["1", "3"]
 
 
 @case

@@ -267,6 +267,24 @@ def a_limit_leaves_a_long_value_its_memory(folder):
     expect(row == "1," + "1" * 900_000, f"got {len(row)} characters")
 
 
+@open_bug
+def a_key_does_not_fail_beside_an_empty_join_that_a_later_condition_reads(folder):
+    """A join's key that cannot be cast does not fail the query if a cross join with an empty join has left no row.
+
+    Bug: 1369
+    Class: REFUSAL
+    Promise: none exactly: 13.8 covers only conditions.
+    Cause: `tests_for_cross_joins` (crates/query/sql/src/optimize/keys.rs) does not copy such a part, which could be much work.
+    Fix: share the part with its test, once the later conditions have been pushed into it.
+    """
+    query = """SELECT count(*) FROM t AS u CROSS JOIN (SELECT a.id FROM t AS a JOIN t AS b ON a.id = b.id + 1000) AS e
+        JOIN t ON u.id = {}(t.s AS INT) AND e.id <> t.id"""
+    flags = numbers_as_text(folder)
+    assert services.rows(query.format("TRY_CAST"), *flags) == ["0"]
+    done = tidewater("run", query.format("CAST"), "--format", "csv", *flags)
+    expect(done.stdout.split()[1:] == ["0"], f"expected the count 0, got {services.said(done)}")
+
+
 @case
 def a_key_does_not_fail_beside_an_empty_cross_join(folder):
     """A join's key that cannot be cast fails the query only if a cross join has left a row.

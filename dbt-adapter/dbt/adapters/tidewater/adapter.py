@@ -100,18 +100,23 @@ class TidewaterAdapter(SQLAdapter):
         return len(rows)
 
     @available
-    def check_increment(self, target: BaseRelation, source: str) -> None:
-        """Refuses the rows of an incremental model if a cast to its table's types could change them."""
+    def check_increment(self, target: BaseRelation, source: str) -> str:
+        """Refuses an incremental model whose types do not fit its table's. Returns a source that fails at a value which does not."""
         columns = self.get_columns_in_relation(target)
         selection = f"SELECT {', '.join(self.quote(column.name) for column in columns)} FROM"
         given, stored = (self.add_query(f"{selection} {rows} LIMIT 0")[1].table.schema.types for rows in (source, target))
+        assertions = []
         for column, own, other in zip(columns, given, stored, strict=True):
-            loss = loss_condition(self.quote(column.name), own, other)
-            if may_round(own, other) or loss and self.add_query(f"SELECT 1 FROM {source} WHERE {loss} LIMIT 1")[1].fetchone():
-                raise DbtRuntimeError(
-                    f"The column {column.name} of {target} has the type {column.dtype}, which may not hold what the model now gives."
-                    " Cast it to that type in the model, or cast it to another and run with --full-refresh."
-                )
+            problem = (
+                f"The column {column.name} of {target} has the type {column.dtype}, which may not hold what the model now gives."
+                " Cast it to that type in the model, or cast it to another and run with --full-refresh."
+            )
+            if may_round(own, other):
+                raise DbtRuntimeError(problem)
+            if loss := loss_condition(self.quote(column.name), own, other):
+                message = problem.replace("'", "''")
+                assertions.append(f"assert_true(({loss}) IS NOT TRUE, '{message}') IS NULL")
+        return f"({selection} {source} WHERE {' AND '.join(assertions)})" if assertions else source
 
     @available
     def swap_relation(self, old: BaseRelation, new: BaseRelation, backup: BaseRelation) -> None:

@@ -65,13 +65,6 @@
   {{ return(tidewater_end(kind)) }}
 {% endmacro %}
 
-{% macro tidewater_change(source, change) %}
-  {{ tidewater_begin() }}
-  {% do adapter.check_increment(this, source) %}
-  {% call statement('main') %} {{ change }} {% endcall %}
-  {{ return(tidewater_end('table')) }}
-{% endmacro %}
-
 {% materialization table, adapter='tidewater' %}
   {{ return(tidewater_replace('table')) }}
 {% endmaterialization %}
@@ -103,11 +96,16 @@
     {{ return(tidewater_replace('table')) }}
   {% endif %}
   {% set columns = adapter.get_columns_in_relation(this) %}
-  {% set names, source = get_quoted_csv(columns | map(attribute='name')), "(" ~ sql ~ "\n)" %}
-  {% if key and strategy == 'merge' %}
-    {{ return(tidewater_change(source, get_merge_sql(this, source, key, columns))) }}
-  {% endif %}
-  {{ return(tidewater_change(source, "INSERT INTO " ~ this ~ " (" ~ names ~ ") SELECT " ~ names ~ " FROM " ~ source)) }}
+  {{ tidewater_begin() }}
+  {% set names, source = get_quoted_csv(columns | map(attribute='name')), adapter.check_increment(this, "(" ~ sql ~ "\n)") %}
+  {% call statement('main') %}
+    {% if key and strategy == 'merge' %}
+      {{ get_merge_sql(this, source, key, columns) }}
+    {% else %}
+      INSERT INTO {{ this }} ({{ names }}) SELECT {{ names }} FROM {{ source }}
+    {% endif %}
+  {% endcall %}
+  {{ return(tidewater_end('table')) }}
 {% endmaterialization %}
 
 {% materialization snapshot, adapter='tidewater' %}
