@@ -1035,15 +1035,18 @@ def jdbc_gives_an_instant_to_a_jvm_outside_utc(folder):
 def an_increment_is_not_rounded_from_an_integer_or_a_string(folder):
     """An incremental model's later values are stored if they fit exactly, and are otherwise refused.
 
-    Bug: 1286
+    Bug: 1286, 1370
     """
     day, time = "DATE '2027-01-01'", "TIMESTAMP '2027-01-01 10:00:00'"
     refused = [("1::DOUBLE", "9007199254740993"), ("1::FLOAT", "16777217"), ("1::FLOAT", "1234567.89"), ("1::DOUBLE", "'007'"),
+               ("1::FLOAT", "30000000000"), ("1::FLOAT", "30000000000.00"), ("1::DOUBLE", "1799999999123000000"),
+               ("1::DOUBLE", "9223372036854775807"),
                (day, "'2027-01-01 10:00:00'"), (time, "'2027-01-01 10:00:00.123456001'"), ("true", "2"),
                (time, "'2027-01-01 10:00:00.123456789'::TIMESTAMP_NTZ(9)"),
                ("[{'a b': 1::FLOAT, 'c': [1::FLOAT]}]", "[{'a b': 1, 'c': [NULL, 16777217]}]"), ("map('a', 1::FLOAT)", "map('a', 16777217)")]
     accepted = [("1::DOUBLE", "9007199254740992"), ("1::FLOAT", "NULL"), ("1::FLOAT", "0.1::DECIMAL(38, 10)"), ("true", "0"),
                 (day, "'2027-01-02'"), (day, "'2027-01-02T00:00:00Z'"), (time, "'2027-01-01 10:00:00.123456000'"),
+                ("1::FLOAT", "1073741824"), ("1::DOUBLE", "5::DECIMAL(38, 0)"),
                 ("[1::FLOAT]", "[]"), ("[1::FLOAT]", "NULL"), ("{'a': 1::FLOAT}", "{'a': NULL}"), ("map('a', 1::FLOAT)", "map('a', 2)")]
     files = {f"models/m{n}.sql": "{{ config(materialized='incremental', unique_key=" + ("'id'" if n % 2 else "none") + ") }} SELECT "
              "{% if is_incremental() %} 2 AS id, " + later + " AS v {% else %} 1 AS id, " + first + " AS v {% endif %}"
@@ -1064,7 +1067,7 @@ def an_increment_is_not_rounded_from_an_integer_or_a_string(folder):
 def a_blank_line_in_a_seed_is_no_row(folder):
     """A seed skips blank lines, unless it has only one column. A line of empty fields is a row.
 
-    Bug: 1362
+    Bug: 1362, 1371
     """
     files = {"seeds/two.csv": 'id,s\n\n1,"a\n\nb"\n \r\n,\n2,c\n\n', "seeds/one.csv": "id\n1\n\n2\n"}
     with local_cluster(folder, workers=1, memory="256MiB") as cluster:
@@ -1072,6 +1075,8 @@ def a_blank_line_in_a_seed_is_no_row(folder):
         expect((found := rows(cluster, "SELECT id, length(s) FROM two ORDER BY id")) == ["1,4", "2,1", ","], f"the seed has {found}")
         assert rows(cluster, "SELECT count(*), count(id) FROM one") == ["3,2"]
         assert done.stdout.count("INSERT 3") == 2, done.stdout
+        done = dbt(folder, cluster, {"seeds/two.csv": "\nid,s\n1,x\n"}, "seed")
+        expect(done.returncode == 1 and "first line is blank" in done.stdout, done.stdout[-500:])
 
 
 @case

@@ -591,6 +591,16 @@ def the_day_can_be_cut_from_the_latest_iso_timestamp(folder):
 
 
 @case
+def iso_times_beside_a_null_marker_can_be_printed(folder):
+    """`left(max(ts), 10)` and a cast to STRING work on ISO times of which one is NA.
+
+    Bug: 1372
+    """
+    expect_rows(text(folder, "t.csv", "n,ts\n1,2027-01-31T23:00:00Z\n2,NA\n"),
+                ("SELECT left(max(ts), 10) FROM t", ["2027-01-31"]), ("SELECT max(CAST(ts AS STRING)) FROM t", ["2027-01-31 23:00:00"]))
+
+
+@case
 def a_time_of_another_form_after_the_sample_fails_only_what_would_see_it(folder):
     """A late space in place of `T` does not split an hour into two groups, and a late offset does not move a day.
 

@@ -42,9 +42,12 @@ def _loss_of_leaf(value: str, given: pa.DataType, stored: pa.DataType) -> str:
         digits = given.precision if pa.types.is_decimal(given) else len(str(2**given.bit_width))
         if digits <= FLOAT_DIGITS[stored.bit_width]:
             return ""
-        # A float stands for the number that it is printed as, so 0.1 is kept.
-        printed = f"CAST(CAST({value} AS {'FLOAT' if stored == pa.float32() else 'DOUBLE'}) AS STRING)"
-        return f"(TRY_CAST({printed} AS DECIMAL(38, {getattr(given, 'scale', 0)})) IS DISTINCT FROM {value})"
+        converted = f"CAST({value} AS {'FLOAT' if stored == pa.float32() else 'DOUBLE'})"
+        # The greatest BIGINT is rounded up, and the cast back hides that.
+        whole = f"(TRY_CAST({converted} AS BIGINT) IS DISTINCT FROM {value}) OR {value} = {2**63 - 1}"
+        # A fraction is kept if the float is printed as it, as 0.1 is.
+        printed = f"TRY_CAST(CAST({converted} AS STRING) AS DECIMAL(38, {getattr(given, 'scale', 0)}))"
+        return f"if({value} % 1 = 0, {whole}, {printed} IS DISTINCT FROM {value})"
     if pa.types.is_boolean(stored) and (_is_exact(given) or pa.types.is_floating(given)):
         return f"{value} NOT IN (0, 1)"
     if pa.types.is_date(stored) and pa.types.is_string(given):

@@ -27,7 +27,9 @@ def read_texts(path: str, names: Sequence[str], delimiter: str) -> tuple[agate.T
     It also returns the positions of the rows that are only blank lines. With one column, such a line is how a NULL is written.
     """
     with open(path, encoding="utf-8-sig", newline="") as file:
-        _, *rows = csv.reader(file, delimiter=delimiter)
+        header, *rows = csv.reader(file, delimiter=delimiter)
+    if not "".join(header).strip():
+        raise DbtRuntimeError("The seed's first line is blank, and must have the names of its columns.")
     blank_lines = {position for position, row in enumerate(rows) if len(row) <= 1 < len(names) and not "".join(row).strip()}
     return agate.Table(rows, names, agate_helper.build_type_tester(names)), blank_lines
 

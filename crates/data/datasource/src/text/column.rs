@@ -194,7 +194,7 @@ impl ColumnParser {
     ) -> Option<&'static str> {
         if text == rewritten || self.is_stated {
             None
-        } else if self.assumptions.contains(&Assumption::NotRewritten) {
+        } else if self.assumptions.contains(&Assumption::NotRewritten) && !self.reads_alike(text, rewritten) {
             Some(
                 "is written otherwise than the first rows, and the query uses it as text. Give the option types",
             )
@@ -202,6 +202,12 @@ impl ColumnParser {
             (options.date_format.is_none() && spellings::is_unlikely(rewritten))
                 .then_some("has an unlikely year for a date. Give the option types or date_format")
         }
+    }
+
+    /// A batch with a marker of NULL is rewritten whole, which also changes standard fields, such as a time with a `T`.
+    fn reads_alike(&self, text: &str, rewritten: &str) -> bool {
+        let values = self.parse_standard(BinaryArray::from_iter_values([text, rewritten]));
+        values.is_ok_and(|it| *it.slice(0, 1) == *it.slice(1, 1))
     }
 
     fn parse_standard(&self, fields: BinaryArray) -> Result<ArrayRef, usize> {
