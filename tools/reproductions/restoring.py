@@ -135,6 +135,7 @@ def a_backup_in_a_folder_named_by_its_day_has_the_tables_columns(folder):
             return rows(cluster, "SELECT * FROM r")
 
         expect(restored((folder / "day=2027-01-09/t").rename(folder / "day=2027-01-09/run=2")) == ["1"], "a renamed backup has changed")
+        expect(restored(folder / "t/day=2027-01-09/*.parquet") == ["1"], "a glob of the backup's files has gained a column")
         ok(cluster.call("run", "CREATE TABLE days AS SELECT 1 AS k, 5 AS day; INSERT INTO days VALUES (2, NULL)"))
         ok(cluster.call("table", "get", "days", folder / "days/day=monday"))
         expect(sorted(restored(folder / "days/day=monday")) == ["1,5", "2,"], "the table's own column of that name has changed")

@@ -171,13 +171,17 @@ fn is_backup(path: &str, files: &[InputFile]) -> bool {
         Path::new(below_last_parent).components().filter(|it| matches!(it, Component::Normal(_))),
     );
     let is_plain_name = given.file_name().is_some_and(|name| !name.to_string_lossy().contains('='));
-    let is_whole = |name: &str| {
-        name == SCHEMA_PART || is_exported_file_name(name) && (is_plain_name || backup_names::is_marked(name))
-    };
+    // The path may also be one file of a backup, or a glob of them.
+    let parent = given.parent().filter(|it| it.file_name().is_some()).unwrap_or(&given);
     let is_part = |file: &InputFile| {
-        file.name()
-            .rsplit_once('/')
-            .is_some_and(|(folder, name)| Path::new(folder).ends_with(&given) && is_whole(name))
+        file.name().rsplit_once('/').is_some_and(|(folder, name)| {
+            let is_in = |given: &Path| Path::new(folder).ends_with(given);
+            if is_exported_file_name(name) && backup_names::is_marked(name) {
+                is_in(&given) || is_in(parent)
+            } else {
+                is_in(&given) && (name == SCHEMA_PART || is_plain_name && is_exported_file_name(name))
+            }
+        })
     };
     given.file_name().is_some() && files.iter().all(is_part)
 }
