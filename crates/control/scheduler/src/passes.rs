@@ -189,6 +189,17 @@ impl DiskSpace {
         Err(Failure::new(FailureKind::Faults, message))
     }
 
+    /// Adds the size of the job's files to its failure, if they may be why disks were full.
+    pub fn with_sizes(&self, failure: Failure, graph: &TaskGraph, files: &ResultTracker) -> Failure {
+        let stored = files.stored_bytes(0..graph.stage_count());
+        match self.offered.filter(|room| stored.0 as f64 >= MIN_FILL_TO_PROJECT * room.0 as f64) {
+            Some(room) if !self.full_by_task.is_empty() => failure.reworded(format!(
+                "{failure}. The job's files had taken {stored} with their replicas, of the {room} that the workers had room for"
+            )),
+            _ => failure,
+        }
+    }
+
     /// Fails before the disks are full, if a stage's files could not fit although no further task wrote more than the least so
     /// far. Only the ranges of a hash are alike enough for that.
     pub fn check_projected_files(&self, graph: &TaskGraph, files: &ResultTracker) -> Result<(), Failure> {

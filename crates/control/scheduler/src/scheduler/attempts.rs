@@ -102,7 +102,7 @@ impl JobScheduler {
         }
         let failed = FailedAttempt { task, worker, started };
         if let Err(failure) = self.faults.attempt_failed(&mut self.execution, attempt, &failed, error, now) {
-            self.fail(failure);
+            self.fail_after_faults(failure);
         }
     }
 
@@ -258,7 +258,7 @@ impl JobScheduler {
             let failed = FailedAttempt { task, worker, started: attempt.started };
             let error = "its result has too few replicas";
             if let Err(failure) = self.faults.handle_local_error(&mut self.execution, &failed, error, now) {
-                self.fail(failure);
+                self.fail_after_faults(failure);
             }
         }
         for (other, started) in stalled {

@@ -223,7 +223,7 @@ impl JobScheduler {
             return;
         }
         if let Err(failure) = self.faults.tick(&mut self.execution, now) {
-            return self.fail(failure);
+            return self.fail_after_faults(failure);
         }
         self.adoption.resume_attempts(&mut self.execution, now);
         self.assign_retries(now);
@@ -339,6 +339,10 @@ impl JobScheduler {
         self.adoption.resume_attempts(execution, now);
         self.assign_retries(now);
         self.finish_if_complete();
+    }
+
+    fn fail_after_faults(&mut self, failure: Failure) {
+        self.fail(self.space.with_sizes(failure, &self.execution.graph, &self.result));
     }
 
     fn make_room(&mut self, now: Duration) {

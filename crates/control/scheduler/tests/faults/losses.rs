@@ -285,6 +285,34 @@ fn replicas_go_to_disks_with_room_and_a_third_is_not_forced_onto_a_full_one() {
 }
 
 #[test]
+fn a_job_whose_retries_end_on_full_disks_gives_the_size_of_its_files() {
+    let mut script = Script::new(3);
+    let plan = plan(external_table(&script.members, 1), vec![exchange(2, &[])]);
+    script.scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &script.members, script.now);
+    script.scheduler.offer_space(ByteCount::mib(10));
+    script.scheduler.tick(script.now);
+    let (holder, map) = script.next_task();
+    script.succeed(holder, &map);
+    let (writer, task) = script.next_task();
+    let holders = [&[writer], &task.replica_targets[..]].concat();
+    let file = StoredFile { id: FileId(1), size: ByteCount::mib(1), rows: 0, holders };
+    let output = TaskOutput::new(&task, task.coverage.clone(), vec![file], TaskStats::default());
+    script.scheduler.attempt_succeeded(writer, output, script.now);
+    while script.scheduler.outcome().is_none() {
+        for member in &script.members {
+            if let Some(task) = script.scheduler.next_task(member.id, false, script.now) {
+                let error = TaskError::Local("its disk is full".into());
+                script.scheduler.attempt_failed(member.id, task.attempt, error, script.now);
+            }
+        }
+        script.now += TICK;
+        script.scheduler.tick(script.now);
+    }
+    let message = script.scheduler.outcome().unwrap().clone().unwrap_err().message;
+    assert!(message.contains("had taken 3 MiB with their replicas, of the 10 MiB"), "{message}");
+}
+
+#[test]
 fn one_full_disk_frees_the_runs_that_have_been_reduced() {
     let mut script = Script::new(5);
     let plan = plan(external_table(&script.members, 1), vec![exchange(1, &[]), exchange(1, &[])]);
