@@ -330,6 +330,21 @@ No test was deleted, no seed was changed, and no limit on the system was raised.
 | `a_delta_partition_time_with_no_offset_needs_its_writers_zone`, `a_delta_partition_time_that_two_writers_could_mean_is_refused` and `outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_doubled` | They expected a session in UTC to guess the zone, which was bug 1090. They now expect the same answers once it is stated |
 | `a_last_row_named_all_or_total_is_data_unless_it_adds_up` | One file's last row was the mean of the others (bug 1322). That file must now be refused, and one in which `All` recurs takes its place |
 
+An independent model tester of the fixes to input was the second reader of these tests, at `81b7b20a`. It ran the last one before and after the change, and only read the others.
+
+| Test | Verdict |
+|---|---|
+| The case of bug 939 | Weaker. Its INSERT OVERWRITE gave every file an offset, so the two exports after it met no local time. Each step now has its own table and checks every row. `--replace-partitions` must be refused there (bug 1090), and change nothing |
+| The case of bug 1089 | The same assertions, but its name and docstring had become false. It is now `new_and_copied_times_keep_their_instants_beside_local_times` |
+| The other tests of times | As strict or stricter, given `writer_zone` |
+| The last row `All` | It follows an intended refusal, and is otherwise as strict |
+
+## Recoveries that pass `--stopped-since`
+
+`folders_on_separate_machines_add_up_in_any_order` and `the_newest_log_wins_and_a_stale_one_alone_is_not_passed_off_as_current` in `durability/recovery.rs`,
+and the cases of bugs 1008 (two), 1009 and 1151 in `vouching.py`, now pass that option, without which the logs of earlier runs do not count.
+The same tester was their second reader, and did not run them. They have the same assertions or more, but success needs the option.
+
 ## `job wait` after an export whose outcome is unknown
 
 `the_majority_is_lost_and_returns` failed once. An export had lost the majority and exited with 4, and its job then succeeded. `job wait` exited with 4, since nobody had delivered the result.

@@ -8,7 +8,7 @@ Bug 1089, found by an independent model tester of the fixes to exports.
 
 **Fix.** The spelling is kept if the statement scans that very column.
 
-**Test.** `only_times_that_were_read_stay_without_an_offset` in `tools/reproductions/lakes.py`.
+**Test.** `new_and_copied_times_keep_their_instants_beside_local_times` in `tools/reproductions/lakes.py`.
 
 **Cost.** `--output` in UTC still counts any read of its table. A copy through another table is bug 1090.
 

@@ -7,7 +7,7 @@ Bug 1090, found by an independent model tester of the fixes to exports.
 **Cause.** A partition time without an offset is read as UTC, and the copy did not record that this was a guess.
 
 **Fix.** The column is refused in every zone until the option `writer_zone` states the writer's. The client then converts the values to instants as it lists the files,
-and every write logs instants. That replaces the code by which a commit kept the old spelling (bugs 735, 939 and 1089).
+and every write logs instants, except for [rewritten files](rewritten-local-time-not-replaced.md). That replaces the code by which a commit kept the old spelling (bugs 735, 939 and 1089).
 An export has no options, so it may not replace a partition within 18 hours of such a value, in UTC either.
 
 **What failed.** A saved column that passed such times on was marked, and a statement that scanned it logged its times without an offset. An independent

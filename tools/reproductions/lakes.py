@@ -700,23 +700,24 @@ def a_column_of_local_times_can_be_added_to_a_delta_table(folder):
 
 @case
 def a_query_that_writes_to_its_own_input_keeps_times_without_an_offset(folder):
-    """INSERT, INSERT OVERWRITE and `--replace-partitions` do not move the timestamps of the rows that they copy within a table.
+    """INSERT, INSERT OVERWRITE and `--output` do not move the local times that they copy within a table. `--replace-partitions` is refused.
 
     Bug: 939
     """
-    table = folder / "t"
     with spark_session(folder, **{"spark.sql.session.timeZone": "America/Chicago"}) as spark:
         spark("SET spark.databricks.delta.write.utcTimestampPartitionValues = false")
-        spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT 1 AS id, TIMESTAMP '2027-01-01 03:00:00' AS at")
-        for sql, *flags in [
-            ["INSERT INTO t SELECT * FROM t"],
-            ["INSERT OVERWRITE t SELECT * FROM t"],
-            ["SELECT * FROM t", "--output", table, "--replace-partitions"],
-            ["SELECT * FROM t", "--output", table],
+        for name, code, count, sql, *flags in [
+            ["inserted", 0, 2, "INSERT INTO t SELECT * FROM t"],
+            ["overwritten", 0, 1, "INSERT OVERWRITE t SELECT * FROM t"],
+            ["replaced", 2, 1, "SELECT * FROM t", "--output", folder / "replaced", "--replace-partitions"],
+            ["appended", 0, 2, "SELECT * FROM t", "--output", folder / "appended"],
         ]:
-            ok(tidewater("run", sql, "--table", f"t={table}#writer_zone=America/Chicago", *flags))
-            found = spark(f"SELECT DISTINCT string(at) FROM delta.`{table}`")
-            expect(found == [["2027-01-01 03:00:00"]], f"after {sql} {flags}, Spark reads {found}")
+            table = folder / name
+            spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT 1 AS id, TIMESTAMP '2027-01-01 03:00:00' AS at")
+            done = tidewater("run", sql, "--table", f"t={table}#writer_zone=America/Chicago", *flags)
+            assert done.returncode == code and (not code or "First give its times offsets" in done.stderr), said(done)
+            found = spark(f"SELECT string(at) FROM delta.`{table}`")
+            expect(found == [["2027-01-01 03:00:00"]] * count, f"after {sql} {flags}, Spark reads {found}")
         ok(tidewater("run", "INSERT OVERWRITE t SELECT 1, TIMESTAMPTZ '2027-01-01 03:00:00Z'", "--table", f"t={table}"))
         assert spark(f"SELECT string(at) FROM delta.`{table}`") == [["2026-12-31 21:00:00"]]
 
@@ -788,8 +789,8 @@ def hours_after(folder, *statements):
 
 
 @case
-def only_times_that_were_read_stay_without_an_offset(folder):
-    """A new instant keeps its offset although its INSERT reads another column, and a time that a MERGE copies gains none.
+def new_and_copied_times_keep_their_instants_beside_local_times(folder):
+    """Spark reads the right hour for a new instant whose INSERT reads another column, and for a local time that a MERGE copies.
 
     Bug: 1089
     """
@@ -814,6 +815,26 @@ def rows_that_return_from_another_table_keep_times_without_an_offset(folder):
     ]
     found = list(hours_after(folder, *(f"CREATE TEMPORARY TABLE k AS SELECT * FROM t; {sql}" for sql in returns)))
     expect(found == [[9], [9], [9, 9], [9, 9], [9, 3]], f"Spark reads the hours {found}")
+
+
+@case
+def spark_replaces_a_local_time_partition_that_tidewater_rewrote(folder):
+    """After a rewrite, a Spark that logs local times and compares them as text still replaces that partition.
+
+    Bug: 1329
+    """
+    settings = {"spark.sql.sources.partitionOverwriteMode": "dynamic", "spark.databricks.delta.dynamicPartitionOverwrite.parsePartitionValues": "false"}
+    hour = "TIMESTAMP '2027-01-01 06:00:00'"
+    with spark_session(folder, **settings) as spark:
+        spark("SET spark.databricks.delta.write.utcTimestampPartitionValues = false")
+        for zone, sql in ("UTC", "DELETE FROM t WHERE id = 0"), ("America/Chicago", "OPTIMIZE t"):
+            table = folder / sql.split()[0]
+            spark(f"SET spark.sql.session.timeZone = {zone}")
+            spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT id, {hour} AS at FROM range(0, 4, 1, 2)")
+            ok(run(f"{table}#writer_zone={zone}", sql))
+            assert (table / f"_delta_log/{1:020}.json").exists()
+            spark(f"INSERT OVERWRITE delta.`{table}` VALUES (9, {hour})")
+            expect((found := rows(table, "SELECT id FROM t")) == ["9"], f"after {sql} and Spark's overwrite, the table has {found}")
 
 
 @case

@@ -82,12 +82,15 @@ impl LakeWriter {
         let mut spec = TableSpec::parse(path)?;
         let Some(format) = detect_format(&spec, allowed)? else { return Ok(None) };
         spec.take("format");
-        // Only the table's reader needs this.
-        spec.take("writer_zone");
+        let writer_zone = spec.take("writer_zone").and_then(|zone| zone.parse().ok());
         let [catalog, warehouse] = ["catalog", "warehouse"].map(|name| spec.take(name));
         spec.finish("a table that is changed")?;
         Ok(Some(match (format, catalog) {
-            (TableFormat::Delta, _) => Self::Delta(DeltaWriter::open_unchecked(&spec.path, allowed)?.into()),
+            (TableFormat::Delta, _) => {
+                let mut writer = DeltaWriter::open_unchecked(&spec.path, allowed)?;
+                writer.writer_zone = writer_zone;
+                Self::Delta(writer.into())
+            }
             (TableFormat::Both, _) => {
                 return Err(spec.invalid(
                     "it has both a Delta log and Iceberg metadata, and a change would leave one out of date",

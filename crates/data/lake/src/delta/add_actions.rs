@@ -15,6 +15,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode
 
 use super::DataFile;
 use super::layout::find_column;
+use super::local_times::LocalTimes;
 use crate::LakeLayout;
 use crate::written_statistics::{ColumnStatistics, WrittenStatistics, has_bounds};
 
@@ -22,6 +23,7 @@ pub(super) struct NewFiles<'a> {
     pub layout: &'a LakeLayout,
     pub files: &'a [DataFile],
     pub statistics: &'a WrittenStatistics,
+    pub local_times: LocalTimes,
 }
 
 impl NewFiles<'_> {
@@ -58,7 +60,10 @@ impl NewFiles<'_> {
                             "could not be read with the partition {name}={time}, whose year is not from 0 to 9999"
                         ));
                     }
-                    (Some(time), DataType::Timestamp(_, zone)) => Some(logged_time(time, zone.is_some())),
+                    (Some(time), DataType::Timestamp(_, zone)) => Some(match self.local_times.spelling(name, time) {
+                        Some(local_time) => local_time.clone(),
+                        None => logged_time(time, zone.is_some()),
+                    }),
                     _ => value.clone(),
                 });
             }

@@ -1,9 +1,10 @@
 //! Partitions of instants whose log has a local time of their writer, without its zone.
 //!
-//! Only the option `writer_zone` makes an instant of such a time. A file that is written from it logs that instant in UTC.
+//! Only the option `writer_zone` makes an instant of such a time. A rewritten file keeps the spelling,
+//! since its writer may compare partition values as text.
 
 use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::timezone::Tz;
 use arrow::compute::kernels::cast_utils::string_to_datetime;
@@ -18,6 +19,7 @@ use tidewater_types::Failure;
 use super::layout::find_column;
 use super::read::{is_from_delta_rs, is_in_unknown_zone};
 use super::{DeltaCommit, DeltaWriter};
+use crate::LakeLayout;
 
 /// No time zone is further from UTC.
 const MAX_OFFSET_US: i64 = 18 * 3600 * 1_000_000;
@@ -28,7 +30,42 @@ pub(super) fn in_utc(value: &str, zone: Tz) -> Option<String> {
     Some(format!("{}Z", local.and_local_timezone(zone).earliest()?.naive_utc()))
 }
 
+/// By column and instant, the local time of some files, or `None` if one of them has an offset.
+#[derive(Default)]
+pub(super) struct LocalTimes(BTreeMap<(String, i64), Option<String>>);
+
+impl LocalTimes {
+    pub fn spelling(&self, column: &str, value: &str) -> Option<&String> {
+        self.0.get(&(column.into(), microseconds(value)?))?.as_ref()
+    }
+}
+
 impl DeltaWriter {
+    pub(super) fn local_times_of(
+        &self,
+        snapshot: &SnapshotRef,
+        layout: &LakeLayout,
+        files: &[ScanFile],
+    ) -> LocalTimes {
+        let mut times = LocalTimes::default();
+        let Some(zone) = self.writer_zone else { return times };
+        let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
+        for name in &layout.partition_by {
+            let data_type = find_column(&layout.schema, name).map(|column| column.data_type());
+            if !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
+                continue;
+            }
+            for value in files.iter().filter_map(|file| file.partition_values.get(name)) {
+                if !is_in_unknown_zone(value, || *is_from_delta_rs) {
+                    times.0.extend(microseconds(value).map(|time| ((name.clone(), time), None)));
+                } else if let Some(time) = in_utc(value, zone).as_deref().and_then(microseconds) {
+                    times.0.entry((name.clone(), time)).or_insert_with(|| Some(value.clone()));
+                }
+            }
+        }
+        times
+    }
+
     /// Refuses a commit that may or may not replace a partition, depending on the zone of its writer.
     pub(super) fn check_local_times(
         &self,

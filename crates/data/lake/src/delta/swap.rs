@@ -55,13 +55,22 @@ impl SwapTarget for DeltaWriter {
     }
 
     fn send_swap(&self, swap: &FileSwap, _: &Self) -> Result<Reply, Failure> {
-        let added = NewFiles { layout: &swap.layout, files: &swap.added, statistics: &swap.statistics };
+        let mut added = NewFiles {
+            layout: &swap.layout,
+            files: &swap.added,
+            statistics: &swap.statistics,
+            local_times: Default::default(),
+        };
         let Some(snapshot) = &self.snapshot else { return self.send_creation(swap.record(), &added) };
         let committer = CountingCommitter::default();
         let kind = update_kind(swap, &swap.layout.schema);
         let mut update =
             self.begin_update(snapshot, kind, &committer).map_err(|error| self.table.failure(error))?;
-        self.remove_files(snapshot, swap, &mut update)?;
+        let removed = self.remove_files(snapshot, swap, &mut update)?;
+        // An overwrite is how a table's times get their offsets.
+        if !matches!(swap.intent.operation, TableOperation::Overwrite) {
+            added.local_times = self.local_times_of(snapshot, &swap.layout, &removed);
+        }
         self.send(update, &committer, swap.record(), &added)
     }
 }
@@ -72,9 +81,12 @@ impl DeltaWriter {
         snapshot: &SnapshotRef,
         swap: &FileSwap,
         update: &mut delta_kernel::transaction::Transaction,
-    ) -> Result<(), Failure> {
+    ) -> Result<Vec<ScanFile>, Failure> {
+        let mut removed = Vec::new();
         let is_removed = |file: &ScanFile| {
-            Ok(self.table.locate(&file.path).is_ok_and(|name| swap.removed.contains(&name)))
+            let is_removed = self.table.locate(&file.path).is_ok_and(|name| swap.removed.contains(&name));
+            removed.extend(is_removed.then(|| file.clone()));
+            Ok(is_removed)
         };
         let found = match swap.removed.is_empty() {
             true => Ok(Default::default()),
@@ -86,7 +98,7 @@ impl DeltaWriter {
         if locations.len() != swap.removed.len() {
             return Err(self.refuse("no longer has a file that this statement has rewritten"));
         }
-        self.check_kept_paths(snapshot, &found)
+        self.check_kept_paths(snapshot, &found).map(|()| removed)
     }
 }
 

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use arrow::array::timezone::Tz;
 use arrow::datatypes::Schema;
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
@@ -92,6 +93,8 @@ pub struct DeltaWriter {
     pub(super) copies_rows: bool,
     /// Whether the table gains the columns that only a result has.
     pub adds_columns: bool,
+    /// The zone of the partition times that have no offset, if the path states it.
+    pub(crate) writer_zone: Option<Tz>,
 }
 
 /// What a commit to an existing table declares about itself.
@@ -126,6 +129,7 @@ impl DeltaWriter {
             removes_files: false,
             copies_rows: false,
             adds_columns: false,
+            writer_zone: None,
         }
         .reopened()
     }
@@ -232,7 +236,12 @@ impl DeltaWriter {
         if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));
         }
-        let added = NewFiles { layout: commit.layout, files: commit.files, statistics: commit.statistics };
+        let added = NewFiles {
+            layout: commit.layout,
+            files: commit.files,
+            statistics: commit.statistics,
+            local_times: Default::default(),
+        };
         let failure = |error| self.table.failure(error);
         let Some(snapshot) = &latest.snapshot else { return latest.send_creation(record, &added) };
         let committer = &CountingCommitter::default();
