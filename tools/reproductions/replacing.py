@@ -402,6 +402,20 @@ def padded_partitions_beside_shorter_text_are_refused(folder):
 
 
 @case
+def an_export_of_a_widened_char_leaves_its_folder_readable(folder):
+    """A CHAR of another length is refused for a partition column whose names have no padding, and the folder is still read.
+
+    Bug: 1331
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        for n, (length, value) in enumerate([(3, "abc"), (5, "b"), (2, "b"), (3, "b")]):
+            ok(tidewater("run", f"CREATE TABLE t{n} (n INT, c CHAR({length})); INSERT INTO t{n} VALUES ({n}, '{value}')", *cluster))
+            done = tidewater("run", f"SELECT * FROM t{n}", "--output", folder / "out", "--partition-by", "c", "--replace-partitions", *cluster)
+            expect(ok(done) if length == 3 else done.returncode == 2 and "CHAR(3)" in done.stderr, f"exit {done.returncode}: {done.stderr}")
+    assert lines_of(f"SELECT n FROM '{folder}/out' WHERE c IN ('abc', 'b') ORDER BY n") == ["0", "3"]
+
+
+@case
 def a_stored_char_stays_one_when_a_partition_is_replaced(folder):
     """`c = 'a'` still finds a folder's CHAR(3) after later exports, and text that is too long for it changes nothing.
 

@@ -37,6 +37,15 @@ pub(super) fn conform(
     for (level, &position) in result.partition_columns.iter().enumerate() {
         let is_declared = |it: &&Field| has_same_name(it, &fields[position]) && char_length(it).is_some();
         if let Some(column) = columns.iter().find(is_declared) {
+            if let Some((own, wanted)) = char_length(&fields[position]).zip(char_length(column))
+                && own != wanted
+                && !is_padded(level)
+            {
+                let name = column.name();
+                return Err(refuse(format!(
+                    "has \"{name}\" as CHAR({wanted}), and the result has CHAR({own})"
+                )));
+            }
             // Without padding, the folder's values mean the same as plain text, so the result's need not change.
             let fit = if is_padded(level) { pad_like } else { declare_like };
             fit(Arc::make_mut(&mut fields[position]), column);
