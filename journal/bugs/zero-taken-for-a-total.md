@@ -6,8 +6,8 @@ Bug 1285, found by an independent model tester of the last fixes.
 
 **Cause.** `add_up_to` accepts a total of zero, and one column is enough.
 
-**Fix.** A zero counts only if every other number after the label is a sum too.
+**Still open.** `totals=keep` reads the file.
 
-**Test.** `a_zero_beside_the_brand_total_is_no_total` in `tools/reproductions/sampled_types.py`.
+**What failed.** A zero counted only if every other number after the label was a sum too. A ledger's total beside a year was then a row ([bug 1326](ledgers-total-beside-a-year.md)), which is worse, so that was undone.
 
-**Cost.** A ledger's total of zero beside a mean or a closing balance is a row, as in 0.3.0, unless its label is in the first column.
+**Test.** `a_zero_beside_the_brand_total_is_no_total` in `tools/reproductions/sampled_types.py`, which is expected to fail.

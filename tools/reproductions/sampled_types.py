@@ -624,11 +624,16 @@ def a_late_version_is_seen_in_any_number_of_columns(folder):
         expect("last zeros" in (got := rows(sql, t, "--workers", 1)), f"expected a failure at 1.10, got {got}")
 
 
-@case
+@open_bug
 def a_zero_beside_the_brand_total_is_no_total(folder):
     """A last row of the brand Total is data, although its change of 0.00 is the sum of +0.01 and -0.01.
 
     Bug: 1285
+    Class: REFUSAL
+    Promise: 12.16
+    Takes: plain use
+    Cause: `end_with` (csv/totals.rs) takes a zero below numbers that cancel for the total of a ledger.
+    Fix: none is known. Letting the other columns decide counted real totals as rows (bug 1326).
     """
     (folder / "t.csv").write_text("st,brand,price,chg\n11,Shell,1.70,0.01\n12,Esso,1.72,-0.01\n13,Total,1.71,0.00\n")
     done = tidewater("run", f"SELECT count(*) FROM '{folder}/t.csv'", "--format", "csv", "--workers", 1)
@@ -677,6 +682,51 @@ def a_quoted_nan_leaves_an_array_of_numbers(folder):
     expect_rows(text(folder, "t.json", json.dumps(row)),
                 ("SELECT get(kg, 0) + get(kg, 2), isnan(get(kg, 1)), array_min(kg) < 0, stops[0].kg > get(stops, 1).kg FROM t", ["11.5,true,true,true"]),
                 ("SELECT names[0], array_contains(codes, '01') FROM t", ["Nan,false"]))
+
+
+@case
+def a_ledgers_total_is_seen_beside_a_year(folder):
+    """A ledger's total of 0.00 is refused although a later column has a year or a closing balance.
+
+    Bug: 1326
+    """
+    ledger = "day,account,amount,other\nmon,rent,-500.00,%s\ntue,sale,800.00,%s\nwed,fee,-300.00,%s\nweek,Total,0.00,%s\n"
+    for others in (2027, 2027, 2027, 2027), (500, 1300, 1000, 1000), (2027, 2027, 2027, ""):
+        got = rows("SELECT count(amount) FROM t", text(folder, "t.csv", ledger % others), "--workers", 1)
+        expect("may be the total" in got, f"expected a refusal beside {others}, got {got}")
+
+
+@case
+def a_name_in_an_array_is_not_read_as_nan(folder):
+    """The strings "Nan" and "INF" keep their text beside a number in an array.
+
+    Bug: 1327
+    """
+    for name in "Nan", "INF", "infinity":
+        expect_rows(text(folder, "t.json", json.dumps({"v": [name, 34]})), ("SELECT get(v, 0) FROM t", [name]))
+
+
+@case
+def a_long_number_beside_nan_in_an_array_is_read(folder):
+    """An array stays text if it has "NaN" and a number that a double does not hold.
+
+    Bug: 1328
+    """
+    for number in "9007199254740993", "0.12345678901234567890123", "12345678901234567890.123":
+        expect_rows(text(folder, "t.json", '{"v": [%s, "NaN"]}' % number), ("SELECT get(v, 0), get(v, 1) FROM t", [f"{number},NaN"]))
+
+
+@case
+def a_brand_far_from_the_sum_is_no_total(folder):
+    """The brand Total is data if its 2 stands below 1,000 rows that add up to 100 or 20, or its 8 below 4, 4 and 2.
+
+    Bug: 1330
+    """
+    def sparse(step):
+        return "".join(f"{1000 + n},{['Shell', 'Total', 'Esso'][n % 3]},{int(n % step == 0)}\n" for n in range(1000)) + "2000,Total,2\n"
+
+    for lines in sparse(10), sparse(50), "11,Shell,4\n12,Esso,4\n13,BP,2\n14,Total,8\n15,Aral,6\n16,Total,4\n17,Jet,4\n":
+        expect_rows(text(folder, "t.csv", "id,brand,n\n" + lines), ("SELECT count(n) FROM t", [str(lines.count("\n"))]))
 
 
 @case

@@ -79,8 +79,9 @@ pub(super) struct ColumnEvidence {
     /// Whether it has any field that would not be NULL as text.
     pub has_fields: bool,
     pub has_bare_values: bool,
-    /// `"NaN"` and `"Infinity"` do not count, since JSON has no other way to write those numbers.
-    pub has_strings: bool,
+    /// Whether it has `"NaN"` or `"Infinity"`, which JSON has no other way to write.
+    has_quoted_doubles: bool,
+    has_other_strings: bool,
     /// Whether it has an empty field or a marker, other than the one that the option `null` gives.
     pub has_gaps: bool,
     /// Whether even the standard notation has to rewrite a value, as it does `31.01.2027`.
@@ -123,8 +124,13 @@ impl ColumnEvidence {
             self.has_gaps |= options.null.as_deref() != Some(text);
             return;
         }
-        self.has_strings = self.has_strings
-            || syntax == Syntax::JsonString && values::double(text).is_none_or(f64::is_finite);
+        match (syntax, text) {
+            (Syntax::JsonString, "NaN" | "Infinity" | "-Infinity" | "inf" | "-inf") => {
+                self.has_quoted_doubles = true
+            }
+            (Syntax::JsonString, _) => self.has_other_strings = true,
+            _ => {}
+        }
         if syntax == Syntax::JsonContainer
             && let Ok(value) = serde_json::from_str(text)
         {
@@ -230,7 +236,8 @@ impl ColumnEvidence {
         self.shapes.iter_mut().zip(other.shapes).for_each(|(own, other)| *own += other);
         self.null_markers |= other.null_markers;
         self.has_bare_values |= other.has_bare_values;
-        self.has_strings |= other.has_strings;
+        self.has_quoted_doubles |= other.has_quoted_doubles;
+        self.has_other_strings |= other.has_other_strings;
         self.has_gaps |= other.has_gaps;
         other.containers.iter().for_each(|theirs| self.containers.get_or_insert_default().add(theirs));
         self.fractions.add(&other.fractions);
@@ -260,6 +267,13 @@ impl ColumnEvidence {
         let mut all = self.common;
         all.add(&self.by_notation[notation as usize]);
         Some(all.data_type()).filter(|it| *it != DataType::Utf8)
+    }
+
+    /// Whether it has JSON strings, other than `"NaN"` and `"Infinity"` among doubles.
+    pub fn has_strings(&self) -> bool {
+        let are_doubles =
+            self.common.may_be_double() && self.by_notation[Notation::Standard as usize].may_be_double();
+        self.has_other_strings || self.has_quoted_doubles && !are_doubles
     }
 
     pub fn is_typed(&self) -> bool {

@@ -138,6 +138,10 @@ impl TypeEvidence {
         CANDIDATES.iter().zip(self.ruled_out).any(|it| matches!(it, (CandidateType::Integer, false)))
     }
 
+    pub(super) fn may_be_double(&self) -> bool {
+        CANDIDATES.iter().zip(self.ruled_out).any(|it| matches!(it, (CandidateType::Double, false)))
+    }
+
     pub fn add(&mut self, other: &Self) {
         self.values += other.values;
         self.has_numerals |= other.has_numerals;

@@ -277,7 +277,7 @@ impl Conventions {
 
 /// Returns the type of a part of a JSON array. Its strings stay text, unless all are dates or times in the standard form.
 pub(super) fn type_in_array(part: &ColumnEvidence) -> DataType {
-    let keeps_strings = |it: &DataType| !part.has_strings || it.is_temporal() && !part.has_rewritten_dates;
+    let keeps_strings = |it: &DataType| !part.has_strings() || it.is_temporal() && !part.has_rewritten_dates;
     let is_uniform = !part.has_gaps && part.containers.is_none();
     part.type_in(Standard).filter(|it| is_uniform && keeps_strings(it)).unwrap_or(DataType::Utf8)
 }

@@ -80,6 +80,10 @@ impl Number {
         let value = field.iter().try_fold(0.0, append).filter(|_| !field.is_empty())?;
         Some(Self { value, rounding: 0.5 })
     }
+
+    fn variance(self) -> f64 {
+        self.rounding.powi(2) / 3.0
+    }
 }
 
 /// The numbers of one column, as one notation reads them.
@@ -87,26 +91,38 @@ impl Number {
 struct Numbers {
     sum: f64,
     rounding: f64,
+    /// That of the sum's error, if each number was rounded.
+    variance: f64,
     min: f64,
     max: f64,
 }
 
 impl Numbers {
-    const NONE: Self = Self { sum: 0.0, rounding: 0.0, min: f64::INFINITY, max: f64::NEG_INFINITY };
+    const NONE: Self =
+        Self { sum: 0.0, rounding: 0.0, variance: 0.0, min: f64::INFINITY, max: f64::NEG_INFINITY };
 
     fn add(&mut self, number: Option<Number>) {
-        let Some(Number { value, rounding }) = number else { return };
+        let Some(number @ Number { value, rounding }) = number else { return };
         self.sum += value;
         self.rounding += rounding;
+        self.variance += number.variance();
         self.min = self.min.min(value);
         self.max = self.max.max(value);
+    }
+
+    /// How far rounding may have moved the sum from its total. The errors of many rows mostly cancel.
+    fn slack(self, total: Number) -> f64 {
+        /// Under one rounded total in a thousand is further off.
+        const DEVIATIONS: f64 = 3.4;
+        let likely = DEVIATIONS * (self.variance + total.variance()).sqrt();
+        likely.min(self.rounding + total.rounding).min(self.sum.abs().max(total.value.abs()) / 2.0)
     }
 
     fn add_up_to(self, total: Number, tolerance: f64) -> bool {
         let Self { sum, min, max, .. } = self;
         // Many small numbers could have been rounded from almost any sum, so only a total that is unlike them gets that slack.
         let is_beyond_rows = min <= max && (total.value.min(sum) > max || total.value.max(sum) < min);
-        let rounding = if is_beyond_rows { self.rounding + total.rounding } else { 0.0 };
+        let rounding = if is_beyond_rows { self.slack(total) } else { 0.0 };
         let scale = if total.value == 0.0 { (-min).max(0.0) * tolerance } else { total.value.abs() };
         (total.value - sum).abs() <= rounding.max(scale * tolerance)
     }
@@ -149,18 +165,16 @@ impl RowsAbove {
         const TOLERANCE: f64 = 0.01;
         let Some(label) = label_column(record) else { return false };
         let after_label = |test: fn(Numbers, Number) -> bool| self.judge(record, label + 1, test);
-        // A ledger adds up to zero, but so do a few small changes. So a zero counts only if no other column speaks against it.
-        let is_balance = after_label(|above, it| above.add_up_to(it, TOLERANCE)).all(identity)
-            && after_label(|above, _| above.min < 0.0).any(identity);
+        // A ledger adds up to zero, whatever stands beside it.
+        let has_sum =
+            after_label(|above, it| (it.value != 0.0 || above.min < 0.0) && above.add_up_to(it, TOLERANCE))
+                .any(identity);
         // The margin of a pivot table may also be a mean, an extreme or a distinct count.
         let may_be_margin = record.field(0) == MARGIN
             && !self.has_margin
             && after_label(|above, it| (above.min..=above.max.max(above.sum)).contains(&it.value))
                 .all(identity);
-        self.are_summed_by(record)
-            || after_label(|above, it| it.value != 0.0 && above.add_up_to(it, TOLERANCE)).any(identity)
-            || is_balance
-            || may_be_margin
+        self.are_summed_by(record) || has_sum || may_be_margin
     }
 
     /// For each column in which the record has a number, whether that passes the test in either notation.
