@@ -339,6 +339,9 @@ An independent model tester of the fixes to input was the second reader of these
 | The other tests of times | As strict or stricter, given `writer_zone` |
 | The last row `All` | It follows an intended refusal, and is otherwise as strict |
 
+After that reading, `times_without_an_offset_need_their_writers_zone` changed. It expected a DELETE to add an offset, which was bug 1329. It now expects the same row with `writer_zone`,
+a refusal without it, and the old answer after an INSERT OVERWRITE. This change and the restored case of 939 have had no second reader.
+
 ## Recoveries that pass `--stopped-since`
 
 `folders_on_separate_machines_add_up_in_any_order` and `the_newest_log_wins_and_a_stale_one_alone_is_not_passed_off_as_current` in `durability/recovery.rs`,

@@ -863,6 +863,9 @@ def times_without_an_offset_need_their_writers_zone(folder):
             expect(done.returncode == 2 and "writer_zone" in done.stderr, f"{done.args}: {said(done)}")
         assert list(table.glob("_delta_log/*.json")) == [commit]
         ok(run(stated, "DELETE FROM t WHERE n = 1 AND at = TIMESTAMPTZ '2027-01-01 15:00:00Z'", *cluster))
+        assert ok(run(stated, "SELECT n, hour(at) AS h FROM t", "--format", "csv")).stdout.split() == ["n,h", "2,15"]
+        assert "writer_zone" in run(table, "SELECT * FROM t").stderr
+        ok(run(stated, "INSERT OVERWRITE t SELECT * FROM t"))
         assert ok(run(table, "SELECT n, hour(at) AS h FROM t", "--format", "csv")).stdout.split() == ["n,h", "2,15"]
 
 
