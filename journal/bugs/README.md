@@ -749,6 +749,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 866 | [Python called an unknown write retryable without a request id](python-unknown-retryable.md) |
 | 867 | [The shell exited with 1 although its statement had written](shell-exit-code.md) |
 | 868 | [A value that did not fit its export was reported as a fault](export-error-kind.md) |
+| 869 | [JDBC's `executeUpdate` returns -1 for an INSERT](jdbc-count-of-an-insert.md) |
 | 870 | [A repeated request ended another's alert](alert-ended-by-a-repeat.md) |
 | 871 | [A script's alert outlasted its successful second run](alert-for-a-temporary-table.md) |
 | 872 | [The gateway reported no leader beside many running jobs](gateway-stale-beside-many-jobs.md) |
@@ -901,6 +902,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1090 | [Rows that returned to a Delta table had other times](times-returned-from-a-saved-table.md) |
 | 1100 | [Strings in an array of structs became numbers beside JSON](unnamed-field-beside-text.md) |
 | 1101 | [The constant `'007'` became 7 beside JSON's quoted numbers](constant-code-beside-quoted-numbers.md) |
+| 1102 | [A filter missed the `CHAR(n)` partitions of a folder that also had text](char-partitions-beside-text.md) |
 | 1103 | [A client of 0.3.0 saw the padding of a new table's CHAR(n)](char-padding-seen-by-old-clients.md) |
 | 1104 | [Workers of 0.3.0 broke a tie differently for a new client](second-read-on-old-workers.md) |
 | 1105 | [`greatest` of a long id and a string rounded the id](greatest-of-a-long-id.md) |
@@ -919,10 +921,12 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1122 | [A repeated commit lost its files if the table was renamed](repeated-commit-of-a-renamed-table.md) |
 | 1123 | [A commit lost its files if its repetition was refused](refusal-of-a-repeated-commit.md) |
 | 1124 | [A partition of another decimal scale made its column unreadable](partition-with-other-decimals.md) |
-| 1125 | [An unfinished upload in a pruned partition makes a retry exit with 2](stray-file-in-a-pruned-partition.md) |
-| 1126 and 1127 | [A flipped bit in a temporary file reached an output](unchecked-temporary-files-of-exports.md) |
-| 1128 and 1130 | [A very late retry inserted again into a table that had moved to Delta](late-retry-of-a-moved-table.md) |
+| 1125 | [An unfinished upload in a pruned partition made a retry exit with 2](stray-file-in-a-pruned-partition.md) |
+| 1126 | [A flipped bit in a worker's temporary file reached an output](unchecked-temporary-files-of-exports.md) |
+| 1127 | [A flipped bit in a client's temporary file reached an output](unchecked-temporary-file-of-a-client.md) |
+| 1128 | [A very late retry inserted again into a table that had moved to Delta](late-retry-of-a-moved-table.md) |
 | 1129 | [A killed night could not run again after a late file](killed-night-could-not-run-again.md) |
+| 1130 | [A very late retry of a CREATE TABLE exited with 4 for ever](late-retry-of-a-create-table.md) |
 | 1131 | [Text did not replace the partition of a `CHAR(n)`](char-partition-not-replaced-by-text.md) |
 | 1132 | [`job wait` advised running `job wait`](wait-advised-itself.md) |
 | 1133 | [A direct output could not be published after 4,096 other statements](direct-output-forgotten-on-a-busy-cluster.md) |
@@ -930,13 +934,17 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1135 | [A NULL partition got decimals](null-partition-got-decimals.md) |
 | 1136 | [One export's `CHAR(n)` padded the partitions of others](char-partition-padded-the-others.md) |
 | 1137 | [`job wait` confirmed a folder whose files had been emptied](seal-ignored-sizes.md) |
+| 1138 | [True instants in a marked column lost their offsets](instants-in-a-marked-column.md) |
+| 1151 | [The logs of a failed recovery vouched for a later one](abandoned-recovery-vouched.md) |
 | 1152 | [A power cut during `cluster init` needs an operator](power-cut-during-init.md) |
 | 1153 | [One name made every recovered table unreadable](recovered-table-named-like-a-marker.md) |
 | 1154 | [A restored table gained a column if its path had options](backup-path-with-options.md) |
 | 1155 | [A paused client blamed the cluster](paused-client-found-no-majority.md) |
 | 1156 | [A job that began on half of the fleet stayed slow](inner-merge-row-stayed-short.md) |
+| 1157 | [Some jobs outlast the simulator's limits](jobs-outlast-the-simulators-limits.md) |
+| 1158 | [`recover` vouches for an old snapshot of a volume](recover-vouches-for-a-snapshot.md) |
 | 1159 | [`recover` relied on failure domains that had changed](recover-after-a-split-domain.md) |
-| 1160 | [A backup in a folder named `day=…` gains a column](backup-named-like-a-partition.md) |
+| 1160 | [A backup in a folder named `day=…` gained a column](backup-named-like-a-partition.md) |
 | 1161 | [After a rollback, every data folder counted as a copy](rollback-made-every-folder-a-copy.md) |
 | 1180 | [A job was refused if thousands of others had ended while it was planned](slow-planning-on-a-busy-cluster.md) |
 | 1181 | [A job that losses took to its time limit did not mention them](time-limit-hid-the-losses.md) |
@@ -954,6 +962,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1216 | [An integer parameter chose the column to sort by](parameter-as-a-position.md) |
 | 1217 | [A backup lost the declared types of files that 0.3.0 wrote](types-that-older-files-lack.md) |
 | 1218 | [`date_trunc` failed for 9999-12-31](date-trunc-of-far-years.md) |
+| 1219 | [A join's key failed beside an empty CROSS JOIN](key-beside-an-empty-cross-join.md) |
 | 1240 | [A function of text changed a column's type](type-changed-by-a-function-of-text.md) |
 | 1241 | [A last row with the category `All` or the brand `Total` was refused](last-row-named-all.md) |
 | 1242 | [`478.400` in a German spreadsheet's text was 478.4](points-between-tabs.md) |
@@ -963,6 +972,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1246 | [A search of a date or a time silently used the file's spelling](search-with-two-possible-texts.md) |
 | 1247 | [The text of a typed field kept its tabs](tab-in-a-fields-text.md) |
 | 1248 | [The total of a large ledger counted as a row](total-of-a-ledger.md) |
+| 1249 | [`left(max(ts), 10)` of a text file's times was refused](day-of-the-latest-time.md) |
 | 1270 | [A dbt hook's SET TIME ZONE was ignored](lone-set-time-zone.md) |
 | 1271 | [A JDBC batch of CREATE OR REPLACE ran once](batch-of-replacements-ran-once.md) |
 | 1272 | [A large bulk ingestion got an unlisted code](large-ingestion-code.md) |
@@ -979,6 +989,41 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1283 | [JDBC's `getTimestamp` is hours off outside UTC](jdbc-shifted-timestamps.md) |
 | 1284 | [A large CSV file with `Total` in its last row fails its job](large-csv-with-a-label-in-its-last-row.md) |
 | 1285 | [A zero beside the brand `Total` is taken for a total](zero-taken-for-a-total.md) |
-| 1286 | [A dbt increment's integer or string is still rounded](increment-rounded-from-an-integer.md) |
+| 1286 | [A dbt increment's integer or string was still rounded](increment-rounded-from-an-integer.md) |
 | 1287 | [A twin attempt commits after another has exited with 1](twin-commits-after-exit-1.md) |
+| 1300 | [`job wait` told of a succeeded job where no job had run](1300-job-wait-invents-a-succeeded-job.md) |
+| 1301 | [A long value stopped a backup](1301-a-long-value-stops-a-backup.md) |
+| 1302 | [A value can be saved that the same workers cannot read](1302-a-saved-value-too-long-to-read.md) |
+| 1303 | [`recover` took a full disk for a bad argument](1303-recover-takes-a-full-disk-for-a-bad-argument.md) |
+| 1304 | [Silent holders kept a doomed job for another 40 s](1304-silent-holders-lengthen-a-failing-job.md) |
+| 1320 | [Replacing a partition made a folder's `CHAR(n)` plain text](replacement-dropped-a-declared-type.md) |
+| 1321 | [A total of rounded rows counted as a row](rounded-total-taken-for-a-row.md) |
+| 1322 | [The margin of an unsorted pivot table counted as a row](unsorted-margin-taken-for-a-row.md) |
+| 1323 | [A quoted NaN made a JSON array of numbers one of strings](quoted-nan-in-an-array.md) |
+| 1324 | [A header is doubted if a column's name is one of its values](header-whose-name-is-a-value.md) |
+| 1325 | [An output that 0.3.0 made from JSON refuses the same JSON](json-load-refused-by-an-older-output.md) |
+| 1340 | [A twin that first reaches the next leader commits after exit 1](twin-under-the-next-leader.md) |
+| 1341 | [A new Iceberg table lost its files if it was renamed at once](created-and-renamed-table-lost-its-files.md) |
+| 1342 | [An Iceberg table was created twice, with the same files](iceberg-table-created-twice.md) |
+| 1343 | [A repeated creation is taken for a lost race](repeated-creation-taken-for-a-race.md) |
+| 1344 | [Overlapping retries failed each other for ever](retries-failed-each-other.md) |
+| 1345 | [A retry whose process was forked before the failure is refused once](retry-forked-before-the-failure.md) |
+| 1360 | [CREATE TABLE ignored a length inside a nested type](nested-lengths-ignored.md) |
+| 1361 | [The shell stayed in a refused transaction that had been ended](shell-stayed-in-a-transaction.md) |
+| 1362 | [A blank line in a dbt seed became a row of NULLs](dbt-seed-blank-lines.md) |
+| 1363 | [`to_polars()` failed in the zone +05:30](polars-fixed-offset.md) |
+| 1364 | [dbt found no columns in a source with a quoted identifier](dbt-columns-of-quoted-sources.md) |
+| 1365 | [dbt refused an increment whose CSV column had no values](dbt-increment-with-an-empty-column.md) |
+| 1366 | [A statement of the shell stood still after Ctrl-Z and `bg`](shell-stopped-in-the-background.md) |
+| 1367 | [After Ctrl-Z and `fg`, Enter ran a line that the shell did not show](shell-hid-its-line.md) |
+| 1368 | [Doubtful values after the sample pass until `cluster finalize`](late-values-before-finalize.md) |
+| 1369 | [A join's key still fails beside some empty subqueries](key-beside-an-empty-subquery.md) |
+| 1370 | [A dbt increment's integer was rounded if it ended in zeros](dbt-increment-that-ends-in-zeros.md) |
+| 1371 | [A seed's header became a row after a blank first line](dbt-seed-blank-first-line.md) |
+| 1372 | [ISO times beside `NA` could not be printed](iso-times-beside-a-marker.md) |
+| 1400 | [Ctrl-\\ at the prompt ended the shell](shell-ended-at-ctrl-backslash.md) |
+| 1401 | [After Ctrl-Z, the terminal kept the shell's mode](shell-suspended-in-its-own-mode.md) |
+| 1420 | [One export ran on two builds](1420-an-export-mixes-two-builds.md) |
+| 1421 | [Old workers took over a job with direct output](1421-direct-output-after-a-rollback.md) |
+| 1422 | [A job that filled the disks did not always give its files' size](1422-full-disks-without-the-size-of-the-files.md) |
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |

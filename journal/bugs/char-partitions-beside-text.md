@@ -1,6 +1,6 @@
 # A filter missed the `CHAR(n)` partitions of a folder that also had text
 
-The rest of bug 1102, which the fix of [bug 1136](char-partition-padded-the-others.md) left. An independent model tester of SQL values found 1102.
+Bug 1102, found by an independent model tester of SQL values. This is what the fix of [bug 1136](char-partition-padded-the-others.md) left of it.
 
 **How it showed.** After a string had replaced one partition, `c = 'b'` no longer found the folder `c=b  `.
 
