@@ -1002,6 +1002,12 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1323 | [A quoted NaN made a JSON array of numbers one of strings](quoted-nan-in-an-array.md) |
 | 1324 | [A header is doubted if a column's name is one of its values](header-whose-name-is-a-value.md) |
 | 1325 | [An output that 0.3.0 made from JSON refuses the same JSON](json-load-refused-by-an-older-output.md) |
+| 1326 | [A ledger's total counted as a row beside a year](ledgers-total-beside-a-year.md) |
+| 1327 | [A name in a JSON array was read as NaN](name-in-an-array-read-as-nan.md) |
+| 1328 | [A long number beside a quoted NaN failed the scan](long-number-beside-nan.md) |
+| 1329 | [Spark's overwrite kept the rewritten rows of a local time](rewritten-local-time-not-replaced.md) |
+| 1330 | [A brand far from the sum was taken for a rounded total](unbounded-slack-of-totals.md) |
+| 1331 | [An export of a wider `CHAR` left a folder that was refused](export-of-a-widened-char.md) |
 | 1340 | [A twin that first reaches the next leader commits after exit 1](twin-under-the-next-leader.md) |
 | 1341 | [A new Iceberg table lost its files if it was renamed at once](created-and-renamed-table-lost-its-files.md) |
 | 1342 | [An Iceberg table was created twice, with the same files](iceberg-table-created-twice.md) |
