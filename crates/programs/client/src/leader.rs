@@ -40,6 +40,7 @@ const SEARCH_BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_
 const LEADER_RECHECK_DELAY: Duration = WATCH_TIMEOUT.saturating_mul(3);
 /// The list of members is fetched again when it is this old, so that some of them still run when the leader is lost.
 const MAX_MEMBER_LIST_AGE: Duration = Duration::from_secs(10);
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_IDLE_CONNECTIONS: usize = 48;
 /// How long to wait for the handshake of a seed address that is not a member of the cluster that answered.
 const UNKNOWN_ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -71,6 +72,8 @@ struct LeaderState {
     next: usize,
     leader: Option<String>,
     idle: Vec<(String, Connection)>,
+    /// When the first request since the leader's latest answer was made.
+    unanswered_since: Option<Instant>,
     /// The most recent error, which is reported if the request times out.
     last_error: Option<String>,
     /// Whether any worker has accepted a connection. Until then, no request can have had an effect.
@@ -219,8 +222,12 @@ impl LeaderClient {
             return Err(Failure::new(FailureKind::Refused, message).into());
         }
         let mut rejection = self.rejection.subscribe();
+        self.state.lock().unanswered_since.get_or_insert_with(Instant::now);
         let outcome = tokio::select! {
-            reply = self.retry_until_answered(request, is_in_doubt) => Ok(reply),
+            reply = self.retry_until_answered(request, is_in_doubt) => {
+                self.state.lock().unanswered_since = None;
+                Ok(reply)
+            }
             () = sleep_while_running(self.leader_timeout) => Err(()),
             Ok(()) = rejection.changed() => Ok(ClientReply::Refused(rejection.borrow().clone())),
         };
@@ -228,10 +235,28 @@ impl LeaderClient {
             Ok(ClientReply::Refused(failure)) => Err(failure.into()),
             Ok(reply) => Ok(reply),
             Err(_) if let Some(failure) = self.binding.borrow().pin_not_found() => Err(failure.into()),
-            Err(_) => Err(Error::NoMajority {
-                leader_timeout: self.leader_timeout,
-                detail: self.state.lock().describe_failure(),
-            }),
+            Err(_) => Err(self.no_majority()),
+        }
+    }
+
+    /// Like [`LeaderClient::call`], but the time for which earlier requests have gone unanswered counts towards the timeout.
+    pub async fn call_within_outage(&self, request: &ClientRequest) -> Result<ClientReply> {
+        let mut call = std::pin::pin!(self.call(request));
+        loop {
+            if let Ok(outcome) = timeout(OUTAGE_CHECK_INTERVAL, &mut call).await {
+                return outcome;
+            }
+            let since = self.state.lock().unanswered_since;
+            if since.is_some_and(|since| since.elapsed() > self.leader_timeout) {
+                return Err(self.no_majority());
+            }
+        }
+    }
+
+    fn no_majority(&self) -> Error {
+        Error::NoMajority {
+            leader_timeout: self.leader_timeout,
+            detail: self.state.lock().describe_failure(),
         }
     }
 

@@ -263,7 +263,7 @@ impl StatementTracker {
         let request = ClientRequest::RecordStatement(self.current().into());
         match limit {
             Some(limit) => _ = timeout(limit, client.leader.call(&request)).await,
-            None => _ = client.leader.call(&request).await?,
+            None => _ = client.leader.call_within_outage(&request).await?,
         }
         Ok(())
     }
@@ -330,4 +330,25 @@ fn attempts_of_one_millisecond_differ() {
         [(); 2].map(|()| StatementTracker::new(JobIdentity::new(Some("night")), Some("night"), None, None));
     let twin = Statement { started_ms: own.current().started_ms, ..twin.current() };
     assert!(own.is_own(&own.current()) && !own.is_own(&twin) && own.attempt() != twin.attempt);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_success_does_not_wait_a_second_time_for_a_cluster_that_is_gone() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let client =
+            Client::new(vec![silent.local_addr().unwrap().to_string()], Duration::from_secs(4), None);
+        let tracker =
+            StatementTracker::new(JobIdentity { id: JobId(1), repeatable: false }, None, None, None);
+        tracker.follow_job(&client, true);
+        client.cluster().await.unwrap_err();
+        tokio::select! {
+            biased;
+            _ = client.cluster() => panic!("it waited for a whole leader timeout again"),
+            ended = tracker.end(&client, StatementState::Succeeded) => assert!(ended.is_err()),
+        }
+    }
 }
