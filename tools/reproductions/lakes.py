@@ -817,17 +817,12 @@ def rows_that_return_from_another_table_keep_times_without_an_offset(folder):
     expect(found == [[9], [9], [9, 9], [9, 9], [9, 3]], f"Spark reads the hours {found}")
 
 
-@case
-def spark_replaces_a_local_time_partition_that_tidewater_rewrote(folder):
-    """After a rewrite, a Spark that logs local times and compares them as text still replaces that partition.
-
-    Bug: 1329
-    """
+def overwrite_with_local_times_after(folder, changes):
     settings = {"spark.sql.sources.partitionOverwriteMode": "dynamic", "spark.databricks.delta.dynamicPartitionOverwrite.parsePartitionValues": "false"}
     hour = "TIMESTAMP '2027-01-01 06:00:00'"
     with spark_session(folder, **settings) as spark:
         spark("SET spark.databricks.delta.write.utcTimestampPartitionValues = false")
-        for zone, sql in ("UTC", "DELETE FROM t WHERE id = 0"), ("America/Chicago", "OPTIMIZE t"):
+        for zone, sql in changes:
             table = folder / sql.split()[0]
             spark(f"SET spark.sql.session.timeZone = {zone}")
             spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT id, {hour} AS at FROM range(0, 4, 1, 2)")
@@ -835,6 +830,26 @@ def spark_replaces_a_local_time_partition_that_tidewater_rewrote(folder):
             assert (table / f"_delta_log/{1:020}.json").exists()
             spark(f"INSERT OVERWRITE delta.`{table}` VALUES (9, {hour})")
             expect((found := rows(table, "SELECT id FROM t")) == ["9"], f"after {sql} and Spark's overwrite, the table has {found}")
+
+
+@case
+def spark_replaces_a_local_time_partition_that_tidewater_rewrote(folder):
+    """After a rewrite, a Spark that logs local times and compares them as text still replaces that partition.
+
+    Bug: 1329
+    """
+    overwrite_with_local_times_after(folder, [("UTC", "DELETE FROM t WHERE id = 0"), ("America/Chicago", "OPTIMIZE t")])
+
+
+@open_bug
+def spark_replaces_a_local_time_partition_that_tidewater_added_to(folder):
+    """Such a Spark also replaces the rows that Tidewater has inserted.
+
+    Bug: 1332
+    Class: WRONG
+    Cause: inserted instants are logged with an offset, since other readers would otherwise move them (bug 1089).
+    """
+    overwrite_with_local_times_after(folder, [("UTC", "INSERT INTO t VALUES (5, TIMESTAMPTZ '2027-01-01 06:00:00Z')")])
 
 
 @case

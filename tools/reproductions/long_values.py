@@ -55,6 +55,7 @@ def a_saved_long_value_is_readable_or_refused(folder):
     """Workers of 256 MiB either refuse to insert a string of 9 MiB, or can read it afterwards.
 
     Bug: 1302
+    Class: REFUSAL
     Cause: the input's value is read in place from a dictionary, but the saved one is copied out of its page, and both must fit the scan's memory.
     """
     path = long_string(folder, 9)

@@ -759,5 +759,16 @@ def a_header_above_numbers_is_one_although_a_value_equals_a_name(folder):
     expect_rows(t, ("SELECT count(*) FROM t", ["3"]))
 
 
+@open_bug
+def a_small_file_with_a_total_exits_with_2(folder):
+    """A row that may be a total makes a file ambiguous, which has exit code 2.
+
+    Bug: 1392
+    Class: PROMISE
+    Cause: only the scan looks for totals and empty rows, so the job fails with 1.
+    """
+    expect((found := rows("SELECT sum(n) FROM t", text(folder, "t.csv", "city,n\nOslo,1\nBergen,2\nTotal,3\n"))) == REFUSED, found)
+
+
 if __name__ == "__main__":
     main()
