@@ -355,3 +355,8 @@ The audit's checker allowed that code only without a majority, because it dates 
 
 It now allows 4 from `job wait` only after an export that itself exited with 4, which a fault must still explain. It also reports a 0 for an export that wrote nothing, which it accepted before.
 The workload, the seeds and the limits are the same. `job_wait_misreports_an_outcome` tests both rules.
+
+## Two exporting workers
+
+`workers_that_die_or_resume_late_during_an_export_change_nothing` failed once in eight runs, before its faults. It assumed that two workers had an executor as soon as one had staged a file.
+It now waits for the second, and fails if the export ends first. The faults and the checks are the same.

@@ -123,7 +123,11 @@ fn workers_that_die_or_resume_late_during_an_export_change_nothing() {
     eventually("idle workers", || workers.iter().all(|worker| executors(worker).is_empty()).then_some(()));
     let mut client = cluster.spawn(&wait);
     await_staged_file(&cluster.path("out"), &mut client);
-    let busy: Vec<_> = workers.iter().filter(|worker| !executors(worker).is_empty()).collect();
+    let busy = eventually("two exporting workers", || {
+        assert!(!client.has_ended(), "the export has ended before the faults");
+        let busy: Vec<_> = workers.iter().filter(|worker| !executors(worker).is_empty()).collect();
+        (busy.len() >= 2).then_some(busy)
+    });
     let paused = [executors(busy[0]), vec![busy[0].pid.unwrap()]].concat();
     paused.iter().for_each(|&pid| signal(pid, Signal::STOP));
     busy[1].kill();
