@@ -1009,6 +1009,8 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1330 | [A brand far from the sum was taken for a rounded total](unbounded-slack-of-totals.md) |
 | 1331 | [An export of a wider `CHAR` left a folder that was refused](export-of-a-widened-char.md) |
 | 1332 | [A Spark that compares partition times as text keeps inserted rows](1332-inserted-rows-survive-a-legacy-overwrite.md) |
+| 1333 | [A total of rows that were all rounded one way counted as a row](1333-totals-of-rows-rounded-one-way.md) |
+| 1334 | [Padded text makes a folder of `CHAR(n)` partitions need `types`](1334-padded-text-in-a-folder-of-chars.md) |
 | 1340 | [A twin that first reaches the next leader commits after exit 1](twin-under-the-next-leader.md) |
 | 1341 | [A new Iceberg table lost its files if it was renamed at once](created-and-renamed-table-lost-its-files.md) |
 | 1342 | [An Iceberg table was created twice, with the same files](iceberg-table-created-twice.md) |
@@ -1028,6 +1030,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1370 | [A dbt increment's integer was rounded if it ended in zeros](dbt-increment-that-ends-in-zeros.md) |
 | 1371 | [A seed's header became a row after a blank first line](dbt-seed-blank-first-line.md) |
 | 1372 | [ISO times beside `NA` could not be printed](iso-times-beside-a-marker.md) |
+| 1373 | [dbt refuses a whole decimal beyond BIGINT that a DOUBLE holds](1373-whole-decimal-beyond-bigint.md) |
 | 1392 | [A file with a total exits with 1, and not 2](1392-a-total-exits-with-1.md) |
 | 1400 | [Ctrl-\\ at the prompt ended the shell](shell-ended-at-ctrl-backslash.md) |
 | 1401 | [After Ctrl-Z, the terminal kept the shell's mode](shell-suspended-in-its-own-mode.md) |
@@ -1035,4 +1038,5 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1421 | [Old workers took over a job with direct output](1421-direct-output-after-a-rollback.md) |
 | 1422 | [A job that filled the disks did not always give its files' size](1422-full-disks-without-the-size-of-the-files.md) |
 | 1423 | [An export waited twice for a lost majority](1423-a-second-wait-for-the-majority.md) |
+| 1424 | [A recursive glob of one backup added a column](1424-recursive-glob-of-a-backup.md) |
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |

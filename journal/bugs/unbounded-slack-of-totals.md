@@ -6,9 +6,10 @@ Bug 1330, found by an independent model tester of the fixes to input. The fix of
 
 **Cause.** Each row added half a unit to the slack, as if all had been rounded the same way.
 
-**Fix.** The slack is at most 3.4 standard deviations of independent roundings, and half of the larger of the sum and the total.
-The 3.4 was chosen to lie just below the worst case of three rows and their total, which is 3.46.
+**Fix.** The slack is at most half of the larger of the sum and the total, and stays below the worst case.
 
 **Test.** `a_brand_far_from_the_sum_is_no_total` in `tools/reproductions/sampled_types.py`.
 
-**Cost.** A total below many rows that were all rounded the same way is a row, as in 0.3.0, unless it is the last and within 1%.
+**What failed.** A bound of 3.4 standard deviations caused [bug 1333](1333-totals-of-rows-rounded-one-way.md).
+
+**Cost.** None.

@@ -1130,5 +1130,20 @@ def the_shell_goes_on_after_any_end_of_a_refused_transaction(folder):
         expect((found := rows(cluster, "SELECT x FROM t ORDER BY x")) == ["0", "1", "2", "9"], f"the table has {found}")
 
 
+@open_bug
+def a_whole_decimal_beyond_bigint_fits_a_double(folder):
+    """An increment of 10^20, which a DOUBLE holds exactly, is stored.
+
+    Bug: 1373
+    Class: REFUSAL
+    Cause: `_loss_of_leaf` casts back to BIGINT, which gives NULL.
+    """
+    model = "{{ config(materialized='incremental') }} SELECT {% if is_incremental() %} 100000000000000000000::DECIMAL(38, 0) {% else %} 1::DOUBLE {% endif %} AS v"
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        ok(dbt(folder, cluster, {"models/m.sql": model}, "run"))
+        done = dbt(folder, cluster, {}, "run")
+        expect(done.returncode == 0, done.stdout[-1200:])
+
+
 if __name__ == "__main__":
     main()

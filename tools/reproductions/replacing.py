@@ -431,5 +431,23 @@ def a_stored_char_stays_one_when_a_partition_is_replaced(folder):
             assert "too long" in done.stderr if "long" in query else ok(done)
 
 
+@open_bug
+def padded_text_leaves_a_folder_of_chars_readable(folder):
+    """After the refusal of a CHAR(5) for a CHAR(3) partition, the same export with a cast to STRING does not spoil the folder.
+
+    Bug: 1334
+    Class: REFUSAL
+    Cause: `conform` declares text as the folder's CHAR, and does not check the padding of a partition's value.
+    """
+    flags = "--output", folder / "out", "--partition-by", "c", "--replace-partitions"
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("run", "CREATE TABLE a (n INT, c CHAR(3)); INSERT INTO a VALUES (1, 'abc'); CREATE TABLE b (n INT, c CHAR(5)); INSERT INTO b VALUES (2, 'b')", *cluster))
+        ok(tidewater("run", "SELECT * FROM a", *flags, *cluster))
+        assert lines_of(f"SELECT * FROM '{folder}/out'") == ["1,abc"]
+        export = tidewater("run", "SELECT n, CAST(c AS STRING) AS c FROM b", *flags, *cluster)
+        done = tidewater("run", f"SELECT * FROM '{folder}/out'", *cluster)
+        expect(done.returncode == 0, f"the export exited with {export.returncode}, and then: {done.stderr[-250:]}")
+
+
 if __name__ == "__main__":
     main()

@@ -160,5 +160,21 @@ def recover_does_not_take_a_full_disk_for_a_bad_argument(folder):
     expect(done.returncode in (1, 3), f"exit {done.returncode}: {last_line(done)}")
 
 
+@case
+def a_recursive_glob_of_one_backup_adds_no_column(folder):
+    """`day=1/**/*.parquet` restores what `day=1/*.parquet` does.
+
+    Bug: 1424
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        rows(cluster, "CREATE TABLE t AS SELECT 7 AS k")
+        ok(tidewater("table", "get", "t", folder / "day=1", *cluster))
+        found = []
+        for pattern in "*.parquet", "**/*.parquet":
+            ok(tidewater("table", "put", "r", folder / "day=1" / pattern, *cluster))
+            found += rows(cluster, "SELECT * FROM r")
+        expect(found == ["7", "7"], f"the rows are {found}")
+
+
 if __name__ == "__main__":
     main()

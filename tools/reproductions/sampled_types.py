@@ -770,5 +770,27 @@ def a_small_file_with_a_total_exits_with_2(folder):
     expect((found := rows("SELECT sum(n) FROM t", text(folder, "t.csv", "city,n\nOslo,1\nBergen,2\nTotal,3\n"))) == REFUSED, found)
 
 
+@case
+def a_total_of_rows_that_round_one_way_is_no_row(folder):
+    """`north,Total,100.0` below thirty shares of 3.3 is left out or refused, as are totals of halves and of a long tail.
+
+    Bug: 1333
+    """
+    tail = [1 / k**1.3 for k in range(1, 201)]
+    wrong = {}
+    for name, values, total in [
+        ("control", ["2.5"] * 40, "100.0"),
+        ("thirtieths", ["3.3"] * 30, "100.0"),
+        ("months", [8] * 12, 100),
+        ("half hours", [8, 7, 8, 6] * 15, 420),  # 7.5, 7, 8 and 5.5
+        ("long tail", [round(100 * v / sum(tail)) for v in tail], 100),
+    ]:
+        (folder / "t.csv").write_text("team,name,n\n" + "".join(f"north,item{k},{v}\n" for k, v in enumerate(values)) + f"north,Total,{total}\n")
+        done = tidewater("run", f"SELECT count(*), sum(n) FROM '{folder}/t.csv'", "--format", "csv", "--workers", 1)
+        if done.returncode == 0 and not (row := done.stdout.split()[-1]).startswith(f"{len(values)},"):
+            wrong[name] = row
+    expect(not wrong, f"exit 0, and the total counts as a row: {wrong}")
+
+
 if __name__ == "__main__":
     main()

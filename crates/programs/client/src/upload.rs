@@ -172,7 +172,8 @@ fn is_backup(path: &str, files: &[InputFile]) -> bool {
     );
     let is_plain_name = given.file_name().is_some_and(|name| !name.to_string_lossy().contains('='));
     // The path may also be one file of a backup, or a glob of them.
-    let parent = given.parent().filter(|it| it.file_name().is_some()).unwrap_or(&given);
+    let parent = given.ancestors().skip(1).find(|it| !it.ends_with("**"));
+    let parent = parent.filter(|it| it.file_name().is_some()).unwrap_or(&given);
     let is_part = |file: &InputFile| {
         file.name().rsplit_once('/').is_some_and(|(folder, name)| {
             let is_in = |given: &Path| Path::new(folder).ends_with(given);

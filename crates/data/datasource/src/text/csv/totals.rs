@@ -80,10 +80,6 @@ impl Number {
         let value = field.iter().try_fold(0.0, append).filter(|_| !field.is_empty())?;
         Some(Self { value, rounding: 0.5 })
     }
-
-    fn variance(self) -> f64 {
-        self.rounding.powi(2) / 3.0
-    }
 }
 
 /// The numbers of one column, as one notation reads them.
@@ -91,31 +87,25 @@ impl Number {
 struct Numbers {
     sum: f64,
     rounding: f64,
-    /// That of the sum's error, if each number was rounded.
-    variance: f64,
     min: f64,
     max: f64,
 }
 
 impl Numbers {
-    const NONE: Self =
-        Self { sum: 0.0, rounding: 0.0, variance: 0.0, min: f64::INFINITY, max: f64::NEG_INFINITY };
+    const NONE: Self = Self { sum: 0.0, rounding: 0.0, min: f64::INFINITY, max: f64::NEG_INFINITY };
 
     fn add(&mut self, number: Option<Number>) {
-        let Some(number @ Number { value, rounding }) = number else { return };
+        let Some(Number { value, rounding }) = number else { return };
         self.sum += value;
         self.rounding += rounding;
-        self.variance += number.variance();
         self.min = self.min.min(value);
         self.max = self.max.max(value);
     }
 
-    /// How far rounding may have moved the sum from its total. The errors of many rows mostly cancel.
+    /// How far rounding may have moved the sum from its total. Halves are not rounded both ways, so the bound is never reached.
     fn slack(self, total: Number) -> f64 {
-        /// Under one rounded total in a thousand is further off.
-        const DEVIATIONS: f64 = 3.4;
-        let likely = DEVIATIONS * (self.variance + total.variance()).sqrt();
-        likely.min(self.rounding + total.rounding).min(self.sum.abs().max(total.value.abs()) / 2.0)
+        let bound = (self.rounding + total.rounding) * (1.0 - EXACT);
+        bound.min(self.sum.abs().max(total.value.abs()) / 2.0)
     }
 
     fn add_up_to(self, total: Number, tolerance: f64) -> bool {
