@@ -58,3 +58,13 @@ in cgroups and with a cold cache. The six results after a lost worker were compa
 | Peak memory of a worker, MiB | 44.7 to 44.8 | 45.0 to 45.3 | 1.01 |
 
 Both medians lie within the range of 0.3.0. With a loss the newer build was slower in each pair, but it always ran second, on a machine that was slowing down.
+
+`43c780ad`, which has all of 0.3.1's changes to jobs, was compared in the same way on another such VM. All six results were exact.
+
+| | `56b0f5d7` | `43c780ad` | Ratio of the medians |
+|---|---|---|---|
+| Clean, seconds | 11.63, 13.03, 13.32 | 13.13, 12.65, 12.39 | 0.97 |
+| With a worker lost | 16.17, 17.15, 17.05 | 17.86, 20.33, 16.65 | 1.05 |
+| Peak memory of a worker, MiB | 44.7 to 45.0 | 45.2 to 45.5 | 1.02 |
+
+The ranges of the times overlap. The run of 20.33 s was slow before its worker was lost. Still, both comparisons put a run with a loss 3 to 5% behind, and the cause was not traced.

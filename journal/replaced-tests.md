@@ -360,3 +360,8 @@ The workload, the seeds and the limits are the same. `job_wait_misreports_an_out
 
 `workers_that_die_or_resume_late_during_an_export_change_nothing` failed once in eight runs, before its faults. It assumed that two workers had an executor as soon as one had staged a file.
 It now waits for the second, and fails if the export ends first. The faults and the checks are the same.
+
+## The last changes to the shell's and Delta's cases
+
+An independent model tester read these. `times_without_an_offset_need_their_writers_zone` keeps every refusal and adds two checks. The case of bug 939 is stricter, with a table for each step.
+Those of bugs 851 and 1028 wait for output in place of sleeping, and are as strict. That of 851 failed on 0.3.0 in three runs of three.

@@ -167,13 +167,10 @@ def a_recursive_glob_of_one_backup_adds_no_column(folder):
     Bug: 1424
     """
     with local_cluster(folder, workers=1) as cluster:
-        rows(cluster, "CREATE TABLE t AS SELECT 7 AS k")
+        ok(tidewater("run", "CREATE TABLE t AS SELECT 7 AS k", *cluster))
         ok(tidewater("table", "get", "t", folder / "day=1", *cluster))
-        found = []
-        for pattern in "*.parquet", "**/*.parquet":
-            ok(tidewater("table", "put", "r", folder / "day=1" / pattern, *cluster))
-            found += rows(cluster, "SELECT * FROM r")
-        expect(found == ["7", "7"], f"the rows are {found}")
+        found = [restored(cluster, folder / "day=1" / pattern) for pattern in ("*.parquet", "**/*.parquet")]
+        expect(found == [["k", "7"]] * 2, f"the rows are {found}")
 
 
 if __name__ == "__main__":
