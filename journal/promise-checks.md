@@ -827,3 +827,20 @@ In the first run, the recorder looked for an insert's replicas only in the found
 | 56 jobs on three workers of 64 MiB, with output and mostly input in S3, beside large plans that recalled the loan at least 26 times | Exact. The sampled peak was 60.5 MiB on `d5064e0d`, and 52.6 MiB in ten jobs with the smaller loan of `3df74543` |
 
 Not run: full, slow or hung disks, the loss of unsynced data, cgroups, upgrades, Spark, Python, faults of S3, the wait of five minutes, removals among shared failure domains, jobs of over 36 million rows, and more than 17 workers.
+
+## 2027-01-09: the fixes of 0.3.1
+
+Two independent model testers recorded clients under kills, pauses, cuts, restarts, and old and empty disks, with a checker that shares no code with the project's.
+
+| Seeds | Commit | Rolling upgrades from 0.3.0 | Calls | Faults of the cluster | Faults of clients |
+|---|---|---|---|---|---|
+| 9901 to 9905 | `62872ef7` | 3 | 27,827 | 316, with the steps of upgrades | 2,578 |
+| 11001 to 11003 | `43c780ad` | 1 | 9,326 | 72 | 736 |
+
+Neither record has lost data, a wrong row or a double write. The checker flagged 24 retries. Nineteen are the documented refusal of a query that replaces its own table, four came from clients of 0.3.0, and one
+exited with 4 and then succeeded. It found 319 of 324 planted errors, and a mistake in the recorder left 94 reads of the first group unchecked.
+
+Beside the records, the first tester found [bug 1420](bugs/1420-an-export-mixes-two-builds.md), and the second [bug 1425](bugs/1425-a-refused-replacement-and-its-twin.md). Three leads were not traced. Ctrl-C of a twin that was just starting gave 1 while the other published. Five queries of a client of 0.3.0 on newer workers
+or tables gave an answer that neither release gives alone. After brief TCP resets, some calls with a leader timeout of 12 s exited with 4 on a healthy cluster.
+
+A third tester opened 215 tables of 0.3.0 and 117 of 0.2.1, with 61 types, on `62872ef7`. Their names, types and values were the same after the upgrade and `cluster finalize`, and no retry of an old request wrote again.

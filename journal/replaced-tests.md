@@ -353,13 +353,14 @@ The same tester was their second reader, and did not run them. They have the sam
 `the_majority_is_lost_and_returns` failed once. An export had lost the majority and exited with 4, and its job then succeeded. `job wait` exited with 4, since nobody had delivered the result.
 The audit's checker allowed that code only without a majority, because it dates from when `job wait` exited with 0 there, which was a bug. So the checker was wrong.
 
-It now allows 4 from `job wait` only after an export that itself exited with 4, which a fault must still explain. It also reports a 0 for an export that wrote nothing, which it accepted before.
-The workload, the seeds and the limits are the same. `job_wait_misreports_an_outcome` tests both rules.
+It now allows 4 from `job wait` only with a report, and after an export that itself exited with 4, which a fault must still explain. It also reports a 0 for an export that wrote nothing, which it accepted before.
+The workload, the seeds and the limits are the same. `job_wait_misreports_an_outcome` tests both rules. An independent model tester read the change, and found that it also excused a wait
+without a report. It approved it with that condition added.
 
 ## Two exporting workers
 
 `workers_that_die_or_resume_late_during_an_export_change_nothing` failed once in eight runs, before its faults. It assumed that two workers had an executor as soon as one had staged a file.
-It now waits for the second, and fails if the export ends first. The faults and the checks are the same.
+It now waits for the second, and fails if the export ends first. The faults and the checks are the same. Nobody else has read this change.
 
 ## The last changes to the shell's and Delta's cases
 

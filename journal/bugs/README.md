@@ -1039,4 +1039,5 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1422 | [A job that filled the disks did not always give its files' size](1422-full-disks-without-the-size-of-the-files.md) |
 | 1423 | [An export waited twice for a lost majority](1423-a-second-wait-for-the-majority.md) |
 | 1424 | [A recursive glob of one backup added a column](1424-recursive-glob-of-a-backup.md) |
+| 1425 | [A twin publishes a replacement that another attempt has refused](1425-a-refused-replacement-and-its-twin.md) |
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |

@@ -111,6 +111,7 @@ fn job_wait_misreports_an_outcome() {
     expect(&[], 4, &[saving.clone(), wait(0)]);
     expect(&[Available], 4, &[saving, wait(4)]);
     expect(&[], 4, &[export.clone(), wait(4)]);
+    expect(&[Available], 4, &[export.clone(), RecordedCall { job: None, ..wait(4) }]);
     expect(&[ExitCodes], 4, &[export, wait(0)]);
 }
 

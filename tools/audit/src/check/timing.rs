@@ -3,7 +3,7 @@
 use super::jobs::RequestHistories;
 use super::outages::{Outage, Outages};
 use super::{CheckReport, Promise};
-use crate::history::{Exit, Millis, Operation, RecordedCall, RollupRequest};
+use crate::history::{Exit, Millis, ObservedState, Operation, RecordedCall, RollupRequest};
 use crate::workload::{CALL_TIMEOUT, DEFAULT_COPIES, LEADER_TIMEOUT};
 
 pub const DEATH_BOUND_MS: Millis = 5_000;
@@ -59,7 +59,10 @@ fn is_explained_by_faults(call: &RecordedCall, requests: &RequestHistories, outa
     match (call.exit, cause) {
         // `job wait` repeats the outcome of an export, and the export's own call must be explained.
         (Exit::Code(4), None)
-            if matches!(call.operation, Operation::Wait { .. }) && is_unknown_export(first) =>
+            if matches!(call.operation, Operation::Wait { .. })
+                && is_unknown_export(first)
+                && call.job.is_some()
+                && call.state() != Some(ObservedState::Open) =>
         {
             true
         }
