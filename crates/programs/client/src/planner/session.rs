@@ -1,5 +1,6 @@
 //! One statement's state in the planner process: its tables, its plan, and how far it has run.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -367,9 +368,8 @@ impl PlannerSession {
     }
 
     fn opener(&self) -> Arc<dyn FileOpener> {
-        let mut openers = self.tables.iter().map(|input| &input.opener);
-        let external = openers.find(|opener| !Arc::ptr_eq(opener, &self.stored_files)).cloned();
-        Arc::new(JobFiles { stored: self.stored_files.clone(), external })
+        let external = self.tables.iter().filter(|it| !Arc::ptr_eq(&it.opener, &self.stored_files));
+        Arc::new(JobFiles::new(self.stored_files.clone(), external))
     }
 
     fn plan_next_job(&self, request: &JobRequest) -> Result<PlannedJob, Failure> {
@@ -422,14 +422,36 @@ impl BoundTable {
 /// Opens the files of a job that may read both cluster tables and paths.
 struct JobFiles {
     stored: Arc<dyn FileOpener>,
-    /// All of a statement's paths have the same restrictions, so the opener of any one serves for all.
-    external: Option<Arc<dyn FileOpener>>,
+    /// One for each path, since a gateway may confine each table to its own.
+    external: Vec<Arc<dyn FileOpener>>,
+    /// The position in `external` of each data file's table.
+    owners: HashMap<String, usize>,
+}
+
+impl JobFiles {
+    fn new<'a>(stored: Arc<dyn FileOpener>, tables: impl Iterator<Item = &'a BoundTable>) -> Self {
+        let mut files = Self { stored, external: Vec::new(), owners: HashMap::new() };
+        for (position, input) in tables.enumerate() {
+            files.external.push(input.opener.clone());
+            files.owners.extend(input.table.files.iter().map(|file| (file.name(), position)));
+        }
+        files
+    }
 }
 
 impl FileOpener for JobFiles {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        let is_stored = matches!(file.location, FileLocation::Stored { .. });
-        self.external.as_ref().filter(|_| !is_stored).unwrap_or(&self.stored).open(file)
+        if matches!(file.location, FileLocation::Stored { .. }) || self.external.is_empty() {
+            return self.stored.open(file);
+        }
+        if let Some(&owner) = self.owners.get(&file.name()) {
+            return self.external[owner].open(file);
+        }
+        // A lake table also has files of deleted rows. The other tables' openers refuse those.
+        self.external[1..].iter().fold(self.external[0].open(file), |outcome, opener| match outcome {
+            Err(TaskError::UnsuitableWorker(_)) => opener.open(file),
+            outcome => outcome,
+        })
     }
 }
 
