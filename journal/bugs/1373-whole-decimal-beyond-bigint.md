@@ -6,8 +6,8 @@ Bug 1373, found by an independent model tester of the last fixes.
 
 **Cause.** The fix of bug 1370 checks a whole number by casting it back to BIGINT.
 
-**Fix.** None: this is open. Comparing the printed numbers would bring bug 1370 back. A cast in the model avoids it.
+**Fix.** A large value must be a multiple of the floats' spacing. Comparing the printed numbers would bring bug 1370 back.
 
-**Test.** `a_whole_decimal_beyond_bigint_fits_a_double` in `tools/reproductions/connectors.py`. It is expected to fail.
+**Test.** `a_whole_decimal_beyond_bigint_fits_a_double` in `tools/reproductions/connectors.py`.
 
 **Cost.** None.

@@ -3,6 +3,7 @@
 import decimal
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from multiprocessing.context import SpawnContext
 from typing import Any, ClassVar
 
 import agate
@@ -11,7 +12,7 @@ from dbt.adapters.contracts.relation import ComponentName
 from dbt.adapters.sql import SQLAdapter
 from dbt_common.exceptions import DbtDatabaseError, DbtRuntimeError
 
-from . import seeds
+from . import seeds, settings
 from .connections import TidewaterConnections
 from .rounding import loss_condition, may_round
 
@@ -34,6 +35,10 @@ class TidewaterAdapter(SQLAdapter):
     Relation = TidewaterRelation
     ConnectionManager = TidewaterConnections
 
+    def __init__(self, config: Any, mp_context: SpawnContext) -> None:
+        super().__init__(config, mp_context)
+        settings.prefer_adapter_macros(config.dispatch, config.project_name, "dbt_utils")
+
     @classmethod
     def date_function(cls) -> str:
         return "now()"
@@ -53,6 +58,11 @@ class TidewaterAdapter(SQLAdapter):
 
     def valid_incremental_strategies(self) -> list[str]:
         return ["append", "merge"]
+
+    @available
+    def check_settings(self, config: Mapping[str, Any]) -> None:
+        if names := settings.ignored(config):
+            raise DbtRuntimeError(f"Tidewater does not support {', '.join(names)}. Put settings of your own under `meta`")
 
     @available
     def is_missing(self, relation: BaseRelation) -> bool:

@@ -4,6 +4,7 @@ import pyarrow as pa
 
 # The decimal digits that a float of this many bits always keeps.
 FLOAT_DIGITS = {32: 6, 64: 15}
+FRACTION_BITS = {32: 23, 64: 52}
 SECOND_DIGITS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 
 
@@ -43,8 +44,11 @@ def _loss_of_leaf(value: str, given: pa.DataType, stored: pa.DataType) -> str:
         if digits <= FLOAT_DIGITS[stored.bit_width]:
             return ""
         converted = f"CAST({value} AS {'FLOAT' if stored == pa.float32() else 'DOUBLE'})"
-        # The greatest BIGINT is rounded up, and the cast back hides that.
-        whole = f"(TRY_CAST({converted} AS BIGINT) IS DISTINCT FROM {value}) OR {value} = {2**63 - 1}"
+        # No cast back is exact at the end of BIGINT or beyond. There, a value must be a multiple of the floats' spacing.
+        size = f"greatest(abs(CAST({value} AS DOUBLE)), 1e18)"
+        spacing = f"TRY_CAST(pow(2, floor(log2({size})) - {FRACTION_BITS[stored.bit_width]}) AS BIGINT)"
+        small = f"TRY_CAST({converted} AS BIGINT) IS DISTINCT FROM {value}"
+        whole = f"if({size} > 1e18, ({value} % {spacing}) IS DISTINCT FROM 0, {small})"
         # A fraction is kept if the float is printed as it, as 0.1 is.
         printed = f"TRY_CAST(CAST({converted} AS STRING) AS DECIMAL(38, {getattr(given, 'scale', 0)}))"
         return f"if({value} % 1 = 0, {whole}, {printed} IS DISTINCT FROM {value})"

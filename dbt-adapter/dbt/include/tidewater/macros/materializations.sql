@@ -25,6 +25,7 @@
   {% if config.get('contract').enforced %}
     {% do exceptions.raise_compiler_error("Tidewater does not support contracts") %}
   {% endif %}
+  {% do adapter.check_settings(model['config']) %}
   {{ tidewater_run_hooks(pre_hooks) }}
 {% endmacro %}
 

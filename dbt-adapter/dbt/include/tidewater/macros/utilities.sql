@@ -27,3 +27,8 @@
     string_agg({{ measure }}, {{ delimiter_text }} {{ order_by_clause or '' }})
   {% endif %}
 {% endmacro %}
+
+{# The default of dbt_utils uses a natural join, which drops every row that has a NULL. #}
+{% macro tidewater__deduplicate(relation, partition_by, order_by) %}
+  SELECT * FROM {{ relation }} AS _inner QUALIFY row_number() OVER (PARTITION BY {{ partition_by }} ORDER BY {{ order_by }}) = 1
+{% endmacro %}
