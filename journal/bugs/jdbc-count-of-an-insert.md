@@ -6,7 +6,7 @@ Bug 869, found by an independent model tester of the clients.
 
 **Cause.** The gateway describes an INSERT as a query, since as an update [it cannot be told from a batch](../gateway-writes-and-waiting.md), which would run only once.
 
-**Fix.** None is known that does not cause a worse bug. The guide says that the count is -1.
+**Fix.** The gateway refuses such a write from JDBC, unless the connection says that it ignores counts. See [the decision](../jdbc-times-and-counts.md).
 
 **What failed.** We tried describing it as an update with a parameter that it does not have, so that a batch must send a row for each execution. These are the results on a mock server.
 
@@ -19,6 +19,6 @@ Bug 869, found by an independent model tester of the clients.
 
 The gateway could do this only for 19.0, which names itself in a header. But an `executeQuery` that works today would then report an error for rows that it has inserted, and a retry would insert them twice.
 
-**Test.** `jdbc_is_told_how_many_rows_an_insert_added` in `tools/reproductions/connectors.py`. It is expected to fail.
+**Test.** `jdbc_is_told_how_many_rows_an_insert_added` in `tools/reproductions/connectors.py`.
 
-**Cost.** None.
+**Cost.** A JDBC program that writes needs one more parameter in its URL.

@@ -18,8 +18,8 @@ from fixtures.services import TOKEN, gateway, parquet
 from harness import case, expect, local_cluster, main, ok, open_bug, options, racy_bug, tidewater, wait
 
 
-def run_jdbc(program, connection):
-    url = f"jdbc:arrow-flight-sql://{connection.address}?useEncryption=false&tidewater-autocommit=true"
+def run_jdbc(program, connection, parameters=""):
+    url = f"jdbc:arrow-flight-sql://{connection.address}?useEncryption=false&tidewater-autocommit=true{parameters}"
     words = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-XX:TieredStopAtLevel=1", f"-Djava.io.tmpdir={program.parent}",
              "-cp", max(options.project.glob("target/tools/jdbc/*.jar")), program, url, TOKEN]
     return subprocess.run(words, capture_output=True, text=True, check=True, timeout=120).stdout.split()
@@ -279,23 +279,19 @@ def python_does_not_call_an_export_of_a_bad_value_retryable(folder):
     expect(found == ["DataError", "False"], f"expected a DataError that is not retryable, and got {found}")
 
 
-@open_bug
+@case
 def jdbc_is_told_how_many_rows_an_insert_added(folder):
-    """`Statement.executeUpdate` returns the number of rows of an INSERT.
+    """`Statement.executeUpdate` returns the number of rows of an INSERT, or is refused and adds none.
 
     Bug: 869
-    Class: MISREPORT
-    Promise: docs/guide/flight-sql.md, which advises that call. JDBC defines its result as the count of rows.
-    Takes: plain use
-    Cause: `describe` (crates/programs/gateway/src/flight/execution.rs) gives a write a column, so the driver runs it as a query and returns -1.
-        As an update, it could not be told from a batch, which would then run only once (journal/gateway-writes-and-waiting.md).
-    Fix: none is known in the gateway. The driver would have to send a batch's size, or a plain statement without preparing it.
     """
     (folder / "Count.java").write_text("""
         public class Count {
             public static void main(String[] words) throws Exception {
                 try (var statement = java.sql.DriverManager.getConnection(words[0], "user", words[1]).createStatement()) {
                     System.out.println(statement.executeUpdate("INSERT INTO t VALUES (1), (2)"));
+                } catch (java.sql.SQLException error) {
+                    System.out.println(error.toString().contains("tidewater-ignore-counts") ? "refused" : error);
                 }
                 System.exit(0);
             }
@@ -303,8 +299,8 @@ def jdbc_is_told_how_many_rows_an_insert_added(folder):
     with local_cluster(folder) as cluster, gateway(folder, *cluster) as connection:
         ok(tidewater("run", "CREATE TABLE t (k BIGINT)", *cluster))
         found = run_jdbc(folder / "Count.java", connection)
-        assert services.rows("SELECT * FROM t", *cluster) == ["1", "2"]
-        expect(found == ["2"], f"expected the count 2, got {found}")
+        found += rows(cluster, "SELECT count(*) FROM t")
+        expect(found in (["2", "2"], ["refused", "0"]), f"the outcome and the table's count are {found}")
 
 
 @case
@@ -975,7 +971,7 @@ def a_jdbc_batch_that_replaces_a_table_from_itself_is_refused(folder):
         }""")
     with local_cluster(folder) as cluster, gateway(folder, *cluster) as connection:
         ok(tidewater("run", "CREATE TABLE k AS SELECT 0 AS a; CREATE VIEW v AS SELECT a FROM k", *cluster))
-        refusals, found = run_jdbc(folder / "Batch.java", connection), rows(cluster, "SELECT a FROM k")
+        refusals, found = run_jdbc(folder / "Batch.java", connection, "&tidewater-ignore-counts=true"), rows(cluster, "SELECT a FROM k")
         expect((refusals, found) == (["true"] * 2, ["2"]), f"the refusals are {refusals}, and the table has {found}")
 
 
@@ -1130,19 +1126,93 @@ def the_shell_goes_on_after_any_end_of_a_refused_transaction(folder):
         expect((found := rows(cluster, "SELECT x FROM t ORDER BY x")) == ["0", "1", "2", "9"], f"the table has {found}")
 
 
-@open_bug
+@case
 def a_whole_decimal_beyond_bigint_fits_a_double(folder):
     """An increment of 10^20, which a DOUBLE holds exactly, is stored.
 
     Bug: 1373
-    Class: REFUSAL
-    Cause: `_loss_of_leaf` casts back to BIGINT, which gives NULL.
     """
     model = "{{ config(materialized='incremental') }} SELECT {% if is_incremental() %} 100000000000000000000::DECIMAL(38, 0) {% else %} 1::DOUBLE {% endif %} AS v"
     with local_cluster(folder, workers=1, memory="256MiB") as cluster:
         ok(dbt(folder, cluster, {"models/m.sql": model}, "run"))
         done = dbt(folder, cluster, {}, "run")
         expect(done.returncode == 0, done.stdout[-1200:])
+
+
+@case
+def jdbc_tells_the_two_halves_of_a_repeated_hour_apart(folder):
+    """`getObject(column, OffsetDateTime.class)` is right after the clocks go back, also beside nested instants.
+
+    Bug: 1503
+    """
+    instants = ["2024-11-03T06:30:00Z", "2024-11-03T07:30:00Z"]
+    values = ", ".join(f"(TIMESTAMPTZ '{instant}')" for instant in instants)
+    (program := folder / "Hour.java").write_text("""
+        public class Hour { public static void main(String[] words) throws Exception {
+            java.util.TimeZone.setDefault(java.util.TimeZone.getTimeZone("UTC"));
+            try (var connection = java.sql.DriverManager.getConnection(words[0], "user", words[1]);
+                 var statement = connection.createStatement();
+                 var row = statement.executeQuery("SELECT t, [t], named_struct('t', t), map('k', t) FROM (VALUES ROWS) v(t) ORDER BY t")) {
+                while (row.next())
+                    System.out.println(row.getObject(1, java.time.OffsetDateTime.class).toInstant() + "=" + row.getTimestamp(1).toInstant());
+            }
+        } }""".replace("ROWS", values))
+    with local_cluster(folder, workers=1) as cluster, gateway(folder, *cluster, "--time-zone", "America/Chicago") as connection:
+        found = run_jdbc(program, connection)
+        expect(found == [f"{instant}={instant}" for instant in instants], f"it got {found}")
+
+
+@case
+def a_gateway_joins_two_of_its_tables(folder):
+    """`serve --table a=… --table b=…` joins its tables without `--allow-path`.
+
+    Bug: 1520
+    """
+    for name in "ab":
+        parquet(folder / f"{name}.parquet", k=[1, 2, 3])
+    (folder / "c.csv").write_text("k\n1\n2\n3\n")
+    tables = [f"--table={name[0]}={folder / name}" for name in ("a.parquet", "b.parquet", "c.csv")]
+    with local_cluster(folder) as cluster, gateway(folder, *cluster, *tables) as connection:
+        for source in ("a JOIN b USING (k)", "c JOIN b USING (k) JOIN a USING (k)", "(SELECT k FROM a UNION SELECT k FROM c)"):
+            found = services.fetch(connection, f"SELECT count(k) FROM {source}")
+            expect(found == [(3,)], f"{source} gave {found}")
+
+
+@case
+def dbt_refuses_a_setting_that_it_would_ignore(folder):
+    """A model or a seed with another adapter's setting fails, and makes no table.
+
+    Bug: 1525
+    """
+    names = ["file_format", "location_root", "partition_by", "tblproperties"]
+    files = {f"models/m_{name}.sql": f"{{{{ config(materialized='{kind}', {name}='x') }}}} SELECT 1 AS x"
+             for name, kind in zip(names, ["table", "incremental", "table", "view"], strict=True)}
+    files |= {"seeds/s.csv": "a\n1\n", "seeds/s.yml": "seeds:\n- name: s\n  config: {buckets: 2}\n",
+              "models/plain.sql": "{{ config(materialized='table', meta={'owner': 'me'}, tags=['a'], pre_hook='SELECT 1') }} SELECT 1 AS x"}
+    with local_cluster(folder, workers=1) as cluster:
+        said = dbt(folder, cluster, files, "build").stdout
+        expect(all(f"does not support {name}" in said for name in [*names, "buckets"]), said[-2000:])
+        expect((found := rows(cluster, "SHOW TABLES")) == ["plain"], f"the tables are {found}")
+
+
+@case
+def dbt_utils_deduplicate_keeps_rows_that_have_a_null(folder):
+    """The adapter's macro replaces the package's default, with no `dispatch` in the project. The package here is a stand-in.
+
+    Bug: 1526
+    """
+    files = {"packages.yml": "packages:\n- local: utils\n", "utils/dbt_project.yml": "name: dbt_utils\n",
+             "utils/macros/deduplicate.sql": """
+                {% macro deduplicate(relation, partition_by, order_by) %}
+                  {{ return(adapter.dispatch('deduplicate', 'dbt_utils')(relation, partition_by, order_by)) }}
+                {% endmacro %}
+                {% macro default__deduplicate(relation, partition_by, order_by) %} SELECT * FROM {{ relation }} LIMIT 0 {% endmacro %}""",
+             "models/latest.sql": "{{ dbt_utils.deduplicate('scans', 'id', 'day DESC') }}"}
+    with local_cluster(folder, workers=1) as cluster:
+        rows(cluster, "CREATE TABLE scans AS SELECT * FROM (VALUES (1, 1, 5), (1, 2, NULL), (NULL, 3, 7)) v(id, day, kg)")
+        ok(dbt(folder, cluster, files, "deps"))
+        ok(dbt(folder, cluster, {}, "run"))
+        expect((found := rows(cluster, "SELECT * FROM latest ORDER BY day")) == ["1,2,", ",3,7"], f"it has {found}")
 
 
 if __name__ == "__main__":

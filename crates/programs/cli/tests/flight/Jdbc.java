@@ -37,7 +37,9 @@ public class Jdbc {
         writesNothing(usual);
         usual.setAutoCommit(false);
         writesNothing(usual);
-        writes(DriverManager.getConnection(arguments[0] + "&tidewater-autocommit=true"));
+        String committing = arguments[0] + "&tidewater-autocommit=true";
+        reportsNoFalseCount(DriverManager.getConnection(committing));
+        writes(DriverManager.getConnection(committing + "&tidewater-ignore-counts=true"));
         System.exit(0);
     }
 
@@ -68,6 +70,16 @@ public class Jdbc {
             }
         }
         check(count(connection, "t") == 1, "the table has changed");
+    }
+
+    static void reportsNoFalseCount(Connection connection) throws Exception {
+        for (String sql : List.of(INSERT, "DELETE FROM t", "UPDATE t SET n = 5")) {
+            for (Call call : SINGLE_CALLS) {
+                String error = errorOf(call, connection, sql);
+                check(error.contains("tidewater-ignore-counts=true"), sql + " gave: " + error);
+            }
+        }
+        check(count(connection, "t") == 1 && count(connection, "t WHERE n = 1") == 1, "the table has changed");
     }
 
     static void writes(Connection connection) throws Exception {

@@ -12,6 +12,7 @@ use tonic::{Request, Status};
 use crate::User;
 
 const AUTO_COMMIT_HEADER: &str = "tidewater-autocommit";
+const IGNORE_COUNTS_HEADER: &str = "tidewater-ignore-counts";
 const PRIORITY_HEADER: &str = "tidewater-priority";
 
 #[derive(Clone)]
@@ -19,6 +20,9 @@ pub struct Caller {
     pub user: Arc<User>,
     pub priority: Priority,
     pub has_auto_commit: bool,
+    pub is_jdbc: bool,
+    /// Whether it accepts -1 as the count of the rows that a statement has changed.
+    ignores_counts: bool,
 }
 
 /// A statement to run, and how it was sent.
@@ -48,9 +52,14 @@ impl Caller {
                 user.max_priority
             )));
         }
-        let has_auto_commit =
-            header(AUTO_COMMIT_HEADER).is_some_and(|value| value.eq_ignore_ascii_case("true"));
-        Ok(Self { user, priority, has_auto_commit })
+        let is_set = |name| header(name).is_some_and(|value| value.eq_ignore_ascii_case("true"));
+        Ok(Self {
+            user,
+            priority,
+            has_auto_commit: is_set(AUTO_COMMIT_HEADER),
+            is_jdbc: header("user-agent").is_some_and(super::jdbc::is_driver),
+            ignores_counts: is_set(IGNORE_COUNTS_HEADER),
+        })
     }
 }
 
@@ -75,8 +84,18 @@ impl StatementCall {
         Ok(())
     }
 
-    pub fn refuse_batch(&self, bound: &CheckedQuery) -> Result<(), Failure> {
-        if self.may_be_batch && bound.is_cumulative() && bound.explain_mode() != ExplainMode::Plan {
+    /// Refuses a cumulative write that the driver would run too few times, or whose count it would misreport.
+    pub fn check_cumulative(&self, bound: &CheckedQuery) -> Result<(), Failure> {
+        if !bound.is_cumulative() || bound.explain_mode() == ExplainMode::Plan {
+            return Ok(());
+        }
+        if self.caller.is_jdbc && !self.caller.ignores_counts && bound.explain_mode() == ExplainMode::No {
+            return Err(Failure::invalid(format!(
+                "nothing was inserted or changed. The JDBC driver would report -1 as this statement's count of rows. \
+                 If the program does not use that count, add {IGNORE_COUNTS_HEADER}=true to the URL's parameters"
+            )));
+        }
+        if self.may_be_batch {
             return Err(Failure::invalid(
                 "nothing was inserted or changed. A prepared statement without parameters cannot run as an update, because the \
                  driver does not say how many times a batch repeats it. With ADBC or JDBC, call execute() for each one",

@@ -130,7 +130,7 @@ pub async fn execute(
     let bound = cancellable(abandoned.clone(), query.bind(Some(client))).await;
     set_destination(&tracker, &query);
     bound?;
-    if let Err(refusal) = call.refuse_batch(&query) {
+    if let Err(refusal) = call.check_cumulative(&query) {
         query.close().await;
         return Err(refusal.into());
     }

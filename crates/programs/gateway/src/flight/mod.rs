@@ -17,6 +17,7 @@ mod caller;
 mod catalog;
 mod download;
 mod execution;
+mod jdbc;
 mod prepared;
 mod queries;
 mod sql_info;
@@ -26,6 +27,7 @@ mod turns;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::encode::FlightDataEncoderBuilder;
@@ -114,10 +116,10 @@ impl FlightService for FlightSql {
         let (schema, ticket, rows) = match sql_in(&self.queries, &caller, &command).await? {
             Some(sql) => {
                 let prepared = prepared::id_in(&command);
-                let offer =
-                    self.queries.run(StatementCall { sql, caller, may_be_batch: false, prepared }).await?;
+                let call = StatementCall { sql, caller: caller.clone(), may_be_batch: false, prepared };
+                let offer = self.queries.run(call).await?;
                 let ticket = TicketStatementQuery { statement_handle: offer.ticket };
-                (offer.schema, packed(&ticket), offer.rows)
+                (jdbc::schema_for(&caller, offer.schema), packed(&ticket), offer.rows)
             }
             None => (catalog::schema(command)?, descriptor.cmd.clone(), None),
         };
@@ -143,7 +145,7 @@ impl FlightService for FlightSql {
         Ok(match decode_command(&request.get_ref().ticket)? {
             Command::TicketStatementQuery(ticket) => {
                 let (schema, batches) = self.queries.fetch(&ticket.statement_handle)?;
-                flight_stream(schema, batches)
+                flight_stream(jdbc::schema_for(&caller, schema), batches)
             }
             command => {
                 let _turn = self.queries.admit(&caller).await;
@@ -269,6 +271,11 @@ fn flight_stream(
     // The encoder refuses a batch whose fields lack any of the schema's metadata.
     let batches = batches.map(move |batch| {
         let (_, columns, rows) = batch?.into_parts();
+        let relabelled = columns.into_iter().zip(sent_schema.fields()).map(|(column, field)| {
+            let is_same = column.data_type().equals_datatype(field.data_type());
+            if is_same { Ok(column) } else { cast(&column, field.data_type()).map_err(internal) }
+        });
+        let columns = relabelled.collect::<Result<_, _>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows)).with_match_field_names(false);
         RecordBatch::try_new_with_options(sent_schema.clone(), columns, &options).map_err(internal)
     });

@@ -128,7 +128,8 @@ impl QueryRegistry {
         is_preparing: bool,
     ) -> Result<SchemaRef, Status> {
         let _turn = self.admit(caller).await;
-        execution::describe(&self.gateway, caller, sql, is_preparing).await.map_err(status)
+        let schema = execution::describe(&self.gateway, caller, sql, is_preparing).await.map_err(status)?;
+        Ok(super::jdbc::schema_for(caller, schema))
     }
 
     /// Runs a query until its rows are ready. Dropping the future cancels the query.
