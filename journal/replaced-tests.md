@@ -366,3 +366,8 @@ It now waits for the second, and fails if the export ends first. The faults and 
 
 An independent model tester read these. `times_without_an_offset_need_their_writers_zone` keeps every refusal and adds two checks. The case of bug 939 is stricter, with a table for each step.
 Those of bugs 851 and 1028 wait for output in place of sleeping, and are as strict. That of 851 failed on 0.3.0 in three runs of three.
+
+## JDBC's counts, and the paths of workers with certificates
+
+These await a second reader. `jdbc_is_told_how_many_rows_an_insert_added` now takes the true count, or a refusal that leaves the table empty. The writes of `Jdbc.java` and of the case of bug 1271 add
+`tidewater-ignore-counts=true`, and keep every check. Fixtures that start a local cluster with certificates now pass `--allow-path /`, which was their default.

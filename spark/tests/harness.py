@@ -26,7 +26,8 @@ class StandingCluster(LocalCluster):
     """A local cluster of three workers, which requires credentials."""
 
     def __init__(self, binary, folder):
-        super().__init__(binary, folder / "cluster", "--workers=3", "--cores=1", f"--credentials={folder / 'keys'}")
+        access = f"--credentials={folder / 'keys'}", "--allow-path=/,s3://*"
+        super().__init__(binary, folder / "cluster", "--workers=3", "--cores=1", *access)
         subprocess.run([binary, "credentials", "new", folder / "keys"], check=True, capture_output=True)
         self.up()
         addresses = ",".join(worker["address"] for worker in self.workers())

@@ -112,7 +112,7 @@ def supervisor(nemesis: Any, client: Any) -> None:
 
     pause_clients(nemesis)
     size = "--workers=5", "--cores=1", f"--memory={lab.args.memory_mib}MiB"
-    with LocalCluster(lab.client_binaries[-1], lab.folder / client.name, *size) as local:
+    with LocalCluster(lab.client_binaries[-1], lab.folder / client.name, *size, "--allow-path=/") as local:
         for how in signal.SIGABRT, signal.SIGKILL, signal.SIGSEGV, signal.SIGBUS:
             crash(how)
     until(lambda: not left(), 10)

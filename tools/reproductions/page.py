@@ -31,7 +31,7 @@ def signed_in(folder, *flags, variables=None):
     token.write_text(TOKEN)
     flight, web = free_port(), free_port()
     with (patch.dict(os.environ, variables or {}, TIDEWATER_CREDENTIALS=str(folder / "keys")),
-          local_cluster(folder, memory="256MiB") as cluster, contextlib.ExitStack() as gateway, Browser() as page):
+          local_cluster(folder, "--allow-path=/,s3://*", memory="256MiB") as cluster, contextlib.ExitStack() as gateway, Browser() as page):
 
         def restart_gateway():
             gateway.close()

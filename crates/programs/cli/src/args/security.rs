@@ -1,7 +1,7 @@
 //! The options that decide who may connect and what they may read.
 //!
 //! A worker needs credentials or an explicit `--open`. Traffic that can leave the machine must be encrypted too, and a
-//! worker that listens for such traffic reads only the paths that `--allow-path` lists.
+//! worker that listens for such traffic, or has certificates, reads only the paths that `--allow-path` lists.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -45,8 +45,8 @@ pub struct CredentialArgs {
 pub struct AccessArgs {
     #[command(flatten)]
     pub keys: CredentialArgs,
-    /// A folder or s3:// prefix under which jobs may read, and workers may write --output. May be repeated [default: anywhere on loopback,
-    /// and otherwise nowhere]
+    /// A folder or s3:// prefix under which jobs may read, and workers may write --output. May be repeated [default: nowhere, but
+    /// anywhere for a worker on loopback that has a local cluster's key or --open]
     #[arg(long = "allow-path", value_name = "PREFIX", env = "TIDEWATER_ALLOW_PATH", value_delimiter = ',')]
     pub allow_paths: Vec<String>,
 }
@@ -102,6 +102,17 @@ impl ListenerArgs {
         }
     }
 
+    /// Returns the paths that a worker may use. By default it lends its user's files only to callers that are trusted as
+    /// that user is: the owner of a local cluster's key, or with `--open` everyone on the machine. A client's
+    /// certificate is made to be given to others.
+    pub fn worker_paths(
+        &self,
+        address: SocketAddr,
+        credentials: Option<&Credentials>,
+    ) -> Result<AllowedPaths, Failure> {
+        self.access.allowed(is_loopback(address) && matches!(credentials, None | Some(Credentials::Local(_))))
+    }
+
     /// Checks that a gateway may listen on `address` without TLS.
     pub fn check_plaintext(&self, address: SocketAddr) -> Result<(), Failure> {
         if is_loopback(address) || self.open {
@@ -114,6 +125,6 @@ impl ListenerArgs {
     }
 }
 
-pub fn is_loopback(address: SocketAddr) -> bool {
+fn is_loopback(address: SocketAddr) -> bool {
     address.ip().to_canonical().is_loopback()
 }

@@ -4,7 +4,6 @@ use tidewater_types::{Failure, FailureKind};
 use tidewater_worker::WorkerConfig;
 
 use crate::args::NodeArgs;
-use crate::args::security::is_loopback;
 use crate::error::{Result, invalid_path};
 use crate::local;
 
@@ -25,8 +24,8 @@ pub fn serve(node: NodeArgs) -> Result<()> {
     let config = WorkerConfig {
         source_hash: u64::from_str_radix(env!("TIDEWATER_SOURCE_HASH"), 16)
             .expect("the build script wrote it"),
+        allowed_paths: node.listener.worker_paths(node.listen, credentials.as_ref())?,
         credentials,
-        allowed_paths: node.listener.access.allowed(is_loopback(node.listen))?,
         data: node.data,
         runtime_dir: node.runtime_dir,
         listen: node.listen,

@@ -29,7 +29,10 @@ fn drive_encrypted(module: &str) {
     let folder = common::scratch();
     let keys = folder.path().join("keys").to_str().unwrap().to_owned();
     tidewater(&["credentials", "new", &keys]).succeeded();
-    drive(module, &throttled_cluster(vec![("TIDEWATER_CREDENTIALS", keys)]));
+    drive(
+        module,
+        &throttled_cluster(vec![("TIDEWATER_CREDENTIALS", keys), ("TIDEWATER_ALLOW_PATH", "/".into())]),
+    );
 }
 
 #[test]

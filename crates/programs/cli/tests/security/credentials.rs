@@ -77,7 +77,7 @@ fn beyond_loopback_a_worker_reads_no_path_until_it_is_allowed() {
 #[test]
 fn a_cluster_with_credentials_serves_only_their_holders_and_tells_no_secret() {
     let (keys, others) = (TestCredentials::new(), TestCredentials::new());
-    let options = ["--workers", "3", "--credentials", &keys.folder()];
+    let options = ["--workers", "3", "--credentials", &keys.folder(), "--allow-path", "/"];
     let cluster = Cluster::with_options(&options, vec![("TIDEWATER_LOG", "trace".into())]);
     let addresses = cluster.workers().into_iter().map(|worker| worker.address).collect::<Vec<_>>().join(",");
     let with = |keys: &str, words: &[&str]| {
@@ -112,6 +112,24 @@ fn a_cluster_with_credentials_serves_only_their_holders_and_tells_no_secret() {
         "the status",
         &(cluster.run_json(&["cluster", "status"]).to_string() + &ran.stderr),
     );
+}
+
+#[test]
+fn on_loopback_a_clients_certificate_opens_no_path_until_it_is_allowed() {
+    let keys = TestCredentials::new();
+    let cluster = Cluster::with_options(&["--workers", "1", "--credentials", &keys.folder()], Vec::new());
+    let query = ["run", TOTALS, "--table", &trips(&cluster.path("trips.csv")), "--format", "csv"];
+    let client = keys.only("client.pem");
+    let run = || {
+        tidewater(&[&query[..], &["--cluster", &cluster.leader().address, "--credentials", &client]].concat())
+    };
+    run().ended_with(1, "--allow-path");
+    cluster.run(&["cluster", "down"]).succeeded();
+    cluster.run(&["cluster", "up", "--allow-path", &cluster.path("")]).succeeded();
+    assert_eq!(run().succeeded().stdout, TOTALS_CSV);
+    // A command's own cluster has no other client.
+    let alone = tidewater(&[&query[..], &["--workers", "1", "--credentials", &keys.folder()]].concat());
+    assert_eq!(alone.succeeded().stdout, TOTALS_CSV);
 }
 
 #[test]

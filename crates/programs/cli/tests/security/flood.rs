@@ -120,7 +120,10 @@ async fn send_oversized_requests(address: &str, client: &Dialer) {
 fn a_flooded_leader_finishes_its_jobs_within_its_cap() {
     allow_many_files();
     let keys = TestCredentials::new();
-    let cluster = Cluster::with_options(&["--workers", "3", "--credentials", &keys.folder()], Vec::new());
+    let cluster = Cluster::with_options(
+        &["--workers", "3", "--credentials", &keys.folder(), "--allow-path", "/"],
+        Vec::new(),
+    );
     cluster.run(&[&["scans", "save", "scans"], &DATASET[..]].concat()).succeeded();
     let expected = tidewater(&[&["scans", "expect"], &DATASET[..]].concat()).succeeded().stdout;
     let (sql, before) = (tidewater(&["scans", "sql"]).succeeded().stdout, cluster.workers());

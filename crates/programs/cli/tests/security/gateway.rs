@@ -9,7 +9,10 @@ use crate::{TestCredentials, allow_many_files, trips};
 fn the_gateway_serves_over_tls_and_a_crowd_keeps_nobody_out() {
     allow_many_files();
     let (keys, others) = (TestCredentials::new(), TestCredentials::new());
-    let cluster = Cluster::with_options(&["--workers", "2", "--credentials", &keys.folder()], Vec::new());
+    let cluster = Cluster::with_options(
+        &["--workers", "2", "--credentials", &keys.folder(), "--allow-path", "/"],
+        Vec::new(),
+    );
     trips(&cluster.path("data/trips.csv"));
     fs::write(cluster.path("secret.csv"), "user,password\nann,password1\n").unwrap();
     let (data, table) = (cluster.path("data"), format!("t={}", cluster.path("data")));
