@@ -17,6 +17,7 @@ mod remapping;
 mod resuming;
 mod slow;
 mod splitting;
+mod waves;
 
 use std::ops::Range;
 use std::time::Duration;
