@@ -43,8 +43,7 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
         let partitioner = HashPartitioner::new(buckets.subdivided(sub_buckets), memory, codebook);
         let whole_buckets = (sub_buckets > 1).then(|| buckets.clone());
         let writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);
-        let writer =
-            writer.with_sorted_blocks(context.sorts_blocks(level) && !attempt.task.writes_checkpoint());
+        let writer = writer.with_sorted_blocks(context.sorts_blocks(level));
         Ok(Self { attempt, partitioner, writer, exchange, depth: 0, whole_buckets, hashes: Vec::new() })
     }
 
