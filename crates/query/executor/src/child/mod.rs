@@ -52,6 +52,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     tidewater_sys::DiskStats::publish_in(shared.clone());
     let ExecutorSetup { memory, allowed, temp_dir, disk_reserve } = child::receive(&mut socket, usize::MAX)?;
     tidewater_s3::use_one_thread();
+    tidewater_s3::treat_refusals_as_outages();
     tidewater_sys::reserve_disk(disk_reserve);
     // A larger limit is not meant for this worker alone, and may well cover the client too.
     if tidewater_sys::cgroup_memory_limit().is_some_and(|limit| limit / 2 < memory.cap().0) {
