@@ -1,0 +1,23 @@
+# Designs that were built after 0.3.1, and are not applied
+
+Each commit is in the history, and can be cherry-picked.
+
+| Commits | What they do | What stops them |
+|---|---|---|
+| 5e1d4915, 806f183d | Remove waves from the scheduler, and from the rest | The second is unfinished, so the first was reverted. Keep the guard in `consider_output` while older workers can report checkpoints |
+| f6157ad0 | A `vector` crate, so that `aggregate`, `expr` and `sql` do not depend on `record` | It needs waves gone, and was neither tested nor timed. An edit of `aggregate` would still rebuild `sql` |
+| e1d29cc1 | `cargo xtask check`, and `reproductions --long` | Never run |
+| d9073da3, f6685629 | `RunTable`, with invariants after each simulated event | Traces differ in 155 of 7,140 simulations (seeds 40005, 40012, 40019), for no known reason. `scale` fails: 11 MiB against 10.9 before. The simulator takes 1,150 processor seconds against 667, in single runs under load |
+| 60ef8b56 | Bugs 1550, 1552, 1553 and 1559, and a refused read as an outage. Its six cases pass | A job with wrong keys retries for minutes, which fails `wrong_names_and_credentials_are_refused…`. Calling every refusal an outage was the wrong guess. The membership tests were not run |
+| d1ee46d2 | Format 14 | Nothing uses it yet |
+
+## Found by reading
+
+- **Bug 1158.** `have_every_confirmed_save` must hold with any one intact log taken for lost. Promise 2.2 and its tests expect exit 0 today.
+- **Raising `OLDEST` to 13 is not enough.** `RaftContext::cluster_version` takes the larger of the membership's version and the build's
+  oldest, so a new worker in an unfinalized cluster would write 13. Requests must wait for the migration's entry.
+
+## Build times
+
+With one trait object for the syntax visitors (b5a4ff5a, applied), one clean release build took 236 s on 32 cores. In it `sql` took 62 s,
+`control` 38, the command 36, `client` 32 and `gateway` 30. The build before that change was not timed on this machine.
