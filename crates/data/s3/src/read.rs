@@ -80,6 +80,8 @@ impl S3Url {
             }));
             page_token = page.page_token;
             if page_token.is_none() {
+                // Not every store lists in this order.
+                listed.sort_by(|a, b| a.url.key().cmp(b.url.key()));
                 return Ok(listed);
             } else if listed.len() > MAX_LISTED_OBJECTS {
                 break;
@@ -117,7 +119,7 @@ impl S3Url {
     ) -> Result<(PaginatedListResult, PageNotes)> {
         let notes = Arc::new(Mutex::new(PageNotes::default()));
         options.extensions.insert(notes.clone());
-        let page = retry_unavailable(|| {
+        let mut page = retry_unavailable(|| {
             self.call(TransferDirection::Download, async |store| {
                 store.list_paginated(Some(prefix), options.clone()).await
             })
@@ -125,7 +127,17 @@ impl S3Url {
         if page.page_token.is_some() && page.page_token == options.page_token {
             return Err(S3Error::new(S3ErrorKind::Unavailable, self, "its listing does not end"));
         }
-        Ok((page, std::mem::take(&mut notes.lock())))
+        // Some stores list keys outside the prefix. The empty object that marks a folder has lost its final slash here.
+        page.result.objects.retain(|object| {
+            let key = object.location.as_ref();
+            key.starts_with(prefix) || object.size == 0 && prefix.strip_suffix('/') == Some(key)
+        });
+        let mut notes = std::mem::take(&mut *notes.lock());
+        // These keys are still escaped for XML, so only the text before the first escape can be compared.
+        notes.unreadable_keys.retain(|key| {
+            key.starts_with(prefix) || key.split_once('&').is_some_and(|(start, _)| prefix.starts_with(start))
+        });
+        Ok((page, notes))
     }
 
     /// Returns the object's current version.

@@ -16,11 +16,17 @@ use object_store::{
 use serde_json::Value;
 use tidewater_types::Failure;
 
+use super::sorted_listing::sorted_after;
+
 const LINES: &str = "tidewaterLines";
 
 /// A store that adds the number to each commit that is put, and checks it in each that is read.
 #[derive(Debug)]
-pub(super) struct CountedCommits(pub Arc<dyn ObjectStore>);
+pub(super) struct CountedCommits {
+    pub inner: Arc<dyn ObjectStore>,
+    /// The kernel sorts a local listing itself.
+    pub is_in_s3: bool,
+}
 
 fn commit_version(path: &Path) -> Option<u64> {
     let (folder, name) = path.as_ref().strip_suffix(".json")?.rsplit_once('/')?;
@@ -58,7 +64,7 @@ fn failed(failure: Failure) -> Error {
 impl ObjectStore for CountedCommits {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let version = commit_version(path).filter(|_| options.range.is_none() && !options.head);
-        let mut result = self.0.get_opts(path, options).await?;
+        let mut result = self.inner.get_opts(path, options).await?;
         let Some(version) = version else { return Ok(result) };
         let payload =
             std::mem::replace(&mut result.payload, GetResultPayload::Stream(stream::empty().boxed()));
@@ -81,11 +87,11 @@ impl ObjectStore for CountedCommits {
             let counted = with_count(&Bytes::from(payload));
             payload = counted.ok_or_else(|| failed(Failure::internal("a commit has no commitInfo")))?.into();
         }
-        self.0.put_opts(path, payload, options).await
+        self.inner.put_opts(path, payload, options).await
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.0.list(prefix)
+        self.inner.list(prefix)
     }
 
     fn list_with_offset(
@@ -93,11 +99,15 @@ impl ObjectStore for CountedCommits {
         prefix: Option<&Path>,
         offset: &Path,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.0.list_with_offset(prefix, offset)
+        if self.is_in_s3 {
+            sorted_after(self.inner.list(prefix), prefix.cloned().unwrap_or_default(), offset.clone())
+        } else {
+            self.inner.list_with_offset(prefix, offset)
+        }
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.0.list_with_delimiter(prefix).await
+        self.inner.list_with_delimiter(prefix).await
     }
 
     async fn put_multipart_opts(
@@ -105,21 +115,21 @@ impl ObjectStore for CountedCommits {
         path: &Path,
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.0.put_multipart_opts(path, options).await
+        self.inner.put_multipart_opts(path, options).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
-        self.0.copy_opts(from, to, options).await
+        self.inner.copy_opts(from, to, options).await
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        self.0.delete_stream(paths)
+        self.inner.delete_stream(paths)
     }
 }
 
 impl fmt::Display for CountedCommits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        self.inner.fmt(f)
     }
 }
 

@@ -86,7 +86,8 @@ impl DeltaEngine {
                 "the Delta table {name} has a backslash in its path, which is not supported: rename that folder"
             )));
         }
-        let store = Arc::new(CountedCommits(RestrictedStore::wrap(store, s3.as_ref(), allowed)));
+        let inner = RestrictedStore::wrap(store, s3.as_ref(), allowed);
+        let store = Arc::new(CountedCommits { inner, is_in_s3: s3.is_some() });
         let default = Arc::new(DefaultEngineBuilder::new(store).build());
         let engine = Arc::new(CorrectedEngine { default, has_escapes: url.path().contains("%25") });
         Ok(Self { name: name.into(), url, engine, allowed: allowed.clone(), s3 })

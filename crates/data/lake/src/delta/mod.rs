@@ -16,6 +16,7 @@ mod partition_set;
 mod read;
 mod respelled_paths;
 mod restricted_store;
+mod sorted_listing;
 mod statistics;
 mod swap;
 mod write;

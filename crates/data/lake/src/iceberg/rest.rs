@@ -94,6 +94,11 @@ impl RestTable {
 
     fn metadata_in(&self, reply: &[u8], reference: Option<&str>) -> Result<TableMetadataRef, Failure> {
         let fields: HashMap<String, &RawValue> = serde_json::from_slice(reply).unwrap_or_default();
+        if fields.get("read-restrictions").is_some_and(|it| restricts_reads(it.get())) {
+            let why =
+                "it requires row filters or column masks (read-restrictions), which Tidewater cannot apply";
+            return Err(Failure::invalid(self.message("load", why)));
+        }
         let json = fields
             .get("metadata")
             .ok_or_else(|| self.failure("load", &CallError::BadReply("it has no metadata")))?;
@@ -273,6 +278,20 @@ impl CallError {
             }
             Self::BadReply(_) => false,
         }
+    }
+}
+
+/// Anything that is not known to allow every row and value counts as a restriction.
+fn restricts_reads(restrictions: &str) -> bool {
+    let allows_all = |(name, value): (&String, &Value)| {
+        value.is_null()
+            || value.as_array().is_some_and(Vec::is_empty)
+            || name == "required-row-filter" && (*value == true || value["type"] == "true")
+    };
+    match serde_json::from_str(restrictions) {
+        Ok(Value::Null) => false,
+        Ok(Value::Object(fields)) => !fields.iter().all(allows_all),
+        _ => true,
     }
 }
 
