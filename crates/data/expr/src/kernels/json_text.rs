@@ -84,6 +84,7 @@ fn word_of(number: &str) -> Option<String> {
 }
 
 /// A valid value without spaces, and with one spelling for each string and each number.
+/// A number that a double would round stays as it is written.
 pub fn canonical(value: &str, engine: Engine) -> Cow<'_, str> {
     if !value.contains(|it: char| it.is_ascii_whitespace() || matches!(it, '\\' | '.' | 'e' | 'E')) {
         return value.into();
@@ -96,13 +97,21 @@ pub fn canonical(value: &str, engine: Engine) -> Cow<'_, str> {
             }
             false if token.contains(['.', 'e', 'E']) => {
                 let number = token.parse().ok().filter(|it: &f64| it.is_finite());
-                number.map(|it| double(it, engine)).or_else(|| word_of(token))
+                let printed = number.map(|it| double(it, engine));
+                printed
+                    .filter(|it| significant_digits(it).eq(significant_digits(token)))
+                    .or_else(|| word_of(token))
             }
             _ => None,
         };
         written += respelled.as_deref().unwrap_or(token);
     }
     written.into()
+}
+
+fn significant_digits(number: &str) -> impl Iterator<Item = u8> {
+    let mantissa = number.split_once(['e', 'E']).map_or(number, |(mantissa, _)| mantissa);
+    mantissa.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit)
 }
 
 fn double(number: f64, engine: Engine) -> String {

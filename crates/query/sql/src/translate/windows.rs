@@ -52,18 +52,14 @@ impl Translator<'_> {
         if let Some(rows) = self.selected_generator(window)? {
             return Ok(rows);
         }
-        let (mut rows, has_own_order) = self.windows_of_select(window)?;
-        if has_own_order {
-            rows.order.clear();
-        }
-        Ok(rows)
+        self.windows_of_select(window)
     }
 
-    /// DataFusion stacks the windows of one SELECT, and each needs the order of its FROM. Also returns whether one has its own.
-    fn windows_of_select(&mut self, window: &datafusion_expr::Window) -> Result<(Rows, bool)> {
-        let (mut rows, mut has_own_order) = match &*window.input {
+    /// DataFusion stacks the windows of one SELECT. Each passes on the order of its FROM, whatever its own.
+    fn windows_of_select(&mut self, window: &datafusion_expr::Window) -> Result<Rows> {
+        let mut rows = match &*window.input {
             LogicalPlan::Window(sibling) => self.windows_of_select(sibling)?,
-            input => (self.rows(input)?, false),
+            input => self.rows(input)?,
         };
         let scope = Scope { schema: window.input.schema().clone(), values: rows.values.clone() };
         let mut windows: Vec<(WindowSpec, Vec<ColumnId>)> = Vec::new();
@@ -84,7 +80,6 @@ impl Translator<'_> {
             let partition = self.partition_keys(rel, &scope, &params.partition_by)?;
             let mut order = self.sort_keys(rel, &scope, &params.order_by)?;
             let mut frame = self.frame(rel, &params.window_frame, order.first_mut())?;
-            has_own_order |= !order.is_empty();
             if order.is_empty() && counts_rows(&function, &mut frame) {
                 order.clone_from(&rows.order);
             }
@@ -100,7 +95,7 @@ impl Translator<'_> {
             };
             rows.rel = Rel::Window(Window { input: rows.rel, spec, columns, ties }.into());
         }
-        Ok((rows, has_own_order))
+        Ok(rows)
     }
 
     fn partition_keys(&mut self, rel: &mut Rel, scope: &Scope, keys: &[Expr]) -> Result<Vec<ColumnId>> {
