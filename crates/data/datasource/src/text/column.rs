@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use tidewater_fileio::{Result, ScanError};
 use tidewater_nested::json::{JsonReader, Misfit, RawValue, text_of};
 use tidewater_parquet::parts::parts;
-use tidewater_types::{Assumption, Notation, ReadOptions, ValueOptions};
+use tidewater_types::{Assumption, InputFormat, Notation, ReadOptions, ValueOptions};
 
 use super::evidence::abbreviated;
 use super::notation::{is_missing, number, standardize};
@@ -20,6 +20,8 @@ pub(super) struct ColumnParser {
     /// Whether it is the key of a map, which is never NULL.
     is_key: bool,
     is_lenient: bool,
+    /// JSON has a null of its own, so only the option `null` makes one of its strings NULL.
+    is_json: bool,
     notation: Notation,
     assumptions: Vec<Assumption>,
     zone: Option<Tz>,
@@ -68,6 +70,7 @@ impl ColumnParser {
             field: field.clone(),
             is_stated,
             is_key: false,
+            is_json: false,
             null_bytes: null_bytes(field.data_type()),
             element_bytes: element_bytes(field.data_type()),
             is_lenient: options.is_lenient(field.name()),
@@ -82,6 +85,11 @@ impl ColumnParser {
             leaves: leaves.map(leaf).collect::<Result<_>>()?,
             zone: options.values.time_zone.as_ref().filter(|_| is_instant).map(parse).transpose()?,
         })
+    }
+
+    pub fn in_format(self, format: InputFormat) -> Self {
+        let leaves = self.leaves.into_iter().map(|leaf| leaf.in_format(format)).collect();
+        Self { is_json: format == InputFormat::Json, leaves, ..self }
     }
 
     /// About what a field takes once it is parsed. A struct has all its fields, however few of them the text names.
@@ -136,6 +144,9 @@ impl ColumnParser {
         for (row, field) in fields.iter().enumerate() {
             let text = str::from_utf8(field.unwrap_or_default()).map_err(|_| row)?.trim_ascii();
             if is_missing(text, options) {
+                if self.is_json && field.is_some() && options.null.as_deref() != Some(text) {
+                    return Err(row);
+                }
                 standard.append_null();
             } else {
                 let rewritten = standardize(text, self.notation, options.date_format.as_deref());
@@ -259,6 +270,11 @@ impl ColumnParser {
                  STRING, or give PATH#types={name}:VARCHAR to read it as it is written"
             ),
             _ if *data_type == DataType::Utf8 => "is not text in UTF-8".into(),
+            _ if self.is_json && is_missing(text.trim_ascii(), options) => format!(
+                "is a string among values of type {data_type}. If it means NULL, give PATH#null={}. To read the column \
+                 as text, give PATH#types={name}:VARCHAR",
+                text.trim_ascii()
+            ),
             _ if let Some(doubt) = doubt => doubt.into(),
             _ if data_type.is_nested() && !self.is_stated => format!(
                 "does not fit the type {data_type}, which the first rows gave the column. Give PATH#sample_rows=all to infer \

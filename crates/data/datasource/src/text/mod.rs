@@ -91,7 +91,7 @@ impl TextSlice {
         let parsers = wanted
             .fields()
             .iter()
-            .map(|field| ColumnParser::new(field, options))
+            .map(|field| Ok(ColumnParser::new(field, options)?.in_format(format)))
             .collect::<Result<Vec<_>>>()?;
         let names = Vec::from_iter(wanted.fields().iter().map(|field| field.name().clone()));
         let is_empty_null =

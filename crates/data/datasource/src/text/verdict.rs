@@ -70,6 +70,13 @@ impl Conventions {
         let notation = self.choose(column, false).map_err(|(kind, problem)| doubt(kind, problem))?;
         match notation.and_then(|it| Some((column.type_in(it)?, it))) {
             Some((DataType::Boolean, _)) if !column.has_bare_values => {}
+            Some(_) if self.delimiter.is_none() && column.has_gaps => {
+                let marker = NULL_MARKERS.get(column.null_markers.trailing_zeros() as usize).unwrap_or(&"");
+                let problem = format!(
+                    "has the string \"{marker}\" among values of another type. If it means NULL, give PATH#null={marker}"
+                );
+                return Err(doubt(DoubtKind::Unreadable, problem));
+            }
             // Whole numbers are quoted because JavaScript would round them. But "1.10" may be a version.
             Some(_) if !column.has_bare_values && column.count(Shape::Fraction) > 0 => {
                 let problem =

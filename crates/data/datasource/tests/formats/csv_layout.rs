@@ -105,3 +105,41 @@ fn text_above_text_is_a_header_only_if_something_shows_it() {
     assert_eq!(check(&[("a.csv", b"depot,2026,2027\nOslo,1,2\n")], ""), Ok(()));
     assert_eq!(check(&[("a.csv", b"city,colour\nOslo,red\n")], "#types=city:VARCHAR"), Ok(()));
 }
+
+#[test]
+fn a_subtotal_may_follow_the_key_of_its_group() {
+    let file = |label: &str, options| {
+        let text = format!("region,depot,n\nNorth,Alta,1\nNorth,Bodo,2\nNorth,{label},3\nSouth,Oslo,4\n");
+        table(&[("a.csv", text.as_bytes())], options)
+    };
+    assert_eq!(read(&file("Subtotal", "#totals=skip").1, 7).num_rows(), 3);
+    check_refused(&file("Subtotal", "").1, &["line 4", "totals="]);
+    for label in ["Total", "North Total", "Subtotal North", "All"] {
+        check_refused(&file(label, "").1, &["line 4", "totals=keep"]);
+        check_refused(&file(label, "#totals=skip").1, &["line 4", "totals=keep"]);
+    }
+}
+
+#[test]
+fn a_labelled_row_is_data_if_its_label_is_ordinary_or_its_keys_are_filled_in() {
+    for text in [
+        "customer,kg\nAcme,4\nTotal Fitness,7\nAcme,5\nTotal Fitness,3\n",
+        "customer,shipment\nAcme,1001\nAcme,1002\nTotal Fitness,1003\n",
+        "customer,day,kg\nAcme,2027-01-01,4\nTotal Fitness,2027-01-01,7\n",
+        "shipment,customer,route\n1001,Acme,4117\n1002,Total Fitness,4120\n",
+        "shipment,group,fee\nS7,Men,250\nS3,Men,0\nS9,All,250\nS4,Men,0\n",
+        "brand,sale_id,day\nTotal,71,2027-01-01\nEsso,35,2027-01-01\nTotal,52,2027-01-01\n",
+    ] {
+        for split_size in [7, 1 << 20] {
+            let rows = read(&table(&[("a.csv", text.as_bytes())], "").1, split_size).num_rows();
+            assert_eq!(rows, text.lines().count() - 1, "{text}");
+        }
+    }
+    for text in [
+        "line,depot,kg\n1,Oslo,10\n2,Alta,20\n3,Total,30\n",
+        "sale,brand,kg\n11,Esso,10\n12,Total,25\n,Total,35\n",
+        "depot,day,kg\nOslo,2027-01-01,9\nOslo Total,2027-01-01,9\nAlta,2027-01-01,5\nAlta Total,2027-01-01,5\n",
+    ] {
+        check_refused(&table(&[("a.csv", text.as_bytes())], "").1, &["totals=keep"]);
+    }
+}

@@ -134,3 +134,16 @@ fn a_repeated_key_in_another_case_is_no_other_column() {
     let mut batches = scan_file(&input, input.files[1].clone(), 0, Arc::new(PathOpener));
     assert_eq!(batches.next().unwrap().unwrap().column(0).as_primitive::<Int64Type>().values(), &[5]);
 }
+
+#[test]
+fn a_string_is_null_only_if_the_option_says_so() {
+    for marker in ["NA", "None", ""] {
+        // The marker is in the sample, and then beyond it.
+        for rows in [2, 700_000] {
+            let text = "{\"zone\": \"101\"}\n".repeat(rows) + &format!("{{\"zone\": \"{marker}\"}}\n");
+            let files = [("a.json", text.as_bytes())];
+            check_refused(&table(&files, "").1, &["zone", &format!("null={marker}")]);
+            assert_eq!(read(&table(&files, &format!("#null={marker}")).1, 1 << 20).column(0).null_count(), 1);
+        }
+    }
+}

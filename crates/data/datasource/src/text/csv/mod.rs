@@ -10,6 +10,7 @@ mod quotes;
 mod records;
 mod sample;
 mod split;
+mod sums;
 mod totals;
 
 use std::collections::HashSet;
@@ -23,7 +24,7 @@ pub(super) use self::options::{StatedOptions, take_options};
 use self::records::RecordReader;
 pub(super) use self::sample::{detect_options, sample};
 pub(super) use self::split::find_split_points;
-use self::totals::{Label, LastRowCheck, WholeFile, label_column};
+use self::totals::{Label, LastRowCheck, RowsAbove, WholeFile, has_id_and_time, has_subtotal, label_column};
 use super::evidence::Syntax;
 use super::rows::TextRows;
 use super::stream::TextStream;
@@ -178,6 +179,10 @@ impl CsvRows {
         let has_gaps = || (0..fields).any(|index| self.records.field(index).is_empty());
         let label = if self.totals == RowPolicy::Keep { None } else { self.label() };
         match (self.totals, label) {
+            (RowPolicy::Skip, Some(Label::Qualified))
+            | (RowPolicy::Refuse, Some(Label::Total | Label::Word))
+                if has_id_and_time(&self.records, &self.header) => {}
+            (RowPolicy::Skip, None) if has_subtotal(&self.records) => return Ok(false),
             (RowPolicy::Skip, Some(Label::Qualified)) => return Err(MAY_BE_A_TOTAL.into()),
             (RowPolicy::Skip, Some(_)) => return Ok(false),
             (_, Some(Label::Subtotal)) => return Err(SEEMS_A_TOTAL.into()),
@@ -238,7 +243,9 @@ impl TextRows for CsvRows {
                 if let Some(start) = self.first_total {
                     return Err(self.refuse(start, SEEMS_A_TOTAL));
                 }
-                let is_checked = self.totals == RowPolicy::Refuse && !self.has_rows;
+                let is_checked = self.totals == RowPolicy::Refuse
+                    && !self.has_rows
+                    && !has_id_and_time(&self.records, &self.header);
                 self.first_total =
                     (is_checked && self.label() == Some(Label::Total)).then_some(self.records.start);
                 self.later_row = std::mem::replace(&mut self.has_rows, true).then_some(self.records.start);
@@ -246,10 +253,9 @@ impl TextRows for CsvRows {
             }
         }
         let Some((start, slice)) = self.later_row.zip(self.whole_file.take()) else { return Ok(false) };
-        if self.totals == RowPolicy::Refuse && self.label().is_some() {
-            return Err(self.refuse(start, SEEMS_A_TOTAL));
-        } else if label_column(&self.records).is_some() {
-            self.last_row_check = Some(slice.check_row_at(start, self.width)?);
+        if label_column(&self.records).is_some() {
+            let above = RowsAbove::new(self.width, &self.header);
+            self.last_row_check = Some(slice.check_row_at(start, above, self.label().is_some())?);
         }
         Ok(false)
     }
@@ -257,6 +263,7 @@ impl TextRows for CsvRows {
     fn check_end(&mut self) -> Result<bool> {
         let Some(mut check) = self.last_row_check.take() else { return Ok(true) };
         match check.step()? {
+            Some(true) if check.starts_with_label => return Err(self.refuse(check.start, SEEMS_A_TOTAL)),
             Some(true) => return Err(self.refuse(check.start, MAY_BE_A_TOTAL)),
             Some(false) => {}
             None => self.last_row_check = Some(check),

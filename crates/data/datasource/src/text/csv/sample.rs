@@ -108,7 +108,7 @@ pub(in crate::text) fn sample(
     let mut evidence = vec![ColumnEvidence::default(); width];
     let mut second_line = Vec::new();
     let mut last_total = None;
-    let mut above = RowsAbove::new(width);
+    let mut above = RowsAbove::new(width, &reader.header);
     let mut recurs = vec![false; width];
     let mut row = 0;
     while sampling.covers(row, reader.stream().position()) {
@@ -130,7 +130,8 @@ pub(in crate::text) fn sample(
                     recurs[column] |= reader.header.get(column).is_some_and(|name| name == field);
                 }
             }
-            last_total = reader.label().map(|_| reader.row_start());
+            last_total =
+                reader.label().filter(|_| above.end_with(&reader.records, true)).map(|_| reader.row_start());
             let keeps_totals = stated.totals && options.totals == RowPolicy::Keep;
             if !keeps_totals && above.are_summed_by(&reader.records) {
                 let message = if last_total.is_some() { SEEMS_A_TOTAL } else { MAY_BE_A_TOTAL };

@@ -1,16 +1,19 @@
 //! Recognizes the rows in which a report adds up other rows, by their labels.
 //!
 //! `All`, or a label in a later column, is as often a category or a brand. Such a row is judged by its numbers.
+//! A labelled row is data if its label is an ordinary value above it, or if its ids and times are filled in.
 
-use std::convert::identity;
+use std::collections::HashSet;
 
 use tidewater_fileio::{BATCH_ROWS, OpenFile, Result, ScanMemory};
 use tidewater_types::CsvOptions;
 use tidewater_types::Notation::{American, European};
 
 use super::records::RecordReader;
-use crate::text::notation::number;
+use super::sums::Sums;
+use crate::text::notation::date_and_time;
 use crate::text::stream::TextStream;
+use crate::text::values;
 
 #[rustfmt::skip]
 const WORDS: &[&str] = &[
@@ -54,140 +57,197 @@ const MARGIN: &[u8] = b"All";
 
 /// The first column in which the current record has a label.
 pub(super) fn label_column(record: &RecordReader) -> Option<usize> {
-    record.trimmed_fields().position(|field| field == MARGIN || Label::of(field).is_some())
+    let is_numeric =
+        |field: &[u8]| [field.first(), field.last()].iter().flatten().all(|it| it.is_ascii_digit());
+    record
+        .trimmed_fields()
+        .position(|field| !is_numeric(field) && (field == MARGIN || Label::of(field).is_some()))
 }
 
-/// What doubles may lose of a sum.
-const EXACT: f64 = 1e-9;
-
-#[derive(Clone, Copy)]
-struct Number {
-    value: f64,
-    /// Half a unit of its last digit, which a report may have rounded away.
-    rounding: f64,
+/// Whether a field is `Subtotal` and no more, which is a label in any column.
+pub(super) fn has_subtotal(record: &RecordReader) -> bool {
+    let is_subtotal = |field: &[u8]| SUBTOTALS.iter().any(|it| it.as_bytes() == field);
+    record.trimmed_fields().any(|field| is_subtotal(field.strip_suffix(b":").unwrap_or(field)))
 }
 
-impl Number {
-    fn parse(standard: &str) -> Option<Self> {
-        let places = standard.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-        Some(Self { value: standard.parse().ok()?, rounding: 0.5 / 10f64.powi(places as i32) })
-    }
-
-    /// These are the same in every notation. Rewriting them too would make a check take many times as long as its scan.
-    fn of_digits(field: &[u8]) -> Option<Self> {
-        let append =
-            |value: f64, byte: &u8| byte.is_ascii_digit().then(|| 10.0 * value + f64::from(byte - b'0'));
-        let value = field.iter().try_fold(0.0, append).filter(|_| !field.is_empty())?;
-        Some(Self { value, rounding: 0.5 })
-    }
+fn is_time(field: &[u8]) -> bool {
+    str::from_utf8(field).is_ok_and(|text| {
+        values::is_temporal(text)
+            || [American, European].iter().any(|&it| date_and_time(text, it, None).is_some())
+    })
 }
 
-/// The numbers of one column, as one notation reads them.
-#[derive(Clone, Copy)]
-struct Numbers {
-    sum: f64,
-    rounding: f64,
-    min: f64,
-    max: f64,
+fn is_id_name(name: &[u8]) -> bool {
+    let name = name.trim_ascii();
+    let last_word = name.rsplit(|byte| !byte.is_ascii_alphanumeric()).next();
+    last_word.is_some_and(|it| it.eq_ignore_ascii_case(b"id")) || name.ends_with(b"Id")
 }
 
-impl Numbers {
-    const NONE: Self = Self { sum: 0.0, rounding: 0.0, min: f64::INFINITY, max: f64::NEG_INFINITY };
-
-    fn add(&mut self, number: Option<Number>) {
-        let Some(Number { value, rounding }) = number else { return };
-        self.sum += value;
-        self.rounding += rounding;
-        self.min = self.min.min(value);
-        self.max = self.max.max(value);
-    }
-
-    /// How far rounding may have moved the sum from its total. Halves are not rounded both ways, so the bound is never reached.
-    fn slack(self, total: Number) -> f64 {
-        let bound = (self.rounding + total.rounding) * (1.0 - EXACT);
-        bound.min(self.sum.abs().max(total.value.abs()) / 2.0)
-    }
-
-    fn add_up_to(self, total: Number, tolerance: f64) -> bool {
-        let Self { sum, min, max, .. } = self;
-        // Many small numbers could have been rounded from almost any sum, so only a total that is unlike them gets that slack.
-        let is_beyond_rows = min <= max && (total.value.min(sum) > max || total.value.max(sum) < min);
-        let rounding = if is_beyond_rows { self.slack(total) } else { 0.0 };
-        let scale = if total.value == 0.0 { (-min).max(0.0) * tolerance } else { total.value.abs() };
-        (total.value - sum).abs() <= rounding.max(scale * tolerance)
-    }
+fn has_digit(field: &[u8]) -> bool {
+    field.iter().any(u8::is_ascii_digit)
 }
 
-/// What a total of the rows so far would hold.
+/// Whether the record shows by itself that it is data. A slice must decide alike wherever it starts.
+pub(super) fn has_id_and_time(record: &RecordReader, header: &[Vec<u8>]) -> bool {
+    record.trimmed_fields().zip(header).any(|(field, name)| is_id_name(name) && has_digit(field))
+        && record.trimmed_fields().any(is_time)
+}
+
+/// Beyond this many, further labels are not known to be ordinary values.
+const MAX_ORDINARY_LABELS: usize = 4096;
+
+/// What the rows so far say about a labelled row that follows them.
 pub(super) struct RowsAbove {
-    /// Each column in both notations.
-    columns: Vec<[Numbers; 2]>,
-    rows: usize,
+    header: Vec<Vec<u8>>,
+    all: Sums,
+    /// The rows since the last labelled one, which a subtotal would add up.
+    group: Sums,
+    previous: Vec<Vec<u8>>,
+    /// The hashes of the labels that rows of data have had.
+    ordinary_labels: HashSet<u64>,
     /// Whether a row starts with [`MARGIN`], which is then a category.
     has_margin: bool,
 }
 
 impl RowsAbove {
-    pub fn new(columns: usize) -> Self {
-        Self { columns: vec![[Numbers::NONE; 2]; columns], rows: 0, has_margin: false }
+    pub fn new(columns: usize, header: &[Vec<u8>]) -> Self {
+        Self {
+            header: header.to_vec(),
+            all: Sums::new(columns),
+            group: Sums::new(columns),
+            previous: vec![Vec::new(); columns],
+            ordinary_labels: HashSet::new(),
+            has_margin: false,
+        }
     }
 
     pub fn add(&mut self, record: &RecordReader) {
-        for ([american, european], [first, second]) in self.columns.iter_mut().zip(numbers_of(record)) {
-            american.add(first);
-            european.add(second);
+        let label = label_column(record);
+        if let Some(label) = label
+            && self.ordinary_labels.len() < MAX_ORDINARY_LABELS
+            && !self.ordinary_labels.contains(&label_hash(record, label))
+            && self.shows_an_ordinary_label(record, label)
+        {
+            self.ordinary_labels.insert(label_hash(record, label));
+        }
+        self.all.add_to_both(&mut self.group, record);
+        if label.is_some() {
+            self.group = Sums::new(self.previous.len());
+        }
+        for (previous, field) in self.previous.iter_mut().zip(record.trimmed_fields()) {
+            field.clone_into(previous);
         }
         self.has_margin |= record.field(0) == MARGIN;
-        self.rows += 1;
     }
 
-    /// Whether the current record has a label, and in some column the sum of these rows.
+    /// Whether the current record may be the total of these rows, or of their last group.
     pub fn are_summed_by(&self, record: &RecordReader) -> bool {
-        // An index counts 0, 1, 2, 3, and so has one such sum by chance.
-        let is_sum =
-            |above: Numbers, it: Number| it.value > self.rows as f64 + 1.0 && above.add_up_to(it, EXACT);
-        self.rows > 1 && label_column(record).is_some() && self.judge(record, 0, is_sum).any(identity)
-    }
-
-    /// The last row of a file needs less, since it alone could come near by chance.
-    fn end_with(&self, record: &RecordReader) -> bool {
-        /// A report may have rounded each row to tens or hundreds.
-        const TOLERANCE: f64 = 0.01;
         let Some(label) = label_column(record) else { return false };
-        let after_label = |test: fn(Numbers, Number) -> bool| self.judge(record, label + 1, test);
-        // A ledger adds up to zero, whatever stands beside it.
-        let has_sum =
-            after_label(|above, it| (it.value != 0.0 || above.min < 0.0) && above.add_up_to(it, TOLERANCE))
-                .any(identity);
-        // The margin of a pivot table may also be a mean, an extreme or a distinct count.
-        let may_be_margin = record.field(0) == MARGIN
-            && !self.has_margin
-            && after_label(|above, it| (above.min..=above.max.max(above.sum)).contains(&it.value))
-                .all(identity);
-        self.are_summed_by(record) || has_sum || may_be_margin
+        has_subtotal(record)
+            || (self.all.are_in(record) || self.closes_group(record, label)) && !self.is_data(record, label)
     }
 
-    /// For each column in which the record has a number, whether that passes the test in either notation.
-    fn judge(
-        &self,
-        record: &RecordReader,
-        first_column: usize,
-        test: impl Fn(Numbers, Number) -> bool,
-    ) -> impl Iterator<Item = bool> {
-        self.columns.iter().zip(numbers_of(record)).skip(first_column).filter_map(move |(above, numbers)| {
-            above.iter().zip(numbers).filter_map(|(&above, number)| Some(test(above, number?))).max()
+    /// The last row of a file needs less, since it alone could come near by chance. A label that it starts with is enough.
+    pub fn end_with(&self, record: &RecordReader, starts_with_label: bool) -> bool {
+        let Some(label) = label_column(record) else { return false };
+        let may_be_margin =
+            record.field(0) == MARGIN && !self.has_margin && self.all.may_be_aggregated_after(record, label);
+        self.are_summed_by(record)
+            || may_be_margin && !has_id_and_time(record, &self.header)
+            || (starts_with_label || self.all.are_roughly_after(record, label))
+                && !self.is_data(record, label)
+    }
+
+    /// Whether it is like `North,Total,3` or `North,North Total,3` below the rows of `North`.
+    fn closes_group(&self, record: &RecordReader, label: usize) -> bool {
+        let text = record.field(label).trim_ascii();
+        let keys = || self.beside_previous(record).take(label);
+        let names_a_key =
+            keys().any(|(key, _)| !key.is_empty() && (text.starts_with(key) || text.ends_with(key)));
+        let has_sum = match Label::of(text) {
+            Some(Label::Qualified) if !names_a_key => false,
+            Some(_) => self.group.are_roughly_after(record, label),
+            None => self.group.stand_out_after(record, label),
+        };
+        has_sum && label > 0 && keys().all(|(key, previous)| key == previous)
+    }
+
+    /// Whether its label is an ordinary value above, or its ids and times are filled in.
+    fn is_data(&self, record: &RecordReader, label: usize) -> bool {
+        let is_ordinary = self.ordinary_labels.contains(&label_hash(record, label));
+        let has_own_key = self.has_own_key(record, label);
+        let sums = [&self.all, &self.group];
+        let stands_out = sums.iter().any(|it| it.stand_out_after(record, label));
+        if self.lacks_a_key(record) {
+            false
+        } else if is_name(record, label) {
+            // A group's total may repeat the group's day.
+            let is_dated = record.trimmed_fields().any(is_time)
+                && !sums.iter().any(|it| it.are_roughly_after(record, label));
+            is_ordinary || has_own_key || is_dated
+        } else if stands_out {
+            // A report may number or date its total, and a file with the brand Total may have a total too.
+            is_ordinary && has_own_key
+        } else {
+            is_ordinary || has_own_key
+        }
+    }
+
+    fn shows_an_ordinary_label(&self, record: &RecordReader, label: usize) -> bool {
+        let has_sum = [&self.all, &self.group].iter().any(|it| it.are_roughly_after(record, label));
+        let is_no_sum = !has_sum && (is_name(record, label) || self.group.differ_after(record, label));
+        self.is_data(record, label) || is_no_sum && !self.lacks_a_key(record)
+    }
+
+    /// Whether it leaves out its first field, an id or a time, which the previous row has.
+    fn lacks_a_key(&self, record: &RecordReader) -> bool {
+        self.beside_previous(record).enumerate().any(|(column, (field, previous))| {
+            let is_key = column == 0 || self.is_id_column(column) || is_time(previous);
+            field.is_empty() && !previous.is_empty() && is_key
         })
+    }
+
+    /// Whether it has another id or time than the previous row. A total repeats those of its group, or has none.
+    fn has_own_key(&self, record: &RecordReader, label: usize) -> bool {
+        let whole = |field: &[u8]| str::from_utf8(field).ok()?.parse::<u64>().ok().map(u128::from);
+        let is_name = is_name(record, label);
+        let is_key = |column: usize, field: &[u8], previous: &[u8]| {
+            let counts_on = whole(previous).is_some_and(|it| whole(field) == Some(it + 1));
+            // After a bare `Total`, a number or a time may be an aggregate.
+            let is_in_place =
+                column < label || self.is_id_column(column) || is_name && (counts_on || is_time(field));
+            // pandas numbers a total too, in an index without a name.
+            let is_index = self.header.get(column).is_some_and(Vec::is_empty);
+            is_in_place
+                && !is_index
+                && (counts_on && column < label || !self.all.is_roughly_at(record, column))
+        };
+        self.beside_previous(record).enumerate().any(|(column, (field, previous))| {
+            column != label
+                && field != previous
+                && has_digit(field)
+                && has_digit(previous)
+                && is_key(column, field, previous)
+                && (column < label || !self.group.is_roughly_at(record, column))
+        })
+    }
+
+    fn is_id_column(&self, column: usize) -> bool {
+        self.header.get(column).is_some_and(|name| is_id_name(name))
+    }
+
+    fn beside_previous<'a>(&'a self, record: &'a RecordReader) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+        record.trimmed_fields().zip(self.previous.iter().map(Vec::as_slice))
     }
 }
 
-fn numbers_of(record: &RecordReader) -> impl Iterator<Item = [Option<Number>; 2]> {
-    record.trimmed_fields().map(|field| {
-        if let Some(whole) = Number::of_digits(field) {
-            return [Some(whole); 2];
-        }
-        let text = str::from_utf8(field).ok().filter(|it| it.ends_with(|last: char| last.is_ascii_digit()));
-        [American, European].map(|notation| Number::parse(&number(text?, notation)?))
-    })
+/// Whether the label has other words too, as `Total Fitness` has.
+fn is_name(record: &RecordReader, label: usize) -> bool {
+    Label::of(record.field(label).trim_ascii()) == Some(Label::Qualified)
+}
+
+fn label_hash(record: &RecordReader, label: usize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(record.field(label).trim_ascii(), label as u64)
 }
 
 /// A scan adds up no rows, so the slice at the end of a file reads all of it if the last row may be a total.
@@ -198,14 +258,19 @@ pub(super) struct WholeFile {
 }
 
 impl WholeFile {
-    pub fn check_row_at(&self, start: u64, width: usize) -> Result<LastRowCheck> {
+    pub fn check_row_at(
+        &self,
+        start: u64,
+        above: RowsAbove,
+        starts_with_label: bool,
+    ) -> Result<LastRowCheck> {
         let Self { file, options, budget } = self;
         let mut records =
             RecordReader::at_start(TextStream::open(file, 0..file.size, budget)?, options, budget)?;
         if options.has_header {
             records.advance_past_blank_lines()?;
         }
-        Ok(LastRowCheck { records, above: RowsAbove::new(width), start })
+        Ok(LastRowCheck { records, above, start, starts_with_label })
     }
 }
 
@@ -215,6 +280,7 @@ pub(super) struct LastRowCheck {
     above: RowsAbove,
     /// The offset of the last row.
     pub start: u64,
+    pub starts_with_label: bool,
 }
 
 impl LastRowCheck {
@@ -224,7 +290,7 @@ impl LastRowCheck {
             if !self.records.advance_past_blank_lines()? {
                 return Ok(Some(false));
             } else if self.records.start >= self.start {
-                return Ok(Some(self.above.end_with(&self.records)));
+                return Ok(Some(self.above.end_with(&self.records, self.starts_with_label)));
             }
             self.above.add(&self.records);
         }
