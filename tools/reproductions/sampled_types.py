@@ -624,16 +624,11 @@ def a_late_version_is_seen_in_any_number_of_columns(folder):
         expect("last zeros" in (got := rows(sql, t, "--workers", 1)), f"expected a failure at 1.10, got {got}")
 
 
-@open_bug
+@case
 def a_zero_beside_the_brand_total_is_no_total(folder):
     """A last row of the brand Total is data, although its change of 0.00 is the sum of +0.01 and -0.01.
 
     Bug: 1285
-    Class: REFUSAL
-    Promise: 12.16
-    Takes: plain use
-    Cause: `end_with` (csv/totals.rs) takes a zero below numbers that cancel for the total of a ledger.
-    Fix: none is known. Letting the other columns decide counted real totals as rows (bug 1326).
     """
     (folder / "t.csv").write_text("st,brand,price,chg\n11,Shell,1.70,0.01\n12,Esso,1.72,-0.01\n13,Total,1.71,0.00\n")
     done = tidewater("run", f"SELECT count(*) FROM '{folder}/t.csv'", "--format", "csv", "--workers", 1)

@@ -255,7 +255,8 @@ impl TextRows for CsvRows {
         let Some((start, slice)) = self.later_row.zip(self.whole_file.take()) else { return Ok(false) };
         if label_column(&self.records).is_some() {
             let above = RowsAbove::new(self.width, &self.header);
-            self.last_row_check = Some(slice.check_row_at(start, above, self.label().is_some())?);
+            let starts_with_label = self.totals == RowPolicy::Refuse && self.label().is_some();
+            self.last_row_check = Some(slice.check_row_at(start, above, starts_with_label)?);
         }
         Ok(false)
     }
