@@ -6,7 +6,6 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
-use crate::decimal_comparison::with_all_places;
 use crate::guards;
 use crate::names::sql_type_name;
 use crate::operators::carry_days;
@@ -376,7 +375,7 @@ pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {
 
 /// Casts values that are compared with each other to their common type.
 pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
-    let mut values = with_all_places(reject_uuids_beside_text(values)?)?;
+    let mut values = reject_uuids_beside_text(values)?;
     if values.iter().any(is_long_id) {
         for value in &mut values {
             if let Some(whole) = value.text().and_then(|it| it.trim().parse::<i128>().ok()) {

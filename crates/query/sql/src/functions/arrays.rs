@@ -10,7 +10,6 @@ use tidewater_nested::{canonical, list_of};
 use super::Call;
 use super::lambdas::transform;
 use crate::coerce::{self, OnFailure, argument};
-use crate::decimal_comparison::with_all_places;
 use crate::lower::to_supported_type;
 use crate::names::sql_type_name;
 use crate::operators::binary;
@@ -77,10 +76,7 @@ pub fn of(elements: Vec<TypedExpr>) -> Result<TypedExpr> {
 /// Gives arrays their common type. The libraries need a type even for elements that are all NULL.
 fn unify(arrays: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let typed = |array| to_supported_type(as_array(array)?.0, "an array");
-    coerce::unify(with_all_places(coerce::reject_uuids_beside_text(arrays)?)?)?
-        .into_iter()
-        .map(typed)
-        .collect()
+    coerce::unify(coerce::reject_uuids_beside_text(arrays)?)?.into_iter().map(typed).collect()
 }
 
 pub fn concat(arrays: Vec<TypedExpr>) -> Result<TypedExpr> {

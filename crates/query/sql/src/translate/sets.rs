@@ -9,7 +9,6 @@ use super::expressions::{by_length, readable, storable, tagged};
 use super::{Rows, Translator, Value, no_columns};
 use crate::algebra::scalars::NOT_DISTINCT;
 use crate::algebra::{Aggregate, ColumnId, Join, Rel};
-use crate::decimal_comparison::with_all_places;
 use crate::{coerce, rules, time_zone};
 
 impl Translator<'_> {
@@ -98,10 +97,6 @@ impl Translator<'_> {
         let mut terms = Vec::new();
         for position in 0..sides[0].values.len() {
             let own_type = sides[0].values[position].typed.storage.clone();
-            let pair = sides.iter().map(|side| readable(&side.values[position])).collect::<Result<_>>()?;
-            for (side, typed) in sides.iter_mut().zip(with_all_places(pair)?) {
-                side.values[position].typed = typed;
-            }
             unify_column(&mut sides, position)?;
             is_converted |= sides[0].values[position].typed.storage != own_type;
             let mut keys: Vec<ColumnId> = Vec::new();
