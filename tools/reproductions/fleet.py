@@ -1,4 +1,4 @@
-"""Cases on 400 workers. Each needs 12 GB and a machine to itself for minutes, so `run.py` leaves them out."""
+"""Cases on 400 workers. Each needs 12 GB and a machine to itself for minutes, so only `run.py --long` runs them."""
 
 import json
 import shutil

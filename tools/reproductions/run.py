@@ -20,6 +20,7 @@ HERE = Path(__file__).resolve().parent
 ALLOWED_OUTCOMES = {"case": {"holds"}, "open_bug": {"BUG"}, "racy_bug": {"holds", "BUG"}}
 CASE_TIMEOUT_S = 1200
 CORES_PER_CASE = 5
+LONG_SUBJECTS = {"fleet", "timed"}
 
 
 class Case(NamedTuple):
@@ -28,9 +29,9 @@ class Case(NamedTuple):
     name: str
 
 
-def listed_cases():
+def listed_cases(is_long):
     marked = re.compile(rf"^@({'|'.join(ALLOWED_OUTCOMES)})\ndef (\w+)", re.M)
-    subjects = sorted(set(HERE.glob("*.py")) - {HERE / "fleet.py", HERE / "timed.py"})
+    subjects = sorted(path for path in HERE.glob("*.py") if (path.stem in LONG_SUBJECTS) == is_long)
     return [Case(mark, path.stem, name) for path in subjects for mark, name in marked.findall(path.read_text())]
 
 
@@ -65,11 +66,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("words", nargs="*", metavar="WORD", help="run only the cases that have one of these in their subject or name")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE), help="cases at a time")
+    parser.add_argument("--long", action="store_true", help="run the cases that CI leaves out, and no others")
     parser.add_argument("--project", help="test the build in another checkout")
     parser.add_argument("--list", action="store_true", help="only print each case's script and name")
     parser.add_argument("--case", help="run only this case, named as --list prints it")
     asked = parser.parse_args()
-    cases = [case for case in listed_cases() if any(word in f"{case.script} {case.name}" for word in asked.words or [""])]
+    cases = [case for case in listed_cases(asked.long) if any(word in f"{case.script} {case.name}" for word in asked.words or [""])]
     cases = [case for case in cases if asked.case in (None, f"{case.script} {case.name}")]
     if not cases:
         parser.error("there is no such case")
@@ -78,7 +80,9 @@ def main():
         return
     script_arguments = ["--project", asked.project] if asked.project else []
     with ThreadPoolExecutor(asked.jobs) as pool:
-        results = list(pool.map(lambda case: run_case(case, script_arguments), cases))
+        results = list(pool.map(lambda case: run_case(case, script_arguments), (case for case in cases if case.script != "fleet")))
+    # Each of these needs the machine to itself.
+    results += [run_case(case, script_arguments) for case in cases if case.script == "fleet"]
     print(f"{sum(case.mark != 'case' for case in cases)} of these cases show open bugs, and are expected to fail.")
     print(f"reproductions: {results.count(True)} passed, {results.count(False)} failed")
     sys.exit(0 if all(results) else 1)

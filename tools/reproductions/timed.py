@@ -1,4 +1,4 @@
-"""Cases that wait ten minutes or need a quiet machine, so `run.py` leaves them out."""
+"""Cases that wait ten minutes or need a quiet machine, so only `run.py --long` runs them."""
 
 import contextlib
 import json

@@ -26,6 +26,7 @@ Usage: cargo xtask TASK
 
   test [ARGS]   Install what the tests need, and run them all. With ARGS, run only `cargo test ARGS`
   quick         Run the tests that need no other software
+  check         Run `lint`, `quick` and the .slt files side by side, before a merge
   ci [--no-skips]
                 Run `lint` and `test` side by side. With --no-skips, fail if this host cannot run every test
   dist          Build the Python wheel, the Spark jars and a tarball of the command, in target/dist
@@ -34,8 +35,9 @@ Usage: cargo xtask TASK
   spark         Build the jars of the Spark plug-in, in target/spark
   spark test [ARGS]
                 Build them, and test them with PySpark. ARGS go to pytest
-  reproductions [WORD]...
-                Run the reproductions, or those with a WORD in their subject or name. Those of open bugs are expected to fail
+  reproductions [--long] [WORD]...
+                Run the reproductions, or those with a WORD in their subject or name. Those of open bugs are expected to fail.
+                With --long, run instead those that CI leaves out, which need a quiet machine
   next-release [--quick]
                 Build this release and a stand-in for the next, to try a rolling upgrade: target/release/tidewater
                 and target/release/tidewater-next. With --quick, build only the second, without optimising it
@@ -58,6 +60,7 @@ fn main() -> ExitCode {
         ["bench", ref rest @ ..] => bench(&root, &started_in, rest),
         ["ci"] => ci(),
         ["ci", "--no-skips"] => setup().and_then(|()| host::require_every_feature()).and_then(|()| ci()),
+        ["check"] => in_parallel(vec![Box::new(lint::lint), Box::new(tiers::before_merge)]),
         ["quick"] => tiers::quick(),
         ["test"] => tiers::full(),
         ["test", ref rest @ ..] => tiers::selected(rest),

@@ -7,7 +7,7 @@ use std::thread;
 
 use crate::demands::{job, record_durations};
 use crate::pool::{self, Job, LOGS};
-use crate::setup::setup;
+use crate::setup::{install, setup};
 use crate::{
     TaskResult, cache, dist, host, in_parallel, next_release, output, reproductions, run, spark, timed,
 };
@@ -25,15 +25,29 @@ const SLOW_TESTS: &str = "--features=slow-tests";
 /// Each test of these packages is a job. In any other, a whole program is.
 const PACKAGES_OF_LONG_TESTS: [&str; 2] = ["cli", "sim"];
 
-/// Runs the tests that need no other software. Our crates are compiled incrementally, and only lightly optimised.
+/// Runs the tests that need no other software.
 pub fn quick() -> TaskResult {
+    run_jobs(|jobs| send(&jobs, lightly_optimised_jobs(&[])?))
+}
+
+/// Runs the quick tier and the `.slt` files.
+pub fn before_merge() -> TaskResult {
+    run_jobs(|jobs| {
+        send(&jobs, lightly_optimised_jobs(&[])?)?;
+        install("target/venv", "xtask/requirements.txt")?;
+        send(&jobs, lightly_optimised_jobs(&["--features=tidewater/slow-tests", "--test=slt"])?)
+    })
+}
+
+/// Compiles our crates incrementally, and optimises them only lightly.
+fn lightly_optimised_jobs(selection: &[&str]) -> Result<Vec<Job>, String> {
     let settings = |name: String| {
         let level = u8::from(name != "tidewater-sql");
         [format!("opt-level={level}"), "incremental=true".into()]
             .map(|it| format!("--config=profile.release.package.{name}.{it}"))
     };
     let options: Vec<String> = crate::own_crates()?.into_iter().flat_map(settings).collect();
-    run_jobs(|jobs| send(&jobs, rust_jobs(&Vec::from_iter(options.iter().map(String::as_str)), &[])?))
+    rust_jobs(&Vec::from_iter(options.iter().map(String::as_str).chain(selection.iter().copied())), &[])
 }
 
 pub fn full() -> TaskResult {
