@@ -371,3 +371,8 @@ Those of bugs 851 and 1028 wait for output in place of sleeping, and are as stri
 
 These await a second reader. `jdbc_is_told_how_many_rows_an_insert_added` now takes the true count, or a refusal that leaves the table empty. The writes of `Jdbc.java` and of the case of bug 1271 add
 `tidewater-ignore-counts=true`, and keep every check. Fixtures that start a local cluster with certificates now pass `--allow-path /`, which was their default.
+
+## `recover` and rolled-back volumes
+
+These await a second reader. Every test of `recover`, and the history checker's power cut, now pass `--not-rolled-back`, which changes only exit code 4 into 0. So each check of exit code 0 or 1 is as before.
+The case of bug 1158 passes no flag. It now requires exit code 4 with two folders, and 0 and the new table with all three.

@@ -14,7 +14,6 @@ Each commit is in the history, and can be cherry-picked.
 
 ## Found by reading
 
-- **Bug 1158.** `have_every_confirmed_save` must hold with any one intact log taken for lost. Promise 2.2 and its tests expect exit 0 today.
 - **Raising `OLDEST` to 13 is not enough.** `RaftContext::cluster_version` takes the larger of the membership's version and the build's
   oldest, so a new worker in an unfinalized cluster would write 13. Requests must wait for the migration's entry.
 

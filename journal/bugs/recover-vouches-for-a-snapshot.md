@@ -1,6 +1,6 @@
 # `recover` vouches for an old snapshot of a volume
 
-Bug 1158, found by a model fixer as the remainder of [bug 805](recover-vouched-for-a-backup.md). It is open.
+Bug 1158, found by a model fixer as the remainder of [bug 805](recover-vouched-for-a-backup.md). It was held to have no fix. The last section says what was wrong with that.
 
 **How it showed.** `recover` exited with 0 and an old table, from a member that had missed a save and another whose volume had been rolled back to before it.
 
@@ -23,3 +23,17 @@ Here every folder is in doubt, so every recovery would need the same flag, with 
 Tolerating one old log would need all three folders of three.
 
 **Test.** `recover_does_not_vouch_for_a_snapshot_of_a_volume` in `tools/reproductions/vouching.py` is expected to fail.
+
+## The fix
+
+The proof shows that two histories look alike, and then assumes that the first must exit with 0. That assumption was the mistake: exit code 4 says "unknown", and is true in both.
+The tables are exported as before. The exit code is 0 only if the logs suffice with any one of them taken for lost, or with the operator's word.
+
+| Option | Why, or why not |
+|---|---|
+| `--trust-copies` as the only word | It also switches off the checks that do find copies. Nearly every recovery would carry it, and lose those checks |
+| `--not-rolled-back`, which switches off nothing | Chosen |
+| Put the tables in `unconfirmed/` | Scripts that load `tables/` would break twice, and the common case would look like a loss |
+
+It costs one flag in nearly every real recovery, since a cluster that has lost a machine seldom has a log to spare. Two volumes that are rolled back together still mislead it, if every other folder
+missed the save. No number of logs rules that out, so the success message states the assumption.

@@ -422,7 +422,7 @@ class Nemesis:
         for lost in sorted({n % len(lab.machines) for n in [lab.leader, *self.random.sample(self.everyone, 2)]}):
             folders, output = [lab.cluster.data(n) for n in self.everyone if n not in lab.machines[lost]], lab.scratch()
             binary = lab.args.next if lab.args.next in lab.binaries else lab.args.binary
-            result, _ = lab.call("recover", "--output", output, "--data", *folders, offline=True, binary=binary)
+            result, _ = lab.call("recover", "--not-rolled-back", "--output", output, "--data", *folders, offline=True, binary=binary)
             tables = {
                 name: self.reference.digest_folder(output / "tables" / name)
                 for name in TABLES

@@ -270,7 +270,7 @@ def the_logs_of_a_rehearsal_do_not_vouch_for_a_later_recovery(folder):
     with machines(folder, 3) as cluster:
 
         def recover(output, *workers):
-            code = tidewater("recover", "--data", *map(cluster.data, workers), "--output", folder / output).returncode
+            code = tidewater("recover", "--not-rolled-back", "--data", *map(cluster.data, workers), "--output", folder / output).returncode
             return code, code == 0 and rows(f"SELECT night FROM '{folder / output}/tables/totals'")
 
         def start_and_save(night, *down):
@@ -312,7 +312,7 @@ def recover_does_not_vouch_for_an_old_backup(folder):
         time.sleep(1)
 
     def recover(name, *folders):
-        done = tidewater("recover", "--output", folder / name, *(word for it in folders for word in ("--data", it)))
+        done = tidewater("recover", "--not-rolled-back", "--output", folder / name, *(word for it in folders for word in ("--data", it)))
         return done.returncode, done.returncode == 0 and answer("SELECT v FROM t", folder / name / "tables/t")
 
     assert recover("all", *map(cluster.data, range(3))) == (0, ["new"])
@@ -394,7 +394,7 @@ def a_confirmed_drop_outlasts_a_recovery(folder):
             leader = cluster.leader()
             ok(cluster.call("run", drop))
             cluster.kill(0, 1, 2)
-            done = tidewater("recover", "--data", *[cluster.data(n) for n in range(3) if n != leader], "--output", folder / name)
+            done = tidewater("recover", "--not-rolled-back", "--data", *[cluster.data(n) for n in range(3) if n != leader], "--output", folder / name)
             return [path.name for path in (folder / name).glob("tables/*") if done.returncode == 0]
 
         assert recovered("a", "DROP SCHEMA a CASCADE") == []
@@ -417,7 +417,7 @@ def recover_exports_the_views_too(folder):
             ; CREATE VIEW answer AS SELECT answer AS n FROM s."Z;z";"""))
         ok(save(cluster, "new"))
         time.sleep(1)
-    ok(tidewater("recover", "--data", cluster.data(0), "--output", out := folder / "rescued"))
+    ok(tidewater("recover", "--not-rolled-back", "--data", cluster.data(0), "--output", out := folder / "rescued"))
     assert answer("SELECT v FROM t", out / "tables/t") == ["new"]
     done = tidewater("run", (out / "definitions.sql").read_text() + "SELECT n FROM answer", "--format", "csv", "--memory", "256MiB")
     expect(done.stdout.split()[-1:] == ["424242"], f"the script should bring the views back: {done.stdout!r}, {done.stderr!r}")

@@ -244,7 +244,7 @@ def a_request_id_survives_the_recovery_of_its_table(folder):
         ok(run(cluster, "CREATE TABLE t AS SELECT 0 AS n"))
         ok(run(cluster, *insert))
         ok(tidewater("cluster", "down", *cluster))
-        ok(tidewater("recover", "--data", *(folder / "old/cluster/workers").iterdir(), "--output", folder / "saved"))
+        ok(tidewater("recover", "--not-rolled-back", "--data", *(folder / "old/cluster/workers").iterdir(), "--output", folder / "saved"))
     with local_cluster(folder / "new") as cluster:
         ok(tidewater("table", "put", "t", folder / "saved/tables/t", *cluster))
         run(cluster, *insert)

@@ -23,7 +23,7 @@ def a_tables_name_does_not_make_its_recovery_unreadable(folder):
     names = ["t", "_delta_log", "_spark_metadata", "base_0000005", "delete_delta_0000001_0000001"]
     with local_cluster(folder) as cluster:
         ok(tidewater("run", ";".join(f"CREATE TABLE {name} AS SELECT '{name}' AS n" for name in names), *cluster))
-        ok(tidewater("recover", "--data", *(folder / "cluster/workers").iterdir(), "--output", folder / "out"))
+        ok(tidewater("recover", "--not-rolled-back", "--data", *(folder / "cluster/workers").iterdir(), "--output", folder / "out"))
         found = [restored(cluster, path)[1] for path in (folder / "out/tables").iterdir()]
         expect(sorted(found) == sorted(names), f"the loaded tables are {found}")
 
@@ -36,7 +36,7 @@ def a_restore_gains_no_column_however_its_path_is_written(folder):
     """
     with local_cluster(folder) as cluster:
         ok(tidewater("run", "CREATE TABLE t AS SELECT 5 AS n", *cluster))
-        ok(tidewater("recover", "--data", *(folder / "cluster/workers").iterdir(), "--output", out := folder / "day=2027-01-09"))
+        ok(tidewater("recover", "--not-rolled-back", "--data", *(folder / "cluster/workers").iterdir(), "--output", out := folder / "day=2027-01-09"))
         for path in "tables/t", "tables/t#types=n:BIGINT", "files/../tables/t":
             expect((found := restored(cluster, f"{out}/{path}")) == ["n", "5"], f"{path} gave {found}")
 
@@ -77,7 +77,7 @@ def a_backup_keeps_the_types_that_older_files_do_not_declare(folder):
         older = ("CREATE TABLE times (x TIMESTAMP); INSERT INTO times VALUES ('2027-01-01 20:00:00'); "
                  "INSERT INTO sums VALUES (7); INSERT INTO codes VALUES ('b')")
         ok(subprocess.run([released("0.3.0"), "run", older, *cluster], capture_output=True, text=True, timeout=120))
-        ok(tidewater("recover", "--data", *(folder / "cluster/workers").iterdir(), "--output", out := folder / "day=2027-01-09"))
+        ok(tidewater("recover", "--not-rolled-back", "--data", *(folder / "cluster/workers").iterdir(), "--output", out := folder / "day=2027-01-09"))
         for name, test in tests.items():
             ok(tidewater("table", "get", name, folder / name, *cluster))
             for path in folder / name, out / "tables" / name:
@@ -104,7 +104,7 @@ def recover_does_not_vouch_by_failure_domains_that_have_since_changed(folder):
             start(cluster, 1)
             wait(lambda: [cluster.status().get(n, {}).get("state") for n in range(3)] == ["up", "up", "down"], "two workers")
             code = cluster.call("run", "SELECT 'new' AS v", "--save", "t").returncode
-        done = tidewater("recover", "--data", cluster.data(2), "--output", folder / "out")
+        done = tidewater("recover", "--not-rolled-back", "--data", cluster.data(2), "--output", folder / "out")
         return code, done.returncode, tidewater("run", f"SELECT v FROM '{folder}/out/tables/t'", "--format", "csv").stdout.split()[1:]
 
     assert recovered(folder / "apart", ["a", "d", "b"]) == (0, 1, [])
@@ -152,7 +152,7 @@ def recover_does_not_take_a_full_disk_for_a_bad_argument(folder):
     """
     with local_cluster(folder, workers=1) as cluster:
         ok(tidewater("run", "SELECT 1 AS n", "--save", "t", *cluster))
-    words = "recover", "--data", folder / "cluster/workers/1", "--output"
+    words = "recover", "--not-rolled-back", "--data", folder / "cluster/workers/1", "--output"
     ok(tidewater(*words, folder / "control"))
     sh(f"mkdir {folder}/disk && mount -t tmpfs -o nr_inodes=2 tmpfs {folder}/disk")
     done = tidewater(*words, folder / "disk/out")

@@ -57,7 +57,7 @@ def a_confirmed_save_is_recovered_without_any_one_machine_although_the_logs_lag(
             writer.result()
         for lost in set(cluster.domains):
             kept = [cluster.data(n) for n, domain in enumerate(cluster.domains) if domain != lost]
-            done = tidewater("recover", "--output", output := cluster.folder / f"without-{lost}", "--data", *kept)
+            done = tidewater("recover", "--not-rolled-back", "--output", output := cluster.folder / f"without-{lost}", "--data", *kept)
             for name, version in confirmed.items():
                 expect((output / "tables" / name).exists(), f"{output} lacks {name}: {done.stderr}")
                 found = duckdb.sql(f"SELECT version, list(n ORDER BY n) = range(3000) FROM '{output}/tables/{name}/*.parquet' GROUP BY 1").fetchall()
@@ -326,7 +326,7 @@ def recover_mentions_an_insert_that_no_log_marks_as_committed(folder):
             wait(lambda: tables(cluster)["t"]["rows"] == 20, "the job to commit")
             cluster.kill(0, 1, 2)
         data = [word for n in range(3) for word in ("--data", cluster.data(n))]
-        done = tidewater("recover", *data, "--output", folder / name / "rescued", "--json")
+        done = tidewater("recover", "--not-rolled-back", *data, "--output", folder / name / "rescued", "--json")
         report = json.loads(done.stdout)
         return [table["rows"] for table in report["tables"]], bool(done.returncode or report["warnings"] or report["unlisted"])
 
@@ -388,8 +388,8 @@ def recover_succeeds_after_a_damaged_log_has_healed(folder):
         small_table(cluster, "d")
         time.sleep(2)
         cluster.kill(0, 1, 2)
-    ok(tidewater("recover", "--data", folder / "n1", "--data", folder / "n2", "--output", folder / "control"))
-    done = tidewater("recover", "--data", folder / "n0", "--data", folder / "n1", "--output", folder / "rescued")
+    ok(tidewater("recover", "--not-rolled-back", "--data", folder / "n1", "--data", folder / "n2", "--output", folder / "control"))
+    done = tidewater("recover", "--not-rolled-back", "--data", folder / "n0", "--data", folder / "n1", "--output", folder / "rescued")
     expect((found := sorted(os.listdir(folder / "rescued" / "tables"))) == list("abcd"), f"of four tables, only {found} were exported")
     expect(done.returncode == 0, f"every table was exported, but the exit code was {done.returncode}: {done.stderr.strip()[-200:]}")
 

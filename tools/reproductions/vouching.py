@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from fixtures.joining import part, read, save
-from harness import Cluster, case, expect, local_cluster, main, ok, open_bug, options, released, sh, tidewater, wait
+from harness import Cluster, case, expect, local_cluster, main, ok, options, released, sh, tidewater, wait
 from steps import counts_its_rows, flip_a_bit, last_line, machines, slow_log, small_table, start, wait_until_down
 
 
@@ -17,9 +17,10 @@ def now():
     return datetime.datetime.now(datetime.timezone.utc).isoformat()
 
 
-def recover(output, *folders, stopped=None):
+def recover(output, *folders, stopped=None, vouches=True):
     """The exit code, and the value in each recovered table."""
     flags = ["--stopped-since", stopped] if stopped else []
+    flags += ["--not-rolled-back"] if vouches else []
     done = tidewater("recover", "--output", output, *flags, *(word for it in folders for word in ("--data", it)))
     def value(path):
         return ok(tidewater("run", f"SELECT v FROM '{path}'", "--format", "csv")).stdout.split()[1]
@@ -353,15 +354,11 @@ def recover_does_not_vouch_for_a_backup_from_before_the_upgrade(folder):
     expect(found == (1, {}), f"'new' was confirmed, and `recover` gave {found}")
 
 
-@open_bug
+@case
 def recover_does_not_vouch_for_a_snapshot_of_a_volume(folder):
     """`recover` does not exit with 0 and an old table, although one folder has been rolled back with all its inodes.
 
     Bug: 1158
-    Class: LOSS
-    Promise: none, since 26.4 excludes old backups. This is what remains of bug 805.
-    Cause: both folders are exactly as they would be if the cluster had stopped at the snapshot.
-    Fix: none is possible. See journal/bugs/recover-vouches-for-a-snapshot.md.
     """
     with machines(folder, 3) as cluster:
         start(cluster)
@@ -381,8 +378,10 @@ def recover_does_not_vouch_for_a_snapshot_of_a_volume(folder):
     next(logs.glob("origin-*")).rename(marker)
     (logs / "log").write_bytes(log)
     sh(f"rm -r {cluster.data(1)}/files && mv {folder}/files {cluster.data(1)}")
-    found = recover(folder / "out", cluster.data(1), cluster.data(2))
-    expect(found[0] != 0, f"'new' was confirmed, and `recover` gave {found}")
+    found = recover(folder / "out", cluster.data(1), cluster.data(2), vouches=False)
+    expect(found == (4, {"t": "old"}), f"'new' was confirmed, and `recover` gave {found}")
+    found = recover(folder / "all", *map(cluster.data, range(3)), vouches=False)
+    expect(found == (0, {"t": "new"}), f"three logs outvote an old one, and `recover` gave {found}")
 
 
 def rehearse(folder, rehearsal):

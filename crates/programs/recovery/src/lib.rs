@@ -140,6 +140,7 @@ fn assemble(
     let mut report = RecoveryReport {
         cluster: output.cluster().to_string(),
         has_every_confirmed_save,
+        outvotes_one_old_log: logs.outvote_one_old_log(),
         workers: logs.workers(),
         tables,
         unlisted: unlisted.collect(),

@@ -83,10 +83,19 @@ impl CollectedLogs {
     /// Whether the members without an intact log cannot have confirmed a save among themselves. That takes a majority, and
     /// two failure domains unless the cluster has only one.
     pub fn have_every_confirmed_save(&self) -> bool {
+        self.suffice_without(None)
+    }
+
+    /// Whether they have every confirmed save even if one is from a volume that was rolled back, which leaves no trace.
+    pub fn outvote_one_old_log(&self) -> bool {
+        self.have_every_confirmed_save() && self.saved().all(|saved| self.suffice_without(Some(saved.id())))
+    }
+
+    fn suffice_without(&self, doubted: Option<WorkerId>) -> bool {
         let Some(membership) = self.furthest_committed().map(PersistentState::committed_membership) else {
             return false;
         };
-        let is_lost = |id| self.state_of(id) != LogState::Intact;
+        let is_lost = |id| Some(id) == doubted || self.state_of(id) != LogState::Intact;
         let domains = count_domains(membership.members());
         let lost_domains = count_domains(membership.members().filter(|member| is_lost(member.id)));
         !membership.is_empty() && (lost_domains < domains.min(2) || !membership.is_majority(is_lost))

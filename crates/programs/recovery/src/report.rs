@@ -13,6 +13,8 @@ pub struct RecoveryReport {
     /// can be missing from them. This assumes that no data folder is an old snapshot, and that the cluster gained no
     /// worker after those in `workers`. Recovery cannot check either assumption.
     pub has_every_confirmed_save: bool,
+    /// Whether that still holds if any one data folder is an old snapshot.
+    pub outvotes_one_old_log: bool,
     pub workers: Vec<WorkerLog>,
     pub tables: Vec<RecoveredTable>,
     pub unlisted: Vec<UnlistedFiles>,

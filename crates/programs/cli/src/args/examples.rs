@@ -79,12 +79,13 @@ pub const CLUSTER_REMOVE: &str = "Example:\n  tidewater cluster remove w4 --clus
 pub const RECOVER: &str = "\
 Examples:
   Export the tables, and load one into a new cluster:
-    tidewater recover --data /var/lib/tidewater --output rescued
+    tidewater recover --data /var/lib/tidewater --output rescued --not-rolled-back
     tidewater table put totals rescued/tables/totals --cluster 10.0.1.1:7440
 
   For folders on several machines, recover on each, copy the outputs into one,
   and finish there, with the time since which the cluster has saved nothing:
-    tidewater recover --output rescued --stopped-since 2027-01-09T06:00:00Z";
+    tidewater recover --output rescued --not-rolled-back \\
+      --stopped-since 2027-01-09T06:00:00Z";
 
 pub const TABLE: &str = "\
 Example:

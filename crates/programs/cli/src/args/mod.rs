@@ -159,6 +159,10 @@ pub struct RecoverArgs {
     /// saves can be missing without an error
     #[arg(long)]
     pub trust_copies: bool,
+    /// State that no data folder's volume was rolled back to a snapshot. Without this or --trust-copies, the exit code
+    /// is 4 unless the logs are enough to outvote one such folder
+    #[arg(long)]
+    pub not_rolled_back: bool,
     /// State that the cluster has saved nothing since this time, such as 2027-01-09T06:00:00Z. The logs that earlier
     /// runs have collected since then count too. With too early a time, confirmed saves can be missing without an error
     #[arg(long, value_name = "TIME", value_parser = parse_instant)]

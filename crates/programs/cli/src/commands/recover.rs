@@ -5,10 +5,11 @@ use tidewater_recovery::{RecoveredTable, RecoveryReport};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use crate::args::RecoverArgs;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::terminal::{count, note, print, print_json, progress, table};
 
-pub fn execute(RecoverArgs { data, trust_copies, stopped_since, output, json }: RecoverArgs) -> Result<()> {
+pub fn execute(args: RecoverArgs) -> Result<()> {
+    let RecoverArgs { data, trust_copies, not_rolled_back, stopped_since, output, json } = args;
     let bar = progress::transfer("collecting", ByteCount(0));
     let report = tidewater_recovery::recover(&data, trust_copies, stopped_since, &output, |size, total| {
         bar.set_length(total.0);
@@ -39,13 +40,21 @@ pub fn execute(RecoverArgs { data, trust_copies, stopped_since, output, json }: 
         "Recovered {recovered} of cluster {}. `tidewater table put` loads one into a new cluster.",
         report.cluster
     ));
-    if report.has_every_confirmed_save {
-        note(format!(
-            "Every confirmed save is listed, provided that no data folder is an old snapshot, and that the cluster \
-             gained no worker after the {} that these logs know of.",
-            count(report.workers.len() as u64, "worker")
+    let is_vouched_for = trust_copies || not_rolled_back;
+    if !is_vouched_for && !report.outvotes_one_old_log {
+        return Err(Error::Unknown(
+            "the tables were exported, but they may be old if a data folder's volume was rolled back to a snapshot, and \
+             there are too few other logs to tell.\nIf none was, run this again with --not-rolled-back. If other data \
+             folders survive, name them too."
+                .into(),
         ));
     }
+    note(format!(
+        "Every confirmed save is listed, provided that {} data folder is an old snapshot, and that the cluster \
+         gained no worker after the {} that these logs know of.",
+        if report.outvotes_one_old_log { "at most one" } else { "no" },
+        count(report.workers.len() as u64, "worker")
+    ));
     Ok(())
 }
 

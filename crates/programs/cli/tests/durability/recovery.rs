@@ -30,7 +30,8 @@ fn stopped_now() -> String {
 fn recover_with(machines: &Machines, workers: &[usize], output: &str, options: &[&str]) -> Outcome {
     let folders = || workers.iter().map(|&worker| contents(machines.data(worker))).collect::<Vec<_>>();
     let before = folders();
-    let mut recover = command(&["recover", "--json", "--output", &machines.path(output)]);
+    let mut recover =
+        command(&["recover", "--json", "--not-rolled-back", "--output", &machines.path(output)]);
     for &worker in workers {
         recover.arg("--data").arg(machines.data(worker));
     }
