@@ -105,7 +105,7 @@ def queries(half):
         table = table.append_column(name, pa.array(values[row % len(values)] for row in range(len(table))))
     pq.write_table(table, "t.parquet", row_group_size=110)
     settings = {"ui.enabled": "false", "ui.showConsoleProgress": "false", "local.dir": "spark", "sql.shuffle.partitions": "1"}
-    settings |= {"sql.session.timeZone": "UTC", "driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC"}
+    settings |= {"sql.session.timeZone": "UTC", "driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=200m -XX:+UseSerialGC"}
     spark = SparkSession.builder.master("local[1]").config(map={f"spark.{k}": v for k, v in settings.items()}).getOrCreate()
     spark.sparkContext.setLogLevel("OFF")
     spark.read.parquet("t.parquet").cache().createTempView("t")

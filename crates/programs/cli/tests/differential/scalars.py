@@ -43,7 +43,7 @@ SPARK_SETTINGS = {
     "spark.local.dir": "spark",
     "spark.ui.enabled": "false",
     "spark.ui.showConsoleProgress": "false",
-    "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
+    "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=200m -XX:+UseSerialGC",
 }
 # Libraries of mathematical functions differ in the last bit or two.
 FLOAT_TOLERANCE = 1e-14

@@ -17,7 +17,7 @@ SETTINGS = {
     "spark.local.dir": "spark",
     "spark.ui.enabled": "false",
     "spark.ui.showConsoleProgress": "false",
-    "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
+    "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=200m -XX:+UseSerialGC",
 }
 ROWS = """
 SELECT id AS n, CAST(id % 100 AS TINYINT) AS tiny, nullif(id % 3, 2) = 0 AS flag, id / 7e0 AS ratio,
