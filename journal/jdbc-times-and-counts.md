@@ -10,14 +10,26 @@ The driver's source turns an instant into the local time of the column's zone. `
 | Option | `OffsetDateTime` | `getTimestamp` | Evidence |
 |---|---|---|---|
 | The gateway's zone, as in 0.3.1 | Wrong in a repeated hour | Right in a JVM in that zone | The cases, and the source |
-| **UTC, for a `user-agent` with `grpc-java`** | Right | Right in a JVM in UTC | Built |
+| UTC, for a `user-agent` with `grpc-java` | Right | Right in a JVM in UTC | Built first |
 | Text with an offset | Throws | Throws | [An earlier mock](bugs/jdbc-shifted-timestamps.md), and the source |
-| Refuse times unless the URL opts in | Refused | Refused, and wrong after opting in | Not built |
+| A union, list or struct around the instant | Right, or throws | Wrong, or throws, in the same cases | The accessors of 19.0, listed with `javap` |
+| A driver of our own over Arrow's | Right | Right | Not built: it does nothing for those who keep the plain driver |
+| **UTC, and refused unless the URL has `tidewater-allow-times=true`** | Refused, then right | Refused, then right in a JVM in UTC | Built |
 
-The getter runs in the client after the bytes have arrived, and no header names the JVM's zone. So the gateway cannot refuse the wrong getter without refusing the right one, which the manual of 0.3.1 advises and
-which must keep working. **Bug 1283 therefore stays for the plain driver.**
+The getter runs in the client after the bytes have arrived, and no header names the JVM's zone. Only two accessors give an
+`OffsetDateTime`: that of timestamps, and that of unions, which passes both getters on to it. Its `getTimestamp` has no
+way to throw. So for a JVM in Chicago with the default URL, **every reply that serves the right getter also serves the
+wrong one.** One must choose between a wrong answer and a refusal.
 
-**Cost.** A JVM in the same zone as a gateway outside UTC got a right `getTimestamp`, although the manual said otherwise. It now gets a shifted one. The changelog says so.
+The first choice was to keep the advised call working, and leave 1283 open. That was wrong: the label UTC made 1283 wider, since a JVM
+in the gateway's own zone had got a right `getTimestamp` until then. Now the default is a refusal that says what to do.
+
+The fault is also wider than instants. With 0.3.1 and a JVM in Chicago, `getObject` gave 16:00 for a `TIMESTAMP_NTZ` of 10:00, and
+04:00 for a `TIME` of 10:00, even as a `LocalTime` or a string. Dates were right in Chicago and Tokyo. So all timestamps and times
+are refused, nested ones too, and dates are not.
+
+**Cost.** Every Java program that reads times needs one parameter, even if it was right. One that adds it without meeting its condition
+still gets shifted times.
 
 ## Counts
 

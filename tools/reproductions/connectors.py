@@ -15,7 +15,9 @@ from fixtures import connecting, services
 from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, dbt, jobs, package_variables, pause_during_the_first_job, rows, terminal
 from fixtures.retrying import run
 from fixtures.services import TOKEN, gateway, parquet
-from harness import case, expect, local_cluster, main, ok, open_bug, options, racy_bug, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, racy_bug, tidewater, wait
+
+ALLOW_TIMES = "&tidewater-allow-times=true"
 
 
 def run_jdbc(program, connection, parameters=""):
@@ -805,7 +807,7 @@ def jdbc_gives_right_times_in_the_ways_that_the_guide_names(folder):
         for jvm_zone, gateway_zone, count in [("UTC", "UTC", 5), ("America/Chicago", "Asia/Tokyo", 3)]:
             program.write_text(source.replace("JVM_ZONE", jvm_zone))
             with gateway(folder, *cluster, "--time-zone", gateway_zone) as connection:
-                found = run_jdbc(program, connection)
+                found = run_jdbc(program, connection, ALLOW_TIMES)
             expect(found[:count] == right[:count], f"a JVM in {jvm_zone} got {found}")
 
 
@@ -1003,28 +1005,33 @@ def a_programs_script_may_end_only_in_the_zone_that_it_began_with(folder):
     expect(found == scripts, f"the exit codes are {found}")
 
 
-@open_bug
+@case
 def jdbc_gives_an_instant_to_a_jvm_outside_utc(folder):
-    """`getTimestamp` returns the instant that the gateway sent.
+    """With the default URL, a time that the driver would shift is refused. Dates, and times cast to strings, are right.
 
     Bug: 1283
-    Class: WRONG
-    Promise: 1.8
-    Takes: a JVM or a gateway outside UTC.
-    Cause: the driver shifts the value by the zones' offsets.
-    Fix: in the driver. The guide names the calls that are right.
     """
+    instant = "TIMESTAMPTZ '2024-01-01 10:00:00Z'"
+    refused = [instant, "CAST('2024-01-01 10:00:00' AS TIMESTAMP_NTZ)", "TIME '10:00:00'", f"[{instant}]", f"map('k', {{'t': {instant}}})"]
+    right = {"DATE '2024-01-01'": "2024-01-01", "CAST(TIME '10:00:00' AS STRING)": "10:00:00"}
     (program := folder / "Time.java").write_text("""
         public class Time { public static void main(String[] words) throws Exception {
             java.util.TimeZone.setDefault(java.util.TimeZone.getTimeZone("America/Chicago"));
-            var row = java.sql.DriverManager.getConnection(words[0], "user", words[1]).createStatement()
-                .executeQuery("SELECT TIMESTAMPTZ '2024-01-01 10:00:00Z'");
-            row.next();
-            System.out.println(row.getTimestamp(1).toInstant());
+            var connection = java.sql.DriverManager.getConnection(words[0], "user", words[1]);
+            for (var value : new String[] {VALUES})
+                try (var row = connection.createStatement().executeQuery("SELECT 1, " + value)) {
+                    row.next();
+                    System.out.println(row.getObject(2));
+                } catch (java.sql.SQLException error) {
+                    System.out.println(error.toString().contains("tidewater-allow-times=true") ? "refused" : error);
+                }
             System.exit(0);
-        } }""")
-    with local_cluster(folder, workers=1) as cluster, gateway(folder, *cluster) as connection:
-        expect((found := run_jdbc(program, connection)) == ["2024-01-01T10:00:00Z"], f"it got {found}")
+        } }""".replace("VALUES", ", ".join(f'"{value}"' for value in [*refused, *right])))
+    with local_cluster(folder, workers=1) as cluster:
+        for zone in "UTC", "America/Chicago":
+            with gateway(folder, *cluster, "--time-zone", zone) as connection:
+                found = run_jdbc(program, connection)
+            expect(found == ["refused"] * len(refused) + [*right.values()], f"with a gateway in {zone}, it got {found}")
 
 
 @case
@@ -1158,7 +1165,7 @@ def jdbc_tells_the_two_halves_of_a_repeated_hour_apart(folder):
             }
         } }""".replace("ROWS", values))
     with local_cluster(folder, workers=1) as cluster, gateway(folder, *cluster, "--time-zone", "America/Chicago") as connection:
-        found = run_jdbc(program, connection)
+        found = run_jdbc(program, connection, ALLOW_TIMES)
         expect(found == [f"{instant}={instant}" for instant in instants], f"it got {found}")
 
 

@@ -11,6 +11,7 @@ use tonic::{Request, Status};
 
 use crate::User;
 
+pub const ALLOW_TIMES_HEADER: &str = "tidewater-allow-times";
 const AUTO_COMMIT_HEADER: &str = "tidewater-autocommit";
 const IGNORE_COUNTS_HEADER: &str = "tidewater-ignore-counts";
 const PRIORITY_HEADER: &str = "tidewater-priority";
@@ -21,6 +22,8 @@ pub struct Caller {
     pub priority: Priority,
     pub has_auto_commit: bool,
     pub is_jdbc: bool,
+    /// Whether it has said that it reads times in a way that the JDBC driver gets right.
+    pub allows_times: bool,
     /// Whether it accepts -1 as the count of the rows that a statement has changed.
     ignores_counts: bool,
 }
@@ -58,6 +61,7 @@ impl Caller {
             priority,
             has_auto_commit: is_set(AUTO_COMMIT_HEADER),
             is_jdbc: header("user-agent").is_some_and(super::jdbc::is_driver),
+            allows_times: is_set(ALLOW_TIMES_HEADER),
             ignores_counts: is_set(IGNORE_COUNTS_HEADER),
         })
     }

@@ -119,7 +119,7 @@ impl FlightService for FlightSql {
                 let call = StatementCall { sql, caller: caller.clone(), may_be_batch: false, prepared };
                 let offer = self.queries.run(call).await?;
                 let ticket = TicketStatementQuery { statement_handle: offer.ticket };
-                (jdbc::schema_for(&caller, offer.schema), packed(&ticket), offer.rows)
+                (jdbc::schema_for(&caller, offer.schema)?, packed(&ticket), offer.rows)
             }
             None => (catalog::schema(command)?, descriptor.cmd.clone(), None),
         };
@@ -145,7 +145,7 @@ impl FlightService for FlightSql {
         Ok(match decode_command(&request.get_ref().ticket)? {
             Command::TicketStatementQuery(ticket) => {
                 let (schema, batches) = self.queries.fetch(&ticket.statement_handle)?;
-                flight_stream(jdbc::schema_for(&caller, schema), batches)
+                flight_stream(jdbc::schema_for(&caller, schema)?, batches)
             }
             command => {
                 let _turn = self.queries.admit(&caller).await;

@@ -129,7 +129,7 @@ impl QueryRegistry {
     ) -> Result<SchemaRef, Status> {
         let _turn = self.admit(caller).await;
         let schema = execution::describe(&self.gateway, caller, sql, is_preparing).await.map_err(status)?;
-        Ok(super::jdbc::schema_for(caller, schema))
+        super::jdbc::schema_for(caller, schema)
     }
 
     /// Runs a query until its rows are ready. Dropping the future cancels the query.
