@@ -14,10 +14,11 @@ impl FormatVersion {
     pub const FIRST: Self = Self(10);
     /// The oldest version that this program speaks or writes. A log of an older version is continued in this one.
     pub const OLDEST: Self = Self(12);
-    pub const NEWEST: Self = Self(13);
+    pub const NEWEST: Self = Self(14);
     /// The version of release 0.2.1, for replaying the logs that it and its predecessor wrote.
     pub const V11: Self = Self(11);
     pub const V13: Self = Self(13);
+    pub const V14: Self = Self(14);
 }
 
 impl Default for FormatVersion {
