@@ -33,6 +33,13 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_interval(Duration::from_secs(3))
     .with_retries(10);
 
+/// A client that waits for the leader sends nothing either. A probe draws a reset if only the other end has been closed.
+/// Unanswered probes end nothing before the request's own timeout.
+const CLIENT_KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(3))
+    .with_interval(Duration::from_secs(1))
+    .with_retries(120);
+
 pub(crate) enum Transport {
     Plain(TcpStream),
     Tls(Box<StandardSession>),
@@ -78,6 +85,8 @@ impl Transport {
             socket.set_tcp_user_timeout(Some(CONTROL_USER_TIMEOUT))?;
         } else if service.is_data() {
             socket.set_tcp_keepalive(&KEEPALIVE)?;
+        } else if side == Side::Dialer {
+            socket.set_tcp_keepalive(&CLIENT_KEEPALIVE)?;
         }
         socket.set_tcp_notsent_lowat(if service.is_data() {
             UNSENT_DATA_BYTES

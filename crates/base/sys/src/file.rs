@@ -34,14 +34,22 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
 
 /// Returns the size and the free space of the file system that contains `folder`.
 pub fn disk_space(folder: &Path) -> io::Result<DiskSpace> {
-    let folder = File::open(folder)?;
+    space_beside(&File::open(folder)?)
+}
+
+fn space_beside(file: &File) -> io::Result<DiskSpace> {
+    /// Stands for the space of a file system that states no size, such as ramfs. Its writes fail when it is really full.
+    const UNLIMITED_BYTES: u64 = 1 << 48;
     let mut stats = std::mem::MaybeUninit::<libc::statvfs>::uninit();
     // SAFETY: the descriptor is open, and `stats` is read only after the call has filled it.
     unsafe {
-        if libc::fstatvfs(folder.as_raw_fd(), stats.as_mut_ptr()) != 0 {
+        if libc::fstatvfs(file.as_raw_fd(), stats.as_mut_ptr()) != 0 {
             return Err(io::Error::last_os_error());
         }
         let stats = stats.assume_init();
+        if stats.f_blocks == 0 {
+            return Ok(DiskSpace { free_bytes: UNLIMITED_BYTES, size_bytes: UNLIMITED_BYTES });
+        }
         Ok(DiskSpace {
             free_bytes: stats.f_bavail * stats.f_frsize,
             // As in the percentage that `df` shows, blocks that are reserved for root do not count.
@@ -150,7 +158,7 @@ impl DirectFile {
     /// [`reserve_disk`] has set aside.
     pub fn write_temporary(&self, offset: u64, pages: &[u8]) -> io::Result<()> {
         let reserve = RESERVED_BYTES.load(Ordering::Relaxed);
-        if reserve > 0 && free_bytes(&self.file)? < reserve + pages.len() as u64 {
+        if reserve > 0 && space_beside(&self.file)?.free_bytes < reserve + pages.len() as u64 {
             let message = "the disk is full, apart from the space that is kept for the log";
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));
         }
@@ -167,18 +175,6 @@ pub fn reserve_disk(bytes: u64) {
 
 pub fn reserved_disk() -> u64 {
     RESERVED_BYTES.load(Ordering::Relaxed)
-}
-
-fn free_bytes(file: &File) -> io::Result<u64> {
-    let mut stats = std::mem::MaybeUninit::<libc::statvfs>::uninit();
-    // SAFETY: the descriptor is open, and the structure is read only after the call has filled it.
-    let stats = unsafe {
-        if libc::fstatvfs(file.as_raw_fd(), stats.as_mut_ptr()) != 0 {
-            return Err(io::Error::last_os_error());
-        }
-        stats.assume_init()
-    };
-    Ok(stats.f_bavail * stats.f_frsize)
 }
 
 /// Fills at least the first `needed` bytes of `buffer` by calling `read_at` with offsets into it.

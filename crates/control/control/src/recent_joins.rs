@@ -42,7 +42,8 @@ impl RecentJoins {
         self.joins.clear();
     }
 
-    pub fn voters(&self, membership: &Membership) -> usize {
-        self.joins.iter().filter(|(id, _)| membership.is_voter(*id)).count()
+    /// A member that is down replaces nobody, least of all itself.
+    pub fn live_voters(&self, membership: &Membership, is_down: impl Fn(WorkerId) -> bool) -> usize {
+        self.joins.iter().filter(|&&(id, _)| membership.is_voter(id) && !is_down(id)).count()
     }
 }

@@ -36,7 +36,7 @@ impl Healing {
             BTreeSet::from_iter(dead.filter_map(|worker| Some((liveness.down_since(worker)?, worker))));
         let tolerated = membership.len().saturating_sub(1) / 2;
         let are_many = dead.len() > 1 && 2 * dead.len() >= tolerated;
-        let replacements = cx.recent_joins.voters(membership);
+        let replacements = cx.recent_joins.live_voters(membership, |id| liveness.down_since(id).is_some());
         for (position, (since, worker)) in dead.into_iter().enumerate() {
             let wait = match (position < replacements, are_many) {
                 (false, false) => WAIT,
