@@ -78,6 +78,27 @@ def spark(options: argparse.Namespace) -> Engine:
     return lambda sql: ",".join(str(value) for row in session.sql(sql).collect() for value in row)
 
 
+def changes(call: Callable[..., str], scans: object, late_folder: object) -> dict[str, str]:
+    """Writes the table `late`, and returns the statements in their order. `call` is `tidewater run`."""
+    table = ["--table", f"scans={scans}"]
+    facts = "SELECT max(scan_id), max_by(day, scan_id), arg_max(customer_id, scan_id) FROM scans"
+    last, day, customer = call(facts, *table, "--format", "csv").split("\n")[1].split(",")
+    # About 1 MB: 10,000 corrections of recent scans, and 10,000 new ones.
+    recent = f"SELECT DISTINCT ON (scan_id) * FROM scans WHERE scan_id > {last} - 100000 AND scan_id % 5 = 0"
+    late = f"SELECT scan_id + scan_id % 2 * {last} AS scan_id, * EXCEPT (scan_id) FROM ({recent})"
+    call(late, *table, "--output", late_folder)
+    return {
+        "create": "CREATE TABLE t PARTITIONED BY (day) AS SELECT * FROM scans",
+        "merge a late file": f"MERGE INTO t USING late ON t.scan_id = late.scan_id {UPSERT}",
+        "erase a customer": f"DELETE FROM t WHERE customer_id = {customer}",
+        "update a day": f"UPDATE t SET weight_g = weight_g + 1 WHERE day = DATE '{day}'",
+        "overwrite a day": f"INSERT OVERWRITE t PARTITION (day = DATE '{day}') SELECT * EXCEPT (day) FROM scans WHERE day = DATE '{day}'",
+        "insert the late file": "INSERT INTO t SELECT * FROM late",
+        "optimize": "OPTIMIZE t",
+        "update every file": "UPDATE t SET weight_g = 0 WHERE scan_id % 100 = 0",
+    }
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("engine", choices=["cluster", "delta", "iceberg", "duckdb", "spark"])
@@ -87,24 +108,9 @@ def main() -> None:
     options = parser.parse_args()
     os.mkdir(options.folder)
     os.chdir(options.folder)
-    scans = ["--table", f"scans={options.scans}"]
-    facts = "SELECT max(scan_id), max_by(day, scan_id), arg_max(customer_id, scan_id) FROM scans"
-    last, day, customer = command(facts, *scans, "--format", "csv").split("\n")[1].split(",")
-    # About 1 MB: 10,000 corrections of recent scans, and 10,000 new ones.
-    recent = f"SELECT DISTINCT ON (scan_id) * FROM scans WHERE scan_id > {last} - 100000 AND scan_id % 5 = 0"
-    late = f"SELECT scan_id + scan_id % 2 * {last} AS scan_id, * EXCEPT (scan_id) FROM ({recent})"
-    command(late, *scans, "--output", "late")
+    statements = changes(command, options.scans, "late")
     run = {"duckdb": duck, "spark": spark}.get(options.engine, tidewater)(options)
-    for name, sql in {
-        "create": "CREATE TABLE t PARTITIONED BY (day) AS SELECT * FROM scans",
-        "merge a late file": f"MERGE INTO t USING late ON t.scan_id = late.scan_id {UPSERT}",
-        "erase a customer": f"DELETE FROM t WHERE customer_id = {customer}",
-        "update a day": f"UPDATE t SET weight_g = weight_g + 1 WHERE day = DATE '{day}'",
-        "overwrite a day": f"INSERT OVERWRITE t PARTITION (day = DATE '{day}') SELECT * EXCEPT (day) FROM scans WHERE day = DATE '{day}'",
-        "insert the late file": "INSERT INTO t SELECT * FROM late",
-        "optimize": "OPTIMIZE t",
-        "update every file": "UPDATE t SET weight_g = 0 WHERE scan_id % 100 = 0",
-    }.items():
+    for name, sql in statements.items():
         started = time.monotonic()
         run(sql)
         print(f"{name:22}{time.monotonic() - started:7.2f} s  {run(CHECKSUM)}", flush=True)

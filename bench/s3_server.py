@@ -261,11 +261,12 @@ def main() -> None:
     add("--rate", type=float, default=90e6, help="bytes a second for each connection (%(default)d)")
     add("--certificate", type=Path, help="serve HTTPS, with the key and the certificate in this PEM file")
     add("--log", type=Path, help="append each request's start, seconds, client port, status, bytes and first line")
+    add("--host", default="127.0.0.1", help="another address to listen on, inside a network namespace")
     server = Server(parser.parse_args())
-    listener = socket.create_server(("127.0.0.1", 0), backlog=4096)
+    listener = socket.create_server((server.options.host, 0), backlog=4096)
     # BBR would pace each packet with a timer, which takes more processor time than sending it.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-    print(f"{'https' if server.tls else 'http'}://127.0.0.1:{listener.getsockname()[1]}", flush=True)
+    print(f"{'https' if server.tls else 'http'}://{server.options.host}:{listener.getsockname()[1]}", flush=True)
     for _ in range(PROCESSES):
         if os.fork() == 0:
             threading.Thread(target=server.accept, args=[listener], daemon=True).start()
