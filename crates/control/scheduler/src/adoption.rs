@@ -17,7 +17,7 @@ use tidewater_types::{AttemptId, Coverage, HashRanges, OngoingAttempt, StageId, 
 use crate::execution::Execution;
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{batching, holders, waves};
+use crate::{batching, holders};
 
 #[derive(Debug, Default)]
 pub struct Adoption {
@@ -140,7 +140,6 @@ impl Adoption {
                     && workers[worker].is_usable()
                     && !attempts.is_running_on(task, worker)
                     && graph.input_pass(task.stage).or(graph.output_pass(task.stage, &None)).is_none()
-                    && waves::next_wave(execution, task).is_none()
             };
             let task = identify(graph, ongoing.stage, ongoing.ranges, &ongoing.coverage).filter(may_run);
             let Some(task) = task.filter(|_| execution.drop_unusable_targets(worker, ongoing)) else {

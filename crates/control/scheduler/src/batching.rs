@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::execution::Execution;
 use crate::graph::{TaskRecord, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{materialized, redirects, reduce_side, waves};
+use crate::{materialized, redirects, reduce_side};
 
 /// Lets later stages read the output of a task that has just been accepted.
 pub fn publish_run(execution: &mut Execution, task: TaskId, run_bytes: u64, now: Duration) {
@@ -22,8 +22,7 @@ pub fn publish_run(execution: &mut Execution, task: TaskId, run_bytes: u64, now:
         return;
     };
     let Some(batch) = execution.graph[task.stage].reader_of(task.index) else {
-        add_to_open_batch(execution, task, run_bytes, now);
-        return waves::input_added(execution, consumer, now);
+        return add_to_open_batch(execution, task, run_bytes, now);
     };
     execution.graph[consumer].mark_input_restored(batch);
     if execution.graph[consumer].batch(batch).missing == 0 {

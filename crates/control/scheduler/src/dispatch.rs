@@ -6,7 +6,7 @@
 //! 2. a lost run to recompute, earliest stage first, since other tasks wait for it;
 //! 3. a fragment of a split task, or a reduce task of a lost owner, which any worker may run;
 //! 4. a map task of an overloaded worker, if it has been assigned to help and has none of its own;
-//! 5. its own waves and merges, so that they keep up with the map;
+//! 5. its own merges, so that they keep up with the map;
 //! 6. its own map and reduce tasks;
 //! 7. a merge stolen from a member of its row that has fallen behind;
 //! 8. any other task of the group that it has been assigned to help;
@@ -20,7 +20,7 @@ use crate::execution::Execution;
 use crate::graph::{MemberQueue, QueueKind, TaskState};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::retry::RetryTracker;
-use crate::{balance, capacity, redirects, reduce_side, waves};
+use crate::{balance, capacity, redirects, reduce_side};
 
 /// A task is queued behind a running one only while each slot has this many more tasks to run. Even a worker
 /// of half the usual speed then finishes both before the other workers run out of tasks.
@@ -82,7 +82,6 @@ impl Dispatcher<'_> {
             .or_else(|| self.take_fragment())
             .or_else(|| self.take_orphan())
             .or_else(|| self.helps_map().then(|| self.take_remote())?)
-            .or_else(|| waves::take(self.execution, self.worker, false))
             .or_else(|| self.take_local(false))
             .or_else(|| (0..self.open_stages).find_map(|stage| self.steal_merge(stage)))
             .or_else(|| self.take_remote())
@@ -136,9 +135,6 @@ impl Dispatcher<'_> {
     fn take_for_queue(&mut self) -> Option<TaskId> {
         if self.has_task_that_needs_a_free_slot() || self.execution.has_waiting_attempt(self.worker) {
             return None;
-        }
-        if let Some(wave) = waves::take(self.execution, self.worker, true) {
-            return Some(wave);
         }
         let attempts = &self.execution.attempts;
         if attempts.tasks_on(self.worker).any(|task| attempts.get(task, self.worker).is_queued) {

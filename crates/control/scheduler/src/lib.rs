@@ -25,7 +25,6 @@
 //! | | `execution` | The graph, the workers, and the running attempts that connect them |
 //! | Data flow | `batching` | Which batch an accepted run joins, and when its readers can start |
 //! | | `materialized` | When the readers of a stage's files can start |
-//! | | `waves` | When a reduce task reads part of its input early, and the checkpoints that this leaves |
 //! | | `preemption` | Which attempt gives up its slot |
 //! | | `holders` | Which other workers hold a run |
 //! | | `redirects` | What running attempts are told of lost inputs |
@@ -86,7 +85,6 @@ mod slow;
 mod speculation;
 mod splitting;
 mod transitions;
-mod waves;
 mod workers;
 
 pub use action::SchedulerAction;

@@ -19,8 +19,8 @@ use tidewater_types::{ByteCount, Exchange, Failure, FailureKind, Pass, PassId};
 use crate::execution::Execution;
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
+use crate::lineage;
 use crate::result::ResultTracker;
-use crate::{lineage, waves};
 
 /// A pass is sized to fill this share of the space. The rest is for the tasks' own spills, and for errors.
 const TARGET_FILL: f64 = 0.85;
@@ -358,7 +358,6 @@ impl DiskSpace {
     ) -> Vec<usize> {
         /// Multiples of this are spread evenly, so a pass has work for every part of a merge level.
         const GOLDEN_RATIO: u32 = 0x9e37_79b9;
-        waves::end(execution, reducer);
         let stage = &mut execution.graph[reducer];
         let mut ranges = Vec::from_iter(stage.tasks().filter(|&range| stage.state(range).is_wanted()));
         ranges.sort_unstable_by_key(|range| range.wrapping_mul(GOLDEN_RATIO));

@@ -21,7 +21,7 @@ use crate::containers::splitmix64;
 use crate::execution::Execution;
 use crate::graph::{InputRun, SecondStep, SplitPlan, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{reduce_side, waves};
+use crate::reduce_side;
 
 /// A reduce task may exceed the usual size by this much of a slot's *share*: the bytes that each slot
 /// receives in the job's largest exchange.
@@ -182,16 +182,15 @@ fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId, now: Durati
     let task_time = stage.metrics.mean_task_time().filter(|_| !stage.is_merge()).unwrap_or_default();
     let is_loss_due =
         execution.losses.mean_gap(now).is_some_and(|gap| gap < task_time.mul_f64(TIME_OF_TWO_STEPS));
-    if is_loss_due || waves::next_wave(execution, task).is_some() {
+    if is_loss_due {
         return None;
     }
     let worthwhile = |count: u32| Some(count).filter(|&count| count >= MIN_FRAGMENTS_FOR_IDLE_SLOTS);
-    let by_size = worthwhile(match stage.metrics.mean_task_time().filter(|_| stage.metrics.waves() == 0) {
+    let by_size = worthwhile(match stage.metrics.mean_task_time() {
         Some(time) => time.div_duration_f64(MIN_FRAGMENT_TIME) as u32,
         None => (graph.input_bytes(task) / MIN_FRAGMENT_BYTES.0) as u32,
     })?;
     let by_slots = (slots_for_orphan(execution, task).and_then(worthwhile))
-        .or_else(|| waves::slots_for_catching_up(execution, task).and_then(worthwhile))
         .or_else(|| slots_about_to_be_idle(execution, task, now))
         .or_else(|| idle_slots(execution, task).and_then(worthwhile))?;
     // Sending a row can cost as much as reducing it, so a few holders would be as slow as the whole task.

@@ -11,7 +11,7 @@ use tidewater_types::Member;
 use crate::execution::Execution;
 use crate::ids::WorkerIdx;
 use crate::workers::WorkerState;
-use crate::{holders, layout, lineage, waves};
+use crate::{holders, layout, lineage};
 
 /// Records that a worker has joined, has returned after being lost, or has stopped draining. Returns whether its
 /// failure domain has changed.
@@ -72,9 +72,6 @@ pub fn restrict(execution: &mut Execution, worker: WorkerIdx, state: WorkerState
         return false;
     }
     set_state(execution, worker, state, execution.workers[worker].slots(), now);
-    if !state.keeps_attempts() {
-        waves::holder_lost(execution, worker, state == WorkerState::Dead, now);
-    }
     if !state.serves_runs() {
         for (task, run) in lineage::invalidate_worker(execution, worker, now) {
             execution.spare_holders.insert(task, worker, run);

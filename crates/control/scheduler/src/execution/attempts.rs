@@ -8,7 +8,6 @@ use tidewater_types::{AttemptId, Redirect, WorkerId};
 
 use super::attempt_ids::AttemptIds;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::waves::WaveAttempt;
 
 #[derive(Debug)]
 pub struct RunningAttempt {
@@ -27,7 +26,6 @@ pub struct RunningAttempt {
     pub speculations: u32,
     /// Whether it has been told to end without some of its input.
     pub may_skip: bool,
-    pub wave: Option<Box<WaveAttempt>>,
     is_waiting: bool,
     stalled_since: Option<Duration>,
 }
@@ -167,7 +165,6 @@ impl Attempts {
             is_queued,
             started: now,
             speculations: 0,
-            wave: None,
             may_skip: false,
             is_waiting: false,
             stalled_since: None,
@@ -176,10 +173,6 @@ impl Attempts {
         assert!(earlier.is_none(), "a worker has at most one attempt at a task");
         self.by_worker.resize(self.by_worker.len().max(usize::from(worker) + 1), Vec::new());
         self.by_worker[usize::from(worker)].push((id, task));
-    }
-
-    pub(super) fn set_wave(&mut self, task: TaskId, worker: WorkerIdx, wave: Option<WaveAttempt>) {
-        self.by_task.entry((task, worker)).and_modify(|attempt| attempt.wave = wave.map(Box::new));
     }
 
     /// Removes an attempt. If it had a slot, the worker's oldest queued attempt starts now.

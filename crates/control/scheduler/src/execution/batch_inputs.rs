@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_types::{AttemptId, Coverage, RunSet, RunSource, SourceList, WorkerId};
+use tidewater_types::{AttemptId, Coverage, RunSource, SourceList, WorkerId};
 
 use crate::containers::BitSet;
 use crate::ids::WorkerIdx;
@@ -36,21 +36,6 @@ impl BatchInputs {
         };
         let holders = by_holder().map(|runs| runs[0].0.into()).collect();
         Self { sources: by_holder().map(source).collect(), holders, coverage }
-    }
-
-    /// Returns the same inputs with one more run.
-    pub fn with_run(&self, holder: WorkerIdx, id: WorkerId, run: AttemptId) -> Self {
-        let mut sources = self.sources.to_vec();
-        let mut holders = self.holders.clone();
-        if holders.insert(holder.into()) {
-            sources.insert(
-                holders.count_up_to(holder.into()) - 1,
-                RunSource { holder: id, runs: RunSet::default() },
-            );
-        }
-        let runs = &mut sources[holders.count_up_to(holder.into()) - 1].runs;
-        *runs = runs.iter().chain([run]).collect();
-        Self { sources: sources.into(), holders, coverage: self.coverage.clone() }
     }
 
     /// Returns the sources rotated to start after `reader`, so that readers do not all ask the same source

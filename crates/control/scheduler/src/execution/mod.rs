@@ -29,7 +29,6 @@ use crate::holders::SpareHolders;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::loss_series::LossSeries;
 use crate::reduce_side::PartSizer;
-use crate::waves::{self, Waves};
 use crate::workers::{WorkerInfo, Workers};
 
 /// A straggler has taken this many times the expected time. Machines differ twofold.
@@ -47,7 +46,6 @@ pub struct Execution {
     pub spare_holders: SpareHolders,
     pub stale_runs: StaleRuns,
     pub losses: LossSeries,
-    pub waves: Waves,
     /// The tasks that will be split for idle slots once their input has been measured, and into how many fragments.
     pub planned_splits: BTreeMap<TaskId, u32>,
     /// How often a worker has changed its state.
@@ -66,7 +64,6 @@ impl Execution {
     pub fn new(plan: &JobPlan, graph: TaskGraph, term: u32) -> Self {
         Self {
             part_sizer: PartSizer::new(plan, &graph),
-            waves: Waves::new(plan, &graph),
             graph,
             workers: Workers::default(),
             speeds: Speeds::default(),
@@ -90,9 +87,6 @@ impl Execution {
 
     /// Returns the sources and the coverage that a task reads. [`Self::runs_to_read`] must have a list for it.
     pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
-        if let Some(inputs) = waves::inputs_of(self, task) {
-            return inputs;
-        }
         let width = self.graph[task.stage].shape().width;
         if let Some(cached) = self.cached_inputs(task) {
             return cached.clone();
@@ -180,8 +174,6 @@ impl Execution {
         let group = self.graph.group_of(task);
         self.graph[task.stage].groups[group].attempt_started();
         self.attempts.start((task, worker), id, group, replicas, is_queued, now);
-        let wave = waves::next_wave(self, task);
-        self.attempts.set_wave(task, worker, wave);
     }
 
     /// Cancels an attempt of an earlier leader that has not been added.
@@ -270,7 +262,6 @@ impl Execution {
 
     pub fn set_done(&mut self, task: TaskId) {
         self.graph.set_state(task, TaskState::Done);
-        waves::discard(self, task);
         let stage = &mut self.graph[task.stage];
         stage.metrics.mark_started(task.index);
         if stage.batch_of(task.index).is_some_and(|batch| batch.wanted == 0) {
@@ -298,12 +289,11 @@ impl Execution {
         self.graph[task.stage].groups[group].queue(kind).push(task.index);
     }
 
-    /// Returns the owner of a merge's slice or of a wave, with its position in the group, if it is usable.
+    /// Returns the owner of a merge's slice, with its position in the group, if it is usable.
     pub fn owner_of(&self, task: TaskId) -> Option<(u32, WorkerIdx)> {
         let stage = &self.graph[task.stage];
         let group = &stage.groups[stage.group_of(task.index)];
-        let slice_owner = || group.owners().get((task.index % stage.shape().width) as usize).copied();
-        let member = waves::owner_of(self, task).or_else(slice_owner)?;
+        let member = *group.owners().get((task.index % stage.shape().width) as usize)?;
         let worker = group.members().get(member as usize)?.worker;
         self.workers[worker].is_usable().then_some((member, worker))
     }
@@ -326,7 +316,6 @@ impl Execution {
         if let Some(batch) = reader.filter(|_| !self.graph.fragments().is_repartition(task)) {
             let stage = self.graph.consumer(task.stage);
             self.batch_inputs.remove(stage, batch);
-            self.waves.input_moved(stage);
             self.stale_runs
                 .entry((stage, batch))
                 .or_default()
@@ -350,7 +339,6 @@ impl Execution {
     pub fn depends_on(&self, worker: WorkerIdx) -> bool {
         self.holds_runs(worker)
             || self.serves_stale_runs(worker)
-            || self.waves.is_holder(worker)
             || self.attempts.count_on(worker) > 0
             || self.workers.is_suspected(worker)
     }
@@ -392,7 +380,6 @@ impl Execution {
     /// Replaces a task that is needed and not done by its fragments.
     pub fn split(&mut self, task: TaskId, plan: SplitPlan, now: Duration) {
         self.cancel_all(task, now);
-        waves::discard(self, task);
         self.graph.split(task, plan);
         self.update_fragments(task, now);
     }

@@ -20,7 +20,6 @@ pub struct StageMetrics {
     run_bytes: u64,
     rows: u64,
     redone: u32,
-    waves: u32,
     passes: u32,
     spilled: ByteCount,
     received: ByteCount,
@@ -49,12 +48,6 @@ impl StageMetrics {
         self.redone += u32::from(is_redone);
     }
 
-    /// Records that an attempt has left a checkpoint. The task's next attempt repeats no work.
-    pub fn record_wave(&mut self, task: u32) {
-        self.waves += 1;
-        self.started_tasks.remove(task);
-    }
-
     pub fn record_pass(&mut self) {
         self.passes += 1;
     }
@@ -62,10 +55,6 @@ impl StageMetrics {
     /// Records that the next attempt at each task repeats no work, because it is for another pass.
     pub fn forget_starts(&mut self) {
         self.started_tasks = BitSet::default();
-    }
-
-    pub fn waves(&self) -> u32 {
-        self.waves
     }
 
     pub(super) fn record_acceptance(&mut self, task: u32, pieces: u64, run_bytes: u64) -> bool {
@@ -142,7 +131,7 @@ impl StageMetrics {
             done: self.accepted,
             rows: self.rows,
             redone: self.redone,
-            checkpoints: self.waves,
+            checkpoints: 0,
             passes: self.passes,
             started_s: self.started.map_or(0.0, seconds),
             ended_s: seconds(self.ended),

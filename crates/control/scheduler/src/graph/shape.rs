@@ -267,8 +267,6 @@ fn check_layout_size(
 fn check_shape(plan: &JobPlan) -> Result<(), Failure> {
     let has_short_name = |exchange_plan: &Exchange| exchange_plan.name.len() <= MAX_NAME_BYTES;
     ensure_valid(plan.exchanges.iter().all(has_short_name), "an exchange's name is too long")?;
-    let has_valid_waves = |it: &Exchange| it.waves.is_none() || it.merges.is_empty();
-    ensure_valid(plan.exchanges.iter().all(has_valid_waves), "only a direct exchange runs in waves")?;
     let divides = |exchange_plan: &Exchange| {
         let parts = exchange_plan.merges.iter().map(|level| level.parts).chain([exchange_plan.ranges]);
         let mut steps = parts.scan(1, |before, parts| Some((std::mem::replace(before, parts), parts)));

@@ -13,7 +13,7 @@ use crate::dispatch::Dispatcher;
 use crate::faults::FailedAttempt;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{batching, holders, lineage, preemption, redirects, speculation, splitting, waves};
+use crate::{batching, holders, lineage, preemption, redirects, speculation, splitting};
 
 impl JobScheduler {
     /// Adopts output that a worker holds from before its present session, if it matches a task. A merged run of an
@@ -80,11 +80,6 @@ impl JobScheduler {
         {
             return self.split_oversize_task(task, worker, bytes_by_holder, *received, now);
         }
-        if let TaskError::RunLost { run, .. } = error
-            && waves::run_lost(&mut self.execution, task, run, now)
-        {
-            return self.execution.requeue_if_stopped(task, now);
-        }
         if let TaskError::FileUnreadable { file, .. } = error
             && self.faults.retries().confirms_unreadable_input(&self.execution.workers, task, worker)
             && let Some(writer) = self.result.remove(file)
@@ -111,10 +106,6 @@ impl JobScheduler {
     pub fn input_lost(&mut self, worker: WorkerId, attempt: AttemptId, error: &TaskError, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         let Some(task) = self.execution.attempts.task_of(worker, attempt) else { return };
-        if matches!(*error, TaskError::RunLost { run, .. } if waves::run_lost(&mut self.execution, task, run, now))
-        {
-            return;
-        }
         if let Err(failure) = self.faults.input_lost(&mut self.execution, task, worker, error, now) {
             self.fail(failure);
         }
@@ -128,8 +119,9 @@ impl JobScheduler {
 
     /// Handles output that belongs to no running attempt.
     fn consider_output(&mut self, worker: WorkerIdx, output: TaskOutput, is_held: bool, now: Duration) {
-        if let Some(wave) = output.wave.filter(|wave| !wave.is_last) {
-            return waves::adopt(&mut self.execution, worker, wave, &output, is_held);
+        // An earlier release's checkpoint can look like its task's output.
+        if output.is_checkpoint() {
+            return self.execution.drop_run(worker, output.attempt);
         }
         let stage = usize::from(output.stage.0);
         if output.pass != self.execution.graph.output_pass(stage, &output.fragment).map(|pass| pass.id) {
@@ -193,7 +185,7 @@ impl JobScheduler {
             stage: StageId(task.stage as u16),
             ranges: execution.graph[task.stage].ranges_of(task.index),
             fragment,
-            wave: execution.attempts.get(task, worker).wave.as_ref().map(|it| it.wave),
+            wave: None,
             coverage: inputs.coverage.clone(),
             sources: inputs.sources_for(worker),
             input_bytes: ByteCount(execution.graph.input_bytes(task)),
@@ -208,9 +200,8 @@ impl JobScheduler {
         let execution = &mut self.execution;
         let attempt = execution.end_attempt(task, worker, now);
         let ranges = execution.graph[task.stage].ranges_of(task.index);
-        let coverage = attempt.wave.as_ref().map_or_else(|| execution.coverage(task), |wave| wave.coverage());
+        let coverage = execution.coverage(task);
         let is_same_task = usize::from(output.stage.0) == task.stage
-            && output.wave == attempt.wave.as_ref().map(|it| it.wave)
             && output.fragment == execution.graph.fragments().describe(task);
         let is_partial = output.coverage != coverage;
         if !is_same_task || output.ranges != ranges || (is_partial && !attempt.may_skip) {
@@ -246,14 +237,7 @@ impl JobScheduler {
             };
             task = fragment;
         }
-        match attempt.wave.filter(|it| !it.wave.is_last) {
-            Some(wave) => {
-                self.metrics.count_traffic(execution, task.stage, worker, &output.stats);
-                waves::wave_ended(execution, task, worker, &wave, &output, now);
-                self.faults.task_accepted(execution, task, worker, true, now);
-            }
-            None => self.accept(task, worker, output, now),
-        }
+        self.accept(task, worker, output, now);
         if self.execution.graph.state(task) == TaskState::Running {
             let failed = FailedAttempt { task, worker, started: attempt.started };
             let error = "its result has too few replicas";
@@ -314,7 +298,6 @@ impl JobScheduler {
         execution.mark_done(task, worker, output.attempt.serial, age);
         self.metrics.count_accepted(execution, task, worker, &output.stats);
         if execution.has_started {
-            waves::record_waits(execution, task, worker, &output.stats);
             batching::publish_run(execution, task, output.stats.run_bytes.0, now);
             self.adoption.resume_attempts(execution, now);
             if is_recomputation {

@@ -32,7 +32,7 @@ use crate::remapping::Remapper;
 use crate::restoring::ReplicaRestorer;
 use crate::result::ResultTracker;
 use crate::slow::SlowExclusions;
-use crate::{batching, layout, preemption, redirects, waves};
+use crate::{batching, layout, preemption, redirects};
 
 /// The result of a job that has passed every check and is ready to commit.
 #[derive(Clone, Debug, PartialEq)]
@@ -229,7 +229,6 @@ impl JobScheduler {
         self.assign_retries(now);
         batching::close_idle_batches(&mut self.execution, now);
         self.make_room(now);
-        waves::tick(&mut self.execution, now);
         self.remapper.tick(&mut self.execution, now);
         self.copier.tick(&mut self.execution, now);
         self.restorer.start_fetches(&mut self.execution, &mut self.result, now);

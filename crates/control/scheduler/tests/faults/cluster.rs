@@ -17,7 +17,7 @@ use tidewater_scheduler::{CompletedJob, JobScheduler, ReplicaPlacement, Schedule
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, JobId, JobPlan, JobSplits,
     Member, OngoingAttempt, Partitioning, Pass, Redirect, SourceList, StageKind, StageNode, StageSink,
-    StageSource, StoredFile, TaskDescription, TaskError, TaskOutput, TaskStats, Wave, WorkerId,
+    StageSource, StoredFile, TaskDescription, TaskError, TaskOutput, TaskStats, WorkerId,
 };
 
 const TICK_MS: u64 = 100;
@@ -112,17 +112,12 @@ pub struct SimCluster {
     pub skips: u32,
     /// How often an attempt that had a slot on a live worker was cancelled.
     pub cancellations: u32,
-    /// How many runs the successful attempts have read, and how many of those were not read into a checkpoint.
-    pub runs_read: u32,
-    pub runs_read_at_the_end: u32,
     /// The space that the scheduler is offered, and the real size of all the disks together. With that, no deletion is lost.
     pub offered_space: Option<ByteCount>,
     pub disk_size: Option<ByteCount>,
     /// Whether each offer is less by the runs on the disks, as a real leader's is.
     pub offers_only_free_space: bool,
     pub full_disk_errors: u32,
-    /// Whether tasks report that they were blocked.
-    pub waits_for_input: bool,
     /// Whether workers offer their running attempts to a new leader.
     pub offers_attempts: bool,
     pub has_late_reports: bool,
@@ -185,16 +180,13 @@ impl SimCluster {
             copies: Vec::new(),
             skips: 0,
             cancellations: 0,
-            runs_read: 0,
             offered_space: None,
             disk_size: None,
             offers_only_free_space: false,
             full_disk_errors: 0,
-            waits_for_input: true,
             offers_attempts: false,
             has_late_reports: true,
             skipping: BTreeSet::new(),
-            runs_read_at_the_end: 0,
             stages: StageNode::all(&plan, &JobSplits::new(&plan.inputs)).unwrap_or_default(),
             splits: JobSplits::new(&plan.inputs),
             holders: stored.collect(),
@@ -563,9 +555,6 @@ impl SimCluster {
         let Some(task) = self.remove(worker, attempt) else { return };
         let result = self.execute(worker, &task).map(|(mut output, value)| {
             (self.tamper)(&mut output);
-            let runs: u32 = task.sources.iter().map(|source| source.runs.len() as u32).sum();
-            self.runs_read += runs;
-            self.runs_read_at_the_end += if task.writes_checkpoint() { 0 } else { runs };
             self.machines[worker].runs.insert(attempt, (output.clone(), value));
             output
         });
@@ -608,16 +597,12 @@ impl SimCluster {
         }) {
             return Err(TaskError::Local(std::io::Error::from_raw_os_error(28).to_string()));
         }
-        let mut stats = TaskStats {
-            run_bytes,
-            blocked_milliseconds: self.waits_for_input.into(),
-            ..TaskStats::default()
-        };
+        let mut stats = TaskStats { run_bytes, ..TaskStats::default() };
         let (coverage, mut value) =
             if node.kind == StageKind::Map { self.map(node, task, &mut stats)? } else { self.read(task)? };
         let is_last = usize::from(task.stage.0) + 1 == self.stages.len();
         let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
-        if !node.is_merge() && !is_repartition && !task.writes_checkpoint() {
+        if !node.is_merge() && !is_repartition {
             let broadcasts = task.materialized.broadcasts.iter().map(|files| self.read_files(files));
             // A file's id is its value, so no two stages may have the same values.
             value = hash((value, node.position, position, broadcasts.collect::<Result<Vec<_>, _>>()?));
@@ -703,13 +688,6 @@ impl SimCluster {
             );
             match task.fragment {
                 Some(Fragment::Reduce(..)) => assert_eq!(output.stage, task.stage),
-                _ if output.is_checkpoint() => {
-                    let identity = |wave: Option<Wave>| wave.map(|wave| wave.partitions);
-                    assert_eq!(
-                        (output.stage, output.ranges, identity(output.wave)),
-                        (task.stage, task.ranges, identity(task.wave))
-                    )
-                }
                 _ => assert_eq!(producer.consumer, Some(task.stage.0.into())),
             }
             sets.push(match (producer.kind, &output.fragment) {
@@ -723,7 +701,6 @@ impl SimCluster {
                     *partitioning,
                     buckets.clone(),
                 ),
-                _ if output.is_checkpoint() => output.coverage.clone(),
                 (StageKind::Reduce { .. }, _) => Coverage::one(producer.first_piece + output.ranges.start),
                 (StageKind::Map, _) if output.ranges.contains(task.ranges) => {
                     Coverage::one(producer.first_piece + output.coverage.iter().next().unwrap())

@@ -17,7 +17,6 @@ mod remapping;
 mod resuming;
 mod slow;
 mod splitting;
-mod waves;
 
 use std::ops::Range;
 use std::time::Duration;
