@@ -380,3 +380,8 @@ The case of bug 1158 passes no flag. It now requires exit code 4 with two folder
 
 These await a second reader. `jdbc_gives_an_instant_to_a_jvm_outside_utc` was expected to fail. It now requires a refusal under the default URL, for five kinds of
 column and two zones of the gateway. The two cases that read times through the plain driver (1283's advice, and 1503) add `tidewater-allow-times=true`, and keep every check.
+
+## The removal of waves
+
+`counting_in_waves_is_exact` is now `a_hot_value_that_the_sample_misses_is_counted_exactly`, with the same data and query under the default plan. It no longer expects checkpoints.
+`exec/tests/jobs.rs` lost its two ways with waves, and `input/passes.rs` its one. Their queries still run in the other ways. Nobody else has read this change.

@@ -298,19 +298,6 @@ impl TaskBudget {
         }
     }
 
-    /// Returns the budgets of a task that counts distinct values in waves. Its table merges all the partials of its range.
-    pub fn wave(self) -> OperatorBudgets {
-        let reduce = self.reduce();
-        OperatorBudgets {
-            rows: self.buffer(self.percent(34) - reduce.input),
-            table: self.percent(42),
-            overflow: self.buffer_percent(3),
-            combiner: self.percent(10),
-            buffer: self.buffer_percent(3),
-            ..reduce
-        }
-    }
-
     /// Returns the budgets of a task that finishes groups and writes them as the result.
     pub fn group(self, result_columns: usize) -> OperatorBudgets {
         let wide_result = self.wide_result(result_columns);

@@ -179,7 +179,7 @@ pub struct StageReport {
     /// The number of tasks that were split during the job. `fragments` is the total number of their fragments.
     pub split: u32,
     pub fragments: u32,
-    /// How many of its attempts were waves that wrote a checkpoint.
+    /// Zero, except in the report of a job that an earlier release ran in waves.
     #[serde(default, with = "crate::format::OptionalSince::<12>")]
     pub checkpoints: u32,
     /// In how many passes its input was produced, if the disks could not hold all of it at once.

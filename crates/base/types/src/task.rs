@@ -98,7 +98,6 @@ impl TaskDescription {
     pub fn output_tag(&self) -> Option<RunTag> {
         match self.fragment {
             Some(Fragment::Repartition(_)) => Some(RunTag::Repartitioned(self.stage)),
-            _ if self.writes_checkpoint() => Some(RunTag::InputOf(self.stage)),
             _ => self.consumer.map(|consumer| RunTag::input_of(consumer.stage, self.output_pass_id())),
         }
     }
@@ -110,7 +109,6 @@ impl TaskDescription {
             (Some(Fragment::Reduce(partitioning, buckets)), _) => {
                 Coverage::partial(piece(self.ranges.start), *partitioning, buckets.clone())
             }
-            _ if self.writes_checkpoint() => coverage.clone(),
             (None, StageKind::Map | StageKind::Reduce { .. }) => Coverage::one(piece(self.key().position)),
             _ => coverage.clone(),
         }
@@ -118,10 +116,6 @@ impl TaskDescription {
 
     pub fn output_pass_id(&self) -> Option<PassId> {
         self.output_pass.as_ref().map(|pass| pass.id)
-    }
-
-    pub fn writes_checkpoint(&self) -> bool {
-        self.wave.is_some_and(|wave| !wave.is_last)
     }
 
     pub fn key(&self) -> TaskKey {
@@ -141,10 +135,10 @@ pub struct OngoingAttempt {
 }
 
 impl OngoingAttempt {
-    /// Fragments, waves and passes are one leader's choices, so no other leader can continue their attempts.
+    /// Fragments and passes are one leader's choices, so no other leader can continue their attempts.
     pub fn of(task: &TaskDescription) -> Option<Self> {
         let is_in_pass = task.input_pass.is_some() || task.output_pass.is_some();
-        (task.fragment.is_none() && task.wave.is_none() && !is_in_pass).then(|| Self {
+        (task.fragment.is_none() && !is_in_pass).then(|| Self {
             attempt: task.attempt,
             stage: task.stage,
             ranges: task.ranges,

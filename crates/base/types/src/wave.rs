@@ -1,18 +1,13 @@
-//! Waves, in which a reduce task reads its input while the producers are still running.
+//! What the formats keep of waves, in which releases up to 0.3.1 could run a reduce task.
 //!
-//! ```text
-//! early runs ──► wave ──► checkpoint ──► wave ──► checkpoint ──► last wave ──► the task's output
-//!                         later runs ──►          the rest   ──►
-//! ```
-//!
-//! A *checkpoint* is a run of one range that stands for all the runs which its wave has covered, and is far smaller. It is only a
-//! cache. The task's output is the same whether it reads a checkpoint or those runs.
+//! Stored plans and those releases' messages must still decode. A plan with waves runs as a direct exchange.
+//! See journal/counting-in-waves.md.
 
 use serde::{Deserialize, Serialize};
 
 use crate::ByteCount;
 
-/// Lets the leader run the reduce tasks of a direct exchange in waves. When it does so depends on the real sizes.
+/// An earlier release's request for waves, which is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WavePlan {
     /// The memory of each worker for the checkpoints and for the runs that no wave has read yet.
@@ -23,7 +18,7 @@ pub struct WavePlan {
     pub is_forced: bool,
 }
 
-/// Describes an attempt that reads a checkpoint, or writes one, or both.
+/// Marks an earlier release's attempt that reads or writes a checkpoint. This build refuses to run one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wave {
     /// About how many radix partitions the range has. Each wave has as many as the checkpoint that it reads.

@@ -32,8 +32,6 @@ pub enum RecordKind {
     Pairs { column: usize, set: usize },
     /// Input rows with the keys of all sets, and optionally their measures, routed by their DISTINCT value alone.
     Rows { column: usize },
-    /// The packed [`SeenPairs`](crate::SeenPairs) of one radix partition. Only a checkpoint has these.
-    Seen { column: usize },
 }
 
 #[derive(Debug)]
@@ -113,12 +111,7 @@ impl Grouping {
         self.distinct[column].argument
     }
 
-    /// Whether no DISTINCT column is summed.
-    pub fn only_counts_values(&self) -> bool {
-        self.distinct.iter().all(|column| column.states.len() == 1)
-    }
-
-    /// The number of kinds that an exchange carries, which are numbered before [`RecordKind::Seen`].
+    /// The number of kinds that an exchange carries.
     pub fn kinds(&self) -> usize {
         self.schemas.len() + self.distinct.len()
     }
@@ -128,13 +121,11 @@ impl Grouping {
             RecordKind::Partials { set } => set,
             RecordKind::Pairs { column, set } => (column + 1) * self.sets() + set,
             RecordKind::Rows { column } => self.schemas.len() + column,
-            RecordKind::Seen { column } => self.kinds() + column,
         })
     }
 
     pub fn kind(&self, id: RecordKindId) -> RecordKind {
         match (id.index() / self.sets(), id.index() % self.sets()) {
-            _ if id.index() >= self.kinds() => RecordKind::Seen { column: id.index() - self.kinds() },
             _ if id.index() >= self.schemas.len() => {
                 RecordKind::Rows { column: id.index() - self.schemas.len() }
             }
@@ -279,14 +270,6 @@ impl Grouping {
         let (key, value) = pairs.vectors.split_at(self.schemas[set].keys);
         let partials = self.partials(set, key.to_vec(), &[], pairs.rows);
         self.counting(column, partials, &value[self.distinct[column].codec.vectors()..])
-    }
-
-    /// Returns the partials that undo [`Self::count_pairs`], for a column that is only counted.
-    pub fn retract_pairs(&self, column: usize, set: usize, pairs: &ColumnarBatch) -> ColumnarBatch {
-        let mut partials = self.count_pairs(column, set, pairs);
-        partials.vectors[self.schemas[set].keys + self.distinct[column].states.start] =
-            ColumnVector::Constant(-1);
-        partials
     }
 
     /// The states of records of [`RecordKind::Rows`], as if each were the first with its group and value.

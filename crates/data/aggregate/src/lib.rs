@@ -32,7 +32,7 @@ mod template;
 mod value_text;
 
 pub use combiner::{Combiner, TableSizeHints};
-pub use distinct::{DistinctCounter, SeenPairs};
+pub use distinct::DistinctCounter;
 pub use function::ParameterType;
 pub use function::bitmap::bitmap_count;
 pub use function::moving::MovingAggregate;

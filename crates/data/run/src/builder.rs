@@ -92,12 +92,7 @@ impl RunBuilder {
 
     /// Lets the run share bucket logs with the stage's other runs, which will be read together with it.
     pub fn with_stage(self, job: JobId, stage: StageId, pass: Option<PassId>) -> Self {
-        Self { owner: Some(RunOwner { job, stage: Some(stage), pass }), ..self }
-    }
-
-    /// Counts the run's evicted bytes for a job.
-    pub fn with_job(self, job: JobId) -> Self {
-        Self { owner: Some(RunOwner { job, stage: None, pass: None }), ..self }
+        Self { owner: Some(RunOwner { job, stage, pass }), ..self }
     }
 
     /// Returns the finished run. Runs are not fsynced, because a lost run is recomputed.

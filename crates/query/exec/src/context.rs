@@ -251,8 +251,8 @@ impl<'a> TaskContext<'a> {
         const RANGES_AHEAD: u32 = 32;
         let ranges = self.task.ranges;
         let shape = &exchange.shape;
-        // The task cannot tell where a checkpoint, or the runs of a fragment or of an unequal part end, so it does not ask ahead.
-        if self.task.fragment.is_some() || self.task.wave.is_some() || shape.is_reduce_side_merge {
+        // The task cannot tell where the runs of a fragment or of an unequal part end, so it does not ask ahead.
+        if self.task.fragment.is_some() || shape.is_reduce_side_merge {
             let (Buckets { span, .. }, _) = self.input_buckets(exchange, exchange.reduce_level());
             return self.services.input_stats(span.clone(), span.end);
         }

@@ -89,6 +89,7 @@ impl ExecutableJob {
         services: &dyn WorkerServices,
         temp_dir: &Path,
     ) -> Result<TaskStats, TaskError> {
+        tidewater_types::ensure_valid(task.wave.is_none(), "waves have been removed, so drop --waves")?;
         self.0.read_ahead.borrow_mut().take_if(|(stage, _)| *stage != task.stage);
         let attempt = TaskContext::new(&self.0, task, services, temp_dir);
         let stats = dispatch(&attempt)?;

@@ -14,7 +14,7 @@ use tidewater_sys::DirectFile;
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, FileId, FileLocation, Fragment, HashRanges, InputFile, JobId, JobPlan,
     JobSplits, MaterializedInput, Partitioning, RowTally, StageId, StageKind, StageNode, StoredFile,
-    TaskDescription, TaskError, TaskStats, Wave, WorkerId,
+    TaskDescription, TaskError, TaskStats, WorkerId,
 };
 
 use crate::{ExecutableJob, InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
@@ -137,10 +137,6 @@ impl LocalJob {
         sources: &[OutputRun],
         output: &mut StageOutput,
     ) -> Result<(), TaskError> {
-        if matches!(node.kind, StageKind::Reduce { exchange } if self.plan.exchanges[exchange].waves.is_some())
-        {
-            return self.run_in_waves(whole, sources, output);
-        }
         let is_splittable = matches!(node.kind, StageKind::Reduce { exchange } if self.plan.exchanges[exchange].is_splittable);
         let Some(partitioning) = self.partitioning.filter(|_| is_splittable) else {
             return self.run_task(whole, sources, output);
@@ -152,29 +148,6 @@ impl LocalJob {
             let task = fragment(Fragment::Reduce(partitioning, bucket..bucket + 1));
             self.run_task(task, &repartitioned.runs, output)
         })
-    }
-
-    fn run_in_waves(
-        &mut self,
-        whole: TaskDescription,
-        sources: &[OutputRun],
-        output: &mut StageOutput,
-    ) -> Result<(), TaskError> {
-        const WAVES: usize = 4;
-        const PARTITIONS: u32 = 3;
-        let wave = |is_last| TaskDescription {
-            wave: Some(Wave { partitions: PARTITIONS, is_last }),
-            ..whole.clone()
-        };
-        let mut unread = Vec::new();
-        for runs in sources.chunks(sources.len().div_ceil(WAVES).max(1)) {
-            let mut checkpoint = StageOutput::default();
-            if !unread.is_empty() {
-                self.run_task(wave(false), &unread, &mut checkpoint)?;
-            }
-            unread = [&checkpoint.runs, runs].concat();
-        }
-        self.run_task(wave(true), &unread, output)
     }
 
     fn run_task(

@@ -43,8 +43,7 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
         let partitioner = HashPartitioner::new(buckets.subdivided(sub_buckets), memory, codebook);
         let whole_buckets = (sub_buckets > 1).then(|| buckets.clone());
         let writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);
-        let writer =
-            writer.with_sorted_blocks(context.sorts_blocks(level) && !attempt.task.writes_checkpoint());
+        let writer = writer.with_sorted_blocks(context.sorts_blocks(level));
         Ok(Self { attempt, partitioner, writer, exchange, depth: 0, whole_buckets, hashes: Vec::new() })
     }
 
@@ -177,15 +176,6 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         {
             self.hashes.iter_mut().for_each(|hash| *hash = buckets.min_hash(buckets.bucket_of(*hash)));
         }
-        let batch = self.attempt.aggregation.grouping.compact(kind, batch);
-        self.writer.add(&mut self.partitioner, kind, &batch, &self.hashes)
-    }
-
-    /// Adds records as if they all had this hash. Their record kind must have no preset.
-    pub fn push_at(&mut self, hash: u64, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
-        self.attempt.report_progress();
-        self.hashes.clear();
-        self.hashes.resize(batch.rows, hash);
         let batch = self.attempt.aggregation.grouping.compact(kind, batch);
         self.writer.add(&mut self.partitioner, kind, &batch, &self.hashes)
     }

@@ -1,6 +1,6 @@
 //! Runs whole jobs in one process, without a cluster, and compares their results with plain loops over the same rows.
 //!
-//! Every query runs in several ways: directly, through merge levels, in waves, in so little memory that it spills, and with each
+//! Every query runs in several ways: directly, through merge levels, in so little memory that it spills, and with each
 //! reduce task split into fragments. All must give the same rows.
 
 #[path = "jobs/scans.rs"]
@@ -125,15 +125,11 @@ fn check(sql: &str, mut expected: Vec<Row>) -> bool {
         (usual, None),
         (PlanOverrides { levels: Some(2), ..tight }, None),
         (PlanOverrides { merge_on_reducers: Some(true), ..tight }, None),
-        (PlanOverrides { waves: Some(true), ..tight }, None),
-        (PlanOverrides { waves: Some(true), ..usual }, None),
         (tight, Some(Partitioning { buckets: 3, spreads_values: false })),
         (usual, Some(Partitioning { buckets: 3, spreads_values: true })),
     ];
     let mut has_spilled = false;
-    for (overrides, partitioning) in
-        ways.into_iter().filter(|way| way.0.waves.is_none() || sql.contains("(DISTINCT"))
-    {
+    for (overrides, partitioning) in ways {
         let folder = tempfile::tempdir().unwrap();
         let plan = plan(sql, folder.path(), overrides);
         let mut job = start(plan.clone(), folder.path()).unwrap().with_split_tasks(partitioning);
@@ -186,7 +182,7 @@ fn distinct_values_are_counted_once_for_each_group() {
     check("SELECT k, count(*), count(DISTINCT v) FROM facts GROUP BY k", count_groups(facts()));
 }
 
-/// In waves, this has a hot value, strings, and partitions that outgrow their records in a checkpoint.
+/// This has a hot value, and strings.
 #[test]
 fn values_with_many_groups_are_counted_once_in_each_grouping_set() {
     let mut expected = Vec::new();

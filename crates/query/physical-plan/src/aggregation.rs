@@ -172,14 +172,6 @@ impl AggregationPlan {
             && self.routes.iter().all(|route| matches!(route, DistinctRoute::ByValue { .. }))
     }
 
-    /// A sum of DISTINCT values cannot be retracted, and a value's keys in many sets would be larger than its rows.
-    pub fn can_count_in_waves(&self) -> bool {
-        const MAX_SETS: usize = 16;
-        self.routes_by_value()
-            && self.query.aggregated_sets() <= MAX_SETS
-            && self.grouping().only_counts_values()
-    }
-
     /// The seed that routes one record kind in an exchange. A task that partitions its range again uses a greater
     /// `depth`, because all of its records share the high bits of the first hash.
     pub fn seed(&self, exchange: usize, depth: u32, kind: RecordKindId) -> u64 {

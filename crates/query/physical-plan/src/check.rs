@@ -173,10 +173,6 @@ impl AggregationPlan {
                 kind != ExchangeKind::Order || !shape.is_splittable,
                 "a task that sorts cannot be split",
             )?;
-            ensure_valid(
-                shape.waves.is_none() || (kind == ExchangeKind::Distinct && self.can_count_in_waves()),
-                "only counts of DISTINCT values run in waves",
-            )?;
             check_buckets(shape, per_range.saturating_mul(sub_buckets), task_memory)?;
         }
         let first = &shapes[0];

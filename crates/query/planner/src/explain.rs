@@ -408,9 +408,6 @@ fn exchange(exchange: &Exchange, planned: &PlannedExchange, cluster: ClusterMode
 fn levels_reason(planned: &PlannedExchange) -> String {
     let kind = match (planned.topology, planned.exchange.ranges) {
         (Topology::Direct, _) => "A direct exchange",
-        (Topology::Waves, _) => {
-            "A direct exchange that counts in waves while its input is still being produced"
-        }
         (Topology::ReduceSideMerge, _) => {
             "A reduce-side merge, in which each worker fetches its part in waves and reduces it from its own disk"
         }
@@ -421,7 +418,7 @@ fn levels_reason(planned: &PlannedExchange) -> String {
         return format!("{kind} to the tasks that sort the result.");
     }
     if planned.is_overridden && planned.considered.len() == 1 {
-        return format!("{kind}, as --levels, --fan-in, --merge-on-reducers or --waves asked.");
+        return format!("{kind}, as --levels, --fan-in or --merge-on-reducers asked.");
     }
     let times: Vec<_> =
         planned.considered.iter().map(|(topology, seconds)| format!("{topology} {seconds:.2} s")).collect();

@@ -9,7 +9,7 @@ use tidewater_physical_plan::{
     Source, SourceKind, Stage, stage_budget,
 };
 use tidewater_types::{
-    ByteCount, Exchange, Failure, InputSplits, IoLimits, JobInput, StagePlan, StageSink, StageSource,
+    ByteCount, Exchange, Failure, InputSplits, JobInput, StagePlan, StageSink, StageSource,
 };
 
 use crate::compression::subdivide_map_buckets;
@@ -238,7 +238,6 @@ impl StagedJob {
             producer: stage_budget(budget, if scans { scan } else { SourceKind::Rows }, SinkKind::Rows),
             merger: budget.merge_to_order(),
             reducer: stage_budget(budget, SourceKind::Rows, sink),
-            checkpoints: None,
         }
     }
 
@@ -270,17 +269,12 @@ impl StagedJob {
     }
 
     /// Completes the physical plan with what depends on the shapes of its exchanges, and returns those.
-    pub fn fit_to(&mut self, shape: &JobShape, overrides: PlanOverrides) -> Vec<Exchange> {
+    pub fn fit_to(&mut self, shape: &JobShape) -> Vec<Exchange> {
         for position in 0..self.physical.aggregations.len() {
             let own = Vec::from_iter(self.physical.exchanges_of(position));
             let exchanges = Vec::from_iter(own.iter().map(|&at| &shape.exchanges[at]));
             let (plan, sample) = (&mut self.physical.aggregations[position], &self.draft.samples[position]);
             fit_to_exchanges(plan, sample, &exchanges, shape.producers[own[0]]);
-            if exchanges[0].exchange.waves.is_some() && overrides.compress.is_none() {
-                // Waves read no run back from the disk, and need the processor time.
-                let io_limits = IoLimits { disk_bytes_per_s: None, ..self.cluster.io_limits };
-                plan.sorts_blocks = ClusterModel { io_limits, ..self.cluster }.is_short_of_bandwidth();
-            }
         }
         let mut names = HashMap::<&str, usize>::new();
         let mut exchanges = Vec::new();

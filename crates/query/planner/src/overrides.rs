@@ -13,10 +13,6 @@ pub struct PlanOverrides {
     pub levels: Option<u32>,
     /// Whether an exchange of one level is a reduce-side merge.
     pub merge_on_reducers: Option<bool>,
-    /// Whether DISTINCT values are counted in waves, where they can be. That gains 8 to 13% on a few large workers whose cores wait
-    /// for their disks, if those read and write independently. It is off by default, because it lost 5% on 47 such workers and
-    /// up to 50% elsewhere. Turn it on only after timing the job both ways. See journal/counting-in-waves.md.
-    pub waves: Option<bool>,
     /// A limit on a task's memory, below what the workers could give it.
     pub task_memory: Option<ByteCount>,
     pub split_size: Option<ByteCount>,

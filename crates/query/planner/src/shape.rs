@@ -3,14 +3,11 @@
 //! | Topology          | Network hops | Requests for each pair of workers | Best when                          |
 //! |-------------------|--------------|-----------------------------------|------------------------------------|
 //! | direct            | one          | one for each range and bucket     | a reducer's buckets fit its memory |
-//! | direct, in waves  | one          | a few for each range and wave     | the disks are slower than the cores |
 //! | reduce-side merge | one          | one to six                        | workers are many, or small         |
 //! | grid or tree      | two or more  | none, for most pairs              | there is little data for each pair |
 //!
 //! A reduce-side merge costs one more pass over the local disk, which a direct exchange needs as well when
 //! its buckets are too large. Another hop sends every byte again, but what can be combined shrinks on the way.
-
-mod waves;
 
 use std::fmt;
 
@@ -18,7 +15,6 @@ use tidewater_memory::RunBudget;
 use tidewater_physical_plan::{ExchangeKind, ExchangeSpec};
 use tidewater_types::{ByteCount, Exchange, MergeLevel};
 
-pub use self::waves::CheckpointFlow;
 use crate::cost::{ClusterModel, CostEstimate, Load};
 use crate::overrides::{MAX_LEVELS, PlanOverrides};
 use crate::split_size::{MIN_TASK_BYTES, SPLITS_PER_SLOT};
@@ -113,7 +109,6 @@ impl ClusterModel {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Topology {
     Direct,
-    Waves,
     ReduceSideMerge,
     /// A grid or a tree, with at least two levels.
     Levels(u32),
@@ -122,7 +117,7 @@ pub enum Topology {
 impl Topology {
     fn levels(self) -> u32 {
         match self {
-            Self::Direct | Self::Waves | Self::ReduceSideMerge => 1,
+            Self::Direct | Self::ReduceSideMerge => 1,
             Self::Levels(levels) => levels,
         }
     }
@@ -132,7 +127,6 @@ impl fmt::Display for Topology {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Direct => write!(f, "direct"),
-            Self::Waves => write!(f, "in waves"),
             Self::ReduceSideMerge => write!(f, "reduce-side merge"),
             Self::Levels(levels) => write!(f, "{levels} levels"),
         }
@@ -231,21 +225,17 @@ impl<'a> ExchangePlanner<'a> {
     fn choose(self, overrides: PlanOverrides) -> PlannedExchange<'a> {
         let build = |topology| match topology {
             Topology::ReduceSideMerge => self.reduce_side_merge(),
-            Topology::Waves => self.in_waves(overrides.waves == Some(true)),
             Topology::Direct => self.levels(topology, self.cluster.workers),
             _ => {
                 self.levels(topology, overrides.fan_in.unwrap_or(self.cluster.fan_in_for(topology.levels())))
             }
         };
-        let candidates: Vec<_> =
-            self.with_waves(self.candidates(overrides), overrides).into_iter().map(build).collect();
+        let candidates: Vec<_> = self.candidates(overrides).into_iter().map(build).collect();
         let seconds = |planned: &PlannedExchange| planned.seconds(self.cluster);
         let considered = candidates.iter().map(|planned| (planned.topology, seconds(planned))).collect();
         let best = candidates.into_iter().min_by(|a, b| seconds(a).total_cmp(&seconds(b)));
-        let is_overridden = overrides.levels.is_some()
-            || overrides.fan_in.is_some()
-            || overrides.merge_on_reducers.is_some()
-            || overrides.waves.is_some();
+        let is_overridden =
+            overrides.levels.is_some() || overrides.fan_in.is_some() || overrides.merge_on_reducers.is_some();
         PlannedExchange { considered, is_overridden, ..best.expect("there is always a candidate") }
     }
 
@@ -343,8 +333,6 @@ impl<'a> ExchangePlanner<'a> {
         };
         let sources = (workers / f64::from(fan_in).powi(levels as i32 - 1)).clamp(1.0, pieces.into());
         let wanted_ranges = self.ranges_for(min_bytes, sources);
-        let wanted_ranges =
-            if topology == Topology::Waves { self.ranges_in_waves(wanted_ranges) } else { wanted_ranges };
 
         let mut merges = Vec::new();
         let mut level_bytes = Vec::new();

@@ -4,7 +4,6 @@ use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{AggregationPlan, DistinctRoute, ExchangeKind};
 
 use crate::sample::{DistinctColumnStats, KeyStats, SampleStats};
-use crate::shape::CheckpointFlow;
 use crate::text::{format_count, size};
 
 /// Sums are wider than their terms, so a partial is about this many times the size of a row.
@@ -44,8 +43,6 @@ pub struct ExchangeFlow {
     pub producer: OperatorBudgets,
     pub merger: OperatorBudgets,
     pub reducer: OperatorBudgets,
-    /// Present if its reduce tasks can run in waves.
-    pub checkpoints: Option<CheckpointFlow>,
 }
 
 impl RecordFlow {
@@ -247,8 +244,6 @@ fn flows(
     };
     let result = if physical.query.is_ordered() { vec![result] } else { Vec::new() };
     let mut producer = physical.map_budget();
-    // Only the first exchange can have these.
-    let mut checkpoints = CheckpointFlow::estimate(physical, sample, &partials);
     let flow = |(kind, parts)| {
         let (merger, reducer) = (physical.merge_budget(kind), physical.reduce_budget(kind));
         let max_ranges = if kind == ExchangeKind::Order { sample.sort_keys.max_ranges() } else { u32::MAX };
@@ -261,7 +256,6 @@ fn flows(
             producer: std::mem::replace(&mut producer, reducer),
             merger,
             reducer,
-            checkpoints: checkpoints.take(),
         }
     };
     let all =

@@ -20,8 +20,6 @@ const SLOT_BITS: u32 = 14;
 pub struct Classes<'a> {
     /// For each row, the first row of its class.
     pub first_of: &'a [u16],
-    /// The first rows of the classes that no earlier batch has counted, in ascending order. `None` stands for all.
-    pub unseen_rows: Option<&'a [u32]>,
 }
 
 impl Classes<'_> {
@@ -75,31 +73,6 @@ impl DuplicateFinder {
         hash_vectors(&[word], rows, !self.seed, &mut self.values);
     }
 
-    /// Numbers the different values from zero. Returns each row's number, and the first row with each number.
-    pub fn number_values(&mut self, values: &[ColumnVector], rows: usize) -> (Vec<u16>, Vec<u32>) {
-        assert!(rows <= MAX_ROWS, "a batch of {rows} rows is too large to count");
-        let values = varying(values);
-        hash_vectors(&values, rows, self.seed, &mut self.hashes);
-        let mut numbers = vec![0; rows];
-        let mut first_rows = vec![0; rows];
-        let mut count = 0;
-        for (row, &first) in self.table.classify(&self.hashes, &values).iter().enumerate() {
-            first_rows[count] = row as u32;
-            numbers[row] = count as u16;
-            count += usize::from(usize::from(first) == row);
-        }
-        first_rows.truncate(count);
-        (self.table.first_of.iter().map(|&first| numbers[usize::from(first)]).collect(), first_rows)
-    }
-
-    /// Starts a new batch, whose values have these numbers.
-    pub fn set_numbered_values(&mut self, numbers: &[u16]) {
-        assert!(numbers.len() <= MAX_ROWS, "a batch of {} rows is too large to count", numbers.len());
-        let multiplier = self.seed | 1;
-        self.values.clear();
-        self.values.extend(numbers.iter().map(|&number| u64::from(number).wrapping_mul(multiplier)));
-    }
-
     /// Classifies the rows by their key and value.
     pub fn find(&mut self, key: &[ColumnVector]) -> Classes<'_> {
         let values = &self.values[..];
@@ -117,7 +90,7 @@ impl DuplicateFinder {
             self.hashes.iter_mut().zip(values).for_each(|(hash, &value)| *hash = hash.wrapping_add(value));
         }
         // If two keys are equal, then these sums are equal only if the values are too.
-        Classes { first_of: self.table.classify(&self.hashes, &key), unseen_rows: None }
+        Classes { first_of: self.table.classify(&self.hashes, &key) }
     }
 }
 

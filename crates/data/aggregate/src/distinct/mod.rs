@@ -7,14 +7,10 @@
 //!
 //! No row is looked up in a hash table of groups, and no key is decoded. [`duplicates`] finds the first row with each key
 //! and value, [`placement`] turns each key into a position among the [`accumulators`], and [`update`] adds the rows there.
-//!
-//! If a value's rows arrive in waves, [`seen`] remembers the groups that it has been counted for.
 
 mod accumulators;
 mod duplicates;
-mod packing;
 mod placement;
-mod seen;
 mod update;
 
 use std::ops::Range;
@@ -24,8 +20,6 @@ use tidewater_types::TaskError;
 use self::accumulators::{Accumulators, Addends, MAX_GROUP_ROWS};
 use self::duplicates::{Classes, DuplicateFinder};
 use self::placement::{Placement, Region, evict_if};
-pub use self::seen::SeenPairs;
-use self::seen::SetClasses;
 use self::update::{LANES, MAX_SETS, STEP_ROWS};
 use crate::merge::MergeOp;
 use crate::{BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind};
@@ -78,31 +72,6 @@ impl<'a> DistinctCounter<'a> {
     /// The batch must hold *every* row of each value that it holds, and no NULL value.
     pub fn count(&mut self, column: usize, rows: &ColumnarBatch, emit: BatchSink) -> Result<(), TaskError> {
         self.duplicates.set_values(self.grouping.value_vectors(column, rows), rows.rows);
-        self.count_classes(column, rows, &[], emit)
-    }
-
-    /// Like [`Self::count`], for at most [`SeenPairs::MAX_NEW_ROWS`] rows whose values' earlier rows have been `seen`. If
-    /// `more_follow`, these rows are added to that.
-    pub fn count_unseen(
-        &mut self,
-        column: usize,
-        rows: &ColumnarBatch,
-        seen: &mut SeenPairs,
-        more_follow: bool,
-        emit: BatchSink,
-    ) -> Result<(), TaskError> {
-        let classes = seen.add(&mut self.duplicates, self.grouping, column, rows, more_follow);
-        self.count_classes(column, rows, &classes, emit)
-    }
-
-    /// It finds the classes of each set that has no `known` ones.
-    fn count_classes(
-        &mut self,
-        column: usize,
-        rows: &ColumnarBatch,
-        known: &[SetClasses],
-        emit: BatchSink,
-    ) -> Result<(), TaskError> {
         let grouping = self.grouping;
         let kind = |set| grouping.id(RecordKind::Partials { set });
         for set in grouping.aggregated_sets().end..grouping.sets() {
@@ -121,12 +90,7 @@ impl<'a> DistinctCounter<'a> {
             let mut spares = Vec::new();
             for set in grouping.aggregated_sets().skip(first_set).take(MAX_SETS) {
                 let key = ColumnarBatch { rows: rows.rows, vectors: grouping.key_of(set, &rows.vectors) };
-                let classes = match known.get(set) {
-                    Some(SetClasses { first_of, unseen_rows }) => {
-                        Classes { first_of, unseen_rows: Some(unseen_rows) }
-                    }
-                    None => self.duplicates.find(&key.vectors),
-                };
+                let classes = self.duplicates.find(&key.vectors);
                 let alone = || each_row_alone(key.clone(), &states, &counted_once, classes);
                 // Neither is anything gained if most rows would leave as partials of their own.
                 let spare = end..(end + rows.rows as u32 / 3 * 2).min(self.accumulators.capacity() as u32);
@@ -271,8 +235,7 @@ fn each_row_alone(
     classes: Classes,
 ) -> ColumnarBatch {
     let mut is_counted = vec![false; key.rows];
-    let counted_rows = classes.unseen_rows.map_or_else(|| classes.first_rows(), <[u32]>::to_vec);
-    counted_rows.into_iter().for_each(|row| is_counted[row as usize] = true);
+    classes.first_rows().into_iter().for_each(|row| is_counted[row as usize] = true);
     let masks = || is_counted.iter().map(|&is_counted| -i64::from(is_counted));
     key.vectors.extend(states.iter().enumerate().map(|(vector, state)| match state {
         _ if state.is_zero() || !counted_once.contains(&vector) => state.clone(),

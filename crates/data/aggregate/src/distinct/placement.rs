@@ -74,9 +74,7 @@ pub struct Placement {
     first_of: Vec<u16>,
     /// The first row of each class whose key is cached.
     cached_rows: RowList,
-    first_rows: Vec<u32>,
-    /// The first rows of the classes that have not been counted before.
-    unseen_rows: RowList,
+    first_rows: RowList,
     prefetched_rows: usize,
 }
 
@@ -138,7 +136,6 @@ impl Placement {
         let is_cached = |row: u32| groups[row as usize].wrapping_sub(first_cached) < slots;
         let cached_rows = filter(if slots > 0 { &first_rows } else { &[] }, is_cached);
         let spare_rows = number_classes(&unplaced, classes.first_of, spare.start, &mut groups);
-        let unseen_rows = classes.unseen_rows.unwrap_or(&first_rows).to_vec();
         (spare_rows.len() <= spare.len() && cached_rows.len() <= overflow_groups).then(|| Self {
             groups,
             spare_rows,
@@ -148,8 +145,7 @@ impl Placement {
             claimed: vec![0; slots.div_ceil(64) as usize],
             first_of: classes.first_of.to_vec(),
             cached_rows: RowList { rows: cached_rows, visited: 0 },
-            first_rows,
-            unseen_rows: RowList { rows: unseen_rows, visited: 0 },
+            first_rows: RowList { rows: first_rows, visited: 0 },
             prefetched_rows: 0,
         })
     }
@@ -158,7 +154,7 @@ impl Placement {
     #[inline(never)]
     pub fn prefetch(&mut self, end: usize, words: &[i64], width: usize) {
         let groups = &self.groups[..];
-        let rest = &self.first_rows[self.prefetched_rows..];
+        let rest = &self.first_rows.rows[self.prefetched_rows..];
         self.prefetched_rows += visit_until(rest, end, |row| prefetch(words, groups[row] as usize * width));
     }
 
@@ -204,9 +200,9 @@ impl Placement {
         let groups = &self.groups[..];
         match *addends {
             [(at, &ColumnVector::Constant(word))] => {
-                self.unseen_rows.visit_until(end, |row| words[groups[row] as usize * width + at] += word)
+                self.first_rows.visit_until(end, |row| words[groups[row] as usize * width + at] += word)
             }
-            _ => self.unseen_rows.visit_until(end, |row| {
+            _ => self.first_rows.visit_until(end, |row| {
                 addends
                     .iter()
                     .for_each(|(at, addend)| words[groups[row] as usize * width + at] += addend.word(row))

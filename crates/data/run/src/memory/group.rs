@@ -29,8 +29,8 @@ pub(crate) struct IndexReservation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RunOwner {
     pub job: JobId,
-    /// The stage whose runs may share a group. If this is `None`, the run has a group of its own.
-    pub stage: Option<StageId>,
+    /// The stage whose runs may share a group.
+    pub stage: StageId,
     /// The runs of a pass are freed before those of the next.
     pub pass: Option<PassId>,
 }
@@ -92,7 +92,7 @@ impl RunGroup {
     }
 
     pub fn is_shared(&self) -> bool {
-        self.owner.is_some_and(|owner| owner.stage.is_some())
+        self.owner.is_some()
     }
 
     /// Returns the number that identifies a new run in the logs.

@@ -7,10 +7,7 @@
 //! effect of Riffle's merge (Zhang et al., EuroSys 2018), without its extra pass over the disk.
 //!
 //! Memory stays nearly full, and every group of ranges has about the same share on disk. Bytes that have been served
-//! are evicted before any others, because only a recovery reads them again. A checkpoint's are not, because it is about to be dropped.
-//!
-//! If logs are read in turns while they still grow, as by waves, the longest is the next to be read. Those that have just been read
-//! are then evicted first, as in Belady's algorithm.
+//! are evicted before any others, because only a recovery reads them again.
 //!
 //! Other uses can take memory from the runs: [`RunMemory::reclaim`] evicts until the requested bytes are free.
 

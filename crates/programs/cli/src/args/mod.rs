@@ -326,10 +326,6 @@ pub struct PlanOverrideArgs {
     /// stage
     #[arg(long, value_name = "true|false")]
     pub merge_on_reducers: Option<bool>,
-    /// Whether to count DISTINCT values in waves while the input is still being read, so that rows need not be read back
-    /// from the disk
-    #[arg(long, value_name = "true|false")]
-    pub waves: Option<bool>,
     /// Limit each task to less memory than its worker could give it
     #[arg(long, value_name = "SIZE")]
     pub task_memory: Option<ByteCount>,

@@ -181,16 +181,15 @@ fn a_reduce_side_merge_with_unequal_parts_is_exact() {
     assert!(stage(&report, "distinct")["tasks"].as_u64().unwrap().is_multiple_of(4 * 4), "{report}");
 }
 
-/// The sample misses the value 0, which has more groups than a checkpoint can list.
+/// The sample misses the value 0, which occurs in most groups.
 #[test]
-fn counting_in_waves_is_exact() {
+fn a_hot_value_that_the_sample_misses_is_counted_exactly() {
     let cluster = Cluster::start(3);
     let columns = "SELECT i % 7 AS k, (hash(i // 3) % 60000)::BIGINT AS c, (i % 1000) / 8 AS n, \
         CASE WHEN i % 500000 > 300000 AND i % 9 = 0 THEN 0 WHEN i % 97 > 0 THEN (hash(i % 700001) >> 1)::BIGINT END AS v";
     let folder = write_files(&cluster, columns, 12);
     let sql = "SELECT k, c, count(DISTINCT v), count(DISTINCT v::VARCHAR || k), max(n * 8)::BIGINT, count(*) \
         FROM t GROUP BY GROUPING SETS (k, c, ()) ORDER BY k NULLS LAST, c NULLS LAST";
-    let report = check(&cluster, &folder, sql, &["--waves", "true"]);
-    assert!(stage(&report, "distinct")["checkpoints"].as_u64() > Some(0), "{report}");
+    check(&cluster, &folder, sql, &[]);
     check_workers(&cluster);
 }

@@ -129,7 +129,6 @@ impl DistinctReducer<'_> {
                 RecordKind::Rows { .. } => rows.push(id, &records),
                 RecordKind::Pairs { .. } => self.pairs.add(id, &records),
                 partials @ RecordKind::Partials { .. } => self.output.add(partials, &records),
-                RecordKind::Seen { .. } => unreachable!("only a wave reads a checkpoint"),
             };
         reader.read_blocks(span, |block| {
             let is_moved = match grouping.kind(block.kind) {

@@ -6,7 +6,6 @@ mod external_aggregate;
 mod group;
 mod order;
 mod ranks;
-mod wave;
 
 use tidewater_batch::Sink;
 use tidewater_memory::OperatorBudgets;
@@ -28,14 +27,12 @@ pub fn run(attempt: &AggregationTask, exchange: usize) -> Result<TaskStats, Task
         {
             aggregation.physical.budget.distinct(false)
         }
-        _ if attempt.task.wave.is_some() => aggregation.physical.budget.wave(),
         _ => aggregation.physical.reduce_budget(kind),
     };
     let reduce = ReduceContext { attempt, exchange, budget, input: &input };
     let mut stats = TaskStats::default();
-    match (kind, attempt.task.wave) {
-        (ExchangeKind::Distinct, Some(wave)) => wave::run(reduce, wave),
-        (ExchangeKind::Distinct, None) => distinct::run(reduce),
+    match kind {
+        ExchangeKind::Distinct => distinct::run(reduce),
         _ => group::send_to_order(reduce, &mut stats),
     }?;
     Ok(stats)

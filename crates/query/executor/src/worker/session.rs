@@ -179,12 +179,7 @@ impl<'a> AttemptSession<'a> {
         let path = self.worker.folder.join(format!("{job}-{attempt}.run"));
         let memory = self.worker.run_memory.clone();
         let run = RunBuilder::new(path.clone(), ChecksumSeed::new(job, attempt), buckets, memory);
-        // A checkpoint shares no logs, so that its pages are freed as soon as it is dropped.
-        self.run = Some(if self.task.writes_checkpoint() {
-            run.with_job(job)
-        } else {
-            run.with_stage(job, stage, self.task.output_pass_id())
-        });
+        self.run = Some(run.with_stage(job, stage, self.task.output_pass_id()));
         Ok(path)
     }
 

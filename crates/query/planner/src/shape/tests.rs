@@ -22,7 +22,6 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits
         feared_groups: 0.0,
         max_ranges: u32::MAX,
         is_final: false,
-        checkpoints: None,
         producer: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
         merger: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
         reducer: OperatorBudgets { rows: share(35), table: share(5), ..OperatorBudgets::default() },
