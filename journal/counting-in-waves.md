@@ -1,8 +1,9 @@
 # Counting distinct values while the map runs
 
 **Waves have been removed.** They lost on 47 machines (77.8 s against 67.9), and reached into about 35 files. The last release with them is
-0.3.1 (`b08e8957`), and the last commit in which they work is `0307df78`. Their fields keep their places in the formats, so that stored
-plans still decode. A plan that asks for waves runs as a direct exchange. The rest of this entry describes them as they were.
+0.3.1 (`b08e8957`), and the last commit in which they work is `88f82ef9`. Their fields keep their places in the formats, so that stored
+plans still decode. A plan that asks for waves runs as a direct exchange. The scheduler still drops an older worker's checkpoint in
+`consider_output`, because it can look like its task's output. The rest of this entry describes them as they were.
 
 **Waves are built, and miss their target.** They take a job whose disks are the limit from 1.55 times the read of its input to about 1.43.
 The target is 1.15. Where the cores are the limit they lose, and [so they did on 47 machines](losses-on-47-machines.md#waves-on-the-scale-model). The planner at first chose them by its cost model, and now only if asked.

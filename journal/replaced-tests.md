@@ -384,4 +384,9 @@ column and two zones of the gateway. The two cases that read times through the p
 ## The removal of waves
 
 `counting_in_waves_is_exact` is now `a_hot_value_that_the_sample_misses_is_counted_exactly`, with the same data and query under the default plan. It no longer expects checkpoints.
-`exec/tests/jobs.rs` lost its two ways with waves, and `input/passes.rs` its one. Their queries still run in the other ways. Nobody else has read this change.
+`exec/tests/jobs.rs` lost its two ways with waves, and `input/passes.rs` its one. Their queries still run in the other ways.
+
+Six tests of the scheduler went with the code that they tested: `faults_during_waves_never_change_the_answer`, `waves_give_way_to_passes_under_faults`,
+`each_run_is_read_once_and_little_is_left_for_the_last_wave`, `waves_end_when_the_checkpoints_have_filled_the_memory`,
+`a_loss_costs_only_its_own_checkpoints_and_a_new_leader_none` and `there_is_no_wave_while_the_producers_need_the_cores`. So did `every_vector_comes_back`, of the checkpoints' packing.
+`a_stored_plan_with_waves_runs_as_a_direct_exchange` is new. Nobody else has read this change.

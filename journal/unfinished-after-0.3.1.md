@@ -4,7 +4,6 @@ Each commit is in the history, and can be cherry-picked.
 
 | Commits | What they do | What stops them |
 |---|---|---|
-| 5e1d4915, 806f183d | Remove waves from the scheduler, and from the rest | The second is unfinished, so the first was reverted. Keep the guard in `consider_output` while older workers can report checkpoints |
 | f6157ad0 | A `vector` crate, so that `aggregate`, `expr` and `sql` do not depend on `record` | It needs waves gone, and was neither tested nor timed. An edit of `aggregate` would still rebuild `sql` |
 | e1d29cc1 | `cargo xtask check`, and `reproductions --long` | Never run |
 | d9073da3, f6685629 | `RunTable`, with invariants after each simulated event | Traces differ in 155 of 7,140 simulations (seeds 40005, 40012, 40019), for no known reason. `scale` fails: 11 MiB against 10.9 before. The simulator takes 1,150 processor seconds against 667, in single runs under load |

@@ -28,7 +28,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, Exchange, FailureKind, FileLocation, InputFile, JobId, JobInput, JobPlan, Member, WorkerId,
+    ByteCount, Exchange, FailureKind, FileLocation, InputFile, JobId, JobInput, JobPlan, Member, WavePlan,
+    WorkerId,
 };
 
 fn seeds(default: u64) -> Range<u64> {
@@ -410,4 +411,17 @@ fn a_job_that_began_on_half_of_the_fleet_is_not_held_back_by_its_inner_merge_lev
         cluster.now_ms
     });
     assert!(4 * grown_ms < 5 * whole_ms, "{grown_ms} ms against {whole_ms}");
+}
+
+#[test]
+fn a_stored_plan_with_waves_runs_as_a_direct_exchange() {
+    let members = Vec::from_iter((0..8).map(|id| member(id, id, 2)));
+    let asked = WavePlan { memory: ByteCount::mib(20), partition_size: ByteCount::kib(1), is_forced: true };
+    let [with_waves, direct] = [Some(asked), None].map(|waves| {
+        let exchanges = vec![Exchange { waves, ..exchange(16, &[]) }];
+        let mut cluster = SimCluster::new(1, &members, plan(external_table(&members, 400), exchanges));
+        cluster.run().unwrap();
+        cluster.scheduler.report()
+    });
+    assert_eq!(with_waves, direct);
 }
