@@ -390,3 +390,19 @@ Six tests of the scheduler went with the code that they tested: `faults_during_w
 `each_run_is_read_once_and_little_is_left_for_the_last_wave`, `waves_end_when_the_checkpoints_have_filled_the_memory`,
 `a_loss_costs_only_its_own_checkpoints_and_a_new_leader_none` and `there_is_no_wave_while_the_producers_need_the_cores`. So did `every_vector_comes_back`, of the checkpoints' packing.
 `a_stored_plan_with_waves_runs_as_a_direct_exchange` is new. Nobody else has read this change.
+## The safe defaults of outputs
+
+These follow [four new refusals](safe-output-defaults.md), and await a second reader.
+
+| Test | Change |
+|---|---|
+| Every test and history that creates a plain folder with `--replace-partitions` | Adds `--output-format parquet`, and keeps its checks |
+| Fixtures with `s3s-fs`, the audit, and two cases whose store lists no uploads | Set `TIDEWATER_S3_ALLOW_UNLISTED_UPLOADS`, which gives the earlier behaviour |
+| In `publishing.rs`: a commit that was stored, a setting in another case, and the two users of `increment_in_s3` | Their table is partitioned by its one day. The faults and checks are the same |
+| `the_requests_of_a_deleted_delta_table_can_be_run_again_in_their_order` | Loses the mode that replaced a table without partitions. `a_delta_table_without_partitions_is_replaced_only_by_insert_overwrite` tests its refusal |
+| `an_export_converts_nested_timestamps_in_the_sessions_zone` | Appends, and expects the row twice |
+| `outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_doubled` | The next day is refused too, and is written after the conversion. The final rows are the same |
+| The cases of bugs 939, 1089 and 1090 (`hours_after`) | State `partition_times=utc`. The append of 939 must be refused and change nothing |
+| The case of bug 1332 | States `partition_times=local`, and adds a MERGE in another zone. A new case tests the refusals |
+| The case of bug 706 | Expects the refusal, and then stalls `deltalake` in the listing of the advised table. An error no longer passes |
+| The case of bug 140 | Expects the refusal for 501 and for an empty listing, and runs its earlier race in a store that lists |

@@ -6,10 +6,10 @@ Bug 1332, found by the model that fixed [bug 1329](rewritten-local-time-not-repl
 
 **Cause.** Inserted instants are logged with an offset, as the protocol recommends, so the two texts differ.
 
-**Fix.** None: this is open. Such a Spark should set `spark.databricks.delta.dynamicPartitionOverwrite.parsePartitionValues`, or overwrite with a condition.
+**Fix.** The insert is [refused until its spelling is stated](../safe-output-defaults.md). Until then the advice was that such a Spark should set `spark.databricks.delta.dynamicPartitionOverwrite.parsePartitionValues`, or overwrite with a condition.
 
 **What failed.** Logging new files as the table does was built. Readers in other zones then moved those instants by hours, which was bug 1089.
 
-**Test.** `spark_replaces_a_local_time_partition_that_tidewater_added_to` in `tools/reproductions/lakes.py`. It is expected to fail.
+**Test.** `spark_replaces_a_local_time_partition_that_tidewater_added_to` in `tools/reproductions/lakes.py`.
 
 **Cost.** None.

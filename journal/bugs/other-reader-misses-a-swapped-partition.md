@@ -1,6 +1,6 @@
 # Another engine can miss a partition that is swapped while it lists it
 
-Bug 706, found by an independent model tester of the known issues. **It is open, and no fix exists for a plain folder.**
+Bug 706, found by an independent model tester of the known issues. **No fix exists for a plain folder, so one is now [created only on request](../safe-output-defaults.md).**
 
 **How it showed.** DuckDB was stalled between opening `day=1` and listing it, and summed only the other partition.
 
@@ -23,4 +23,4 @@ unreadable `b`, every later reader fails. Only a table format, whose readers tak
 
 The manual now states this, and points to Delta. Keeping the old folder would help only Polars, and would leave a hidden copy beside every table.
 
-**Test.** `another_engine_that_pauses_does_not_miss_a_replaced_partition` in `tools/reproductions/replacing.py`, expected to fail.
+**Test.** `another_engine_that_pauses_does_not_miss_a_replaced_partition` in `tools/reproductions/replacing.py`.

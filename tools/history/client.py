@@ -247,9 +247,8 @@ class Client:
     def replace_partitions(self):
         """Replaces partitions of a plain folder under a request id, which `repeat` sends again after later replacements."""
         fields, words = self.new(DAILY, table="days", effect="partitions")
-        self.request(
-            fields, [*words, "--output", self.lab.folder / "out" / "days", "--partition-by", "day", "--replace-partitions"]
-        )
+        words += ["--output", self.lab.folder / "out" / "days", "--output-format", "parquet"]
+        self.request(fields, [*words, "--partition-by", "day", "--replace-partitions"])
         self.repeat()
         self.read_export("days/day=2")
 
@@ -259,7 +258,7 @@ class Client:
             return  # Release 0.2 allows it.
         days = self.lab.folder / "out" / "days"
         sql = "SELECT -tag AS tag, day, k, max(n) AS n FROM days GROUP BY 1, day, k"
-        output = "--output", days, "--partition-by", "day", "--replace-partitions"
+        output = "--output", days, "--output-format", "parquet", "--partition-by", "day", "--replace-partitions"
         self.call({"exits": [1, 2, 3, 4], "promises": "2.7"}, "run", sql, f"--table=days={days}", *output, gentle=True)
 
     def abandon_export(self):
@@ -401,9 +400,8 @@ class Client:
         effect = "insert" if table == "delta-ledger" else "partitions"
         fields, words = self.new(queries or (["entry"] if effect == "insert" else DAILY), table=table, effect=effect)
         words += ["--output", self.lab.folder / "out" / table]
-        words += ["--output-format", "delta"] * (table != "days") + ["--partition-by", "day", "--replace-partitions"] * (
-            effect != "insert"
-        )
+        words += ["--output-format", "parquet" if table == "days" else "delta"]
+        words += ["--partition-by", "day", "--replace-partitions"] * (effect != "insert")
         return self.request(fields, words) if table != "days" and self.chance(0.6) else self.call(fields, "run", *words)
 
     def read_export(self, table=None):

@@ -288,7 +288,7 @@ def emptied_folder(nemesis, client):
 
     def send_new(may_be_plain):
         fields, words = client.new(["days-23"])
-        words += ["--output", folder, "--partition-by", "day", "--request-id", f"request-{fields['tag']}"]
+        words += ["--output", folder, "--output-format=parquet", "--partition-by", "day", "--request-id", f"request-{fields['tag']}"]
         requests.append((fields, words + ["--replace-partitions"] * (not may_be_plain or rng.random() < 0.6)))
         send(*requests[-1], True)
 
@@ -388,6 +388,7 @@ def upgrade_from_old_release(nemesis):
     client.request(fields, [*words, "--output", out / "delta-ledger"])
     for table in ("delta-days", "days"):
         fields, words = client.new(["days-23"], table=table, effect="partitions")
+        words += ["--output-format", "parquet" if table == "days" else "delta"]
         client.request(fields, [*words, "--output", out / table, "--partition-by", "day", "--replace-partitions"])
     before = format_version()
     for _ in range(4):

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 from fixtures import changing, filling, services
 from fixtures.changing import database, said
 from fixtures.reading import REFUSED, lines, parquet, records, text, value
-from fixtures.retrying import BY_DAY, OSLO, last_line, rows, run
+from fixtures.retrying import BY_DAY, OSLO, PLAIN_BY_DAY, last_line, rows, run
 from fixtures.services import SLOW, SLOW_ROWS, answer, beside_slow_job, slow_input
 from harness import case, expect, local_cluster, main, ok, open_bug, sh, tidewater
 
@@ -593,7 +593,7 @@ def a_parquet_column_of_only_nulls_is_not_exported_as_an_integer(folder):
     def nights(name, *notes):
         for day, note in enumerate(notes):
             pyarrow.parquet.write_table(pyarrow.table({"day": [day], "id": [1], "note": [note]}), folder / "day.parquet")
-            yield run(folder, "SELECT * FROM 'day.parquet'", "--output", name, *BY_DAY)
+            yield run(folder, "SELECT * FROM 'day.parquet'", "--output", name, *PLAIN_BY_DAY)
 
     assert [done.returncode for done in nights("control", "wet", "dented")] == [0, 0]
     first, second = nights("out", None, "dented")
@@ -766,7 +766,7 @@ def a_column_without_values_fits_any_destination(folder):
 
         for name in "tiny", "job":
             for day, columns in enumerate([empty, empty, full, empty]):
-                write(day, columns, "--output", folder / name, *BY_DAY, *(["--request-id", day] if name == "job" else []))
+                write(day, columns, "--output", folder / name, *PLAIN_BY_DAY, *(["--request-id", day] if name == "job" else []))
             got = records("SELECT count(*) AS n, max(note) AS note, max(array_max(tags)) AS tag FROM t", t=folder / name)
             expect(got == [{"n": 4, "note": "wet", "tag": "a"}], f"the folder has {got}")
         for day, columns in enumerate([full, empty]):

@@ -356,9 +356,9 @@ def an_export_converts_nested_timestamps_in_the_sessions_zone(folder):
     ok(run(f"{table}#format=delta", "CREATE TABLE t (at TIMESTAMP, stop STRUCT<at: TIMESTAMP>)"))
     ok(run(table, f"INSERT INTO t {query}", *zone))
     assert rows(table, "SELECT t.at, stop.at FROM t") == wanted
-    if not is_refused(run(table, query, *zone, "--output", table, "--replace-partitions")):
+    if not is_refused(run(table, query, *zone, "--output", table)):
         found = rows(table, "SELECT t.at, stop.at FROM t")
-        expect(found == wanted, f"one local time was exported to a column and to a struct's field: expected {wanted}, and the table has {found}")
+        expect(found == wanted * 2, f"one local time was exported to a column and to a struct's field: expected {wanted * 2}, and the table has {found}")
 
 
 @case
@@ -700,7 +700,7 @@ def a_column_of_local_times_can_be_added_to_a_delta_table(folder):
 
 @case
 def a_query_that_writes_to_its_own_input_keeps_times_without_an_offset(folder):
-    """INSERT, INSERT OVERWRITE and `--output` do not move the local times that they copy within a table. `--replace-partitions` is refused.
+    """INSERT and INSERT OVERWRITE do not move the local times that they copy within a table. `--output` is refused.
 
     Bug: 939
     """
@@ -710,12 +710,12 @@ def a_query_that_writes_to_its_own_input_keeps_times_without_an_offset(folder):
             ["inserted", 0, 2, "INSERT INTO t SELECT * FROM t"],
             ["overwritten", 0, 1, "INSERT OVERWRITE t SELECT * FROM t"],
             ["replaced", 2, 1, "SELECT * FROM t", "--output", folder / "replaced", "--replace-partitions"],
-            ["appended", 0, 2, "SELECT * FROM t", "--output", folder / "appended"],
+            ["appended", 2, 1, "SELECT * FROM t", "--output", folder / "appended"],
         ]:
             table = folder / name
             spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT 1 AS id, TIMESTAMP '2027-01-01 03:00:00' AS at")
-            done = tidewater("run", sql, "--table", f"t={table}#writer_zone=America/Chicago", *flags)
-            assert done.returncode == code and (not code or "First give its times offsets" in done.stderr), said(done)
+            done = tidewater("run", sql, "--table", f"t={table}#writer_zone=America/Chicago&partition_times=utc", *flags)
+            assert done.returncode == code and (not code or "first give all its times offsets" in done.stderr), said(done)
             found = spark(f"SELECT string(at) FROM delta.`{table}`")
             expect(found == [["2027-01-01 03:00:00"]] * count, f"after {sql} {flags}, Spark reads {found}")
         ok(tidewater("run", "INSERT OVERWRITE t SELECT 1, TIMESTAMPTZ '2027-01-01 03:00:00Z'", "--table", f"t={table}"))
@@ -784,7 +784,7 @@ def hours_after(folder, *statements):
         for number, sql in enumerate(statements):
             table = folder / f"t{number}"
             spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT 1 AS id, TIMESTAMP '2027-01-01 09:00:00' AS at")
-            ok(tidewater("run", sql, "--table", f"t={table}#writer_zone=America/Chicago", *cluster))
+            ok(tidewater("run", sql, "--table", f"t={table}#writer_zone=America/Chicago&partition_times=utc", *cluster))
             yield [hour for _, hour in spark(f"SELECT id, hour(at) FROM delta.`{table}`")]
 
 
@@ -817,7 +817,7 @@ def rows_that_return_from_another_table_keep_times_without_an_offset(folder):
     expect(found == [[9], [9], [9, 9], [9, 9], [9, 3]], f"Spark reads the hours {found}")
 
 
-def overwrite_with_local_times_after(folder, changes):
+def overwrite_with_local_times_after(folder, changes, options=""):
     settings = {"spark.sql.sources.partitionOverwriteMode": "dynamic", "spark.databricks.delta.dynamicPartitionOverwrite.parsePartitionValues": "false"}
     hour = "TIMESTAMP '2027-01-01 06:00:00'"
     with spark_session(folder, **settings) as spark:
@@ -826,7 +826,7 @@ def overwrite_with_local_times_after(folder, changes):
             table = folder / sql.split()[0]
             spark(f"SET spark.sql.session.timeZone = {zone}")
             spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT id, {hour} AS at FROM range(0, 4, 1, 2)")
-            ok(run(f"{table}#writer_zone={zone}", sql))
+            ok(run(f"{table}#writer_zone={zone}{options}", sql))
             assert (table / f"_delta_log/{1:020}.json").exists()
             spark(f"INSERT OVERWRITE delta.`{table}` VALUES (9, {hour})")
             expect((found := rows(table, "SELECT id FROM t")) == ["9"], f"after {sql} and Spark's overwrite, the table has {found}")
@@ -841,15 +841,46 @@ def spark_replaces_a_local_time_partition_that_tidewater_rewrote(folder):
     overwrite_with_local_times_after(folder, [("UTC", "DELETE FROM t WHERE id = 0"), ("America/Chicago", "OPTIMIZE t")])
 
 
-@open_bug
+@case
 def spark_replaces_a_local_time_partition_that_tidewater_added_to(folder):
-    """Such a Spark also replaces the rows that Tidewater has inserted.
+    """With `partition_times=local`, such a Spark also replaces the rows that Tidewater has inserted.
 
     Bug: 1332
-    Class: WRONG
-    Cause: inserted instants are logged with an offset, since other readers would otherwise move them (bug 1089).
     """
-    overwrite_with_local_times_after(folder, [("UTC", "INSERT INTO t VALUES (5, TIMESTAMPTZ '2027-01-01 06:00:00Z')")])
+    insert = "INSERT INTO t VALUES (5, TIMESTAMPTZ '2027-01-01 06:00:00Z')"
+    merge = "MERGE INTO t USING (SELECT 5 AS id, TIMESTAMPTZ '2027-01-01 12:00:00Z' AS at) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *"
+    overwrite_with_local_times_after(folder, [("UTC", insert), ("America/Chicago", merge)], "&partition_times=local")
+
+
+@case
+def new_times_beside_local_times_need_a_stated_spelling(folder):
+    """Whatever would log a new time beside times without an offset is refused, until the path says how to spell it.
+
+    Bug: 1332
+    """
+    table, noon = folder / "t", "TIMESTAMPTZ '2027-02-01 12:00:00Z'"
+    ok(tidewater("run", "SELECT n, n AS k, TIMESTAMPTZ '2027-01-01 09:00:00Z' AS at FROM (VALUES (1), (2)) v(n)",
+                 "--output", table, "--output-format", "delta", "--partition-by", "k", "--partition-by", "at"))
+    commit = table / f"_delta_log/{0:020}.json"
+    commit.write_text(commit.read_text().replace("2027-01-01T09:00:00.000000Z", "2027-01-01 09:00:00"))
+    stated, insert = f"{table}#writer_zone=America/Chicago", f"INSERT INTO t VALUES (3, 3, {noon})"
+    for done in [
+        run(table, insert),
+        run(stated, insert),
+        run(stated, f"UPDATE t SET at = {noon} WHERE n = 1"),
+        run(stated, f"INSERT OVERWRITE t PARTITION (k = 1) SELECT 3, {noon}"),
+        run(stated, f"MERGE INTO t USING (SELECT 3 AS n, 3 AS k, {noon} AS at) s ON t.n = s.n WHEN NOT MATCHED THEN INSERT *"),
+        run(table, f"SELECT 3 AS n, 3 AS k, {noon} AS at", "--output", table),
+        run(f"{table}#partition_times=local", insert),
+        run(f"{stated}&partition_times=local", "INSERT INTO t VALUES (3, 3, TIMESTAMPTZ '2027-11-07 01:30:00-06:00')"),
+    ]:
+        expect(done.returncode == 2 and "partition_times" in done.stderr, f"{done.args}: {said(done)}")
+    assert list(table.glob("_delta_log/*.json")) == [commit]
+    for version, spelling, logged in (1, "local", "2027-02-01 06:00:00"), (2, "utc", "2027-02-01T12:00:00.000000Z"):
+        ok(run(f"{stated}&partition_times={spelling}", insert))
+        expect(f'"at":"{logged}"' in (table / f"_delta_log/{version:020}.json").read_text(), f"{spelling} did not log {logged}")
+    found = ok(run(stated, "SELECT hour(at) AS h FROM t ORDER BY n", "--format", "csv")).stdout.split()
+    expect(found == ["h", "15", "15", "12", "12"], f"the hours are {found}")
 
 
 @case

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 
 import deltalake
-from fixtures.retrying import BY_DAY, last_line, rows, run
+from fixtures.retrying import BY_DAY, PLAIN_BY_DAY, last_line, rows, run
 from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
 
 FORMATS = "parquet", "delta"
@@ -59,7 +59,7 @@ def a_tiny_save_replaces_its_partition(folder):
     Bug: 931
     """
     with local_cluster(folder) as cluster:
-        flags = "--output", "out", *BY_DAY, *cluster
+        flags = "--output", "out", *PLAIN_BY_DAY, *cluster
         ok(run(folder, day_one("old"), *flags, "--request-id", "old"))
         done = run(folder, day_one("new"), *flags, "--save", "t")
         expect((done.returncode, values(folder, "out")) == (0, ["new"]), last_line(done))
@@ -108,7 +108,7 @@ def a_late_job_of_the_last_release_spares_newer_rows(folder):
     """
     with local_cluster(folder) as cluster:
         def after(name, is_corrected):
-            flags = "--output", name, *BY_DAY
+            flags = "--output", name, *PLAIN_BY_DAY
             ok(run(folder, day_one("old"), *flags))
             job = subprocess.check_output([released("0.3.0"), "run", day_one("late"), "--detach", *cluster], text=True).strip()
             if is_corrected:
@@ -128,7 +128,7 @@ def a_refill_keeps_the_order_of_a_request_that_was_delivered_late(folder):
     """
     with local_cluster(folder) as cluster:
         def request(name):
-            return run(folder, day_one(name), "--output", "out", *BY_DAY, *cluster, "--request-id", name)
+            return run(folder, day_one(name), "--output", "out", *PLAIN_BY_DAY, *cluster, "--request-id", name)
 
         undelivered(folder, cluster, day_one("night"), "--request-id", "night")
         ok(request("correction"))
@@ -218,7 +218,7 @@ def a_refill_keeps_a_correction_that_was_written_before_the_older_request(folder
     """
     with local_cluster(folder, workers=1) as cluster:
         def request(name):
-            ok(run(folder, day_one(name), "--output", "out", *BY_DAY, *cluster, "--request-id", name))
+            ok(run(folder, day_one(name), "--output", "out", *PLAIN_BY_DAY, *cluster, "--request-id", name))
 
         undelivered(folder, cluster, day_one("night"), "--request-id", "night")
         request("correction")

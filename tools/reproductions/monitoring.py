@@ -348,7 +348,7 @@ def a_statement_that_writes_nothing_does_not_end_an_alert(folder):
     (folder / "bad.csv").write_text("z\n0\n")
     failing = "SELECT 2 AS k, 1 // z AS v FROM 'bad.csv'"
     with local_cluster(folder, workers=1) as cluster, gateway(folder, cluster) as fetch:
-        flags = "--output", "retried", "--partition-by", "k", "--replace-partitions", *cluster
+        flags = "--output", "retried", "--partition-by", "k", "--replace-partitions", "--output-format=parquet", *cluster
         ok(run(folder, "SELECT 1 AS k, 1 AS v", "--detach", "--request-id", "a", *cluster))
         ok(run(folder, "SELECT 1 AS k, 2 AS v", *flags, "--request-id", "b"))
         assert run(folder, failing, *flags).returncode == 1

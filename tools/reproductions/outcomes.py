@@ -715,7 +715,7 @@ def a_full_disk_is_not_a_bad_argument(folder):
             state = os.statvfs(disk)
             used = state.f_files - state.f_ffree
             export = "SELECT 1 AS n, 2 AS day", "--output", disk / "out", "--partition-by", "day"
-            for spare, words in (0, ("UPDATE t SET n = n + 1", *table)), (0, export), (1, (*export, "--replace-partitions")):
+            for spare, words in (0, ("UPDATE t SET n = n + 1", *table)), (0, export), (1, (*export, "--replace-partitions", "--output-format=parquet")):
                 sh(f"mount -o remount,nr_inodes={used + spare} {disk}")
                 done = run(cluster, *words)
                 expect(done.returncode in (1, 3), f"exit {done.returncode}: {last_line(done)}")

@@ -8,7 +8,7 @@ import sys
 
 from fixtures import operating
 from fixtures.operating import REPLACE, s3_server
-from fixtures.retrying import BY_DAY, OSLO, SLOW, kill_while_it_runs, last_line, rows, run
+from fixtures.retrying import BY_DAY, OSLO, PLAIN_BY_DAY, SLOW, kill_while_it_runs, last_line, rows, run
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, parquet, s3
 from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
 
@@ -52,7 +52,7 @@ def a_replacement_outside_utc_replaces_the_partition_of_its_own_hour(folder):
     Bug: 688
     """
     def after_correction(output, time):
-        export = "SELECT at AS hour, n FROM 'in.csv'", *OSLO, "--output", output, "--partition-by", "hour", "--replace-partitions"
+        export = "SELECT at AS hour, n FROM 'in.csv'", *OSLO, "--output", output, "--partition-by", "hour", "--replace-partitions", "--output-format=parquet"
         (folder / "in.csv").write_text("at,n\n2027-03-01 09:00:00,900\n2027-03-01 10:00:00,1000\n")
         ok(run(folder, *export))
         (folder / "in.csv").write_text(f"at,n\n{time},1001\n")
@@ -179,7 +179,7 @@ def a_list_of_files_does_not_read_a_half_replaced_folder(folder):
     Bug: 705
     """
     out = folder / "out"
-    write = ("run", TOTALS, "--output", out, "--partition-by", "day", "--replace-partitions", *ONE_WORKER)
+    write = ("run", TOTALS, "--output", out, "--partition-by", "day", "--replace-partitions", "--output-format=parquet", *ONE_WORKER)
 
     def total():
         (folder / "list.json").write_text(json.dumps({"files": [{"path": str(path)} for path in out.glob("day=*/*.parquet")]}))
@@ -194,35 +194,32 @@ def a_list_of_files_does_not_read_a_half_replaced_folder(folder):
     expect(found in (REFUSED, ["300"], ["3"]), f"expected the old sum 300, the new sum 3 or a refusal, got {found}")
 
 
-@open_bug
+@case
 def another_engine_that_pauses_does_not_miss_a_replaced_partition(folder):
-    """DuckDB gets the old rows, the new rows or an error if it stalls while it lists a partition that is being replaced.
+    """No plain folder is created unasked. Of the advised table, a reader that stalls in a listing gets the old rows or the new.
 
     Bug: 706
-    Class: WRONG
-    Promise: 11.14 ("Other programs never find a partition missing or mixed"), B5
-    Takes: an ordinary fault: a reader that pauses for over 250 ms between opening a folder and listing it. pyarrow and Polars miss it too.
-    Cause: confirmed. The old folder is emptied after `DELETION_DELAY` (crates/programs/client/src/output/replace.rs), and its listing is then empty.
-    Fix: keep the old folder under a hidden name, with its files cut to no bytes or whole, for a later export to delete after an hour.
-        The reader then finds names that no longer open, and fails.
     """
     out, trace = folder / "out", folder / "trace"
     write = ("run", TOTALS, "--output", out, "--partition-by", "day", "--replace-partitions", *ONE_WORKER)
 
     def total(meanwhile, seconds):
         trace.unlink(missing_ok=True)
-        program = f"import duckdb; print(duckdb.execute(\"SET enable_progress_bar = false; SELECT sum(n) FROM '{out}/day=*/*.parquet'\").fetchall()[0][0])"
-        words = ["strace", "-f", "-o", trace, "-P", out / "day=1", "-e", "trace=getdents64", "-e", f"inject=getdents64:delay_enter={seconds}s:when=1",
+        program = f"import deltalake, os; print(sum(deltalake.DeltaTable('{out}').to_pyarrow_table()['n'].to_pylist()), flush=True); os._exit(0)"
+        words = ["strace", "-f", "-o", trace, "-P", out / "_delta_log", "-e", "trace=getdents64", "-e", f"inject=getdents64:delay_enter={seconds}s:when=1",
                  sys.executable, "-B", "-c", program]
         with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as reader:
-            wait(lambda: trace.exists() and "getdents64" in trace.read_text(), "the reader to open the partition")
+            wait(lambda: trace.exists() and "getdents64" in trace.read_text(), "the reader to open the log")
             meanwhile()
             return (reader.communicate(timeout=120)[0].split() or [REFUSED])[-1]
 
-    ok(tidewater(*write, *days(folder / "old.csv", (1, 100), (2, 200))))
+    old = days(folder / "old.csv", (1, 100), (2, 200))
+    done = tidewater(*write, *old)
+    expect(done.returncode == 2 and "--output-format delta" in done.stderr and not out.exists(), f"exit {done.returncode}: {done.stderr}")
+    ok(tidewater(*write, *old, "--output-format", "delta"))
     assert (found := total(lambda: None, 1)) == "300", found
     found = total(lambda: ok(tidewater(*write, *days(folder / "new.csv", (1, 7)))), 8)
-    expect(found in ("300", "207", REFUSED), f"the sum was 300 before and is 207 after, and DuckDB got {found}")
+    expect(found in ("300", "207"), f"the sum was 300 before and is 207 after, and the reader got {found}")
 
 
 @case
@@ -268,7 +265,7 @@ def a_char_partition_of_the_previous_release_is_replaced(folder):
         tidewater(*write)
         return answer("SELECT sum(n) FROM t", out), sorted(path.name for path in out.glob("code=*"))
 
-    assert total(folder / "new", tidewater)[0] == ["5"]
+    assert total(folder / "new", lambda *words: tidewater(*words, "--output-format=parquet"))[0] == ["5"]
     found, names = total(folder / "upgraded", old_release)
     expect(found == ["5"], f"expected the sum 5, got {found} from {names}")
 
@@ -285,14 +282,14 @@ def a_partition_in_text_is_not_added_beside_its_own_value(folder):
         ("times", "TIMESTAMPTZ '2027-01-01 10:00:00Z'", "2027-01-01 10:00:00"),
         ("zones", "TIMESTAMPTZ '2027-01-01 10:00:00-06:00'", "2027-01-01 10:00:00"),
     ]:
-        ok(run(folder, f"SELECT {value} AS day, 1 AS n", "--output", name, *BY_DAY))
-        found = run(folder, f"SELECT '{text}' AS day, 2 AS n", "--output", name, *BY_DAY).returncode, rows(folder, f"SELECT n FROM '{name}'")
+        ok(run(folder, f"SELECT {value} AS day, 1 AS n", "--output", name, *PLAIN_BY_DAY))
+        found = run(folder, f"SELECT '{text}' AS day, 2 AS n", "--output", name, *PLAIN_BY_DAY).returncode, rows(folder, f"SELECT n FROM '{name}'")
         expect(found == (2, ["1"]), f"expected a refusal of '{text}' beside {value}, and got {found}")
     (folder / "hours/day=01").mkdir()
-    ok(run(folder, "SELECT '01' AS day, 2 AS n", "--output", "hours", *BY_DAY))
+    ok(run(folder, "SELECT '01' AS day, 2 AS n", "--output", "hours", *PLAIN_BY_DAY))
     assert rows(folder, "SELECT day, n FROM 'hours'") == ["01,2", "1,1"]
     for code in "000", "abc", "0e1":
-        done = run(folder, f"SELECT '{code}' AS day, 1 AS n", "--output", "codes", *BY_DAY)
+        done = run(folder, f"SELECT '{code}' AS day, 1 AS n", "--output", "codes", *PLAIN_BY_DAY)
         expect(done.returncode == 0, last_line(done))
 
 
@@ -303,7 +300,7 @@ def a_new_partition_has_the_decimals_of_the_others(folder):
     Bug: 1124
     """
     for value in "CAST(1.5 AS DECIMAL(5, 1))", "CAST(2.5 AS DECIMAL(5, 3))", "30":
-        ok(tidewater("run", f"SELECT {value} AS p, 1 AS n", "--output", folder / "out", "--partition-by", "p", "--replace-partitions"))
+        ok(tidewater("run", f"SELECT {value} AS p, 1 AS n", "--output", folder / "out", "--partition-by", "p", "--replace-partitions", "--output-format=parquet"))
     done = tidewater("run", f"SELECT p FROM '{folder}/out' ORDER BY p", "--format", "csv")
     expect(done.stdout.split() == ["p", "1.5", "2.5", "30.0"], done.stdout + done.stderr)
 
@@ -317,7 +314,7 @@ def text_replaces_the_partition_of_a_char(folder):
     with local_cluster(folder, workers=1) as cluster:
         ok(tidewater("run", "CREATE TABLE t (n BIGINT, c CHAR(3)); INSERT INTO t VALUES (1, 'a'), (1, 'b')", *cluster))
         for query in "SELECT * FROM t", "SELECT 2 AS n, 'a' AS c", "SELECT 3 AS n, 'c' AS c":
-            ok(tidewater("run", query, "--output", folder / "out", "--partition-by", "c", "--replace-partitions", *cluster))
+            ok(tidewater("run", query, "--output", folder / "out", "--partition-by", "c", "--replace-partitions", "--output-format=parquet", *cluster))
     done = tidewater("run", f"SELECT n FROM '{folder}/out' ORDER BY c", "--format", "csv")
     expect(done.stdout.split() == ["n", "2", "1", "3"], done.stdout + done.stderr)
 
@@ -333,7 +330,7 @@ def a_null_partition_stays_null_beside_decimals(folder):
     Bug: 1135
     """
     for value in "1.50", "NULL":
-        ok(tidewater("run", f"SELECT 1 AS a, CAST({value} AS DECIMAL(3, 2)) AS p", "--output", folder / "out", "--partition-by", "p", "--replace-partitions"))
+        ok(tidewater("run", f"SELECT 1 AS a, CAST({value} AS DECIMAL(3, 2)) AS p", "--output", folder / "out", "--partition-by", "p", "--replace-partitions", "--output-format=parquet"))
     found = lines_of("SELECT count(p) AS n, max(p) AS m FROM t", "--table", f"t={folder}/out")
     expect(found == ["1,1.50"], f"count(p) and max(p): {found}")
 
@@ -344,7 +341,7 @@ def one_char_partition_does_not_pad_the_strings_of_others(folder):
 
     Bug: 1136
     """
-    to = "--output", folder / "out", "--partition-by", "d", "--partition-by", "p", "--replace-partitions"
+    to = "--output", folder / "out", "--partition-by", "d", "--partition-by", "p", "--replace-partitions", "--output-format=parquet"
     with local_cluster(folder, workers=1) as cluster:
         first = "CREATE TABLE k (a INT, d INT, p CHAR(3)); INSERT INTO k VALUES (1, 1, 'abc'); SELECT * FROM k"
         ok(tidewater("run", first, *to, *cluster))
@@ -378,7 +375,7 @@ def a_char_partition_is_found_beside_one_of_text(folder):
     with local_cluster(folder, workers=1) as cluster:
         ok(tidewater("run", "CREATE TABLE t (n BIGINT, c CHAR(3)); INSERT INTO t VALUES (1, 'a'), (1, 'b')", *cluster))
         for query in "SELECT * FROM t", "SELECT 2 AS n, 'a' AS c", "SELECT 3 AS n, 'c' AS c":
-            ok(tidewater("run", query, "--output", folder / "out", "--partition-by", "c", "--replace-partitions", *cluster))
+            ok(tidewater("run", query, "--output", folder / "out", "--partition-by", "c", "--replace-partitions", "--output-format=parquet", *cluster))
     done = tidewater("run", f"SELECT n FROM '{folder}/out' WHERE c IN ('a', 'b', 'c') ORDER BY c", "--format", "csv")
     expect(done.stdout.split() == ["n", "2", "1", "3"], done.stdout + done.stderr)
 
@@ -393,7 +390,7 @@ def padded_partitions_beside_shorter_text_are_refused(folder):
         ok(tidewater("run", "CREATE TABLE t (n BIGINT, c CHAR(3)); INSERT INTO t VALUES (1, 'a')", *cluster))
         for value in "x", "xyz":
             for query in f"SELECT 2 AS n, '{value}' AS c", "SELECT * FROM t":
-                ok(tidewater("run", query, "--output", folder / value, "--partition-by", "c", "--replace-partitions", *cluster))
+                ok(tidewater("run", query, "--output", folder / value, "--partition-by", "c", "--replace-partitions", "--output-format=parquet", *cluster))
     done = tidewater("run", f"SELECT n FROM '{folder}/x' WHERE c = 'a'")
     expect(done.returncode == 2 and "types=c:VARCHAR" in done.stderr, done.stdout + done.stderr)
     assert lines_of(f"SELECT n FROM '{folder}/x#types=c:VARCHAR' WHERE rtrim(c) = 'a'") == ["1"]
@@ -410,7 +407,7 @@ def an_export_of_a_widened_char_leaves_its_folder_readable(folder):
     with local_cluster(folder, workers=1) as cluster:
         for n, (length, value) in enumerate([(3, "abc"), (5, "b"), (2, "b"), (3, "b")]):
             ok(tidewater("run", f"CREATE TABLE t{n} (n INT, c CHAR({length})); INSERT INTO t{n} VALUES ({n}, '{value}')", *cluster))
-            done = tidewater("run", f"SELECT * FROM t{n}", "--output", folder / "out", "--partition-by", "c", "--replace-partitions", *cluster)
+            done = tidewater("run", f"SELECT * FROM t{n}", "--output", folder / "out", "--partition-by", "c", "--replace-partitions", "--output-format=parquet", *cluster)
             expect(ok(done) if length == 3 else done.returncode == 2 and "CHAR(3)" in done.stderr, f"exit {done.returncode}: {done.stderr}")
     assert lines_of(f"SELECT n FROM '{folder}/out' WHERE c IN ('abc', 'b') ORDER BY n") == ["0", "3"]
 
@@ -422,7 +419,7 @@ def a_stored_char_stays_one_when_a_partition_is_replaced(folder):
     Bug: 1320
     """
     with local_cluster(folder, workers=1) as cluster:
-        to = "--output", folder / "out", "--partition-by", "d", "--replace-partitions", *cluster
+        to = "--output", folder / "out", "--partition-by", "d", "--replace-partitions", "--output-format=parquet", *cluster
         ok(tidewater("run", "CREATE TABLE t (d INT, c CHAR(3)); INSERT INTO t VALUES (1, 'a'), (2, 'a')", *cluster))
         for query in "SELECT * FROM t", "SELECT * FROM t WHERE d = 2", "SELECT 2 AS d, 'a' AS c", "SELECT 2 AS d, 'long' AS c":
             done = tidewater("run", query, *to)
@@ -439,7 +436,7 @@ def padded_text_leaves_a_folder_of_chars_readable(folder):
     Class: REFUSAL
     Cause: `conform` declares text as the folder's CHAR, and does not check the padding of a partition's value.
     """
-    flags = "--output", folder / "out", "--partition-by", "c", "--replace-partitions"
+    flags = "--output", folder / "out", "--partition-by", "c", "--replace-partitions", "--output-format=parquet"
     with local_cluster(folder, workers=1) as cluster:
         ok(tidewater("run", "CREATE TABLE a (n INT, c CHAR(3)); INSERT INTO a VALUES (1, 'abc'); CREATE TABLE b (n INT, c CHAR(5)); INSERT INTO b VALUES (2, 'b')", *cluster))
         ok(tidewater("run", "SELECT * FROM a", *flags, *cluster))

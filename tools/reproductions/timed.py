@@ -96,7 +96,7 @@ def a_late_refill_keeps_the_time_of_its_request(folder):
     """
     with database(folder) as db:
         out = folder / "out"
-        export = "SELECT minute(now()) AS day, 1 AS n", "--output", out, "--partition-by", "day", "--replace-partitions", *NIGHT
+        export = "SELECT minute(now()) AS day, 1 AS n", "--output", out, "--partition-by", "day", "--replace-partitions", "--output-format=parquet", *NIGHT
         db.run(*export)
         first = [path.name for path in out.glob("day=*")]
         time.sleep(608)
@@ -113,7 +113,7 @@ def a_late_refill_does_not_block_a_later_request(folder):
     Bug: 1116
     """
     with database(folder) as db:
-        to = "--output", folder / "out", "--partition-by", "day", "--replace-partitions"
+        to = "--output", folder / "out", "--partition-by", "day", "--replace-partitions", "--output-format=parquet"
         old = "SELECT 2 AS day, 'old' AS who", *to, *NIGHT
         db.run(*old)
         time.sleep(608)
@@ -197,7 +197,7 @@ def a_refused_replacement_is_not_published_by_its_running_twin(folder):
     """
     pq.write_table(pa.table({"i": range(3_000_000)}), folder / "t.parquet")
     with local_cluster(folder) as cluster:
-        to = "--output", folder / "out", "--partition-by", "k", "--replace-partitions", *cluster
+        to = "--output", folder / "out", "--partition-by", "k", "--replace-partitions", "--output-format=parquet", *cluster
         ok(tidewater("run", "SELECT 0 AS k, CAST(1 AS BIGINT) AS n", *to))
         request = "run", f"SELECT 0 AS k, count(DISTINCT md5(CAST(i AS STRING))) AS n FROM '{folder}/t.parquet'", *to, "--request-id", "r"
         first = subprocess.Popen(list(map(str, [options.binary, *request])), stderr=subprocess.DEVNULL)

@@ -12,7 +12,7 @@ use tidewater_s3::without_passwords;
 use tidewater_types::Failure;
 
 /// A `#` starts the options only if one of these follows it, so a file's name may contain the character.
-const OPTION_NAMES: [&str; 21] = [
+const OPTION_NAMES: [&str; 22] = [
     "catalog",
     "columns",
     "date_format",
@@ -23,6 +23,7 @@ const OPTION_NAMES: [&str; 21] = [
     "format",
     "header",
     "null",
+    "partition_times",
     "quote",
     "sample_rows",
     "schema_files",

@@ -82,13 +82,13 @@ impl LakeWriter {
         let mut spec = TableSpec::parse(path)?;
         let Some(format) = detect_format(&spec, allowed)? else { return Ok(None) };
         spec.take("format");
-        let writer_zone = spec.take("writer_zone").and_then(|zone| zone.parse().ok());
+        let times = crate::delta::TimeOptions::take_from(&mut spec)?;
         let [catalog, warehouse] = ["catalog", "warehouse"].map(|name| spec.take(name));
         spec.finish("a table that is changed")?;
         Ok(Some(match (format, catalog) {
             (TableFormat::Delta, _) => {
                 let mut writer = DeltaWriter::open_unchecked(&spec.path, allowed)?;
-                writer.writer_zone = writer_zone;
+                writer.times = times;
                 Self::Delta(writer.into())
             }
             (TableFormat::Both, _) => {

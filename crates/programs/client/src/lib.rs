@@ -47,7 +47,7 @@ pub use error::{Error, Result, run_blocking};
 pub use founding::InitializedCluster;
 pub use names::{Listing, Relation, TemporarySchema};
 pub use options::JobOptions;
-pub use output::{ExportSummary, JobStaging, OutputLocation, OutputOptions, OutputRequest};
+pub use output::{ExportSummary, JobStaging, OutputFormat, OutputLocation, OutputOptions, OutputRequest};
 pub use planner::{
     Explanation, PLANNER_ARGUMENT, ParameterMessage, Planner, PlannerLimits, PlannerPool, bind_parameters,
     planner_main,

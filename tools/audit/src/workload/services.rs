@@ -51,6 +51,8 @@ impl ServiceOptions {
         if self.s3_server.is_some() {
             environment.push(("AWS_ENDPOINT_URL", format!("http://{host}:{S3_PORT}")));
             environment.extend(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|it| (it, S3_KEY.into())));
+            // `s3s-fs` lists no uploads, and each request has a folder of its own.
+            environment.push(("TIDEWATER_S3_ALLOW_UNLISTED_UPLOADS", "true".into()));
         }
         Ok(environment)
     }

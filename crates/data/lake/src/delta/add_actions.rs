@@ -60,9 +60,9 @@ impl NewFiles<'_> {
                             "could not be read with the partition {name}={time}, whose year is not from 0 to 9999"
                         ));
                     }
-                    (Some(time), DataType::Timestamp(_, zone)) => Some(match self.local_times.spelling(name, time) {
-                        Some(local_time) => local_time.clone(),
-                        None => logged_time(time, zone.is_some()),
+                    (Some(time), DataType::Timestamp(_, zone)) => Some(match zone {
+                        Some(_) => self.local_times.spelling(name, time)?.unwrap_or_else(|| logged_time(time, true)),
+                        None => logged_time(time, false),
                     }),
                     _ => value.clone(),
                 });

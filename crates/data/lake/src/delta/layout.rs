@@ -78,9 +78,8 @@ impl DeltaWriter {
             let advice = match (self.removes_files, existing.is_empty()) {
                 (false, _) => "so leave out --partition-by".into(),
                 (true, has_none) => format!(
-                    "so --replace-partitions would replace {}. To replace only some rows, use INSERT OVERWRITE … \
-                     PARTITION ({} = …)",
-                    if has_none { "all of its rows" } else { "those partitions whole" },
+                    "so --replace-partitions {}. To replace only some rows, use INSERT OVERWRITE … PARTITION ({} = …)",
+                    if has_none { "has none to replace" } else { "would replace those partitions whole" },
                     partition_by.join(" = …, ")
                 ),
             };

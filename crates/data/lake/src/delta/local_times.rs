@@ -1,7 +1,8 @@
 //! Partitions of instants whose log has a local time of their writer, without its zone.
 //!
-//! Only the option `writer_zone` makes an instant of such a time. A rewritten file keeps the spelling,
-//! since its writer may compare partition values as text.
+//! Only the option `writer_zone` makes an instant of such a time. A rewritten file keeps its spelling, since its writer
+//! may compare partition values as text. For any other new file beside such times, no spelling suits every reader: that
+//! writer overlooks a time with an offset, and a reader in another zone moves a time without. So the user must choose.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,20 +10,48 @@ use std::collections::{BTreeMap, BTreeSet};
 use arrow::array::timezone::Tz;
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::DataType;
-use delta_kernel::KernelResult;
 use delta_kernel::expressions::Scalar;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::schema::PrimitiveType;
 use delta_kernel::snapshot::SnapshotRef;
+use tidewater_datasource::TableSpec;
 use tidewater_types::Failure;
 
+use super::DeltaWriter;
+use super::add_actions::NewFiles;
 use super::layout::find_column;
 use super::read::{is_from_delta_rs, is_in_unknown_zone};
-use super::{DeltaCommit, DeltaWriter};
+use super::write::LiveFiles;
 use crate::LakeLayout;
 
-/// No time zone is further from UTC.
-const MAX_OFFSET_US: i64 = 18 * 3600 * 1_000_000;
+/// What a table's path says about its partition times.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TimeOptions {
+    /// The zone of those that have no offset.
+    pub writer_zone: Option<Tz>,
+    /// How new files log theirs.
+    spelling: Option<TimeSpelling>,
+}
+
+#[derive(Clone, Copy)]
+enum TimeSpelling {
+    Utc,
+    Local(Tz),
+}
+
+impl TimeOptions {
+    pub fn take_from(spec: &mut TableSpec) -> Result<Self, Failure> {
+        let writer_zone =
+            spec.take_parsed("writer_zone", "a time zone, such as UTC or Europe/Oslo", |it| it.parse().ok())?;
+        let spelling =
+            spec.take_parsed("partition_times", "utc, or local with a writer_zone", |it| match it {
+                "utc" => Some(TimeSpelling::Utc),
+                "local" => writer_zone.map(TimeSpelling::Local),
+                _ => None,
+            })?;
+        Ok(Self { writer_zone, spelling })
+    }
+}
 
 /// Spells a local time as an instant. As in Spark, a time that the clocks repeat is the earlier one.
 pub(super) fn in_utc(value: &str, zone: Tz) -> Option<String> {
@@ -30,80 +59,113 @@ pub(super) fn in_utc(value: &str, zone: Tz) -> Option<String> {
     Some(format!("{}Z", local.and_local_timezone(zone).earliest()?.naive_utc()))
 }
 
-/// By column and instant, the local time of some files, or `None` if one of them has an offset.
+/// The reverse of [`in_utc`], in Spark's spelling. The later of a repeated time has none.
+fn as_local_time(value: &str, zone: Tz) -> Option<String> {
+    let instant = string_to_datetime(&"+00:00".parse::<Tz>().ok()?, value).ok()?;
+    let local = instant.with_timezone(&zone).naive_local().format("%Y-%m-%d %H:%M:%S%.6f").to_string();
+    let local = local.trim_end_matches('0').trim_end_matches('.');
+    (microseconds(&in_utc(local, zone)?)? == instant.timestamp_micros()).then(|| local.into())
+}
+
+/// How a commit logs the instants of its files.
 #[derive(Default)]
-pub(super) struct LocalTimes(BTreeMap<(String, i64), Option<String>>);
+pub(super) struct LocalTimes {
+    /// By column and instant, the local time of the files that it rewrites, or `None` if one of them has an offset.
+    rewritten: BTreeMap<(String, i64), Option<String>>,
+    stated: Option<TimeSpelling>,
+}
 
 impl LocalTimes {
-    pub fn spelling(&self, column: &str, value: &str) -> Option<&String> {
-        self.0.get(&(column.into(), microseconds(value)?))?.as_ref()
+    pub fn stated_by(options: TimeOptions) -> Self {
+        Self { rewritten: BTreeMap::new(), stated: options.spelling }
+    }
+
+    /// Returns the local time to log for an instant, or `None` if it gets an offset.
+    pub fn spelling(&self, column: &str, value: &str) -> Result<Option<String>, String> {
+        match (self.rewritten(column, value), self.stated) {
+            (Some(kept), _) => Ok(kept.clone()),
+            (None, Some(TimeSpelling::Local(zone))) => as_local_time(value, zone).map(Some).ok_or_else(|| {
+                format!(
+                    "cannot have the partition {column}={value} UTC as a local time, which readers would take for another \
+                     instant. Give partition_times=utc"
+                )
+            }),
+            (None, _) => Ok(None),
+        }
+    }
+
+    fn rewritten(&self, column: &str, value: &str) -> Option<&Option<String>> {
+        self.rewritten.get(&(column.into(), microseconds(value)?))
     }
 }
 
 impl DeltaWriter {
+    /// The spellings for a commit that rewrites these files.
     pub(super) fn local_times_of(
         &self,
         snapshot: &SnapshotRef,
         layout: &LakeLayout,
         files: &[ScanFile],
     ) -> LocalTimes {
-        let mut times = LocalTimes::default();
-        let Some(zone) = self.writer_zone else { return times };
+        let mut times = LocalTimes::stated_by(self.times);
         let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
-        for name in &layout.partition_by {
-            let data_type = find_column(&layout.schema, name).map(|column| column.data_type());
-            if !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
-                continue;
-            }
+        for (_, name) in partitions_of_instants(layout) {
             for value in files.iter().filter_map(|file| file.partition_values.get(name)) {
                 if !is_in_unknown_zone(value, || *is_from_delta_rs) {
-                    times.0.extend(microseconds(value).map(|time| ((name.clone(), time), None)));
-                } else if let Some(time) = in_utc(value, zone).as_deref().and_then(microseconds) {
-                    times.0.entry((name.clone(), time)).or_insert_with(|| Some(value.clone()));
+                    times.rewritten.extend(microseconds(value).map(|time| ((name.clone(), time), None)));
+                } else if let Some(zone) = self.times.writer_zone
+                    && let Some(time) = in_utc(value, zone).as_deref().and_then(microseconds)
+                {
+                    times.rewritten.entry((name.clone(), time)).or_insert_with(|| Some(value.clone()));
                 }
             }
         }
         times
     }
 
-    /// Refuses a commit that may or may not replace a partition, depending on the zone of its writer.
+    /// Refuses to choose the spelling of a new time if the table has local times in files that are not `overwritten`.
     pub(super) fn check_local_times(
         &self,
         snapshot: &SnapshotRef,
-        commit: &DeltaCommit,
+        added: &NewFiles,
+        overwritten: &LiveFiles,
     ) -> Result<(), Failure> {
-        for (position, name) in commit.layout.partition_by.iter().enumerate() {
-            let data_type = find_column(&commit.layout.schema, name).map(|column| column.data_type());
-            if !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
+        let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
+        for (position, name) in partitions_of_instants(added.layout) {
+            let mut new = added.files.iter().filter_map(|file| file.partition[position].as_deref());
+            if added.local_times.stated.is_some()
+                || new.all(|it| added.local_times.rewritten(name, it).is_some())
+            {
                 continue;
             }
-            let replaced = commit.files.iter().filter_map(|file| file.partition[position].as_deref());
-            let replaced = BTreeSet::from_iter(replaced.filter_map(microseconds));
-            let is_near = |time| replaced.range(time - MAX_OFFSET_US..=time + MAX_OFFSET_US).next().is_some();
-            let values = self.partition_values(snapshot, name).map_err(|error| self.table.failure(error))?;
-            let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
-            let mut local_times =
-                values.iter().filter(|value| is_in_unknown_zone(value, || *is_from_delta_rs));
-            if let Some(time) = local_times.find(|time| microseconds(time).is_some_and(is_near)) {
+            let mut values = BTreeSet::new();
+            let collect = |file: &ScanFile| {
+                if !overwritten.contains_key(&file.path) {
+                    values.extend(file.partition_values.get(name).cloned());
+                }
+                Ok(false)
+            };
+            self.select_files(snapshot, collect, drop).map_err(|error| self.table.failure(error))?;
+            if let Some(time) = values.iter().find(|value| is_in_unknown_zone(value, || *is_from_delta_rs)) {
                 return Err(self.refuse(&format!(
-                    "has the partition {name}={time}, and the log does not say in which time zone that was written, \
-                     so it may or may not be one to replace. First give its times offsets, by INSERT OVERWRITE t SELECT * \
-                     FROM t with a path such as PATH#writer_zone=UTC"
+                    "has the partition {name}={time}, and the log does not say in which time zone that was written, so no \
+                     spelling of a new time suits every reader. If that writer still overwrites partitions, change the \
+                     table in SQL, with a path such as PATH#writer_zone=UTC&partition_times=local. Otherwise give \
+                     partition_times=utc, or first give all its times offsets, as --output needs, by INSERT OVERWRITE t \
+                     SELECT * FROM t with PATH#writer_zone=UTC"
                 )));
             }
         }
         Ok(())
     }
+}
 
-    fn partition_values(&self, snapshot: &SnapshotRef, column: &str) -> KernelResult<BTreeSet<String>> {
-        let mut times = BTreeSet::new();
-        for metadata in snapshot.clone().scan_builder().build()?.scan_metadata(&*self.table.engine)? {
-            let files =
-                metadata?.visit_scan_files(Vec::new(), |files: &mut Vec<ScanFile>, file| files.push(file))?;
-            times.extend(files.into_iter().filter_map(|mut file| file.partition_values.remove(column)));
-        }
-        Ok(times)
-    }
+/// The partition columns that hold instants, with their positions among the partition columns.
+fn partitions_of_instants(layout: &LakeLayout) -> impl Iterator<Item = (usize, &String)> {
+    layout.partition_by.iter().enumerate().filter(|(_, name)| {
+        let data_type = find_column(&layout.schema, name).map(|column| column.data_type());
+        matches!(data_type, Some(DataType::Timestamp(_, Some(_))))
+    })
 }
 
 /// Parses the partition value of an instant, as if a missing offset were zero.
@@ -111,5 +173,19 @@ fn microseconds(value: &str) -> Option<i64> {
     match PrimitiveType::Timestamp.parse_scalar(value) {
         Ok(Scalar::Timestamp(microseconds)) => Some(microseconds),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_instant_has_a_local_time_only_if_that_is_read_back_as_the_same_instant() {
+        let in_oslo = |time| as_local_time(time, "Europe/Oslo".parse().unwrap());
+        assert_eq!(in_oslo("2027-01-01 09:00:00").unwrap(), "2027-01-01 10:00:00");
+        assert_eq!(in_oslo("2027-07-01 09:00:10.250").unwrap(), "2027-07-01 11:00:10.25");
+        assert_eq!(in_oslo("2027-10-31 00:30:00").unwrap(), "2027-10-31 02:30:00");
+        assert_eq!(in_oslo("2027-10-31 01:30:00"), None);
     }
 }

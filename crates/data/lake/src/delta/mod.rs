@@ -22,6 +22,7 @@ mod swap;
 mod write;
 
 pub(crate) use self::layout::delta_type;
+pub(crate) use self::local_times::TimeOptions;
 pub(crate) use self::read::open_table;
 pub use self::write::{DataFile, DeltaCommit, DeltaWriter};
 

@@ -26,7 +26,7 @@ use tidewater_nested::{list_of, map_of, struct_of, unsupported};
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
 
 use super::engine::DeltaEngine;
-use super::local_times::in_utc;
+use super::local_times::{TimeOptions, in_utc};
 use super::statistics::DeltaStatistics;
 use crate::{storage, sum_type};
 
@@ -45,8 +45,7 @@ pub(crate) fn open_table(
 ) -> Result<InputTable, Failure> {
     let version = spec.take_parsed("version", "a number", |value| value.parse().ok())?;
     let stated = spec.take_columns("types")?;
-    let writer_zone =
-        spec.take_parsed("writer_zone", "a time zone, such as UTC or Europe/Oslo", |it| it.parse().ok())?;
+    let writer_zone = TimeOptions::take_from(&mut spec)?.writer_zone;
     spec.finish("a Delta table")?;
     let table = DeltaEngine::open(&spec.path, allowed)?;
     let snapshot = match version {

@@ -10,7 +10,8 @@ use tidewater_types::{Failure, TableOperation};
 
 use super::add_actions::NewFiles;
 use super::committer::CountingCommitter;
-use super::write::{DeltaWriter, UpdateKind};
+use super::local_times::LocalTimes;
+use super::write::{DeltaWriter, LiveFiles, UpdateKind};
 use crate::change::SwapTarget;
 use crate::commit::Reply;
 use crate::{ChangeIntent, FileSwap, LakeLayout};
@@ -59,17 +60,20 @@ impl SwapTarget for DeltaWriter {
             layout: &swap.layout,
             files: &swap.added,
             statistics: &swap.statistics,
-            local_times: Default::default(),
+            local_times: LocalTimes::stated_by(self.times),
         };
         let Some(snapshot) = &self.snapshot else { return self.send_creation(swap.record(), &added) };
         let committer = CountingCommitter::default();
         let kind = update_kind(swap, &swap.layout.schema);
         let mut update =
             self.begin_update(snapshot, kind, &committer).map_err(|error| self.table.failure(error))?;
-        let removed = self.remove_files(snapshot, swap, &mut update)?;
+        let (removed, paths) = self.remove_files(snapshot, swap, &mut update)?;
         // An overwrite is how a table's times get their offsets.
-        if !matches!(swap.intent.operation, TableOperation::Overwrite) {
+        if matches!(swap.intent.operation, TableOperation::Overwrite) {
+            self.check_local_times(snapshot, &added, &paths)?;
+        } else {
             added.local_times = self.local_times_of(snapshot, &swap.layout, &removed);
+            self.check_local_times(snapshot, &added, &LiveFiles::new())?;
         }
         self.send(update, &committer, swap.record(), &added)
     }
@@ -81,7 +85,7 @@ impl DeltaWriter {
         snapshot: &SnapshotRef,
         swap: &FileSwap,
         update: &mut delta_kernel::transaction::Transaction,
-    ) -> Result<Vec<ScanFile>, Failure> {
+    ) -> Result<(Vec<ScanFile>, LiveFiles), Failure> {
         let mut removed = Vec::new();
         let is_removed = |file: &ScanFile| {
             let is_removed = self.table.locate(&file.path).is_ok_and(|name| swap.removed.contains(&name));
@@ -98,7 +102,7 @@ impl DeltaWriter {
         if locations.len() != swap.removed.len() {
             return Err(self.refuse("no longer has a file that this statement has rewritten"));
         }
-        self.check_kept_paths(snapshot, &found).map(|()| removed)
+        self.check_kept_paths(snapshot, &found).map(|()| (removed, found))
     }
 }
 

@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::datatypes::Schema;
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
@@ -26,6 +25,7 @@ use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
 use super::features::{needs_local_times, protocol_with_local_times, unsupported_feature, with_protocol};
 use super::layout::kernel_schema;
+use super::local_times::TimeOptions;
 use super::partition_set::PartitionSet;
 use crate::change::SwapTarget;
 use crate::commit::{self, CommitOutcome, CommitRecord, Rejection, Reply, SentCommit, TableHistory};
@@ -93,8 +93,7 @@ pub struct DeltaWriter {
     pub(super) copies_rows: bool,
     /// Whether the table gains the columns that only a result has.
     pub adds_columns: bool,
-    /// The zone of the partition times that have no offset, if the path states it.
-    pub(crate) writer_zone: Option<Tz>,
+    pub(crate) times: TimeOptions,
 }
 
 /// What a commit to an existing table declares about itself.
@@ -129,7 +128,7 @@ impl DeltaWriter {
             removes_files: false,
             copies_rows: false,
             adds_columns: false,
-            writer_zone: None,
+            times: TimeOptions::default(),
         }
         .reopened()
     }
@@ -251,8 +250,9 @@ impl DeltaWriter {
         let if_partition_exists =
             commit.if_partition_exists.as_ref().filter(|_| snapshot.version() >= commit.older_versions);
         let mut removed = LiveFiles::new();
+        // A local time may or may not be that of a partition to replace.
+        self.check_local_times(snapshot, &added, &removed)?;
         if self.removes_files || if_partition_exists.is_some() {
-            self.check_local_times(snapshot, commit)?;
             removed =
                 self.files_in_partitions(snapshot, commit, |it| update.remove_files(it)).map_err(failure)?;
             if let (Some(failure), false) = (if_partition_exists, removed.is_empty()) {

@@ -35,9 +35,9 @@ Examples:
         --save totals --request-id rollup-2027-01-01 --deadline 06:00 \\
         --report report.json
 
-  Write one folder for each day, and replace only the days that it has:
+  Write a Delta table by day, and replace only the days that the result has:
     tidewater run --cluster night -f daily.sql --output /data/totals \\
-        --partition-by day --replace-partitions
+        --output-format delta --partition-by day --replace-partitions
 
   See the plan for 800 workers, without starting any:
     tidewater run --workers 800 --table scans='scans/*.parquet' \\

@@ -269,7 +269,8 @@ pub struct DeliveryArgs {
     /// Put the output in Hive-style folders such as day=2027-01-01, by this column. May be repeated
     #[arg(long, value_name = "COLUMN", requires = "output")]
     pub partition_by: Vec<String>,
-    /// Allow DIR to exist, and atomically replace each partition that the result has rows for
+    /// Allow DIR to exist, and atomically replace each partition that the result has rows for. A new DIR needs
+    /// --output-format
     #[arg(long, requires = "output")]
     pub replace_partitions: bool,
     /// Add to a Delta table the columns that only the result has. They are NULL in its older rows
@@ -288,7 +289,7 @@ pub struct DeliveryArgs {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum OutputFormat {
-    /// A folder of Parquet files (the default)
+    /// A folder of Parquet files (the default, except with --replace-partitions)
     Parquet,
     /// A Delta Lake table
     Delta,
@@ -297,7 +298,10 @@ pub enum OutputFormat {
 impl DeliveryArgs {
     pub fn set_output_options(&mut self, options: OutputOptions) {
         self.output = Some(options.path);
-        self.output_format = options.is_delta.then_some(OutputFormat::Delta);
+        self.output_format = options.format.map(|format| match format {
+            tidewater_client::OutputFormat::Parquet => OutputFormat::Parquet,
+            tidewater_client::OutputFormat::Delta => OutputFormat::Delta,
+        });
         self.partition_by = options.partition_by;
         self.replace_partitions = options.replace_partitions;
         self.add_columns = options.add_columns;
@@ -306,7 +310,10 @@ impl DeliveryArgs {
     pub fn output_options(&self) -> Option<OutputOptions> {
         Some(OutputOptions {
             path: self.output.clone()?,
-            is_delta: self.output_format == Some(OutputFormat::Delta),
+            format: self.output_format.map(|format| match format {
+                OutputFormat::Parquet => tidewater_client::OutputFormat::Parquet,
+                OutputFormat::Delta => tidewater_client::OutputFormat::Delta,
+            }),
             partition_by: self.partition_by.clone(),
             replace_partitions: self.replace_partitions,
             add_columns: self.add_columns,

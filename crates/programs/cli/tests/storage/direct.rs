@@ -39,7 +39,7 @@ fn rows_reach_a_folder_or_a_delta_table_without_being_stored() {
     let cluster = Cluster::start(3);
     let input = cluster.path("in.parquet");
     let table = write_input(&input, INPUT_ROWS);
-    let replace = ["--partition-by", "city", "--replace-partitions"];
+    let replace = ["--partition-by", "city", "--replace-partitions", "--output-format=parquet"];
     let delta = ["--partition-by", "day", "--output-format=delta"];
     for (name, flags) in [("flat", &[][..]), ("cities", &replace), ("cities", &replace), ("delta", &delta)] {
         let output = cluster.path(&format!("out/{name}"));
@@ -111,7 +111,7 @@ fn a_job_that_fails_after_staging_files_leaves_nothing() {
 
 #[test]
 fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost() {
-    for retry in race_retries(&["--replace-partitions"]) {
+    for retry in race_retries(&["--replace-partitions", "--output-format=parquet"]) {
         retry.succeeded();
     }
 }

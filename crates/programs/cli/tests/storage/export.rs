@@ -156,6 +156,7 @@ fn a_rerun_replaces_only_its_partitions_and_no_reader_sees_one_half_replaced() {
             "--partition-by",
             "day",
             "--replace-partitions",
+            "--output-format=parquet",
         ])
     };
     replace("day < '2027-01-03' AND n < 100").succeeded();
@@ -194,6 +195,8 @@ fn output_that_cannot_be_partitioned_or_replaced_is_refused_before_the_job() {
         ("SELECT DISTINCT day FROM t", &new, "--partition-by day", "every column"),
         ("SELECT day, avg(n) AS mean FROM t GROUP BY day", &new, "--partition-by mean", "Cast it"),
         (ROWS, &new, "--replace-partitions", "needs --partition-by"),
+        (ROWS, &new, "--partition-by day --replace-partitions", "Give --output-format delta"),
+        (ROWS, &new, "--output-format delta --replace-partitions", "use INSERT OVERWRITE"),
         (ROWS, &nested, "--partition-by day --partition-by city", "is not empty"),
         (ROWS, &flat, "--partition-by day --replace-partitions", "not partitioned by day"),
         (ROWS, &nested, "--partition-by city --replace-partitions", "not partitioned by city"),
@@ -290,11 +293,14 @@ fn a_result_that_ends_in_the_client_is_partitioned_and_committed_too() {
     let table = write_input(&input, 3000);
     let latest = "QUALIFY row_number() OVER (PARTITION BY day, city ORDER BY n DESC) <= 2";
     let sql = format!("SELECT * FROM ({ROWS}) {latest}");
-    for (name, flag) in [("folder", "--replace-partitions"), ("delta", "--output-format=delta")] {
+    for (name, flags) in [
+        ("folder", &["--replace-partitions", "--output-format=parquet"][..]),
+        ("delta", &["--output-format=delta"]),
+    ] {
         let output = cluster.path(name);
-        let run = ["run", &sql, "--table", &table, "--output", &output, "--request-id", name, flag];
+        let run = ["run", &sql, "--table", &table, "--output", &output, "--request-id", name];
         for _ in 0..2 {
-            cluster.run(&[&run[..], &BY_DAY_AND_CITY].concat()).succeeded();
+            cluster.run(&[&run[..], flags, &BY_DAY_AND_CITY].concat()).succeeded();
         }
     }
     let expected = format!("FROM '{input}' {latest}");

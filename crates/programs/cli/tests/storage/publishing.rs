@@ -14,7 +14,9 @@ use crate::proxy::Fault;
 use crate::server::Server;
 
 const TOTALS: &str = "SELECT day, sum(n) AS n FROM t GROUP BY day ORDER BY day";
-const REPLACE_DAYS: &str = "--partition-by day --replace-partitions";
+/// It creates a plain folder, and also suits an existing Delta table.
+const REPLACE_DAYS: &str = "--output-format parquet --partition-by day --replace-partitions";
+const DELTA_BY_DAY: &str = "--output-format delta --partition-by day";
 const RECEIPTS: &str = ".tidewater-written-by-";
 
 /// A query with one row, which needs a job.
@@ -87,13 +89,57 @@ fn is_completion(head: &str) -> bool {
 #[test]
 fn a_delta_commit_that_was_stored_keeps_its_files_whatever_the_answer() {
     let writer = Writer::new();
-    writer.write(&one_row("1", 100), "s3://lake/t", "--output-format delta").succeeded();
+    writer.write(&one_row("1", 100), "s3://lake/t", DELTA_BY_DAY).succeeded();
     writer.server.proxy.set(|head| match is_delta_commit(head) {
         true => Fault::ReplaceStatus("404 Not Found"),
         false => Fault::None,
     });
     writer.write(&one_row("1", 7), "s3://lake/t", "--replace-partitions").succeeded();
     assert_eq!(writer.totals("s3://lake/t"), ["1,7"]);
+}
+
+#[test]
+fn a_delta_table_without_partitions_is_replaced_only_by_insert_overwrite() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let output = cluster.path("delta");
+    writer.write(&one_row("1", 100), &output, "--output-format delta").succeeded();
+    for sql in [&one_row("2", 7), "SELECT 2 AS day, 7 AS n", "SELECT * FROM t WHERE n < 0"] {
+        for flags in ["--replace-partitions", "--replace-partitions --output-format delta", REPLACE_DAYS] {
+            writer.write(sql, &output, flags).ended_with(2, "use INSERT OVERWRITE");
+        }
+    }
+    let job = cluster.run(&["run", TOTALS, "--table", &writer.table, "--detach"]).succeeded().stdout;
+    let late = cluster.run(&["job", "wait", job.trim(), "--output", &output, "--replace-partitions"]);
+    late.ended_with(1, "use INSERT OVERWRITE");
+    assert_eq!(writer.totals(&output), ["1,100"]);
+    writer.start_over(&format!("t={output}"), "INSERT OVERWRITE t VALUES (2, 7)", &[]).wait().succeeded();
+    assert_eq!(writer.totals(&output), ["2,7"]);
+}
+
+#[test]
+fn only_an_existing_output_has_partitions_replaced_without_a_stated_format() {
+    let writer = Writer::new();
+    let unstated = "--partition-by day --replace-partitions";
+    let [plain, delta] = ["plain", "delta"].map(|name| writer.server.path(name));
+    let empty = |output: &str| {
+        for name in names_in(output).iter().filter(|name| !name.starts_with('.')) {
+            fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+        }
+    };
+    writer.write(TOTALS, &plain, unstated).ended_with(2, "needs --output-format");
+    fs::create_dir(&plain).unwrap();
+    writer.write(TOTALS, &plain, unstated).ended_with(2, "needs --output-format");
+    writer.write(TOTALS, &plain, "--partition-by day").succeeded();
+    writer.write(TOTALS, &delta, &format!("{DELTA_BY_DAY} --request-id first")).succeeded();
+    for output in [&plain, &delta] {
+        writer.write(&one_row("1", 7), output, unstated).succeeded();
+        assert_eq!(writer.totals(output), ["1,7"]);
+        empty(output);
+    }
+    // An emptied table must not turn into a plain folder.
+    writer.write(TOTALS, &delta, unstated).ended_with(2, "needs --output-format");
+    writer.write(TOTALS, &plain, unstated).succeeded();
 }
 
 /// Adds the rows of `u` to the totals that `t` has.
@@ -311,7 +357,8 @@ fn a_query_sees_all_partitions_of_a_replacement_or_none() {
     let [output, days] = ["out", "days.csv"].map(|name| writer.server.path(name));
     fs::write(&days, format!("day\n{}", String::from_iter((0..200).map(|day| format!("{day}\n"))))).unwrap();
     let write = |n: u32| {
-        let flags = ["--output", &output, "--partition-by=day", "--replace-partitions"];
+        let flags =
+            ["--output", &output, "--partition-by=day", "--replace-partitions", "--output-format=parquet"];
         writer
             .start_over(&format!("t={days}"), &format!("SELECT day, {n} AS n FROM t"), &flags)
             .wait()
@@ -349,7 +396,8 @@ fn a_folder_is_read_through_any_link_but_not_through_a_hidden_folder_in_its_root
     let at = |name: &str| cluster.path(name);
     let replace = |input: &str| {
         let table = format!("t={}", at(input));
-        let flags = ["--output", &at("out"), "--partition-by=day", "--replace-partitions"];
+        let flags =
+            ["--output", &at("out"), "--partition-by=day", "--replace-partitions", "--output-format=parquet"];
         cluster.run(&[&["run", "SELECT 1 AS day, n FROM t", "--table", &table], &flags[..]].concat())
     };
     for folder in ["out/_incoming", "elsewhere", "links"] {
@@ -383,7 +431,15 @@ fn a_replacement_fits_the_committed_files_and_writes_only_valid_json() {
     fs::write(format!("{output}/day=1/_committed_2"), commit.to_string()).unwrap();
     let write = |doc: &str| {
         let sql = format!("SELECT 2 AS day, '{doc}' AS doc");
-        cluster.run(&["run", &sql, "--output", &output, "--partition-by=day", "--replace-partitions"])
+        cluster.run(&[
+            "run",
+            &sql,
+            "--output",
+            &output,
+            "--partition-by=day",
+            "--replace-partitions",
+            "--output-format=parquet",
+        ])
     };
     write("[2]").succeeded();
     write("[2").ended_with(1, "not valid JSON");
@@ -526,7 +582,7 @@ fn a_delta_setting_in_another_case_is_not_ignored() {
     for setting in settings.into_iter().chain(["columnMapping.mode=Name"]) {
         let (key, value) = setting.split_once('=').unwrap();
         let output = writer.server.path(key);
-        writer.write(TOTALS, &output, "--output-format delta").succeeded();
+        writer.write(TOTALS, &output, DELTA_BY_DAY).succeeded();
         let commit = format!("{output}/_delta_log/{:020}.json", 0);
         let configuration = format!(r#""configuration":{{"delta.{key}":"{value}"}}"#);
         let log = fs::read_to_string(&commit).unwrap().replace(r#""configuration":{}"#, &configuration);
@@ -672,7 +728,7 @@ fn increment_in_s3(writer: &Writer, is_held: fn(&str) -> bool, meanwhile: impl F
 #[test]
 fn rewriting_a_delta_table_keeps_another_that_has_taken_its_place() {
     let writer = Writer::new();
-    let create = |n| drop(writer.write(&one_row("1", n), "s3://lake/t", "--output-format delta").succeeded());
+    let create = |n| drop(writer.write(&one_row("1", n), "s3://lake/t", DELTA_BY_DAY).succeeded());
     create(10);
     let outcome = increment_in_s3(&writer, is_completion, || {
         fs::remove_dir_all(writer.server.path("buckets/lake/t/_delta_log")).unwrap();
@@ -685,7 +741,7 @@ fn rewriting_a_delta_table_keeps_another_that_has_taken_its_place() {
 #[test]
 fn a_rewrite_that_loses_its_version_to_an_append_fails_for_certain() {
     let writer = Writer::new();
-    writer.write(&one_row("1", 10), "s3://lake/t", "--output-format delta").succeeded();
+    writer.write(&one_row("1", 10), "s3://lake/t", DELTA_BY_DAY).succeeded();
     let outcome = increment_in_s3(&writer, is_delta_commit, || {
         writer.write(&one_row("1", 100), "s3://lake/t", "").succeeded();
     });
@@ -1013,7 +1069,7 @@ fn a_late_delivery_replaces_only_the_partitions_that_are_older_than_its_job() {
         let output = cluster.path(format);
         let write = |words: &[&str]| {
             let flags = ["--output", &output, "--output-format", format];
-            cluster.run(&[words, &flags, &Vec::from_iter(REPLACE_DAYS.split(' '))].concat())
+            cluster.run(&[words, &flags, &["--partition-by", "day", "--replace-partitions"]].concat())
         };
         let days = |days: &str, n: u32| format!("SELECT day, {n} AS n FROM (VALUES {days}) AS v(day)");
         let submit = |sql: &str| cluster.run(&["run", sql, "--detach"]).succeeded().stdout.trim().to_owned();
@@ -1135,14 +1191,10 @@ fn a_partition_of_a_remote_year_leaves_a_delta_table_readable() {
 fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone() {
     let writer = Writer::new();
     // `rm -r out/*` removes the data too. The newer rows are replaced in one case, and added to in the other.
-    for (name, deleted, mode) in [("all", "", REPLACE_DAYS), ("log", "_delta_log", "--partition-by day")] {
+    for (name, deleted, mode) in [("all", "", "--replace-partitions"), ("log", "_delta_log", "")] {
         let output = writer.server.path(name);
         let write = |id: &str, day: &str, n: u32| {
-            writer.write(
-                &one_row(day, n),
-                &output,
-                &format!("--output-format delta {mode} --request-id {id}"),
-            )
+            writer.write(&one_row(day, n), &output, &format!("{DELTA_BY_DAY} {mode} --request-id {id}"))
         };
         write("old", "1", 100).succeeded();
         write("other", "2", 200).succeeded();
@@ -1173,7 +1225,7 @@ fn a_retry_from_before_a_delta_log_in_s3_was_deleted_leaves_newer_partitions_alo
     let writer = Writer::new();
     let on_disk = writer.server.path("buckets/lake/t");
     let write = |day: &str, n: u32| {
-        let flags = format!("--output-format delta {REPLACE_DAYS} --request-id {n}");
+        let flags = format!("{DELTA_BY_DAY} --replace-partitions --request-id {n}");
         writer.write(&one_row(day, n), "s3://lake/t", &flags)
     };
     let delete_log = || fs::remove_dir_all(format!("{on_disk}/_delta_log")).unwrap();
@@ -1211,7 +1263,7 @@ fn a_retry_from_before_a_delta_log_in_s3_was_deleted_leaves_newer_partitions_alo
 fn a_delta_commit_in_s3_needs_no_right_to_its_receipt_and_a_retry_adds_one_that_failed() {
     let writer = Writer::new();
     let write = |n: u32| {
-        let flags = format!("--output-format delta {REPLACE_DAYS} --request-id {n}");
+        let flags = format!("{DELTA_BY_DAY} --replace-partitions --request-id {n}");
         writer.write(&one_row("1", n), "s3://lake/t", &flags)
     };
     let fail = |method: &'static str, status, code| {
@@ -1239,8 +1291,7 @@ fn a_delta_commit_in_s3_needs_no_right_to_its_receipt_and_a_retry_adds_one_that_
 #[test]
 fn the_requests_of_a_deleted_delta_table_can_be_run_again_in_their_order() {
     let writer = Writer::new();
-    let modes =
-        [("added", "", "1,111"), ("all", "--replace-partitions", "1,100"), ("days", REPLACE_DAYS, "1,100")];
+    let modes = [("added", "", "1,111"), ("days", "--partition-by day --replace-partitions", "1,100")];
     for (name, mode, total) in modes {
         let output = writer.server.path(name);
         let flags = format!("--output-format delta {mode}");
@@ -1272,7 +1323,7 @@ fn a_receipt_that_a_retry_adds_does_not_order_the_reruns_of_a_delta_table() {
     let writer = Writer::new();
     let output = writer.server.path("out");
     let write = |n: u32| {
-        let flags = format!("--output-format delta {REPLACE_DAYS} --request-id {n}");
+        let flags = format!("{DELTA_BY_DAY} --replace-partitions --request-id {n}");
         writer.write(&one_row("1", n), &output, &flags)
     };
     let delete = |is_hidden: bool| {
@@ -1305,7 +1356,7 @@ fn a_delta_receipt_that_a_retry_adds_does_not_order_the_reruns_of_plain_files() 
                 fs::remove_dir_all(format!("{output}/{name}")).unwrap();
             }
         };
-        writer.write(&one_row("1", 7), &output, &format!("--output-format delta {REPLACE_DAYS}")).succeeded();
+        writer.write(&one_row("1", 7), &output, &format!("{DELTA_BY_DAY} --replace-partitions")).succeeded();
         write(1).succeeded();
         write(2).succeeded();
         delete(|name| name.ends_with(".2.delta"));
@@ -1321,13 +1372,14 @@ fn a_delta_receipt_that_a_retry_adds_does_not_order_the_reruns_of_plain_files() 
 fn a_retry_from_when_a_folder_was_a_delta_table_leaves_newer_partitions_alone() {
     let writer = Writer::new();
     let output = writer.server.path("out");
-    let write =
-        |n: u32, flags: &str| writer.write(&one_row("1", n), &output, &format!("{REPLACE_DAYS} {flags}"));
+    let write = |n: u32, flags: &str| {
+        writer.write(&one_row("1", n), &output, &format!("--partition-by day --replace-partitions {flags}"))
+    };
     write(100, "--output-format delta --request-id old").succeeded();
     for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
         fs::remove_dir_all(format!("{output}/{name}")).unwrap();
     }
-    write(7, "--request-id new").succeeded();
+    write(7, "--output-format parquet --request-id new").succeeded();
     assert_ne!(write(100, "--request-id old").code, Some(0));
     assert_eq!(writer.totals(&output), ["1,7"]);
 }
@@ -1388,11 +1440,13 @@ fn outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_d
 
     let in_oslo = "--replace-partitions --time-zone Europe/Oslo";
     write("2027-01-15", 2, in_oslo).ended_with(2, "in which time zone");
-    write("2027-01-16", 3, in_oslo).succeeded();
+    write("2027-01-16", 3, in_oslo).ended_with(2, "in which time zone");
+    write("2027-01-16", 3, "").ended_with(2, "in which time zone");
     let in_utc = "--replace-partitions --time-zone Etc/UTC";
     write("2027-01-15", 4, in_utc).ended_with(2, "in which time zone");
     let stated = format!("t={output}#writer_zone=UTC");
     writer.start_over(&stated, "INSERT OVERWRITE t SELECT * FROM t", &[]).wait().succeeded();
+    write("2027-01-16", 3, in_oslo).succeeded();
     write("2027-01-15", 4, in_utc).succeeded();
     assert_eq!(writer.totals(&output), ["2027-01-15T00:00:00Z,4", "2027-01-15T23:00:00Z,3"]);
 }

@@ -55,6 +55,8 @@ impl Server {
             ("AWS_SECRET_ACCESS_KEY", SECRET.into()),
             ("AWS_SESSION_TOKEN", TOKEN.into()),
             ("SSL_CERT_FILE", self.path("trusted.pem")),
+            // The server lists no uploads. `tools/reproductions/output.py` has one that does.
+            ("TIDEWATER_S3_ALLOW_UNLISTED_UPLOADS", "true".into()),
             ("NO_PROXY", "127.0.0.1".into()),
         ]
     }

@@ -28,7 +28,11 @@ fn a_uuid_and_json_are_written_as_they_were_read() {
         let [flat, days, got] = ["flat", "days", "got"].map(|name| cluster.path(&format!("{name}{number}")));
         run(sql, &["--output", &flat]).succeeded();
         for _ in 0..2 {
-            run(sql, &["--output", &days, "--partition-by=day", "--replace-partitions"]).succeeded();
+            run(
+                sql,
+                &["--output", &days, "--partition-by=day", "--replace-partitions", "--output-format=parquet"],
+            )
+            .succeeded();
         }
         run(sql, &["--save", "saved"]).succeeded();
         run(&format!("INSERT INTO saved {sql}"), &[]).succeeded();
@@ -100,7 +104,8 @@ fn durations_and_times_keep_their_units() {
         cluster.run(&[&["run", sql, "--table", &format!("t={}", cluster.path(input))], flags].concat())
     };
     let [flat, days, got, delta] = ["flat", "days", "got", "delta"].map(|name| cluster.path(name));
-    let replace = ["--output", &days, "--partition-by=day", "--replace-partitions"];
+    let replace =
+        ["--output", &days, "--partition-by=day", "--replace-partitions", "--output-format=parquet"];
     run("ms", "SELECT * FROM t", &["--output", &flat]).succeeded();
     run("ms", "SELECT DISTINCT * FROM t", &replace).succeeded();
     run("ms", "SELECT d + 0 AS d, clock, day FROM t", &replace).succeeded();

@@ -184,6 +184,13 @@ impl DeltaTable {
 
     pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<OutputLayout, Failure> {
         let LakeLayout { schema, partition_by } = self.writer.layout(result, partition_by)?;
+        if self.replaces_partitions && partition_by.is_empty() {
+            return Err(Failure::invalid(format!(
+                "the Delta table {} has no partitions, so --replace-partitions would replace all of its rows. To do \
+                 that, use INSERT OVERWRITE. A new table gets partitions from --partition-by",
+                self.path.display()
+            )));
+        }
         Ok(OutputLayout { partition_columns: check_partition_columns(&schema, &partition_by)?, schema })
     }
 

@@ -83,6 +83,11 @@ impl LocalFolder {
         &self.path
     }
 
+    /// Whether nothing shows that this has been a folder of plain files before.
+    pub fn is_new(&self) -> bool {
+        !self.receipts.has_contents && !self.receipts.has_any_of_plain_files()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.is_sealed || self.receipts.is_complete(&self.owner)
     }

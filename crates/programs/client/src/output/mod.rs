@@ -57,14 +57,20 @@ use crate::{Error, PublicationRecord, Result, TableSnapshot, provenance, run_blo
 pub struct OutputOptions {
     /// A folder on this machine, or an `s3://` URL.
     pub path: PathBuf,
-    /// Whether to create a Delta table if there is none. An existing one is recognized without this.
-    pub is_delta: bool,
+    /// What to create, if the user has said so. An existing Delta table is recognized whatever this is.
+    pub format: Option<OutputFormat>,
     /// The columns whose values name Hive-style folders, starting with the outermost.
     pub partition_by: Vec<String>,
     /// Whether the output may exist already. The partitions that the result has rows for are then replaced.
     pub replace_partitions: bool,
     /// Whether a Delta table gains the columns that only the result has.
     pub add_columns: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutputFormat {
+    Parquet,
+    Delta,
 }
 
 /// A place that was available for output when it was checked.
@@ -90,7 +96,7 @@ impl OutputLocation {
     /// Checks that the place is available, and publishes nothing new. `owner` describes what will be
     /// written, such as "job 7". The same owner may return to the place, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
-        let OutputOptions { path, is_delta, partition_by, replace_partitions, add_columns } = options;
+        let OutputOptions { path, format, partition_by, replace_partitions, add_columns } = options;
         if let Some(text) = path.to_str()
             && tidewater_datasource::TableSpec::parse(text)?.path != text
         {
@@ -107,17 +113,22 @@ impl OutputLocation {
                 || files
                     .as_ref()
                     .is_err_and(|it| matches!(it, Error::Failed(it) if it.kind == FailureKind::Invalid));
-            let storage = if is_delta || may_be_table && delta::is_table(&path)? {
+            let storage = if format == Some(OutputFormat::Delta) || may_be_table && delta::is_table(&path)? {
                 Storage::Delta(Box::new(DeltaTable::check(&path, owner, replace_partitions, add_columns)?))
             } else if add_columns {
                 return Err(Failure::invalid("--add-columns is for a Delta table").into());
             } else if replace_partitions && partition_by.is_empty() {
                 return Err(Failure::invalid(
-                    "--replace-partitions needs --partition-by, except for a Delta table",
+                    "--replace-partitions needs --partition-by, except for a partitioned Delta table",
                 )
                 .into());
             } else {
-                Storage::Files(files?.checked_as_plain_folder()?)
+                let files = files?.checked_as_plain_folder()?;
+                let is_new = matches!(&files, FileOutput::Folder(folder) if folder.is_new());
+                if replace_partitions && is_new && format.is_none() {
+                    return Err(needs_format(&path).into());
+                }
+                Storage::Files(files)
             };
             Ok(Self { storage, partition_by, time_zone: Some(UTC.into()), is_backup: false, record })
         })
@@ -401,6 +412,15 @@ async fn write_data_folder(
         Error::OutputUnknown(cause) => Failure::new(FailureKind::Faults, cause).into(),
         other => other,
     })
+}
+
+fn needs_format(place: &Path) -> Failure {
+    Failure::invalid(format!(
+        "--replace-partitions would create {}, so it needs --output-format. Give --output-format delta, whose readers \
+         always find every partition. With --output-format parquet, another program that reads the folder during a \
+         replacement can miss a partition",
+        place.display()
+    ))
 }
 
 fn changed_meanwhile(place: &Path) -> Failure {

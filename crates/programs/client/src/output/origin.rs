@@ -17,7 +17,7 @@ use tidewater_types::{JobId, JobState};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::order::{LateDelivery, RequestOrder};
-use super::{OutputLocation, OutputOptions};
+use super::{OutputFormat, OutputLocation, OutputOptions};
 use crate::fingerprint::resolved;
 use crate::provenance::{record_after, with_inputs_of, with_record, without_inputs, without_record};
 use crate::{Client, JobIdentity, PreparedJob, Result, TableSnapshot, run_blocking, unix_ms};
@@ -96,7 +96,8 @@ impl PreparedJob {
                 origin.order = RequestOrder::unranked(0);
             }
             location.owner_mut().order = (!is_repeat).then_some(origin.order);
-            let OutputOptions { path, is_delta, partition_by, replace_partitions, add_columns } = options;
+            let OutputOptions { path, format, partition_by, replace_partitions, add_columns } = options;
+            let is_delta = format == Some(OutputFormat::Delta) || replace_partitions && location.is_delta();
             let path = digest(&path).await?;
             origin.output =
                 Some(IntendedOutput { path, is_delta, partition_by, replace_partitions, add_columns });
@@ -146,7 +147,12 @@ impl OutputOptions {
         if let Some(intended) = origin.output
             && intended.path == digest(&self.path).await?
         {
-            self.is_delta |= intended.is_delta;
+            if intended.is_delta {
+                self.format = Some(OutputFormat::Delta);
+            } else if intended.replace_partitions {
+                // The statement has passed the check for a new output, so it chose plain files or found them.
+                self.format.get_or_insert(OutputFormat::Parquet);
+            }
             self.replace_partitions |= intended.replace_partitions;
             self.add_columns |= intended.add_columns;
             if self.partition_by.is_empty() {

@@ -272,6 +272,10 @@ impl Receipts {
         self.of(owner).any(|receipt| receipt.state != State::Delta)
     }
 
+    pub fn has_any_of_plain_files(&self) -> bool {
+        self.all().any(|receipt| receipt.state != State::Delta)
+    }
+
     pub fn has_finished(&self, owner: &Owner) -> bool {
         self.of(owner).any(|receipt| receipt.state == State::Finished)
     }

@@ -26,6 +26,11 @@ use super::owner::{Digests, OutputRequest, Owner, format_digests, parse_digests}
 use crate::{Error, Result};
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
+/// The name of an upload that is never completed. No export ends it as an earlier owner's.
+const PROBE_NAME: &str = "_PROBE";
+/// Allows plain exports to a store that does not list uploads, such as `s3s-fs`. It is off because a killed export can
+/// then add a file to a reused folder. Set it where no folder is reused. See journal/safe-output-defaults.md.
+const ALLOW_UNLISTED_VARIABLE: &str = "TIDEWATER_S3_ALLOW_UNLISTED_UPLOADS";
 
 /// A folder that was empty, or belonged to its owner, when it was checked. Every method blocks.
 #[derive(Clone, Debug)]
@@ -80,7 +85,24 @@ impl S3Folder {
     /// Fails if the uploads of an earlier owner could not be found, so that it could still add files.
     pub fn expect_earlier_owners(&mut self) -> Result<()> {
         self.may_be_reused = true;
-        self.list_uploads().map(drop)
+        if std::env::var_os(ALLOW_UNLISTED_VARIABLE).is_some_and(|it| it == "true") {
+            return self.list_uploads().map(drop);
+        }
+        // A store without the listing may answer with an empty one, so only an upload that is known to be open tells.
+        let probe = self.folder.join(PROBE_NAME);
+        let id = probe.start_upload()?.leave_open();
+        let listed = self.list_uploads();
+        probe.abort_upload(&id);
+        if listed?.iter().any(|(_, listed)| *listed == id) {
+            return Ok(());
+        }
+        Err(Failure::invalid(format!(
+            "the store of {} does not list a folder's open uploads, so an earlier export that was killed could still \
+             add a file there. Write a Delta table with --output-format delta. Or, if you never export to a folder \
+             that was used before, set {ALLOW_UNLISTED_VARIABLE}=true",
+            self.folder
+        ))
+        .into())
     }
 
     fn list_uploads(&self) -> Result<Vec<(S3Url, String)>> {

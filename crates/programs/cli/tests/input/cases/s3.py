@@ -101,7 +101,7 @@ def an_unfinished_export_in_s3_is_refused_if_it_is_partitioned(folder):
         env, source = s3_environment(port, host), write(folder / "a.parquet", {"day": [1, 2], "n": [1, 10]})
         for name, flags in [("flat", []), ("days", ["--partition-by", "day"])]:
             ok(tidewater("run", "SELECT day, sum(n) AS n FROM t GROUP BY 1", "--table", f"t={source}", "--workers", 1, "--memory", "128MiB",
-                         "--output", f"s3://lake/{name}", *flags, env=env))
+                         "--output", f"s3://lake/{name}", *flags, env={**env, "TIDEWATER_S3_ALLOW_UNLISTED_UPLOADS": "true"}))
         start = next((folder / "s3/lake/flat").glob("*.parquet")).name[:3]
         for path, total in [("flat", 11), (f"flat/{start}*", 11), ("days", 11), ("days/day=1", 1)]:
             control("SELECT sum(n) FROM t", f"s3://lake/{path}", [(total,)], env=env)
