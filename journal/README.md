@@ -222,6 +222,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [A damaged or missing log](damaged-logs.md) | A watermark distinguishes corruption from a torn write, and files are quarantined | `235ddfd` |
 | [Recovering from the loss of a majority](lost-majority.md) | A save is confirmed only once its log entry is in two failure domains, so an export can find it | `5b056f4` |
 | [Rolling upgrades](upgrades.md) | The writer picks a version that its readers know, and a job runs on one build only | |
+| [No work in old formats](no-work-in-old-formats.md) | One log entry migrates a folder of formats 10 to 12, before there is a leader | |
 | [Storing and copying replicas in one mebibyte](store.md) | Put checksums between the pages, and hold no buffer for a stalled peer | `553d6bd` |
 | [Copysets](copysets.md) | Each worker is in four sets of three, which change little when members do | `56d9d89` |
 | [Deleting files that nothing needs](collecting-files.md) | Delete a file only by a catalog that is known to be newer than it | `8d7be58` |

@@ -11,5 +11,5 @@ Bug 427, found while checking the fixes for 0.2.1.
 **Test.** `a_delta_char_is_padded_as_in_spark` in `crates/programs/cli/tests/storage/lake_cases.py`, and `a_char_of_a_delta_table_is_one_group_with_and_without_padding` in `tools/reproductions/input.py`.
 
 **Cost.** Padding takes time for each row, and the bounds of a `CHAR` prune no files or row groups, although its partitions do. Where Spark pads only the column, as in `LIKE 'a'` and `BETWEEN`, a value that is stored without its padding no longer matches. Tables without a `CHAR` are planned as before.
-Results are padded too, so they [name other partitions](../../docs/operations/upgrading.md#from-02) than those of 0.2.0. The padding takes memory: `table put` took 420 MB for a `CHAR(100000)`, and fails from about `CHAR(500000)`.
+Results are padded too, so they [name other partitions](../../docs/operations/upgrading.md#from-an-older-format) than those of 0.2.0. The padding takes memory: `table put` took 420 MB for a `CHAR(100000)`, and fails from about `CHAR(500000)`.
 A worker of 64 MiB refused a filter on a `CHAR(1000000)`.

@@ -106,7 +106,8 @@ def a_late_job_of_the_last_release_spares_newer_rows(folder):
 
     Bug: 934
     """
-    with local_cluster(folder) as cluster:
+    # Only workers of 0.3.1 talk to both clients.
+    with local_cluster(folder, binary=released("0.3.1")) as cluster:
         def after(name, is_corrected):
             flags = "--output", name, *PLAIN_BY_DAY
             ok(run(folder, day_one("old"), *flags))

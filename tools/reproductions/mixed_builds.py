@@ -8,7 +8,7 @@ from harness import Cluster, case, expect, main, ok, options, released, wait
 
 
 def old_cluster(cluster, members):
-    cluster.peers, cluster.binary = [cluster.addresses[:members]] * len(cluster.addresses), released("0.3.0")
+    cluster.peers, cluster.binary = [cluster.addresses[:members]] * len(cluster.addresses), released("0.3.1")
     cluster.start(*range(members))
     cluster.found(*range(members))
     for n in range(members, len(cluster.addresses)):
@@ -45,7 +45,7 @@ def expect_exact_export(folder, cluster, *flags, files=12, fault=lambda: None):
 
 @case
 def an_export_does_not_mix_two_builds(folder):
-    """One export converts all its rows alike, although one member of three still runs 0.3.0.
+    """One export converts all its rows alike, although one member of three still runs 0.3.1.
 
     Bug: 1420
     """
@@ -57,7 +57,7 @@ def an_export_does_not_mix_two_builds(folder):
 
 @case
 def an_old_elastic_worker_writes_no_export_after_finalize(folder):
-    """Once `cluster finalize` has succeeded, no worker of 0.3.0 stores wrong values.
+    """Once `cluster finalize` has succeeded, no worker of 0.3.1 stores wrong values.
 
     Bug: 1420
     """
@@ -71,7 +71,7 @@ def an_old_elastic_worker_writes_no_export_after_finalize(folder):
 
 @case
 def a_large_export_is_exact_across_a_rollback(folder):
-    """An export that could be direct is exact, although a rollback starts its job again on 0.3.0.
+    """An export that could be direct is exact, although a rollback starts its job again on 0.3.1.
 
     Bug: 1421
     """

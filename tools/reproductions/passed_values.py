@@ -23,7 +23,7 @@ def table(folder, name, **row):
 
 
 def old_cluster(folder):
-    return LocalCluster(released("0.3.0"), folder / "old", "--workers", 1, "--cores", 1, "--memory", "256MiB")
+    return LocalCluster(released("0.3.1"), folder / "old", "--workers", 1, "--cores", 1, "--memory", "256MiB")
 
 
 @case
@@ -105,7 +105,7 @@ def a_char_is_found_in_its_export(folder):
 
 @case
 def both_releases_of_the_client_agree_on_a_char(folder):
-    """A 0.3.0 client must delete the 'a' that a new client inserted, before finalize or after a rollback.
+    """A 0.3.1 client must delete the 'a' that a new client inserted, before finalize or after a rollback.
 
     Bug: 1103
     """
@@ -115,8 +115,8 @@ def both_releases_of_the_client_agree_on_a_char(folder):
         def left(declared):
             ok(run(f"CREATE OR REPLACE TABLE t (k INT, c {declared})", *cluster))
             ok(run("INSERT INTO t VALUES (1, 'a')", *cluster))
-            ok(run("INSERT INTO t VALUES (2, 'a')", *cluster, binary=released("0.3.0")))
-            ok(run("DELETE FROM t WHERE c = 'a'", *cluster, binary=released("0.3.0")))
+            ok(run("INSERT INTO t VALUES (2, 'a')", *cluster, binary=released("0.3.1")))
+            ok(run("DELETE FROM t WHERE c = 'a'", *cluster, binary=released("0.3.1")))
             return rows(run("SELECT k FROM t WHERE c = 'a'", *cluster))
 
         assert not left("STRING")
@@ -125,7 +125,7 @@ def both_releases_of_the_client_agree_on_a_char(folder):
 
 @case
 def old_workers_break_a_tie_by_a_parsed_column(folder):
-    """With a new client, 0.3.0's workers must pick the row that either release picks by itself.
+    """With a new client, 0.3.1's workers must pick the row that either release picks by itself.
 
     Bug: 1104
     """
@@ -133,7 +133,7 @@ def old_workers_break_a_tie_by_a_parsed_column(folder):
     sql = f"SELECT x, y FROM (SELECT x, to_date(d, 'dd.MM.yyyy') AS y, row_number() OVER (ORDER BY g) AS r FROM '{folder}/t.csv') WHERE r = 1"
     with old_cluster(folder):
         cluster = "--cluster", folder / "old"
-        assert rows(run(sql)) == rows(run(sql, *cluster, binary=released("0.3.0"))) == ["b,2027-01-13"]
+        assert rows(run(sql)) == rows(run(sql, *cluster, binary=released("0.3.1"))) == ["b,2027-01-13"]
         expect((done := run(sql, *cluster)).returncode or rows(done) == ["b,2027-01-13"], f"they pick {done.stdout.split()[1:]}")
 
 
@@ -150,7 +150,7 @@ def greatest_does_not_round_long_ids(folder):
 
 @case
 def a_new_client_compares_a_decimal_with_text_on_old_workers(folder):
-    """What ran before must run with a new client on 0.3.0's workers.
+    """What ran before must run with a new client on 0.3.1's workers.
 
     Bug: 1106
     """
@@ -161,15 +161,15 @@ def a_new_client_compares_a_decimal_with_text_on_old_workers(folder):
                "SELECT (SELECT count(*) FROM t WHERE k < a.r[0]) AS n FROM (SELECT array(k * 1e0) AS r FROM t) AS a"]
     with old_cluster(folder):
         cluster = "--cluster", folder / "old"
-        ok(run(f"CREATE TABLE t AS SELECT * FROM '{folder}/t.csv'", *cluster, binary=released("0.3.0")))
-        assert all(rows(run(sql, *cluster, binary=released("0.3.0"))) for sql in queries)
+        ok(run(f"CREATE TABLE t AS SELECT * FROM '{folder}/t.csv'", *cluster, binary=released("0.3.1")))
+        assert all(rows(run(sql, *cluster, binary=released("0.3.1"))) for sql in queries)
         failed = [done.stderr.splitlines()[0] for sql in queries if (done := run(sql, *cluster)).returncode]
         expect(not failed, str(failed))
 
 
 @case
 def a_new_client_reads_the_strings_of_an_array_on_old_workers(folder):
-    """["1/31/2027"] and ["101", "NA"] are the same text for a new client on 0.3.0's workers as for 0.3.0's client.
+    """["1/31/2027"] and ["101", "NA"] are the same text for a new client on 0.3.1's workers as for 0.3.1's client.
 
     Bug: 1106
     """
@@ -181,22 +181,17 @@ def a_new_client_reads_the_strings_of_an_array_on_old_workers(folder):
         expect(ordered.returncode == 2 and "order them as text" in ordered.stderr, f"max(l) gave {ordered.stdout}{ordered.stderr[:200]}")
 
 
-@open_bug
+@case
 def a_new_client_reads_nested_local_dates_on_old_workers(folder):
-    """JSON that both releases read must be read by a new client on 0.3.0's workers.
+    """JSON that both releases read must be read by a new client on 0.3.1's workers.
 
     Bug: 1106
-    Class: PROMISE
-    Promise: 27.4, 27.5
-    Trigger: a struct that is read whole has "1/31/2027", or "NA" beside "101".
-    Cause: the client now types such parts, and 0.3.0 cannot parse them. The error blames the file.
-    Suggested fix: tell operators to upgrade the workers first, or keep them text before finalize.
     """
     with old_cluster(folder):
         def read(day, binary=None):
             return run("SELECT max(s) FROM t", *table(folder, "t", s={"day": day}), "--cluster", folder / "old", binary=binary)
 
-        assert rows(read("2027-01-31")) and rows(read("1/31/2027", released("0.3.0")))
+        assert rows(read("2027-01-31")) and rows(read("1/31/2027", released("0.3.1")))
         (folder / "s.json").write_text('{"s": {"day": "1/31/2027"}, "kg": [1.5, "NaN"]}')
         stated = f"SELECT max(s).day, max(array_min(kg)) FROM '{folder}/s.json#types=s.day:VARCHAR'"
         assert rows(run(stated, "--cluster", folder / "old")) == ["1/31/2027,1.5"]
@@ -228,16 +223,11 @@ def a_time_in_an_array_is_cut_as_it_is_written(folder):
     expect((done := run("SELECT substr(l[0], 12, 2) AS h FROM t", *t)).returncode or rows(done) == ["09"], f"it gives {done.stdout.split()[1:]}")
 
 
-@open_bug
+@case
 def old_workers_keep_a_late_version_apart(folder):
-    """With a new client, 0.3.0's workers must keep 1.10 apart from 1.1 after the sample, or fail.
+    """With a new client, 0.3.1's workers must keep 1.10 apart from 1.1 after the sample, or fail.
 
     Bug: 1368
-    Class: WRONG
-    Promise: 1.1, 27.5
-    Trigger: the cluster is not finalized, and both values first come after the sample of a file of over 8 MiB.
-    Cause: a plan in format 12 has no assumptions for the scan to check.
-    Suggested fix: bind the statement again for such a cluster, with a guard of `regexp_like`. That doubles the time of its scan.
     """
     (folder / "t.csv").write_text("n,v\n" + "1,0.9\n" * 1_500_000 + "1,1.1\n1,1.10\n")
     with old_cluster(folder):
@@ -250,7 +240,7 @@ def old_workers_keep_a_late_version_apart(folder):
 
 @case
 def old_workers_write_delta_folders_that_deltalake_can_change(folder):
-    """With a new client, 0.3.0's workers must write a partition from which `deltalake` can delete.
+    """With a new client, 0.3.1's workers must write a partition from which `deltalake` can delete.
 
     Bug: 980
     """
@@ -301,14 +291,14 @@ def a_downloaded_char_has_one_spelling(folder):
 
 @case
 def a_delete_works_although_an_older_client_stored_a_long_varchar(folder):
-    """Before finalize, no client's INSERT makes a table that the other cannot change.
+    """A table in which 0.3.0 stored more than its VARCHAR(3) can be changed after the upgrade.
 
     Bug: 1276
     """
-    with old_cluster(folder):
-        cluster = "--cluster", folder / "old"
-        ok(run("CREATE TABLE t (k INT, c VARCHAR(3))", *cluster))
+    with local_cluster(folder, binary=released("0.3.0")) as cluster:
+        ok(run("CREATE TABLE t (k INT, c VARCHAR(3))", *cluster, binary=released("0.3.1")))
         ok(run("INSERT INTO t VALUES (1, 'abcdef'), (2, 'b')", *cluster, binary=released("0.3.0")))
+    with local_cluster(folder) as cluster:
         expect(not (done := run("DELETE FROM t WHERE k = 2", *cluster)).returncode, done.stderr)
         assert rows(run("SELECT c FROM t", *cluster)) == ["abcdef"]
 
@@ -346,14 +336,11 @@ def a_load_of_json_that_0_3_0_began_goes_on_unchanged(folder):
     expect(not (done := load_after_0_3_0(folder, "delta")).returncode, done.stderr[-300:])
 
 
-@open_bug
+@case
 def a_late_separator_of_times_is_seen_before_finalize(folder):
-    """One hour is not two groups on a cluster of 0.3.0 either, if a space first comes after a sample with `T`.
+    """One hour is not two groups on a cluster of 0.3.1 either, if a space first comes after a sample with `T`.
 
     Bug: 1246
-    Class: WRONG
-    Cause: a plan of format 12 has no room for what the sample showed, so `substr` gets each field as it is written.
-    Fix: none for workers of 0.3.0. `cluster finalize` ends it, and a cast to STRING avoids it.
     """
     (folder / "t.csv").write_text("ts\n" + "2027-01-15T06:00:00\n" * 500_000 + "2027-01-15 06:00:00\n")
     with old_cluster(folder):

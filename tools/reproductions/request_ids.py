@@ -78,10 +78,11 @@ def an_export_of_a_view_can_be_retried_after_the_upgrade(folder):
 
     Bug: 1082
     """
+    request = "SELECT n FROM v", "--output", folder / "out", "--output-format", "delta", "--request-id", "night"
+    with local_cluster(folder, binary=released("0.3.0")) as cluster:
+        for words in ["CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT n FROM t"], request:
+            subprocess.run([released("0.3.0"), "run", *words, *cluster], check=True)
     with database(folder) as db:
-        db.run("CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT n FROM t")
-        request = "SELECT n FROM v", "--output", folder / "out", "--output-format", "delta", "--request-id", "night"
-        subprocess.run([released("0.3.0"), "run", *request, *db.flags], check=True)
         codes = [db.attempt(*request).returncode for _ in range(2)]
         expect((codes, db.rows("SELECT n FROM 'out'")) == ([0, 0], ["1"]), f"the retries exited with {codes}")
 

@@ -335,13 +335,15 @@ def recover_does_not_vouch_for_a_backup_from_before_the_upgrade(folder):
     Bug: 805
     """
     with machines(folder, 3) as cluster:
-        start(cluster, binary=released("0.3.0"))
+        cluster.binary = cluster.client = released("0.3.0")
+        start(cluster)
         cluster.ready()
         save(cluster, "old")
         time.sleep(1)
         cluster.kill(0, 1, 2)
         sh(f"cp -a {cluster.data(1)} {folder}/backup")
         assert recover(folder / "before", cluster.data(1), cluster.data(2)) == (0, {"t": "old"})
+        cluster.binary = cluster.client = options.binary
         start(cluster)
         cluster.ready()
         cluster.kill(0)
@@ -601,10 +603,10 @@ def a_bare_majority_restarts_into_an_upgrade_after_a_rollback(folder):
     """
     old, new = released("0.3.0"), options.binary
     with Cluster(folder, 3) as cluster:
-        cluster.binary = old
+        cluster.binary, cluster.client = old, released("0.3.1")
         cluster.start()
         cluster.ready()
-        for binary in new, old:
+        for binary in released("0.3.1"), old:
             for n in range(3):
                 cluster.signal(signal.SIGTERM, n)
                 cluster.processes[n].wait()
@@ -617,7 +619,7 @@ def a_bare_majority_restarts_into_an_upgrade_after_a_rollback(folder):
         cluster.kill(0, 1, 2)
         expect(recover(folder / "out", *map(cluster.data, range(3))) == (0, {"t": "1"}), "`recover` took the folders for copies")
         cluster.start(0, 1, binary=new)
-        done = cluster.call("table", "list", "--leader-timeout", "20s")
+        done = cluster.call("table", "list", "--leader-timeout", "20s", binary=new)
         expect(done.returncode == 0, f"exit {done.returncode}: {done.stderr[:200]}")
 
 

@@ -26,6 +26,8 @@ use crate::tracer::Tracer;
 /// This many random values of a type are enough to reach even a deeply nested variant.
 const VALUES_PER_TYPE: usize = 5000;
 const SAMPLE: &str = "sample ";
+/// Plans and lists of files are sent in the oldest version that can hold them, so the layouts of 12 still cross releases.
+const SPOKEN: VersionRange = VersionRange { oldest: FormatVersion(12), newest: FormatVersion::NEWEST };
 
 const ADVICE: &str = "\
 A format that other releases read has changed, so a rolling upgrade would break.
@@ -47,9 +49,9 @@ pub struct Formats {
 }
 
 impl Formats {
-    /// Whether this program still speaks the version. An older one has only the formats that are stored.
+    /// Whether values of this version are still sent. An older one has only the formats that are stored.
     pub fn is_spoken(&self) -> bool {
-        VersionRange::CURRENT.contains(self.version)
+        SPOKEN.contains(self.version)
     }
 
     /// Adds a top-level type, and every type that it contains.
@@ -93,7 +95,7 @@ impl Formats {
 
 /// Panics, with advice, unless the formats that `describe` adds match the golden files called `name`.
 pub fn check(name: &str, describe: impl Fn(&mut Formats)) {
-    check_versions(VersionRange::CURRENT, name, describe);
+    check_versions(SPOKEN, name, describe);
 }
 
 /// As [`check`], for formats that are stored, and so must be read in every version that has been released.

@@ -10,8 +10,8 @@ use tidewater_control::protocol::{
 };
 use tidewater_rpc::Credentials;
 use tidewater_storage::ReplicaClient;
-use tidewater_types::format::FormatVersion;
-use tidewater_types::{ClusterId, JobId, JobReport, QuorumRisk, Statement, WorkerId};
+use tidewater_types::format::{Build, FormatVersion};
+use tidewater_types::{ClusterId, Failure, FailureKind, JobId, JobReport, QuorumRisk, Statement, WorkerId};
 use tokio::runtime::Handle;
 
 use crate::error::{Error, Result, no_job, no_table, no_worker, unexpected_reply};
@@ -69,7 +69,18 @@ impl Client {
         Ok(self.leader.check_addresses().await?)
     }
 
+    /// Refuses a cluster whose format is too old to work in. All work begins with this request, for its `as_of`.
     pub async fn cluster(&self) -> Result<ClusterStatus> {
+        let cluster = self.cluster_of_any_version().await?;
+        if cluster.cluster_version < FormatVersion::OLDEST {
+            let message = Build::CURRENT.refusal(cluster.cluster_version);
+            return Err(Failure::new(FailureKind::Refused, message).into());
+        }
+        Ok(cluster)
+    }
+
+    /// For the commands with which an operator finishes an earlier upgrade.
+    pub async fn cluster_of_any_version(&self) -> Result<ClusterStatus> {
         match self.leader.call(&ClientRequest::Cluster).await? {
             ClientReply::Cluster(cluster) => Ok(cluster),
             _ => Err(unexpected_reply()),

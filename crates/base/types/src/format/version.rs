@@ -12,8 +12,8 @@ impl FormatVersion {
     /// The version of release 0.2.0. The handshakes of earlier builds used the numbers below it. Stored values keep
     /// the version in which they were written, so every release reads all versions from this one on.
     pub const FIRST: Self = Self(10);
-    /// The oldest version that this program speaks or writes. A log of an older version is continued in this one.
-    pub const OLDEST: Self = Self(12);
+    /// The oldest version that this program speaks or works in. A log of an older version is migrated to this one.
+    pub const OLDEST: Self = Self(13);
     pub const NEWEST: Self = Self(14);
     /// The version of release 0.2.1, for replaying the logs that it and its predecessor wrote.
     pub const V11: Self = Self(11);
@@ -97,14 +97,17 @@ impl Build {
         formats: VersionRange::CURRENT,
     };
 
-    /// Says why this build cannot be a member of a cluster of that version, and what to do about it.
+    /// Says why this build cannot work with a cluster of that version, and what to do about it.
     pub fn refusal(self, cluster: FormatVersion) -> String {
         let Self { release, formats } = self;
         let advice = match cluster > formats.newest {
             true => {
                 "Run the release that the other workers run: an upgrade cannot be rolled back once it is finalized"
             }
-            false => "Upgrade one release at a time, and run `tidewater cluster finalize` after each",
+            false => {
+                "Run `tidewater cluster finalize` on the release before this one, or stop every worker and start them all \
+                 with this release"
+            }
         };
         format!(
             "the cluster has format version {cluster}, and release {release} supports {formats}. {advice}"

@@ -196,7 +196,17 @@ impl RaftContext {
         })
     }
 
-    /// A worker that has not received a membership yet assumes the oldest version that it supports.
+    /// Whether the log, as far as it is applied, has a version in which this build does no work. A leader then raises it.
+    pub fn awaits_migration(&self) -> bool {
+        self.stored_version() < self.cluster_version()
+    }
+
+    /// The version to store. It stays behind until the migration, so that an older release can still read the log.
+    pub fn stored_version(&self) -> FormatVersion {
+        if self.membership.is_empty() { self.cluster_version() } else { self.membership.cluster_version() }
+    }
+
+    /// The version to work in. Without a membership, or before the migration, it is the oldest that this build supports.
     pub fn cluster_version(&self) -> FormatVersion {
         self.membership.cluster_version().max(self.config.build.formats.oldest)
     }

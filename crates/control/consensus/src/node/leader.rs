@@ -75,6 +75,9 @@ impl Leadership {
         self.departures.advance(cx);
         if cx.is_leading() {
             reconfiguration::leave_joint_consensus(cx);
+            if cx.awaits_migration() {
+                self.pending_changes.propose(cx);
+            }
             self.reads.begin_round(cx);
         }
         let log = &cx.raw_node.raft.raft_log;

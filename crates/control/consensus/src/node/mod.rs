@@ -412,7 +412,7 @@ impl RaftNode {
         let hard_state = self.cx.hard_state();
         let is_caught_up = self.recovery.eligibility.allows_voting_for(self.cx.last());
         self.cx.write_queue.start_write(
-            self.cx.cluster_version(),
+            self.cx.stored_version(),
             self.cx.identity,
             hard_state,
             self.cx.raw_node.store(),
@@ -559,8 +559,10 @@ impl RaftNode {
         }
     }
 
+    /// There is no leader for the caller before the migration, so it serves no request and opens no session.
     fn announce_leader(&mut self) {
         let leader = Some(WorkerId(self.cx.raw_node.raft.leader_id))
+            .filter(|_| !self.cx.awaits_migration())
             .filter(|leader| leader.0 != INVALID_ID && (*leader != self.cx.id() || self.cx.is_leading()));
         if self.announced != (self.cx.term(), leader) {
             self.announced = (self.cx.term(), leader);
@@ -575,6 +577,7 @@ impl RaftNode {
         let threshold = self.cx.config.snapshot_threshold.as_usize().max(current);
         let reclaimable = self.applied_bytes_since_snapshot + obsolete.as_usize();
         self.cx.applied.index > log.latest_snapshot().at.index
+            && !self.cx.awaits_migration()
             && (reclaimable > threshold || log.snapshot_lacks_learner())
     }
 

@@ -161,7 +161,9 @@ impl PendingChanges {
             .finalization
             .take()
             .filter(|&version| version > cx.cluster_version())
-            .filter(is_supported_by_all);
+            .filter(is_supported_by_all)
+            // Members that are down may still be listed with an older release. They cannot return with it.
+            .or(cx.awaits_migration().then(|| cx.cluster_version()));
         if !(records.is_empty() && promote.is_empty() && remove.is_empty() && raised.is_none()) {
             let remove = remove.into_iter().collect();
             let cluster_version = raised.unwrap_or(cx.cluster_version());
@@ -378,8 +380,8 @@ fn may_change_membership(cx: &RaftContext) -> bool {
 }
 
 fn propose_change(cx: &mut RaftContext, change: &MembershipChange) {
-    let encoded = format::encode(cx.cluster_version(), change)
-        .expect("a change uses only what the cluster version has");
+    let encoded =
+        format::encode(cx.stored_version(), change).expect("a change uses only what the cluster version has");
     // If the log is busy, workers repeat their join requests and the next tick computes the change again.
     let _ = cx.raw_node.propose_conf_change(encoded, change.to_raft(&cx.membership));
 }

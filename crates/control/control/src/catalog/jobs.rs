@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::format::{OptionalSince, Since};
+use tidewater_types::format::{self, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
     ByteCount, Cause, Failure, FailureKind, JobId, JobMetadata, JobPlan, OutputReport, RedoneReport,
     Statement, StatementState, TableState, WorkerId,
@@ -141,9 +141,10 @@ impl OpenJob {
         Arc::new(crate::decode_from_log(&self.job.plan))
     }
 
-    /// Whether release 0.2 accepted the job. Its plan cannot be decoded, so it must fail without starting.
+    /// Whether the job was accepted before the log's migration. Its plan lacks checks, or cannot be decoded at all, so
+    /// it must fail without starting.
     pub fn is_from_old_release(&self) -> bool {
-        super::old_plan::is_old(&self.job.plan)
+        format::version_of(&self.job.plan).is_ok_and(|version| version < FormatVersion::OLDEST)
     }
 }
 

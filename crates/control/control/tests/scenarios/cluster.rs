@@ -137,15 +137,27 @@ impl TestCluster {
 
     /// Returns a cluster of release 0.2.0 whose workers have been upgraded to this build.
     pub fn upgraded(workers: usize) -> Self {
-        let formats = VersionRange { oldest: FormatVersion::FIRST, newest: FormatVersion::FIRST };
+        let mut cluster = Self::of_format(workers, FormatVersion::FIRST);
+        cluster.migrate();
+        cluster
+    }
+
+    /// Returns a cluster whose workers know only this format version. They run this build from their next start.
+    pub fn of_format(workers: usize, version: FormatVersion) -> Self {
+        let formats = VersionRange { oldest: version, newest: version };
         let default_build = Some(Build { release: Release([0, 2, 0]), formats });
         let mut cluster = Self { founders: workers, default_build, ..Self::default() }.found();
         cluster.default_build = None;
-        (0..workers).for_each(|index| cluster.restart(index));
-        cluster.run_for(5 * SECOND);
-        cluster.wait_until_up(workers);
-        assert_eq!(cluster.cluster_status().cluster_version, FormatVersion::OLDEST);
         cluster
+    }
+
+    /// Stops every worker, and starts them all with this build.
+    pub fn migrate(&mut self) {
+        let workers = self.machines.len();
+        (0..workers).for_each(|index| self.restart(index));
+        self.run_for(5 * SECOND);
+        self.wait_until_up(workers);
+        assert_eq!(self.cluster_status().cluster_version, FormatVersion::OLDEST);
     }
 
     fn found(self) -> Self {

@@ -54,12 +54,12 @@ fn the_name_of_an_expired_temporary_table_never_means_a_lasting_one() {
 
 #[test]
 fn an_older_catalog_keeps_every_table_whatever_its_name() {
-    let mut cluster = TestCluster::upgraded(3);
+    let mut cluster = TestCluster::of_format(3, FormatVersion(12));
     let names = ["tidewater_temporary_x.t", &format!("{SESSION}.t"), "t", "T", "Sales.2027"];
     names.iter().for_each(|name| _ = cluster.put(name, 1));
     assert!(changes(&mut cluster, "sales", CREATE_SCHEMA, NameScope::Either));
     cluster.run_for(660 * SECOND);
-    assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::NEWEST)), ClientReply::Done);
+    cluster.migrate();
     for name in names {
         assert_eq!(resolve(&mut cluster, None, name).resolve(None, name).unwrap().unwrap().0, name);
         cluster.put(name, 2);

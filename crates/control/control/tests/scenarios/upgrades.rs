@@ -136,3 +136,30 @@ fn a_cluster_of_the_first_version_keeps_its_jobs_and_tables_when_it_is_finalized
     assert_eq!(cluster.open("scans").unwrap().1.rows(), table.rows());
     assert_eq!(cluster.cluster_status().cluster_version, FormatVersion::NEWEST);
 }
+
+#[test]
+fn no_request_is_served_before_the_migration() {
+    for version in 10..FormatVersion::OLDEST.0 {
+        let mut cluster = TestCluster::of_format(3, FormatVersion(version));
+        let table = cluster.put("scans", 2);
+        cluster.crash(2);
+        for index in 0..2 {
+            cluster.machines[index].disk.is_log_current = true;
+            cluster.restart(index);
+        }
+        cluster.run_until(30 * SECOND, |cluster| cluster.leader().is_some());
+        let leader = cluster.machines[cluster.leader().unwrap()].control.as_ref().unwrap();
+        assert_eq!(leader.consensus().membership().cluster_version(), FormatVersion::OLDEST);
+        assert_eq!(cluster.open("scans").unwrap().1.rows(), table.rows());
+    }
+}
+
+#[test]
+fn a_job_that_is_open_at_the_migration_fails() {
+    let mut cluster = TestCluster::of_format(3, FormatVersion(12));
+    let job = cluster.submit(plan(100, 100, Some("totals")));
+    cluster.migrate();
+    let report = cluster.report(ClientRequest::Job(job));
+    assert!(report.error.is_some_and(|error| error.message.contains("older format")));
+    assert!(cluster.open("totals").is_none());
+}

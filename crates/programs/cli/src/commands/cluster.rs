@@ -79,7 +79,9 @@ async fn init(target: &ClusterArgs, without: &[String], is_temporary: bool) -> R
             client.init(addresses, without, is_temporary, target.leader_timeout.leader_timeout).await?
         }
         // The first `cluster up` has founded it.
-        ClusterLocation::Local(_) => InitializedCluster { is_new: false, status: client.cluster().await? },
+        ClusterLocation::Local(_) => {
+            InitializedCluster { is_new: false, status: client.cluster_of_any_version().await? }
+        }
     };
     let id = client.cluster_id().expect("its leader has answered");
     let workers = count(status.members().count() as u64, "worker");
@@ -101,7 +103,7 @@ async fn init(target: &ClusterArgs, without: &[String], is_temporary: bool) -> R
 
 async fn finalize(target: &ClusterArgs) -> Result<()> {
     let client = connect(target)?;
-    let cluster = client.cluster().await?;
+    let cluster = client.cluster_of_any_version().await?;
     let version = cluster.newest_version();
     if version == cluster.cluster_version {
         note(format!(
@@ -117,7 +119,8 @@ async fn finalize(target: &ClusterArgs) -> Result<()> {
 async fn remove(worker: WorkerId, target: &ClusterArgs) -> Result<()> {
     let location = ClusterLocation::of(&target.cluster)?;
     let client = location.connect(target.pin, &target.keys, target.leader_timeout)?;
-    let leaving = client.cluster().await?.workers.into_iter().find(|known| known.member.id == worker);
+    let leaving =
+        client.cluster_of_any_version().await?.workers.into_iter().find(|known| known.member.id == worker);
     client.remove(worker).await?;
     if let ClusterLocation::Local(local) = location {
         local.mark_removed(worker, leaving.map(|left| left.member.address).as_deref())?;
@@ -203,7 +206,7 @@ async fn status(target: &ClusterArgs) -> Result<()> {
         ClusterLocation::Local(local) if local.is_stopped() => (Ok(None), local.id()),
         _ => {
             let client = location.connect(target.pin, &target.keys, target.leader_timeout)?;
-            (client.cluster().await.map(Some), client.cluster_id())
+            (client.cluster_of_any_version().await.map(Some), client.cluster_id())
         }
     };
     let local_workers = match (&location, &answer) {

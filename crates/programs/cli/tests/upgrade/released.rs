@@ -7,8 +7,7 @@ use crate::common::{Machines, Running, in_repository};
 
 const DAYS: &str = "SELECT n % 2 AS day, sum(n) AS total FROM numbers GROUP BY day";
 
-/// `end_open_job` deals with the job that was open when the folders were copied, which would take hours.
-fn check_release(version: u8, end_open_job: fn(&Machines)) {
+fn check_release(version: u8) {
     let mut machines = Machines::start(&["a", "b", "c"]);
     for worker in 0..3 {
         machines.kill(worker);
@@ -20,21 +19,21 @@ fn check_release(version: u8, end_open_job: fn(&Machines)) {
         .succeeded();
     (0..3).for_each(|worker| machines.restart(worker));
     machines.await_all_up();
+    assert_eq!(machines.run(&["cluster", "status", "--json"]).json()["format_version"], 13);
 
-    end_open_job(&machines);
+    // This job was open when the folders were copied.
+    machines.run(&["job", "wait", "--request-id", "open"]).ended_with(1, "upgraded from an older format");
     check_tables(&machines, 101);
     check_outputs(&machines);
     machines.run(&["run", "INSERT INTO compacted SELECT max(n) + 2 FROM numbers"]).succeeded();
 
-    // Each log now has entries of two versions.
+    machines.run(&["cluster", "finalize"]).ended_with(0, "is finalized");
+
+    // Each log now has entries of three versions.
     (0..3).for_each(|worker| machines.kill(worker));
     (0..3).for_each(|worker| machines.restart(worker));
     machines.await_all_up();
     check_tables(&machines, 102);
-}
-
-fn check_open_job_has_failed(machines: &Machines) {
-    machines.run(&["job", "wait", "--request-id", "open"]).ended_with(1, "upgraded from release 0.2");
 }
 
 fn check_tables(machines: &Machines, compacted_rows: u64) {
@@ -71,18 +70,15 @@ fn check_outputs(machines: &Machines) {
 
 #[test]
 fn what_release_0_2_0_stored_opens_whole() {
-    check_release(10, check_open_job_has_failed);
+    check_release(10);
 }
 
 #[test]
 fn what_release_0_2_1_stored_opens_whole() {
-    check_release(11, check_open_job_has_failed);
+    check_release(11);
 }
 
 #[test]
 fn what_release_0_3_0_stored_opens_whole() {
-    check_release(12, |machines| {
-        machines.run(&["job", "cancel", "--request-id", "open"]).succeeded();
-        machines.run(&["job", "wait", "--request-id", "open"]).ended_with(1, "cancel");
-    });
+    check_release(12);
 }

@@ -135,8 +135,8 @@ impl Admission {
     /// leader, and this one does not.
     pub fn overdue(&self, cx: &ControlContext, running: &RunningJobs, open: &OpenJob) -> Option<Failure> {
         if open.is_from_old_release() {
-            let message = "the job had not ended when the cluster was upgraded from release 0.2. Nothing was saved: run \
-                           the statement again, with a new request id if it had one";
+            let message = "the job had not ended when the cluster was upgraded from an older format. Nothing was saved: \
+                           run the statement again, with a new request id if it had one";
             return Some(Failure::new(FailureKind::Faults, message));
         }
         let age = cx.age(open.job.id);
