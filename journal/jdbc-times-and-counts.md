@@ -14,7 +14,7 @@ The driver's source turns an instant into the local time of the column's zone. `
 | Text with an offset | Throws | Throws | [An earlier mock](bugs/jdbc-shifted-timestamps.md), and the source |
 | A union, list or struct around the instant | Right, or throws | Wrong, or throws, in the same cases | The accessors of 19.0, listed with `javap` |
 | A driver of our own over Arrow's | Right | Right | Not built: it does nothing for those who keep the plain driver |
-| **UTC, and refused unless the URL has `tidewater-allow-times=true`** | Refused, then right | Refused, then right in a JVM in UTC | Built |
+| UTC, and refused unless the URL has `tidewater-allow-times=true` | Refused, then right | Refused, then right in a JVM in UTC | Built in 0f1546ff, and kept for times without a zone |
 
 The getter runs in the client after the bytes have arrived, and no header names the JVM's zone. Only two accessors give an
 `OffsetDateTime`: that of timestamps, and that of unions, which passes both getters on to it. Its `getTimestamp` has no
@@ -30,6 +30,10 @@ are refused, nested ones too, and dates are not.
 
 **Cost.** Every Java program that reads times needs one parameter, even if it was right. One that adds it without meeting its condition
 still gets shifted times.
+
+**The third choice, which stands.** The refusal of instants was taken back. The advised call is required to work with the plain driver, and 0.3.1's manual promises it with the
+default URL. By the argument above, no fix or refusal of `getTimestamp` can then exist for that driver, so **1283 stays open for instants.** No such requirement covers `TIME` and
+`TIMESTAMP_NTZ`, which stay refused. To prefer the refusal, match `Timestamp(..)` in `has_times` (gateway/src/flight/jdbc.rs).
 
 ## Counts
 

@@ -376,10 +376,10 @@ These await a second reader. `jdbc_is_told_how_many_rows_an_insert_added` now ta
 
 These await a second reader. Every test of `recover`, and the history checker's power cut, now pass `--not-rolled-back`, which changes only exit code 4 into 0. So each check of exit code 0 or 1 is as before.
 The case of bug 1158 passes no flag. It now requires exit code 4 with two folders, and 0 and the new table with all three.
+
 ## JDBC's times
 
-These await a second reader. `jdbc_gives_an_instant_to_a_jvm_outside_utc` was expected to fail. It now requires a refusal under the default URL, for five kinds of
-column and two zones of the gateway. The two cases that read times through the plain driver (1283's advice, and 1503) add `tidewater-allow-times=true`, and keep every check.
+This awaits a second reader. The case of the guide's advice reads `TIMESTAMP_NTZ`, so it adds `tidewater-allow-times=true`. Its checks are the same.
 
 ## The removal of waves
 
