@@ -442,6 +442,7 @@ impl World {
             }
         }
         let process = self.machines.process(pid);
+        process.control.assert_invariants();
         let id = process.control.consensus().id();
         let after = leadership(process.control.consensus());
         // A timer that is always due must not stop the clock.

@@ -188,6 +188,11 @@ impl ControlPlane {
         self.drain_log_events();
     }
 
+    /// Panics if a running job's record of its runs is inconsistent. It is meant for simulations.
+    pub fn assert_invariants(&self) {
+        self.leader.iter().for_each(Leader::assert_invariants);
+    }
+
     /// Returns the next action. `None` ends a *step*.
     pub fn poll_action(&mut self) -> Option<ControlAction> {
         if self.cx.actions.is_empty() {

@@ -14,10 +14,11 @@ use std::time::Duration;
 
 use tidewater_types::{AttemptId, Coverage, HashRanges, OngoingAttempt, StageId, TaskOutput};
 
-use crate::execution::Execution;
+use crate::batching;
+use crate::execution::{Execution, lineage};
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{batching, holders};
+use crate::runs::coverage;
 
 #[derive(Debug, Default)]
 pub struct Adoption {
@@ -63,12 +64,12 @@ impl Adoption {
             .is_none()
             .then(|| identify(graph, output.stage, output.ranges, &output.coverage))
             .flatten();
-        let task = whole.or_else(|| identify_fragment(graph, output.attempt));
-        if task.is_some_and(|task| graph.accepted(task) == Some((holder, output.attempt))) {
+        let task = whole.or_else(|| identify_fragment(execution, output.attempt));
+        if task.is_some_and(|task| execution.runs().accepted(task) == Some((holder, output.attempt))) {
             return AdoptionDecision::Ignore;
         }
         // A late report of one of this leader's own attempts does not count, since a cancelled one may have been deleted.
-        let is_from_earlier_term = graph.age_of(output.attempt).is_some_and(|age| age > 0);
+        let is_from_earlier_term = execution.runs().age_of(output.attempt).is_some_and(|age| age > 0);
         let is_run = task.is_some_and(|task| !graph.writes_files(task));
         let is_usable =
             (is_from_earlier_term || (is_held && is_run)) && execution.workers[holder].may_return_runs();
@@ -170,9 +171,10 @@ impl Adoption {
 }
 
 /// Returns the fragment at which this attempt was the last to be accepted.
-fn identify_fragment(graph: &TaskGraph, attempt: AttemptId) -> Option<TaskId> {
+fn identify_fragment(execution: &Execution, attempt: AttemptId) -> Option<TaskId> {
+    let graph = &execution.graph;
     let mut fragments = graph.fragments().split_tasks().flat_map(|task| graph.fragments().of(task));
-    fragments.find(|&fragment| graph.last_accepted(fragment) == attempt)
+    fragments.find(|&fragment| execution.runs().last_accepted(fragment) == attempt)
 }
 
 /// Rebuilds a batch and accepts its runs, or drops them if it overlaps one that has been kept.
@@ -187,9 +189,9 @@ fn keep_batch(
     let inputs = unbatched_inputs(&execution.graph, stage, part, coverage).filter(|_| !runs.is_empty());
     let batch = inputs.map(|inputs| {
         let group = batching::nearest_group(execution, runs[0].holder, stage, part);
+        let first_holder = execution.runs().last_holder(*inputs.first().expect("a batch has an input"));
         let graph = &mut execution.graph;
-        let first_input = *inputs.first().expect("a batch has an input");
-        let source_set = graph[stage].shape().source_set_of(graph.record(first_input).holder);
+        let source_set = graph[stage].shape().source_set_of(first_holder);
         let batch = graph[stage].add_batch(part, group as u32, source_set);
         for input in inputs {
             graph[input.stage].metrics.mark_started(input.index);
@@ -204,12 +206,12 @@ fn keep_batch(
         let task = batch
             .zip(graph[stage].shape().part_with_ranges(run.ranges))
             .map(|(batch, part)| TaskId::whole(stage, batch * width + part % width));
-        match task.zip(graph.age_of(run.attempt)) {
-            Some((task, _)) if graph.state(task) == TaskState::Done => {
-                holders::add(execution, task, run.holder, run.attempt, now)
+        match task.filter(|_| execution.runs().age_of(run.attempt).is_some()) {
+            Some(task) if graph.state(task) == TaskState::Done => {
+                lineage::add_holder(execution, task, run.holder, run.attempt, now)
             }
-            Some((task, age)) => {
-                execution.mark_done(task, run.holder, run.attempt.serial, age);
+            Some(task) => {
+                execution.mark_done(task, run.holder, run.attempt);
                 execution.graph[stage].count_acceptance(task.index, run.run_bytes);
             }
             None => execution.drop_run(run.holder, run.attempt),
@@ -229,7 +231,7 @@ fn identify(graph: &TaskGraph, stage: StageId, ranges: HashRanges, coverage: &Co
         false => TaskId::whole(number, part),
     };
     let is_fixed = !stage.is_merge() || stage.batch_of(task.index).is_some_and(|batch| batch.closed);
-    (is_fixed && graph.coverage(task) == *coverage).then_some(task)
+    (is_fixed && coverage::of_task(graph, task) == *coverage).then_some(task)
 }
 
 /// The task of a merge stage whose run holds one part of a piece, if the piece has been batched that far.
@@ -258,6 +260,6 @@ fn unbatched_inputs(
     let inputs: BTreeSet<_> =
         coverage.iter().map(|piece| input_with_piece(graph, stage, part, piece)).collect::<Option<_>>()?;
     let are_unbatched = inputs.iter().all(|input| graph[input.stage].reader_of(input.index).is_none());
-    let is_exact = || graph.coverage_of_inputs(&Vec::from_iter(inputs.iter().copied())) == *coverage;
+    let is_exact = || coverage::of_inputs(graph, &Vec::from_iter(inputs.iter().copied())) == *coverage;
     (are_unbatched && !inputs.is_empty() && is_exact()).then_some(inputs)
 }

@@ -54,7 +54,8 @@ impl LoadBalancer {
             }
         }
         let is_orphaned = |it: &&OverloadedGroup| {
-            execution.workers.has_lost_any() && reduce_side::is_orphaned(&execution.graph, it.stage, it.group)
+            execution.workers.has_lost_any()
+                && reduce_side::is_orphaned(&execution.graph, execution.runs(), it.stage, it.group)
         };
         self.orphaned = overloaded.iter().filter(is_orphaned).map(|it| (it.stage, it.group)).collect();
         let workers = &execution.workers;
@@ -252,7 +253,7 @@ fn map_slowdown(execution: &Execution, stage: usize, worker: WorkerIdx, now: Dur
 /// Whether no member is present, or the members are no closer to the input than other workers.
 fn is_open_to_all(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
     let timeout = execution.absence_timeout();
-    reduce_side::has_moved_from_owner(&execution.graph, stage, group)
+    reduce_side::has_moved_from_owner(&execution.graph, execution.runs(), stage, group)
         || execution.graph[stage].groups[group]
             .workers()
             .all(|worker| execution.workers[worker].is_absent(now, timeout))

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::execution::Execution;
-use crate::graph::{TaskRecord, TaskState};
+use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::{materialized, redirects, reduce_side};
 
@@ -39,10 +39,7 @@ fn publish_fragment(execution: &mut Execution, fragment: TaskId, now: Duration) 
             execution.update_fragments(task, now);
         }
     } else if let Some(run_bytes) = execution.graph.fragments().completed_bytes(task) {
-        // The last fragment's holder decides which row of a grid reads them all.
-        let TaskRecord { holder, serial, age, .. } = execution.graph.record(fragment);
-        execution.graph.set_attempt(task, holder, serial, age);
-        execution.set_done(task);
+        execution.mark_split_done(fragment);
         execution.update_fragments(task, now);
         publish_run(execution, task, run_bytes, now);
     }
@@ -51,7 +48,7 @@ fn publish_fragment(execution: &mut Execution, fragment: TaskId, now: Duration) 
 fn add_to_open_batch(execution: &mut Execution, task: TaskId, run_bytes: u64, now: Duration) {
     let next = execution.graph.consumer(task.stage);
     let group = reading_group(execution, task);
-    let holder = execution.graph.record(task).holder;
+    let holder = execution.runs().last_holder(task);
     let stage = &mut execution.graph[next];
     let part = stage.groups[group].part();
     let set = stage.shape().source_set_of(holder);
@@ -77,7 +74,7 @@ fn reading_group(execution: &Execution, task: TaskId) -> usize {
         let group = &stage.groups[stage.group_of(task.index)];
         return group.next_group((task.index % stage.shape().width) as usize);
     }
-    nearest_group(execution, execution.graph.record(task).holder, execution.graph.consumer(task.stage), 0)
+    nearest_group(execution, execution.runs().last_holder(task), execution.graph.consumer(task.stage), 0)
 }
 
 /// Returns the worker's own group for one part of the previous level, or else any group for that part.

@@ -91,7 +91,7 @@ impl Dispatcher<'_> {
     fn take_blocked(&self, crashes: &CrashTracker, retries: &RetryTracker) -> Option<TaskId> {
         let Execution { graph, workers, .. } = &*self.execution;
         // A ready task may need a remote worker, and only an idle one is made that.
-        if self.execution.stale_runs.is_empty() || graph.has_ready_tasks(self.open_stages) {
+        if self.execution.runs().stale().is_empty() || graph.has_ready_tasks(self.open_stages) {
             return None;
         }
         let is_suitable = |&task: &TaskId| {
@@ -110,7 +110,9 @@ impl Dispatcher<'_> {
                 && !crashes.has_crashed(graph.key_of(task), workers[self.worker].id)
         };
         redirects::startable_tasks(self.execution, self.open_stages).find_map(|mut batch| {
-            batch.find(is_suitable).filter(|&task| self.execution.runs_to_read(task).is_some())
+            batch
+                .find(is_suitable)
+                .filter(|&task| self.execution.runs().runs_to_read(&self.execution.graph, task).is_some())
         })
     }
 

@@ -20,15 +20,15 @@
 //! |---|---|---|
 //! | State | `graph` | The stages, each task's state, the run batches and the queues |
 //! | | `workers` | Each worker's state, and what that allows |
+//! | | `runs` | What each run covers, and which workers hold it |
 //! | | `job` | The plan and the time bound, which never change |
 //! | | `reduce_side` | Every rule in which a reduce-side merge differs from a grid |
-//! | | `execution` | The graph, the workers, and the running attempts that connect them |
+//! | | `execution` | The graph, the workers, the runs, and the running attempts that connect them |
 //! | Data flow | `batching` | Which batch an accepted run joins, and when its readers can start |
 //! | | `materialized` | When the readers of a stage's files can start |
 //! | | `preemption` | Which attempt gives up its slot |
-//! | | `holders` | Which other workers hold a run |
 //! | | `redirects` | What running attempts are told of lost inputs |
-//! | | `lineage` | What is recomputed after a loss |
+//! | | `execution::lineage` | What is recomputed after a loss |
 //! | | `adoption` | Which runs from earlier leaders are kept |
 //! | | `layout` | Which workers are in which locality group |
 //! | | `transitions` | What follows when a worker changes state |
@@ -62,11 +62,9 @@ mod exclusion;
 mod execution;
 mod faults;
 mod graph;
-mod holders;
 mod ids;
 mod job;
 mod layout;
-mod lineage;
 mod loss_series;
 mod materialized;
 mod metrics;
@@ -80,6 +78,7 @@ mod restoring;
 mod result;
 mod retry;
 mod run_checks;
+mod runs;
 mod scheduler;
 mod slow;
 mod speculation;

@@ -16,10 +16,9 @@ use std::time::Duration;
 
 use tidewater_types::{ByteCount, Exchange, Failure, FailureKind, Pass, PassId};
 
-use crate::execution::Execution;
+use crate::execution::{Execution, lineage};
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::lineage;
 use crate::result::ResultTracker;
 
 /// A pass is sized to fill this share of the space. The rest is for the tasks' own spills, and for errors.
@@ -450,24 +449,15 @@ fn delete_input(execution: &mut Execution, reducer: usize, now: Duration) -> Vec
         true => task.stage == reducer,
         false => writers.contains(&task.stage),
     };
-    let runs = Vec::from_iter(graph.accepted_runs().map(|(task, ..)| task).filter(is_input));
+    let runs = Vec::from_iter(execution.runs().accepted_runs().map(|(task, ..)| task).filter(is_input));
     let attempts = execution.attempts.iter().map(|(task, worker, _)| (task, worker));
     let attempts = Vec::from_iter(attempts.filter(|(task, _)| task.stage == reducer || is_input(task)));
 
     attempts.iter().for_each(|&(task, worker)| execution.cancel(task, worker, now));
     for &stage in &writers {
         execution.graph[stage].metrics.forget_starts();
-        execution
-            .spare_holders
-            .take_of_stage(stage)
-            .into_iter()
-            .for_each(|(holder, run)| execution.drop_run(holder, run));
     }
-    lineage::delete(execution, runs, now);
-    // No reader of those runs is left to be redirected.
-    let Execution { graph, stale_runs, .. } = execution;
-    stale_runs
-        .retain(|&(stage, _), _| stage != reducer && !(graph[stage].is_merge() && writers.contains(&stage)));
+    lineage::delete_exchange(execution, &writers, reducer, runs, now);
     attempts.into_iter().for_each(|(task, _)| execution.requeue_if_stopped(task, now));
     for task in Vec::from_iter(execution.graph.fragments().split_tasks().filter(|task| task.stage == reducer))
     {

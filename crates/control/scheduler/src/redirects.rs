@@ -19,33 +19,27 @@ use std::time::Duration;
 
 use tidewater_types::{Redirect, RunRedirect, WorkerId};
 
-use crate::execution::Execution;
+use crate::execution::{Execution, lineage};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 
 /// Tells the running attempts of the losses and the recomputations since the last call.
 pub fn update_all(execution: &mut Execution, now: Duration) {
-    for (stage, batch) in Vec::from_iter(execution.stale_runs.keys().copied()) {
+    for (stage, batch) in Vec::from_iter(execution.runs().stale().keys().copied()) {
         update_batch(execution, stage, batch, now);
     }
 }
 
 pub fn update_batch(execution: &mut Execution, stage: usize, batch: u32, now: Duration) {
     let readers = Vec::from_iter(execution.attempts_of_batch(stage, batch));
-    let Execution { graph, workers, attempts, stale_runs, .. } = execution;
-    let Some(stale) = stale_runs.get_mut(&(stage, batch)) else { return };
-    let oldest_reader = readers.iter().map(|&(task, worker)| attempts.get(task, worker).sequence).min();
-    stale.forget_unread(graph, oldest_reader, attempts.started());
-    let replaced = (graph[stage].batch(batch).wanted > 0).then(|| stale.take_replaced(graph, now)).flatten();
-    if stale.is_empty() {
-        stale_runs.remove(&(stage, batch));
-    }
+    let replaced = lineage::take_replaced(execution, stage, batch, now);
+    let Execution { graph, workers, .. } = &*execution;
     let Some(replaced) = replaced.filter(|_| !readers.is_empty()) else { return };
     // An input that has been split since is replaced by several runs.
     let outputs =
         replaced.into_iter().flat_map(|(task, old)| graph.fragments().outputs(task).map(move |it| (it, old)));
     let moves = Arc::from_iter(outputs.map(|(output, old)| {
-        let (holder, new) = graph.accepted(output).expect("its task is done");
+        let (holder, new) = execution.runs().accepted(output).expect("its task is done");
         RunRedirect { old, new, holder: workers[holder].id }
     }));
     let missing = MissingInputs::of(execution, stage, batch);
@@ -71,7 +65,7 @@ pub fn startable_tasks(
     open_stages: usize,
 ) -> impl Iterator<Item = impl Iterator<Item = TaskId>> {
     let graph = &execution.graph;
-    let batches = execution.stale_runs.iter().filter(move |&(&(stage, batch), stale)| {
+    let batches = execution.runs().stale().iter().filter(move |&(&(stage, batch), stale)| {
         let is_wanted = graph[stage].batch(batch).closed && graph[stage].batch(batch).wanted > 0;
         stage < open_stages
             && is_wanted
@@ -111,7 +105,7 @@ struct MissingInputs {
 impl MissingInputs {
     fn of(execution: &Execution, stage: usize, batch: u32) -> Self {
         let graph = &execution.graph;
-        let stale = execution.stale_runs.get(&(stage, batch));
+        let stale = execution.runs().stale().get(&(stage, batch));
         let missing = Vec::from_iter(stale.into_iter().flat_map(|it| it.missing(graph)));
         let holders = BTreeSet::from_iter(missing.iter().map(|it| execution.workers[it.holder].id));
         let is_skippable = graph[stage].is_merge()

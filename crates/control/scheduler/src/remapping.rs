@@ -10,10 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::execution::Execution;
+use crate::execution::{Execution, lineage};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::lineage;
 use crate::workers::PinnedTask;
 
 /// Runs are moved only if two reviews in a row favour it, because workers that are freed together arrive one by one.
@@ -110,7 +109,7 @@ fn choose_targets(
     let Execution { graph, workers, .. } = execution;
     let tasks = || graph[stage].tasks().map(|index| TaskId::whole(stage, index));
     let mut held = vec![0u32; workers.all().len()];
-    tasks().for_each(|task| held[usize::from(graph.record(task).holder)] += 1);
+    tasks().for_each(|task| held[usize::from(execution.runs().last_holder(task))] += 1);
     let is_available = |worker| is_available(execution, worker);
     let sharing = workers.usable().filter(|&worker| is_available(worker) || held[usize::from(worker)] > 0);
     let capacity = |worker: WorkerIdx| f64::from(workers[worker].slots()) * execution.speed(worker).link;
@@ -133,7 +132,7 @@ fn choose_targets(
     let has_weak_holders = workers.all().any(|it| is_weak(it) && held[usize::from(it)] > even_share(it));
     room.retain(|it, _| has_weak_holders || arrived.contains(it));
     for task in tasks() {
-        let holder = graph.record(task).holder;
+        let holder = execution.runs().last_holder(task);
         if held[usize::from(holder)] <= even_share(holder) || !graph.is_needed(task) {
             continue;
         }

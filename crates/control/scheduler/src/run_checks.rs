@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use tidewater_types::AttemptId;
 
-use crate::execution::Execution;
+use crate::execution::{Execution, lineage};
 use crate::ids::WorkerIdx;
-use crate::lineage;
 
 /// A worker's next check waits this many times as long as its last one took, which leaves most of its disk to the job.
 const PAUSE_FACTOR: u32 = 3;
@@ -42,7 +41,7 @@ impl RunChecks {
             latest.next_allowed = now + now.saturating_sub(latest.started) * PAUSE_FACTOR;
         }
         let lost = BTreeSet::from_iter(lost);
-        let held = execution.graph.runs_held_by(holder).into_iter();
+        let held = execution.runs().held_by(holder).into_iter();
         lineage::delete(
             execution,
             held.filter(|(_, run)| lost.contains(run)).map(|(task, _)| task).collect(),

@@ -9,13 +9,13 @@ use std::time::Duration;
 use tidewater_types::{Slowdown, WorkerId};
 
 use crate::exclusion::ExclusionTracker;
-use crate::execution::Execution;
+use crate::execution::{Execution, lineage};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
 use crate::reduce_side::Laggards;
 use crate::workers::WorkerState;
-use crate::{lineage, speculation, transitions};
+use crate::{speculation, transitions};
 
 /// With fewer other workers than this, slow ones are used like any other.
 const MIN_HEALTHY_WORKERS: usize = 2;
@@ -109,7 +109,7 @@ impl RecomputeCosts {
         let mut costs = Self::default();
         // Recomputing a run needs the worker's runs of the earlier stages again, so those count as well.
         let mut time_so_far = Duration::ZERO;
-        for held in graph.runs_held_by(worker).chunk_by(|(a, _), (b, _)| a.stage == b.stage) {
+        for held in execution.runs().held_by(worker).chunk_by(|(a, _), (b, _)| a.stage == b.stage) {
             let (first, _) = held[0];
             let stage = first.stage;
             let task_time = speculation::expected_time(job, graph, first);

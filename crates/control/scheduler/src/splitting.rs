@@ -22,6 +22,7 @@ use crate::execution::Execution;
 use crate::graph::{InputRun, SecondStep, SplitPlan, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::reduce_side;
+use crate::runs::coverage;
 
 /// A reduce task may exceed the usual size by this much of a slot's *share*: the bytes that each slot
 /// receives in the job's largest exchange.
@@ -100,7 +101,7 @@ pub fn split_oversize(
         return split_evenly(execution, task, count, now);
     }
     let graph = &execution.graph;
-    let inputs = ordered_inputs(graph, task);
+    let inputs = ordered_inputs(execution, task);
     let sizes = input_sizes(execution, &inputs, bytes_by_holder);
     let fragment_bytes = (bytes_per_slot(execution) / FRAGMENTS_PER_SHARE).max(MIN_FRAGMENT_BYTES.0 as f64);
     let slots = execution.usable_slots();
@@ -130,12 +131,12 @@ pub fn split_off_unread(
 ) -> Option<TaskId> {
     let graph = &execution.graph;
     let is_read = |&input: &TaskId| {
-        graph.coverage_of_inputs(&[input]).iter().next().is_some_and(|it| read.contains(it))
+        coverage::of_inputs(graph, &[input]).iter().next().is_some_and(|it| read.contains(it))
     };
     let mut inputs = Vec::from_iter(graph.inputs(task));
-    inputs.sort_by_key(|&input| graph.record(input).holder);
+    inputs.sort_by_key(|&input| execution.runs().last_holder(input));
     let (first, second): (Vec<_>, Vec<_>) = inputs.into_iter().partition(is_read);
-    if first.is_empty() || second.is_empty() || graph.coverage_of_inputs(&first) != *read {
+    if first.is_empty() || second.is_empty() || coverage::of_inputs(graph, &first) != *read {
         return None;
     }
     let inputs = Arc::from_iter(first.iter().chain(&second).map(|&input| InputRun::of(input)));
@@ -163,7 +164,7 @@ pub fn split_for_idle_slots(execution: &mut Execution, task: TaskId, now: Durati
 
 fn split_evenly(execution: &mut Execution, task: TaskId, count: u32, now: Duration) {
     let graph = &execution.graph;
-    let inputs = ordered_inputs(graph, task);
+    let inputs = ordered_inputs(execution, task);
     let bytes = graph.input_bytes(task);
     let first_step = divide(&vec![bytes as f64 / inputs.len() as f64; inputs.len()], count);
     let partitioning = partitioning(graph, task, count, false);
@@ -218,7 +219,8 @@ fn slots_for_orphan(execution: &Execution, task: TaskId) -> Option<u32> {
             batch.filter(|&index| stage.state(index).is_wanted() && is_orphan(index)).count() as u32;
         in_batch * (stage.expected_tasks() / stage.shape().width)
     } else {
-        let is_orphan = |part: usize| reduce_side::is_orphaned(&execution.graph, task.stage, part);
+        let is_orphan =
+            |part: usize| reduce_side::is_orphaned(&execution.graph, execution.runs(), task.stage, part);
         let parts = is_orphan(stage.group_of(task.index)).then_some(0..stage.batches().len())?;
         parts
             .filter(|&part| is_orphan(part))
@@ -299,10 +301,11 @@ fn partitioning(graph: &TaskGraph, task: TaskId, fragments: u32, spreads_values:
 
 /// Returns a task's inputs sorted by holder, so that each fragment reads from few sources. One holder's
 /// inputs are shuffled, because a hot value is often in consecutive splits.
-fn ordered_inputs(graph: &TaskGraph, task: TaskId) -> Arc<[InputRun]> {
+fn ordered_inputs(execution: &Execution, task: TaskId) -> Arc<[InputRun]> {
+    let graph = &execution.graph;
     graph.shared_inputs(task).unwrap_or_else(|| {
         let mut inputs: Vec<TaskId> = graph.input_runs(task).collect();
-        inputs.sort_by_key(|&input| (graph.record(input).holder, splitmix64(input.index.into())));
+        inputs.sort_by_key(|&input| (execution.runs().last_holder(input), splitmix64(input.index.into())));
         inputs.into_iter().map(InputRun::of).collect()
     })
 }
@@ -313,7 +316,7 @@ fn input_sizes(
     inputs: &[InputRun],
     bytes_by_holder: &[(WorkerId, ByteCount)],
 ) -> Vec<f64> {
-    let holder_of = |input: &InputRun| execution.graph.record(input.task()).holder;
+    let holder_of = |input: &InputRun| execution.runs().last_holder(input.task());
     let mut holders = BTreeMap::<WorkerIdx, (ByteCount, u32)>::new();
     inputs.iter().for_each(|input| holders.entry(holder_of(input)).or_default().1 += 1);
     for &(id, bytes) in bytes_by_holder {

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use tidewater_types::Member;
 
-use crate::execution::Execution;
+use crate::execution::{Execution, lineage};
 use crate::ids::WorkerIdx;
+use crate::layout;
 use crate::workers::WorkerState;
-use crate::{holders, layout, lineage};
 
 /// Records that a worker has joined, has returned after being lost, or has stopped draining. Returns whether its
 /// failure domain has changed.
@@ -55,7 +55,7 @@ pub fn mark_dead(execution: &mut Execution, worker: WorkerIdx, now: Duration) ->
     if !restrict(execution, worker, WorkerState::Dead, now) {
         return false;
     }
-    execution.spare_holders.take_held_by(worker);
+    lineage::forget_worker(execution, worker);
     execution.workers.clear_suspicion(worker);
     if has_left_cleanly {
         execution.workers.record_disruption();
@@ -73,9 +73,7 @@ pub fn restrict(execution: &mut Execution, worker: WorkerIdx, state: WorkerState
     }
     set_state(execution, worker, state, execution.workers[worker].slots(), now);
     if !state.serves_runs() {
-        for (task, run) in lineage::invalidate_worker(execution, worker, now) {
-            execution.spare_holders.insert(task, worker, run);
-        }
+        lineage::invalidate_worker(execution, worker, now);
     } else if !state.keeps_attempts() {
         let cancelled = execution.cancel_attempts_involving(worker, now);
         cancelled.into_iter().for_each(|task| execution.requeue_if_stopped(task, now));
@@ -88,9 +86,7 @@ pub fn restrict(execution: &mut Execution, worker: WorkerIdx, state: WorkerState
 pub fn reinstate(execution: &mut Execution, worker: WorkerIdx, is_excluded: bool, now: Duration) {
     let state = if is_excluded { WorkerState::Excluded } else { execution.workers[worker].normal_state() };
     set_state(execution, worker, state, execution.workers[worker].slots(), now);
-    for (task, run) in execution.spare_holders.take_held_by(worker) {
-        holders::add(execution, task, worker, run, now);
-    }
+    lineage::restore_worker(execution, worker, now);
 }
 
 /// Changes a worker's state or its slots, and updates its groups. If it is no longer usable, the tasks that wait

@@ -190,6 +190,10 @@ impl Leader {
         self.sessions.has_backlog = true;
     }
 
+    pub fn assert_invariants(&self) {
+        self.jobs.assert_invariants();
+    }
+
     pub fn catalog_changed(&mut self, cx: &mut ControlContext, change: &CatalogChange) {
         match change {
             CatalogChange::JobAccepted(id) => {

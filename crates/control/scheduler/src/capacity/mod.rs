@@ -42,9 +42,9 @@ pub fn leaves_to(
     let holds_its_share = speed.has_weak_link() && !reads_runs && tasks.node().consumer.is_some() && {
         let share =
             f64::from(workers[worker].slots()) * speed.link / execution.speeds.linked_slots(graph, workers);
-        let all =
-            workers.all().map(|it| execution.run_count(it)).sum::<u32>() + tasks.tasks().end - tasks.done();
-        f64::from(execution.run_count(worker) + execution.attempts.count_on(worker) as u32 + 1)
+        let all = workers.all().map(|it| execution.runs().count_on(it)).sum::<u32>() + tasks.tasks().end
+            - tasks.done();
+        f64::from(execution.runs().count_on(worker) + execution.attempts.count_on(worker) as u32 + 1)
             > share * f64::from(all)
     };
     // A reduce task may spill all of its input.

@@ -1,4 +1,4 @@
-//! Giving runs further [`holders`]. A worker pulls each copy in the background, and no task waits for one.
+//! Giving runs further [holders](crate::runs). A worker pulls each copy in the background, and no task waits for one.
 //!
 //! A run is copied to another failure domain for either of two reasons. It is small and would be costly to recompute
 //! ([`worth`]), or its holder is leaving ([`departure`]).
@@ -13,11 +13,11 @@ use tidewater_types::{AttemptId, TaskStats};
 
 use self::departure::Departure;
 use self::worth::StageCosts;
-use crate::execution::Execution;
+use crate::execution::{Execution, lineage};
 use crate::graph::{InputRun, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
-use crate::{holders, lineage, redirects};
+use crate::redirects;
 
 const MAX_COPIES_PER_HOLDER: usize = 3;
 /// A run of this size fills a link by itself. Several at once would all end late, and all be lost if the holder is.
@@ -82,7 +82,7 @@ impl Copier {
             self.costs.record(task.stage, job.split_bytes(graph, task).max(graph.input_bytes(task)), stats);
             self.weigh_stages(execution, now);
         }
-        let holder = graph.record(task).holder;
+        let holder = execution.runs().last_holder(task);
         self.needs_review |= execution.workers[holder].is_leaving();
         if execution.has_started && !graph.writes_files(task) && self.wants_copy(execution, task) {
             self.outgoing.entry(holder).or_default().waiting.push(InputRun::of(task));
@@ -105,7 +105,7 @@ impl Copier {
         };
         self.outgoing.entry(holder).or_default().in_flight -= 1;
         if has_succeeded && execution.workers[target].state().serves_runs() {
-            holders::add(execution, task, target, run, now);
+            lineage::add_holder(execution, task, target, run, now);
             self.outgoing
                 .entry(holder)
                 .or_default()
@@ -156,12 +156,12 @@ impl Copier {
 
     /// Finds every run that lacks a copy, and takes the next step for each worker that is leaving.
     fn review(&mut self, execution: &mut Execution, now: Duration) {
-        let Execution { graph, workers, .. } = &*execution;
+        let workers = &execution.workers;
         self.give_up(|it| !workers[it.target].is_usable() || now > it.started + COPY_TIMEOUT);
         self.outgoing.values_mut().for_each(|outgoing| outgoing.waiting.clear());
         let mut leaving = BTreeMap::<WorkerIdx, Vec<TaskId>>::new();
         let can_move = workers.usable().next().is_some();
-        for (task, holder, _) in graph.accepted_runs() {
+        for (task, holder, _) in execution.runs().accepted_runs() {
             if workers[holder].is_leaving() && can_move {
                 leaving.entry(holder).or_default().push(task);
             } else if self.wants_copy(execution, task) {
@@ -205,7 +205,7 @@ impl Copier {
         unmoved.retain(|task| self.wants_copy(execution, *task) && !in_flight.contains(task));
         // The time in which it had nothing to move says nothing about its rate.
         if in_flight.is_empty()
-            && unmoved.iter().all(|&it| !self.failures.contains_key(&graph.last_accepted(it)))
+            && unmoved.iter().all(|&it| !self.failures.contains_key(&execution.runs().last_accepted(it)))
         {
             self.departures.remove(&holder);
         }
@@ -220,9 +220,9 @@ impl Copier {
 
     fn wants_copy(&self, execution: &Execution, task: TaskId) -> bool {
         let graph = &execution.graph;
-        let is_leaving = execution.workers[graph.record(task).holder].is_leaving();
+        let is_leaving = execution.workers[execution.runs().last_holder(task)].is_leaving();
         let is_worthwhile = self.is_worthwhile.get(task.stage) == Some(&true)
-            && execution.spare_holders.len() < MAX_SPARE_HOLDERS;
+            && execution.runs().spares().len() < MAX_SPARE_HOLDERS;
         // A run that has been merged is needed again if the merged run is lost.
         let is_wanted = match is_worthwhile {
             true => graph.is_needed(task) || graph[graph.consumer(task.stage)].is_merge(),
@@ -240,7 +240,7 @@ impl Copier {
                 break;
             }
             outgoing.waiting.pop();
-            if let Some((_, run)) = execution.graph.accepted(task).filter(|&(current, _)| current == holder)
+            if let Some((_, run)) = execution.runs().accepted(task).filter(|&(current, _)| current == holder)
                 && !self.in_flight.contains_key(&run)
                 && self.failures.get(&run).is_none_or(|&failures| failures < MAX_FAILURES_PER_RUN)
                 && self.wants_copy(execution, task)
@@ -260,7 +260,8 @@ impl Copier {
     fn next_target(&mut self, execution: &Execution, task: TaskId, holder: WorkerIdx) -> Option<WorkerIdx> {
         let workers = &execution.workers;
         let in_turn = (self.last_target + 1..workers.all().end).chain(0..=self.last_target);
-        let has_run = |other| other == holder || execution.spare_holders.of(task).any(|spare| spare == other);
+        let has_run =
+            |other| other == holder || execution.runs().spares().of(task).any(|spare| spare == other);
         let mut others = in_turn.filter(|&other| !has_run(other) && workers[other].is_usable());
         let is_apart =
             |&other: &WorkerIdx| workers[other].failure_domain() != workers[holder].failure_domain();
@@ -276,5 +277,5 @@ impl Copier {
 }
 
 fn count_copies(execution: &Execution, task: TaskId) -> usize {
-    execution.spare_holders.of(task).filter(|&holder| execution.workers[holder].is_usable()).count()
+    execution.runs().spares().of(task).filter(|&holder| execution.workers[holder].is_usable()).count()
 }

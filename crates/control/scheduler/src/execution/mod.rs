@@ -8,27 +8,22 @@
 
 mod attempt_ids;
 mod attempts;
-mod batch_inputs;
-mod stale_runs;
+pub mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, Coverage, JobPlan, OngoingAttempt, Redirect, StoredFile, WorkerId};
+use tidewater_types::{AttemptId, JobPlan, OngoingAttempt, Redirect, StoredFile, WorkerId};
 
 pub use self::attempts::{Attempts, RunningAttempt};
-pub use self::batch_inputs::BatchInputs;
-use self::batch_inputs::BatchInputsCache;
-pub use self::stale_runs::Staleness;
-use self::stale_runs::{StaleRun, StaleRuns};
 use crate::action::SchedulerAction;
 use crate::capacity::{Speed, Speeds};
 use crate::graph::{QueueKind, SplitPlan, TaskGraph, TaskState};
-use crate::holders::SpareHolders;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::loss_series::LossSeries;
 use crate::reduce_side::PartSizer;
+use crate::runs::{BatchInputs, RunTable, Staleness};
 use crate::workers::{WorkerInfo, Workers};
 
 /// A straggler has taken this many times the expected time. Machines differ twofold.
@@ -43,8 +38,6 @@ pub struct Execution {
     pub attempts: Attempts,
     pub speeds: Speeds,
     pub part_sizer: PartSizer,
-    pub spare_holders: SpareHolders,
-    pub stale_runs: StaleRuns,
     pub losses: LossSeries,
     /// The tasks that will be split for idle slots once their input has been measured, and into how many fragments.
     pub planned_splits: BTreeMap<TaskId, u32>,
@@ -52,11 +45,10 @@ pub struct Execution {
     pub worker_changes: u64,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
     pub has_started: bool,
-    /// How many accepted runs each worker holds.
-    run_counts: BTreeMap<WorkerIdx, u32>,
     /// Held tasks, by the time at which their backoff ends. Every held task is here or pinned to a worker.
     held: BTreeSet<(Duration, TaskId)>,
-    batch_inputs: BatchInputsCache,
+    /// Only this module and [`lineage`] change it.
+    runs: RunTable,
     actions: VecDeque<SchedulerAction>,
 }
 
@@ -70,13 +62,10 @@ impl Execution {
             attempts: Attempts::new(term),
             planned_splits: BTreeMap::new(),
             has_started: false,
-            run_counts: BTreeMap::new(),
             held: BTreeSet::new(),
-            spare_holders: SpareHolders::default(),
-            stale_runs: StaleRuns::new(),
             worker_changes: 0,
             losses: LossSeries::default(),
-            batch_inputs: BatchInputsCache::default(),
+            runs: RunTable::new(term),
             actions: VecDeque::new(),
         }
     }
@@ -85,58 +74,13 @@ impl Execution {
         self.actions.pop_front()
     }
 
-    /// Returns the sources and the coverage that a task reads. [`Self::runs_to_read`] must have a list for it.
+    /// See [`RunTable::inputs_of`].
     pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
-        let width = self.graph[task.stage].shape().width;
-        if let Some(cached) = self.cached_inputs(task) {
-            return cached.clone();
-        }
-        let runs = self.runs_to_read(task).expect("a task that can run has a run for each input");
-        let inputs =
-            Arc::new(BatchInputs::new(runs, self.graph.coverage(task), |worker| self.workers[worker].id));
-        if width > 1 && !task.is_fragment() && self.graph.has_inputs(task) {
-            self.batch_inputs.insert(
-                task.stage,
-                self.graph[task.stage].shape().batch_number(task.index),
-                inputs.clone(),
-            );
-        }
-        inputs
+        self.runs.inputs_of(&self.graph, &self.workers, task)
     }
 
-    /// Returns the runs that a task reads, with their holders. A stale run stands for an input that is being recomputed.
-    /// There is no list if an input has never had a run under this leader.
-    pub fn runs_to_read(&self, task: TaskId) -> Option<Vec<(WorkerIdx, AttemptId)>> {
-        self.runs_of(task, self.graph.direct_inputs(task))
-    }
-
-    /// The same for some of the task's inputs.
-    pub fn runs_of(&self, task: TaskId, inputs: Vec<TaskId>) -> Option<Vec<(WorkerIdx, AttemptId)>> {
-        let stale =
-            self.stale_runs.get(&(task.stage, self.graph[task.stage].shape().batch_number(task.index)));
-        let stale_run = |input| stale.filter(|_| self.graph.state(input) != TaskState::Done)?.run_of(input);
-        let mut runs = Vec::new();
-        for input in inputs {
-            if let Some(run) = stale_run(input) {
-                runs.push(run);
-                continue;
-            }
-            // A split reduce task has no outputs until its first step is done.
-            self.graph.fragments().outputs(input).next()?;
-            for output in self.graph.fragments().outputs(input) {
-                runs.push(self.graph.accepted(output).or_else(|| stale_run(output))?);
-            }
-        }
-        Some(runs)
-    }
-
-    pub fn coverage(&self, task: TaskId) -> Coverage {
-        self.cached_inputs(task).map_or_else(|| self.graph.coverage(task), |inputs| inputs.coverage.clone())
-    }
-
-    fn cached_inputs(&self, task: TaskId) -> Option<&Arc<BatchInputs>> {
-        let batch = self.graph[task.stage].shape().batch_number(task.index);
-        self.batch_inputs.get(task.stage, batch).filter(|_| !task.is_fragment())
+    pub fn runs(&self) -> &RunTable {
+        &self.runs
     }
 
     /// The task slots of the usable workers, and at least one.
@@ -253,19 +197,24 @@ impl Execution {
         }
     }
 
-    /// Records an attempt as the accepted one. `age` is how many terms ago it was started.
-    pub fn mark_done(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
-        *self.run_counts.entry(holder).or_default() += u32::from(!self.graph.writes_files(task));
-        self.graph.set_attempt(task, holder, serial, age);
+    /// Records an attempt as the accepted one.
+    pub fn mark_done(&mut self, task: TaskId, holder: WorkerIdx, run: AttemptId) {
+        self.runs.accept(&self.graph, task, holder, run);
         self.set_done(task);
     }
 
-    pub fn set_done(&mut self, task: TaskId) {
+    /// Records that a split task is done with this fragment.
+    pub fn mark_split_done(&mut self, last: TaskId) {
+        self.runs.accept_split(&self.graph, last);
+        self.set_done(last.parent());
+    }
+
+    fn set_done(&mut self, task: TaskId) {
         self.graph.set_state(task, TaskState::Done);
         let stage = &mut self.graph[task.stage];
         stage.metrics.mark_started(task.index);
         if stage.batch_of(task.index).is_some_and(|batch| batch.wanted == 0) {
-            self.batch_inputs.remove(task.stage, stage.shape().batch_number(task.index));
+            self.runs.release_sources(task.stage, stage.shape().batch_number(task.index));
         }
     }
 
@@ -308,27 +257,13 @@ impl Execution {
 
     /// Forgets the accepted attempt at a task. The caller must give the task another holder, or decide whether to recompute
     /// it, and must then redirect the readers.
-    pub fn mark_stale(&mut self, task: TaskId, staleness: Staleness) {
-        let (holder, run) = self.graph.accepted(task).expect("only an accepted run becomes stale");
-        *self.run_counts.entry(holder).or_default() -= u32::from(!self.graph.writes_files(task));
+    fn mark_stale(&mut self, task: TaskId, staleness: Staleness) {
+        self.runs.lose(&self.graph, task, staleness);
         self.graph.set_state(task, TaskState::Unneeded);
-        let reader = self.graph[task.stage].reader_of(task.index);
-        if let Some(batch) = reader.filter(|_| !self.graph.fragments().is_repartition(task)) {
-            let stage = self.graph.consumer(task.stage);
-            self.batch_inputs.remove(stage, batch);
-            self.stale_runs
-                .entry((stage, batch))
-                .or_default()
-                .insert(StaleRun { task, run, holder }, staleness);
-        }
     }
 
     pub fn holds_runs(&self, worker: WorkerIdx) -> bool {
-        self.run_count(worker) > 0
-    }
-
-    pub fn run_count(&self, worker: WorkerIdx) -> u32 {
-        self.run_counts.get(&worker).copied().unwrap_or(0)
+        self.runs.count_on(worker) > 0
     }
 
     pub fn speed(&self, worker: WorkerIdx) -> Speed {
@@ -346,7 +281,8 @@ impl Execution {
     /// Whether attempts may still read a run of this worker that has been moved, or is being recomputed.
     fn serves_stale_runs(&self, worker: WorkerIdx) -> bool {
         let is_wanted = |stage: usize, batch| self.graph[stage].batch(batch).wanted > 0;
-        self.stale_runs
+        self.runs
+            .stale()
             .iter()
             .any(|(&(stage, batch), stale)| is_wanted(stage, batch) && stale.is_read_from(worker))
     }

@@ -6,10 +6,10 @@ use tidewater_types::{AttemptId, Failure, FailureKind, TaskError, WorkerId};
 
 use super::{FailedAttempt, FaultTracker, hold_for_retry};
 use crate::exclusion::Symptom;
-use crate::execution::Execution;
+use crate::execution::{Execution, lineage};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::retry::FailureCause;
-use crate::{lineage, speculation};
+use crate::speculation;
 
 /// A task's retries are meant to span a fixed time, so an attempt that waited this long for its input counts
 /// as several failures.
@@ -154,6 +154,7 @@ fn find_input(
 ) -> Option<(TaskId, WorkerIdx)> {
     let holder = execution.workers.find(holder)?;
     let graph = &execution.graph;
-    let input = graph.input_runs(reader).find(|&input| graph.accepted(input) == Some((holder, run)))?;
+    let input =
+        graph.input_runs(reader).find(|&input| execution.runs().accepted(input) == Some((holder, run)))?;
     Some((input, holder))
 }

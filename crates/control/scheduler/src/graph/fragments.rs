@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use tidewater_types::{Fragment, Partitioning};
 
-use super::task::{TaskRecord, TaskState};
-use crate::ids::{TaskId, WorkerIdx};
+use super::task::TaskState;
+use crate::ids::TaskId;
 
 /// The fragments of all of a job's split tasks.
 #[derive(Debug, Default)]
@@ -78,7 +78,7 @@ struct SplitTask {
 
 #[derive(Debug)]
 struct FragmentRecord {
-    record: TaskRecord,
+    state: TaskState,
     /// The positions in the task's inputs that the fragment reads. In the second step, these are buckets.
     span: Range<u32>,
     input_bytes: u64,
@@ -89,7 +89,7 @@ struct FragmentRecord {
 
 impl FragmentRecord {
     fn new((span, input_bytes): (Range<u32>, u64)) -> Self {
-        Self { record: TaskRecord::BLOCKED, span, input_bytes, was_started: false, run_bytes: None }
+        Self { state: TaskState::Blocked, span, input_bytes, was_started: false, run_bytes: None }
     }
 }
 
@@ -187,7 +187,7 @@ impl FragmentTable {
         let split = self.split_of(task);
         let first_step = split.fragments[..split.first_step_len].iter();
         let bytes = |fragment: &FragmentRecord| fragment.input_bytes.max(1) as f64;
-        let left = first_step.clone().filter(|fragment| fragment.record.state != TaskState::Done);
+        let left = first_step.clone().filter(|fragment| fragment.state != TaskState::Done);
         left.map(bytes).sum::<f64>() / first_step.map(bytes).sum::<f64>()
     }
 
@@ -210,13 +210,8 @@ impl FragmentTable {
         })
     }
 
-    pub(super) fn record(&self, task: TaskId) -> TaskRecord {
-        self.fragment(task).record
-    }
-
-    pub(super) fn set_attempt(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
-        let record = &mut self.fragment_mut(task).record;
-        *record = TaskRecord { serial, age, holder, ..*record };
+    pub(super) fn state(&self, task: TaskId) -> TaskState {
+        self.fragment(task).state
     }
 
     pub(super) fn was_started(&self, task: TaskId) -> bool {
@@ -273,7 +268,7 @@ impl FragmentTable {
     }
 
     pub(super) fn set_state(&mut self, task: TaskId, new: TaskState) {
-        let old = std::mem::replace(&mut self.fragment_mut(task).record.state, new);
+        let old = std::mem::replace(&mut self.fragment_mut(task).state, new);
         let split = self.split_mut(task);
         let missing = &mut split.missing[usize::from(split.is_second_step(task))];
         *missing = *missing + usize::from(old == TaskState::Done) - usize::from(new == TaskState::Done);

@@ -2,7 +2,7 @@
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | `task` | One task's state and its accepted attempt |
+//! | `task` | One task's state |
 //! | `shape` | How a stage divides the hash space |
 //! | `stage` | A stage's tasks and run batches |
 //! | `locality` | The groups of workers in whose queues tasks wait |
@@ -19,14 +19,14 @@ mod task;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use tidewater_types::{AttemptId, Coverage, Fragment, Pass, StageId, StageKind, TaskKey};
+use tidewater_types::{Fragment, Pass, StageId, TaskKey};
 
 pub use self::fragments::{FragmentTable, InputRun, SecondStep, SplitPlan};
 pub use self::locality::{LocalityGroup, MemberQueue, QueueKind};
 pub use self::shape::StageShape;
 pub use self::stage::StageState;
-pub use self::task::{TaskRecord, TaskState};
-use crate::ids::{GroupMembership, TaskId, WorkerIdx};
+pub use self::task::TaskState;
+use crate::ids::{GroupMembership, TaskId};
 
 /// The stages of a job and their tasks. Each stage comes after all those whose output it reads.
 #[derive(Debug)]
@@ -34,14 +34,12 @@ pub struct TaskGraph {
     /// This is empty if the plan was refused.
     stages: Vec<StageState>,
     fragments: FragmentTable,
-    /// The leader's term. A task's record gives the term of its attempt relative to this.
-    term: u32,
 }
 
 impl TaskGraph {
-    pub fn new(shapes: Vec<StageShape>, term: u32) -> Self {
+    pub fn new(shapes: Vec<StageShape>) -> Self {
         let stages = shapes.into_iter().map(StageState::new).collect();
-        Self { stages, fragments: FragmentTable::default(), term }
+        Self { stages, fragments: FragmentTable::default() }
     }
 
     pub fn stages(&self) -> &[StageState] {
@@ -109,21 +107,6 @@ impl TaskGraph {
         self[task.stage].node().consumer.is_none() && !self.fragments.is_repartition(task)
     }
 
-    pub fn record(&self, task: TaskId) -> TaskRecord {
-        match task.is_fragment() {
-            true => self.fragments.record(task),
-            false => self[task.stage].records()[task.index as usize],
-        }
-    }
-
-    /// Records which attempt at a task has been accepted. The caller changes the task's state separately.
-    pub fn set_attempt(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
-        match task.is_fragment() {
-            true => self.fragments.set_attempt(task, holder, serial, age),
-            false => self[task.stage].set_attempt(task.index, holder, serial, age),
-        }
-    }
-
     /// Returns whether an attempt at the task has had a slot. One that was cancelled in a worker's queue did no work.
     pub fn was_started(&self, task: TaskId) -> bool {
         match task.is_fragment() {
@@ -171,7 +154,10 @@ impl TaskGraph {
     }
 
     pub fn state(&self, task: TaskId) -> TaskState {
-        self.record(task).state
+        match task.is_fragment() {
+            true => self.fragments.state(task),
+            false => self[task.stage].state(task.index),
+        }
     }
 
     /// Whether an attempt at a task could be accepted now.
@@ -192,56 +178,6 @@ impl TaskGraph {
 
     pub fn group(&self, membership: GroupMembership) -> &LocalityGroup {
         &self[usize::from(membership.stage)].groups[membership.group as usize]
-    }
-
-    /// Returns how many terms ago an attempt was started, or `None` if that does not fit in a task's record.
-    pub fn age_of(&self, attempt: AttemptId) -> Option<u8> {
-        self.term.checked_sub(attempt.term)?.try_into().ok()
-    }
-
-    /// The accepted attempt at a task and the worker that holds its run, unless that has been lost. A split
-    /// task has none of its own.
-    pub fn accepted(&self, task: TaskId) -> Option<(WorkerIdx, AttemptId)> {
-        (self.state(task) == TaskState::Done && !self.fragments.is_split(task))
-            .then(|| (self.record(task).holder, self.last_accepted(task)))
-    }
-
-    /// The latest attempt that has been accepted at a task, even if its run is lost.
-    pub fn last_accepted(&self, task: TaskId) -> AttemptId {
-        let record = self.record(task);
-        AttemptId { term: self.term - u32::from(record.age), serial: record.serial }
-    }
-
-    /// Every accepted run, with its task or fragment and its holder. This reads every task's record, which is cheaper than
-    /// keeping an index.
-    pub fn accepted_runs(&self) -> impl Iterator<Item = (TaskId, WorkerIdx, AttemptId)> {
-        self.runs_of_holders(|_| true)
-    }
-
-    /// The tasks and fragments whose accepted runs a worker holds, stage by stage.
-    pub fn runs_held_by(&self, worker: WorkerIdx) -> Vec<(TaskId, AttemptId)> {
-        let held = self.runs_of_holders(move |holder| holder == worker).map(|(task, _, run)| (task, run));
-        let mut held = Vec::from_iter(held);
-        held.sort_unstable();
-        held
-    }
-
-    fn runs_of_holders(
-        &self,
-        is_chosen: impl Fn(WorkerIdx) -> bool + Copy,
-    ) -> impl Iterator<Item = (TaskId, WorkerIdx, AttemptId)> {
-        let whole = self.stages_with_runs().flat_map(move |stage| {
-            let records = (0..).zip(self[stage].records());
-            records
-                .filter(move |(_, it)| is_chosen(it.holder))
-                .map(move |(index, _)| TaskId::whole(stage, index))
-        });
-        let fragments = self.fragments.split_tasks().flat_map(|task| self.fragments.of(task));
-        whole.chain(fragments.filter(|&task| !self.writes_files(task))).filter_map(move |task| {
-            self.accepted(task)
-                .filter(|&(holder, _)| is_chosen(holder))
-                .map(|(holder, run)| (task, holder, run))
-        })
     }
 
     /// The whole tasks in the batch that a task reads.
@@ -295,44 +231,8 @@ impl TaskGraph {
         reader.is_none_or(|batch| self[self.consumer(task.stage)].batch(batch).wanted > 0)
     }
 
-    pub fn coverage(&self, task: TaskId) -> Coverage {
-        let stage = &self[task.stage];
-        match stage.node().kind {
-            _ if task.is_fragment() && !self.fragments.is_second_step(task) => {
-                self.coverage_of_inputs(&self.fragments.inputs_of(task))
-            }
-            StageKind::Map => Coverage::one(task.index),
-            StageKind::Reduce { .. } => Coverage::all(stage.node().pieces),
-            StageKind::Merge { .. } => {
-                let mut pieces = Vec::new();
-                self.gather_pieces(task, &mut pieces);
-                Coverage::from_pieces(pieces).expect("a task joins one batch")
-            }
-        }
-    }
-
-    /// Returns what the runs of some inputs of one batch cover together.
-    pub fn coverage_of_inputs(&self, inputs: &[TaskId]) -> Coverage {
-        let output_coverage = |&input: &TaskId| match self.fragments.describe(input) {
-            Some(Fragment::Reduce(partitioning, buckets)) => {
-                Coverage::partial(self.input_number(input), partitioning, buckets)
-            }
-            _ if self[input.stage].is_merge() => self.coverage(input),
-            _ => Coverage::one(self.input_number(input)),
-        };
-        let inputs: Vec<Coverage> = inputs.iter().map(output_coverage).collect();
-        Coverage::disjoint_union(&inputs).expect("a batch's inputs are disjoint")
-    }
-
-    fn gather_pieces(&self, merge: TaskId, pieces: &mut Vec<u32>) {
-        match self.level_before(merge.stage).is_some() {
-            true => self.inputs(merge).for_each(|input| self.gather_pieces(input, pieces)),
-            false => pieces.extend(self.inputs(merge).map(|input| self.input_number(input))),
-        }
-    }
-
     /// The inverse of [`Self::input_task`].
-    fn input_number(&self, task: TaskId) -> u32 {
+    pub fn input_number(&self, task: TaskId) -> u32 {
         self[task.stage].node().first_piece + task.index
     }
 

@@ -16,8 +16,7 @@ use tidewater_types::{HashRanges, Pass, StageKind, StageNode};
 use super::locality::{LocalityGroup, QueueKind, SplitGroups};
 use super::metrics::StageMetrics;
 use super::shape::StageShape;
-use super::task::{TaskRecord, TaskState};
-use crate::ids::WorkerIdx;
+use super::task::TaskState;
 
 const NO_BATCH: u32 = u32::MAX;
 
@@ -40,7 +39,7 @@ pub struct RunBatch {
     pub bytes: u64,
 }
 
-/// The tasks of one stage. Its counters always agree with its records, because only its own methods change either.
+/// The tasks of one stage. Its counters always agree with its states, because only its own methods change either.
 #[derive(Debug)]
 pub struct StageState {
     pub groups: Vec<LocalityGroup>,
@@ -50,7 +49,7 @@ pub struct StageState {
     /// The pass that a reduce stage's exchange is in.
     pub pass: Option<Arc<Pass>>,
     shape: StageShape,
-    records: Vec<TaskRecord>,
+    states: Vec<TaskState>,
     /// For each task, the batch of the next stage that it has joined.
     readers: Vec<u32>,
     batches: Vec<RunBatch>,
@@ -68,7 +67,7 @@ impl StageState {
             split_groups: SplitGroups::default(),
             metrics: StageMetrics::default(),
             pass: None,
-            records: Vec::new(),
+            states: Vec::new(),
             readers: Vec::new(),
             batches: Vec::new(),
             batched_pieces: vec![0; shape.parts_before() as usize],
@@ -100,14 +99,14 @@ impl StageState {
     }
 
     fn add_tasks(&mut self, count: u32) {
-        let total = self.records.len() + count as usize;
-        if total > self.records.capacity() {
+        let total = self.states.len() + count as usize;
+        if total > self.states.capacity() {
             // Doubling would waste up to half of the largest lists that the leader has.
-            let additional = count as usize + self.records.len() / 64;
-            self.records.reserve_exact(additional);
+            let additional = count as usize + self.states.len() / 64;
+            self.states.reserve_exact(additional);
             self.readers.reserve_exact(additional);
         }
-        self.records.resize(total, TaskRecord::BLOCKED);
+        self.states.resize(total, TaskState::Blocked);
         self.readers.resize(total, NO_BATCH);
     }
 
@@ -141,7 +140,7 @@ impl StageState {
     }
 
     pub fn tasks(&self) -> Range<u32> {
-        0..self.records.len() as u32
+        0..self.states.len() as u32
     }
 
     /// Returns how many tasks are done now, which falls when a run is lost.
@@ -149,22 +148,13 @@ impl StageState {
         self.done
     }
 
-    pub fn records(&self) -> &[TaskRecord] {
-        &self.records
-    }
-
-    pub(super) fn set_attempt(&mut self, task: u32, holder: WorkerIdx, serial: u32, age: u8) {
-        let record = &mut self.records[task as usize];
-        *record = TaskRecord { serial, age, holder, ..*record };
-    }
-
     pub fn state(&self, task: u32) -> TaskState {
-        self.records[task as usize].state
+        self.states[task as usize]
     }
 
-    /// Changes a task's state. Nothing else does, so the counters always agree with the records.
+    /// Changes a task's state. Nothing else does, so the counters always agree with the states.
     pub(super) fn set_state(&mut self, task: u32, new: TaskState) {
-        let old = std::mem::replace(&mut self.records[task as usize].state, new);
+        let old = std::mem::replace(&mut self.states[task as usize], new);
         let shift = |count: &mut u32, counts: fn(TaskState) -> bool| {
             *count = *count + u32::from(counts(new)) - u32::from(counts(old));
         };
@@ -198,7 +188,7 @@ impl StageState {
         }
     }
 
-    /// The share of its batch's runs that a task reads, if their records are spread evenly.
+    /// The share of its batch's runs that a task reads, if their states are spread evenly.
     pub fn input_bytes(&self, task: u32) -> u64 {
         let Some(batch) = self.batch_of(task) else { return 0 };
         let batch_ranges = match self.is_merge() {

@@ -1,7 +1,5 @@
 //! The state of one task.
 
-use crate::ids::WorkerIdx;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TaskState {
     /// Its run is lost, but every task that reads the run is already done.
@@ -28,18 +26,4 @@ impl TaskState {
     pub fn is_runnable(self) -> bool {
         matches!(self, Self::Ready | Self::Held | Self::Running)
     }
-}
-
-/// The eight bytes that are stored for every task. All fields but `state` describe the accepted attempt.
-#[derive(Clone, Copy, Debug)]
-pub struct TaskRecord {
-    pub serial: u32,
-    /// How many terms before this leader's the attempt was started.
-    pub age: u8,
-    pub holder: WorkerIdx,
-    pub state: TaskState,
-}
-
-impl TaskRecord {
-    pub const BLOCKED: Self = Self { serial: 0, age: 0, holder: 0, state: TaskState::Blocked };
 }

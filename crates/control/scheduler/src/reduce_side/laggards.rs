@@ -7,10 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::execution::Execution;
+use crate::execution::{Execution, lineage};
 use crate::graph::StageState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::lineage;
 use crate::workers::WorkerState;
 
 /// The owners are compared each time that the median one has merged this share of its part.
@@ -123,7 +122,10 @@ fn merge_again_elsewhere(execution: &mut Execution, stage: usize, now: Duration)
     let Execution { graph, workers, .. } = &*execution;
     let (merges, reduce) = (&graph[stage], &graph[graph.consumer(stage)]);
     let is_worthwhile = |&task: &TaskId| {
-        graph.accepted(task).is_some_and(|(holder, _)| workers[holder].state() == WorkerState::Excluded)
+        execution
+            .runs()
+            .accepted(task)
+            .is_some_and(|(holder, _)| workers[holder].state() == WorkerState::Excluded)
             && merges.batch_of(task.index).is_some_and(|batch| batch.missing == 0)
             && merges
                 .reader_of(task.index)

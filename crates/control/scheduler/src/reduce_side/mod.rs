@@ -23,6 +23,7 @@ pub use self::sizing::PartSizer;
 use crate::containers::splitmix64;
 use crate::graph::{MemberQueue, QueueKind, StageShape, StageState, TaskGraph};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
+use crate::runs::RunTable;
 
 /// A source set serves at most this many times its share of the slots while there is other work.
 const MAX_OVERSUBSCRIPTION: f64 = 1.5;
@@ -82,7 +83,7 @@ fn follows_owners(graph: &TaskGraph, stage: usize) -> Option<usize> {
 
 /// Whether a part's merged runs are mostly not with its owner, because its merges were split. Any worker can
 /// then reduce it as cheaply as the owner.
-pub fn has_moved_from_owner(graph: &TaskGraph, stage: usize, part: usize) -> bool {
+pub fn has_moved_from_owner(graph: &TaskGraph, runs: &RunTable, stage: usize, part: usize) -> bool {
     let Some((merges, batch)) = follows_owners(graph, stage).zip(graph[stage].batches().get(part)) else {
         return false;
     };
@@ -92,7 +93,7 @@ pub fn has_moved_from_owner(graph: &TaskGraph, stage: usize, part: usize) -> boo
         let is_with_owner = |first| {
             graph[stage].groups[part]
                 .workers()
-                .any(|it| graph.accepted(first).is_some_and(|(holder, _)| holder == it))
+                .any(|it| runs.accepted(first).is_some_and(|(holder, _)| holder == it))
         };
         fragments.next().is_some_and(|first| !is_with_owner(first) || fragments.count() > 1)
     };
@@ -101,9 +102,9 @@ pub fn has_moved_from_owner(graph: &TaskGraph, stage: usize, part: usize) -> boo
 }
 
 /// Whether a part that this stage reduces has no owner that holds its runs.
-pub fn is_orphaned(graph: &TaskGraph, stage: usize, part: usize) -> bool {
+pub fn is_orphaned(graph: &TaskGraph, runs: &RunTable, stage: usize, part: usize) -> bool {
     follows_owners(graph, stage).is_some()
-        && (graph[stage].groups[part].slots() == 0 || has_moved_from_owner(graph, stage, part))
+        && (graph[stage].groups[part].slots() == 0 || has_moved_from_owner(graph, runs, stage, part))
 }
 
 /// Each batch is a task for every worker, so none is closed early while a producer has tasks to start.

@@ -10,10 +10,11 @@ use tidewater_types::{
 use super::JobScheduler;
 use crate::adoption::AdoptionDecision;
 use crate::dispatch::Dispatcher;
+use crate::execution::lineage;
 use crate::faults::FailedAttempt;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{batching, holders, lineage, preemption, redirects, speculation, splitting};
+use crate::{batching, preemption, redirects, speculation, splitting};
 
 impl JobScheduler {
     /// Adopts output that a worker holds from before its present session, if it matches a task. A merged run of an
@@ -142,7 +143,7 @@ impl JobScheduler {
             }
             AdoptionDecision::Accept(task) => self.accept(task, worker, output, now),
             AdoptionDecision::AddHolder(task) => {
-                holders::add(&mut self.execution, task, worker, output.attempt, now)
+                lineage::add_holder(&mut self.execution, task, worker, output.attempt, now)
             }
             AdoptionDecision::Drop => self.execution.drop_run(worker, output.attempt),
         }
@@ -200,7 +201,7 @@ impl JobScheduler {
         let execution = &mut self.execution;
         let attempt = execution.end_attempt(task, worker, now);
         let ranges = execution.graph[task.stage].ranges_of(task.index);
-        let coverage = execution.coverage(task);
+        let coverage = execution.runs().coverage(&execution.graph, task);
         let is_same_task = usize::from(output.stage.0) == task.stage
             && output.fragment == execution.graph.fragments().describe(task);
         let is_partial = output.coverage != coverage;
@@ -215,7 +216,7 @@ impl JobScheduler {
             return self.fail(Failure::internal(message));
         }
         let mut elapsed = now.saturating_sub(attempt.started);
-        if execution.graph.age_of(attempt.id) != Some(0) {
+        if execution.runs().age_of(attempt.id) != Some(0) {
             elapsed = elapsed.max(Duration::from_millis(output.stats.milliseconds.into()));
         }
         let metrics = &mut execution.graph[task.stage].metrics;
@@ -281,7 +282,9 @@ impl JobScheduler {
     /// Accepts an attempt's output, unless it is part of the result and has already lost too many replicas.
     fn accept(&mut self, task: TaskId, worker: WorkerIdx, mut output: TaskOutput, now: Duration) {
         let execution = &mut self.execution;
-        let Some(age) = execution.graph.age_of(output.attempt) else { return };
+        if execution.runs().age_of(output.attempt).is_none() {
+            return;
+        }
         if let Some(pass) = execution.graph.output_pass(task.stage, &output.fragment) {
             output.stats.run_bytes = ByteCount((output.stats.run_bytes.0 as f64 / pass.share()) as u64);
         }
@@ -295,7 +298,7 @@ impl JobScheduler {
         let is_recomputation = execution.graph[task.stage].metrics.was_accepted(task.index);
         self.yielded.remove(&task);
         execution.cancel_all(task, now);
-        execution.mark_done(task, worker, output.attempt.serial, age);
+        execution.mark_done(task, worker, output.attempt);
         self.metrics.count_accepted(execution, task, worker, &output.stats);
         if execution.has_started {
             batching::publish_run(execution, task, output.stats.run_bytes.0, now);

@@ -83,7 +83,7 @@ impl JobScheduler {
         let job = Arc::new(JobInfo::new(id, plan, staying, now));
         let shapes = StageShape::from_plan(&job.plan, &job.splits, &members);
         let outcome = shapes.as_ref().err().cloned().map(Err);
-        let graph = TaskGraph::new(shapes.unwrap_or_default(), term);
+        let graph = TaskGraph::new(shapes.unwrap_or_default());
         let last_stage = graph.stage_count().saturating_sub(1);
         let mut scheduler = Self {
             execution: Execution::new(&job.plan, graph, term),
@@ -294,6 +294,11 @@ impl JobScheduler {
     /// Returns the next pending action. The caller must drain the actions after every other call.
     pub fn poll_action(&mut self) -> Option<SchedulerAction> {
         self.execution.poll_action()
+    }
+
+    /// Panics if the record of the job's runs is inconsistent. It takes time for each task, and is meant for simulations.
+    pub fn assert_invariants(&self) {
+        self.execution.runs().assert_invariants(&self.execution.graph, &self.execution.workers);
     }
 
     /// Returns the job's outcome once it has ended. Only [`JobScheduler::update_uncommitted`] can change an

@@ -7,8 +7,8 @@ use tidewater_types::{ByteCount, ExcludedWorkerReport, FileId, Member, Slowdown,
 
 use super::JobScheduler;
 use crate::capacity::Weakness;
-use crate::execution::Execution;
-use crate::{lineage, transitions};
+use crate::execution::{Execution, lineage};
+use crate::transitions;
 
 impl JobScheduler {
     /// Records that a worker has joined, has returned after being lost, or has stopped draining.

@@ -440,6 +440,7 @@ impl SimCluster {
     }
 
     fn apply_actions(&mut self) {
+        self.scheduler.assert_invariants();
         while let Some(action) = self.scheduler.poll_action() {
             match action {
                 SchedulerAction::Wake(worker) => self.request_tasks(worker.0 as usize),

@@ -465,6 +465,10 @@ impl JobManager {
         })
     }
 
+    pub fn assert_invariants(&self) {
+        self.running.values().for_each(|job| job.schedule.assert_invariants());
+    }
+
     fn apply_scheduler_actions(&mut self, cx: &ControlContext, sessions: &mut Sessions) {
         for (&id, job) in &mut self.running {
             while let Some(action) = job.schedule.poll_action() {

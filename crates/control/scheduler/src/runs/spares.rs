@@ -1,16 +1,9 @@
-//! The workers that hold a task's run.
-//!
-//! A run has a set of holders. Readers are sent to one of them, which is in the task's record, and the others are
-//! *spare*: they have a copy, or they are unreachable and may return. A task is recomputed only while none of its holders
-//! can be read.
+//! The *spare* holders of runs: workers that have a copy, or that are unreachable and may return.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidewater_types::AttemptId;
 
-use crate::batching;
-use crate::execution::Execution;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::workers::Workers;
 
@@ -45,6 +38,10 @@ fn list_of(task: TaskId) -> (usize, u32) {
 impl SpareHolders {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = WorkerIdx> {
+        self.lists.values().flatten().map(|spare| spare.holder)
     }
 
     pub fn of(&self, task: TaskId) -> impl Iterator<Item = WorkerIdx> {
@@ -91,21 +88,5 @@ impl SpareHolders {
         held.sort_unstable();
         self.len -= held.len();
         held
-    }
-}
-
-/// Records that a reachable worker holds a run of a task that has been accepted before. The run is used if the task has
-/// none, is spare if it is a copy of the task's run, and is deleted otherwise.
-pub fn add(execution: &mut Execution, task: TaskId, holder: WorkerIdx, run: AttemptId, now: Duration) {
-    match (execution.graph.accepted(task), execution.graph.age_of(run)) {
-        (Some(accepted), _) if accepted == (holder, run) => {}
-        (Some((_, accepted)), _) if accepted == run => execution.spare_holders.insert(task, holder, run),
-        (None, Some(age)) if execution.graph.awaits_output(task) => {
-            execution.cancel_all(task, now);
-            execution.mark_done(task, holder, run.serial, age);
-            // The run is in a batch already, so its size is not needed.
-            batching::publish_run(execution, task, 0, now);
-        }
-        _ => execution.drop_run(holder, run),
     }
 }

@@ -2,31 +2,76 @@
 //!
 //! A task is needed while the batch that reads its run has a task that is needed and not done. A lost run
 //! is therefore recomputed only if something still has to read it, or at the moment when a later loss makes
-//! that so. A run that has another [holder](crate::holders) is not lost. Accepted runs are kept until the job ends,
+//! that so. A run that has another [holder](crate::runs) is not lost. Accepted runs are kept until the job ends,
 //! because what was computed from them may be lost together with its copy.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_types::AttemptId;
 
-use crate::execution::{Execution, Staleness};
+use super::Execution;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{materialized, preemption, redirects};
+use crate::runs::Staleness;
+use crate::{batching, materialized, preemption, redirects};
 
-/// Cancels a worker's attempts, replaces the runs that it held, and returns those runs.
-pub fn invalidate_worker(
-    execution: &mut Execution,
-    worker: WorkerIdx,
-    now: Duration,
-) -> Vec<(TaskId, AttemptId)> {
+/// Cancels a worker's attempts, and replaces the runs that it held. It becomes their spare holder, since it may return.
+pub fn invalidate_worker(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
     let cancelled = execution.cancel_attempts_involving(worker, now);
-    execution.stale_runs.values_mut().for_each(|stale| stale.holder_lost(worker, now));
-    let runs = execution.graph.runs_held_by(worker);
+    execution.runs.lose_stale(worker, now);
+    let runs = execution.runs().held_by(worker);
     invalidate(execution, runs.iter().map(|&(task, _)| task), now);
     cancelled.into_iter().for_each(|task| execution.requeue_if_stopped(task, now));
     preemption::preempt_waiting_readers(execution, now);
-    runs
+    runs.into_iter().for_each(|(task, run)| execution.runs.copy(task, worker, run));
+}
+
+/// Takes back the runs of a worker that can be read again, unless they have been recomputed.
+pub fn restore_worker(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
+    for (task, run) in execution.runs.release_spares_on(worker) {
+        add_holder(execution, task, worker, run, now);
+    }
+}
+
+/// Gives up on the runs of a worker that has been invalidated, and is now dead.
+pub fn forget_worker(execution: &mut Execution, worker: WorkerIdx) {
+    execution.runs.release_spares_on(worker);
+}
+
+/// Deletes the `runs` that `writers` made for `reducer`, with all their copies. No attempt may be reading them.
+pub fn delete_exchange(
+    execution: &mut Execution,
+    writers: &[usize],
+    reducer: usize,
+    runs: Vec<TaskId>,
+    now: Duration,
+) {
+    for &stage in writers {
+        for (holder, run) in execution.runs.release_spares_of_stage(stage) {
+            execution.drop_run(holder, run);
+        }
+    }
+    delete(execution, runs, now);
+    let graph = &execution.graph;
+    execution.runs.release_stale_inputs(|stage| {
+        stage == reducer || (graph[stage].is_merge() && writers.contains(&stage))
+    });
+}
+
+/// Returns the lost inputs of a batch that have been replaced, if it is time to tell its readers.
+pub fn take_replaced(
+    execution: &mut Execution,
+    stage: usize,
+    batch: u32,
+    now: Duration,
+) -> Option<BTreeSet<(TaskId, AttemptId)>> {
+    let attempts = &execution.attempts;
+    let oldest_reader = execution
+        .attempts_of_batch(stage, batch)
+        .map(|(task, worker)| attempts.get(task, worker).sequence)
+        .min();
+    execution.runs.release_replaced(&execution.graph, (stage, batch), oldest_reader, attempts.started(), now)
 }
 
 /// Deletes and replaces every run that a task reads.
@@ -37,7 +82,7 @@ pub fn invalidate_inputs(execution: &mut Execution, reader: TaskId, now: Duratio
 /// Deletes the accepted runs of these tasks from their holders, and replaces them.
 pub fn delete(execution: &mut Execution, tasks: Vec<TaskId>, now: Duration) {
     for &task in &tasks {
-        if let Some((holder, run)) = execution.graph.accepted(task) {
+        if let Some((holder, run)) = execution.runs().accepted(task) {
             execution.drop_run(holder, run);
         }
     }
@@ -60,16 +105,15 @@ pub fn retire(execution: &mut Execution, task: TaskId, now: Duration) {
 
 /// Forgets a task's accepted output. Another holder takes over, or else the task is recomputed if it is needed.
 fn replace(execution: &mut Execution, task: TaskId, staleness: Staleness, now: Duration) {
-    if execution.graph.accepted(task).is_none() {
+    if execution.runs().accepted(task).is_none() {
         return;
     }
     let whole = task.parent();
     let was_done = execution.graph.state(whole) == TaskState::Done;
     let was_readable = execution.graph.writes_files(task) && execution.graph[task.stage].is_complete();
     execution.mark_stale(task, staleness);
-    if let Some((holder, run)) = execution.spare_holders.take_readable(task, &execution.workers) {
-        let age = execution.graph.age_of(run).expect("it has been accepted before");
-        return execution.mark_done(task, holder, run.serial, age);
+    if let Some((holder, run)) = execution.runs.release_best_spare(task, &execution.workers) {
+        return execution.mark_done(task, holder, run);
     }
     if was_readable {
         materialized::block_readers(execution, task.stage, now);
@@ -113,5 +157,21 @@ fn recompute(execution: &mut Execution, task: TaskId, now: Duration) {
     }
     if is_split {
         execution.update_fragments(task, now);
+    }
+}
+
+/// Records that a reachable worker holds a run of a task that has been accepted before. The run is used if the task has
+/// none, is spare if it is a copy of the task's run, and is deleted otherwise.
+pub fn add_holder(execution: &mut Execution, task: TaskId, holder: WorkerIdx, run: AttemptId, now: Duration) {
+    match (execution.runs().accepted(task), execution.runs().age_of(run)) {
+        (Some(accepted), _) if accepted == (holder, run) => {}
+        (Some((_, accepted)), _) if accepted == run => execution.runs.copy(task, holder, run),
+        (None, Some(_)) if execution.graph.awaits_output(task) => {
+            execution.cancel_all(task, now);
+            execution.mark_done(task, holder, run);
+            // The run is in a batch already, so its size is not needed.
+            batching::publish_run(execution, task, 0, now);
+        }
+        _ => execution.drop_run(holder, run),
     }
 }

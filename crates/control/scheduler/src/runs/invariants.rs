@@ -1,0 +1,58 @@
+//! What is true of a [`RunTable`] between any two events.
+
+use super::RunTable;
+use crate::graph::{TaskGraph, TaskState};
+use crate::ids::TaskId;
+use crate::workers::{WorkerState, Workers};
+
+impl RunTable {
+    /// Panics unless the table agrees with itself, the tasks and the workers. It reads every record.
+    pub fn assert_invariants(&self, graph: &TaskGraph, workers: &Workers) {
+        self.assert_locations(workers);
+        for stage in 0..graph.stage_count() {
+            for whole in graph[stage].tasks().map(|index| TaskId::whole(stage, index)) {
+                self.assert_output(graph, whole);
+            }
+            assert_batches(graph, stage);
+        }
+        for fragment in graph.fragments().split_tasks().flat_map(|task| graph.fragments().of(task)) {
+            self.assert_output(graph, fragment);
+        }
+    }
+
+    fn assert_output(&self, graph: &TaskGraph, task: TaskId) {
+        let has_output = graph.state(task) == TaskState::Done && !graph.fragments().is_split(task);
+        assert_eq!(self.accepted(task).is_some(), has_output, "{task:?} has output exactly while it is done");
+    }
+
+    fn assert_locations(&self, workers: &Workers) {
+        let mut counts = vec![0; workers.all().len()];
+        self.accepted_runs().for_each(|(_, holder, _)| counts[usize::from(holder)] += 1);
+        for (worker, count) in workers.all().zip(counts) {
+            assert_eq!(self.count_on(worker), count, "the runs of worker {worker} are counted");
+            assert!(count == 0 || workers[worker].state().serves_runs(), "holder {worker} can be read");
+        }
+        assert_eq!(self.spares.holders().count(), self.spares.len(), "the spare holders are counted");
+        assert!(
+            self.spares.holders().all(|it| workers[it].state() != WorkerState::Dead),
+            "no spare holder is dead"
+        );
+    }
+}
+
+/// No run is read by two batches, and each batch knows what it covers and how much of that is lost.
+fn assert_batches(graph: &TaskGraph, stage: usize) {
+    for (batch, number) in graph[stage].batches().iter().zip(0..) {
+        let (mut pieces, mut missing) = (0, 0);
+        for input in batch.inputs.iter().map(|&input| graph.input_task(stage, input)) {
+            assert_eq!(graph[input.stage].reader_of(input.index), Some(number), "{input:?} is in one batch");
+            pieces += graph[input.stage].pieces_of(input.index);
+            missing += u32::from(graph.state(input) != TaskState::Done);
+        }
+        assert_eq!(
+            (batch.pieces, batch.missing),
+            (pieces, missing),
+            "batch {number} of stage {stage} adds up"
+        );
+    }
+}
