@@ -22,6 +22,12 @@ impl BitSet {
         new
     }
 
+    pub fn remove(&mut self, bit: u32) {
+        if let Some(word) = self.words.get_mut(bit as usize / 64) {
+            *word &= !(1 << (bit % 64));
+        }
+    }
+
     /// How many of its numbers are at most `bit`.
     pub fn count_up_to(&self, bit: u32) -> usize {
         let last = bit as usize / 64;
