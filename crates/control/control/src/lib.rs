@@ -189,8 +189,8 @@ impl ControlPlane {
     }
 
     /// Panics if a running job's record of its runs is inconsistent. It is meant for simulations.
-    pub fn assert_invariants(&self) {
-        self.leader.iter().for_each(Leader::assert_invariants);
+    pub fn assert_invariants(&mut self) {
+        self.leader.iter_mut().for_each(Leader::assert_invariants);
     }
 
     /// Returns the next action. `None` ends a *step*.

@@ -73,7 +73,7 @@ pub fn restrict(execution: &mut Execution, worker: WorkerIdx, state: WorkerState
     }
     set_state(execution, worker, state, execution.workers[worker].slots(), now);
     if !state.serves_runs() {
-        lineage::invalidate_worker(execution, worker, now);
+        lineage::suspend_worker(execution, worker, now);
     } else if !state.keeps_attempts() {
         let cancelled = execution.cancel_attempts_involving(worker, now);
         cancelled.into_iter().for_each(|task| execution.requeue_if_stopped(task, now));

@@ -190,7 +190,7 @@ impl Leader {
         self.sessions.has_backlog = true;
     }
 
-    pub fn assert_invariants(&self) {
+    pub fn assert_invariants(&mut self) {
         self.jobs.assert_invariants();
     }
 

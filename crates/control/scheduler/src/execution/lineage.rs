@@ -16,15 +16,26 @@ use crate::ids::{TaskId, WorkerIdx};
 use crate::runs::Staleness;
 use crate::{batching, materialized, preemption, redirects};
 
-/// Cancels a worker's attempts, and replaces the runs that it held. It becomes their spare holder, since it may return.
-pub fn invalidate_worker(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
+/// Invalidates a worker that cannot be read for now. It becomes the spare holder of its runs, since it may return.
+pub fn suspend_worker(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
+    for (task, run) in invalidate_worker(execution, worker, now) {
+        execution.runs.copy(task, worker, run);
+    }
+}
+
+/// Cancels a worker's attempts, replaces the runs that it held, and returns those runs.
+pub fn invalidate_worker(
+    execution: &mut Execution,
+    worker: WorkerIdx,
+    now: Duration,
+) -> Vec<(TaskId, AttemptId)> {
     let cancelled = execution.cancel_attempts_involving(worker, now);
     execution.runs.lose_stale(worker, now);
     let runs = execution.runs().held_by(worker);
     invalidate(execution, runs.iter().map(|&(task, _)| task), now);
     cancelled.into_iter().for_each(|task| execution.requeue_if_stopped(task, now));
     preemption::preempt_waiting_readers(execution, now);
-    runs.into_iter().for_each(|(task, run)| execution.runs.copy(task, worker, run));
+    runs
 }
 
 /// Takes back the runs of a worker that can be read again, unless they have been recomputed.

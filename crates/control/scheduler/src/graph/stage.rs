@@ -188,7 +188,7 @@ impl StageState {
         }
     }
 
-    /// The share of its batch's runs that a task reads, if their states are spread evenly.
+    /// The share of its batch's runs that a task reads, if their records are spread evenly.
     pub fn input_bytes(&self, task: u32) -> u64 {
         let Some(batch) = self.batch_of(task) else { return 0 };
         let batch_ranges = match self.is_merge() {
@@ -275,6 +275,10 @@ impl StageState {
     pub(super) fn add_input(&mut self, number: u32, input: u32, pieces: u32, run_bytes: u64) {
         let batch = &mut self.batches[number as usize];
         assert!(!batch.closed, "a closed batch never changes its inputs");
+        if batch.inputs.len() == batch.inputs.capacity() {
+            // All the batches of a reduce-side merge are open together, so doubling would waste much.
+            batch.inputs.reserve_exact(4 + batch.inputs.len() / 8);
+        }
         batch.inputs.push(input);
         batch.pieces += pieces;
         batch.bytes = batch.bytes.saturating_add(run_bytes);

@@ -5,7 +5,27 @@ use crate::graph::{TaskGraph, TaskState};
 use crate::ids::TaskId;
 use crate::workers::{WorkerState, Workers};
 
+/// The counters that move with everything that the invariants read. Most events, such as heartbeats, move none.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct StateVersion {
+    run_changes: u64,
+    spares: usize,
+    worker_changes: u64,
+    done_tasks: u32,
+    batches: usize,
+}
+
 impl RunTable {
+    pub fn version(&self, graph: &TaskGraph, worker_changes: u64) -> StateVersion {
+        StateVersion {
+            run_changes: self.changes,
+            spares: self.spares.len(),
+            worker_changes,
+            done_tasks: graph.stages().iter().map(|stage| stage.done()).sum(),
+            batches: graph.stages().iter().map(|stage| stage.batches().len()).sum(),
+        }
+    }
+
     /// Panics unless the table agrees with itself, the tasks and the workers. It reads every record.
     pub fn assert_invariants(&self, graph: &TaskGraph, workers: &Workers) {
         self.assert_locations(workers);

@@ -26,6 +26,7 @@ use tidewater_types::AttemptId;
 
 pub use self::batch_inputs::BatchInputs;
 use self::batch_inputs::BatchInputsCache;
+pub use self::invariants::StateVersion;
 use self::records::{Output, Record, Records};
 use self::spares::SpareHolders;
 pub use self::stale::Staleness;
@@ -44,6 +45,8 @@ pub struct RunTable {
     spares: SpareHolders,
     stale: StaleRuns,
     batch_inputs: BatchInputsCache,
+    /// How often a run has gained or lost a holder.
+    changes: u64,
 }
 
 impl RunTable {
@@ -55,6 +58,7 @@ impl RunTable {
     pub fn accept(&mut self, graph: &TaskGraph, task: TaskId, holder: WorkerIdx, run: AttemptId) {
         let age = self.age_of(run).expect("the attempt's term has been checked");
         let output = if graph.writes_files(task) { Output::Files } else { Output::Run };
+        self.changes += 1;
         *self.counts.entry(holder).or_default() += u32::from(output == Output::Run);
         self.records.set(graph, task, Record { serial: run.serial, age, holder, output });
     }
@@ -65,12 +69,14 @@ impl RunTable {
     }
 
     pub fn copy(&mut self, task: TaskId, holder: WorkerIdx, run: AttemptId) {
+        self.changes += 1;
         self.spares.insert(task, holder, run);
     }
 
     pub fn lose(&mut self, graph: &TaskGraph, task: TaskId, staleness: Staleness) {
         let (holder, run) = self.accepted(task).expect("only an accepted run becomes stale");
         let record = self.records.get(task);
+        self.changes += 1;
         *self.counts.entry(holder).or_default() -= u32::from(record.output == Output::Run);
         self.records.set(graph, task, Record { output: Output::None, ..record });
         let reader = graph[task.stage].reader_of(task.index);

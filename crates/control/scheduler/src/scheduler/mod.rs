@@ -31,6 +31,7 @@ use crate::passes::DiskSpace;
 use crate::remapping::Remapper;
 use crate::restoring::ReplicaRestorer;
 use crate::result::ResultTracker;
+use crate::runs::StateVersion;
 use crate::slow::SlowExclusions;
 use crate::{batching, layout, preemption, redirects};
 
@@ -64,6 +65,8 @@ pub struct JobScheduler {
     yielded: BTreeSet<TaskId>,
     /// The time that does not count towards the bound.
     extension: Duration,
+    /// The state whose invariants were last asserted.
+    checked: StateVersion,
     outcome: Option<Result<CompletedJob, Failure>>,
 }
 
@@ -100,6 +103,7 @@ impl JobScheduler {
             metrics: JobMetrics::new(&job.plan.inputs),
             yielded: BTreeSet::new(),
             extension: Duration::ZERO,
+            checked: StateVersion::default(),
             job,
             outcome,
         };
@@ -296,9 +300,15 @@ impl JobScheduler {
         self.execution.poll_action()
     }
 
-    /// Panics if the record of the job's runs is inconsistent. It takes time for each task, and is meant for simulations.
-    pub fn assert_invariants(&self) {
-        self.execution.runs().assert_invariants(&self.execution.graph, &self.execution.workers);
+    /// Panics if the record of the job's runs is inconsistent. It is meant for simulations, and takes time for each task
+    /// if anything has changed since the last call.
+    pub fn assert_invariants(&mut self) {
+        let execution = &self.execution;
+        let version = execution.runs().version(&execution.graph, execution.worker_changes);
+        if version != self.checked {
+            execution.runs().assert_invariants(&execution.graph, &execution.workers);
+            self.checked = version;
+        }
     }
 
     /// Returns the job's outcome once it has ended. Only [`JobScheduler::update_uncommitted`] can change an

@@ -465,8 +465,8 @@ impl JobManager {
         })
     }
 
-    pub fn assert_invariants(&self) {
-        self.running.values().for_each(|job| job.schedule.assert_invariants());
+    pub fn assert_invariants(&mut self) {
+        self.running.values_mut().for_each(|job| job.schedule.assert_invariants());
     }
 
     fn apply_scheduler_actions(&mut self, cx: &ControlContext, sessions: &mut Sessions) {
