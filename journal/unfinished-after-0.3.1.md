@@ -6,7 +6,6 @@ Each commit is in the history, and can be cherry-picked.
 |---|---|---|
 | f6157ad0 | A `vector` crate, so that `aggregate`, `expr` and `sql` do not depend on `record` | It needs waves gone, and was neither tested nor timed. An edit of `aggregate` would still rebuild `sql` |
 | e1d29cc1 | `cargo xtask check`, and `reproductions --long` | Never run |
-| d9073da3, f6685629 | `RunTable`, with invariants after each simulated event | Traces differ in 155 of 7,140 simulations (seeds 40005, 40012, 40019), for no known reason. `scale` fails: 11 MiB against 10.9 before. The simulator takes 1,150 processor seconds against 667, in single runs under load |
 | 60ef8b56 | Bugs 1550, 1552, 1553 and 1559, and a refused read as an outage. Its six cases pass | A job with wrong keys retries for minutes, which fails `wrong_names_and_credentials_are_refused…`. Calling every refusal an outage was the wrong guess. The membership tests were not run |
 | The decimals of 83d2b765 | Bug 1522: compare in a type with all decimal places | `IN` and `least` then overflow where they used to answer, which fails `dialect` and `spark`. `IN` needs the rule of `=`. Spark itself rounds, so its comparison also needs another reference for these cases |
 

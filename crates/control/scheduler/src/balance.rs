@@ -160,9 +160,9 @@ pub fn take_remote_task(
         }
         _ => stage < open_stages && !is_throttled(execution, stage, group),
     };
-    let index = stays.then(|| execution.graph[stage].pop_any(group))??;
+    let task = stays.then(|| execution.pop_any(stage, group))??;
     execution.assign_remote_group(worker, stage, group);
-    Some(TaskId::whole(stage, index))
+    Some(task)
 }
 
 /// Returns whether a column must start no more tasks. It is limited to a third of its slots while a member is

@@ -15,6 +15,10 @@ impl BitSet {
         let word = bit as usize / 64;
         let mask = 1 << (bit % 64);
         if word >= self.words.len() {
+            if word >= self.words.capacity() {
+                // Doubling would waste up to half of each of the sets that have a bit for every task.
+                self.words.reserve_exact(word + 1 + word / 16 - self.words.len());
+            }
             self.words.resize(word + 1, 0);
         }
         let new = self.words[word] & mask == 0;

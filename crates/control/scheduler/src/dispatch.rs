@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use crate::balance::LoadBalancer;
 use crate::crashes::CrashTracker;
-use crate::execution::Execution;
+use crate::execution::{Execution, State};
 use crate::graph::{MemberQueue, QueueKind, TaskState};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::retry::RetryTracker;
@@ -58,7 +58,7 @@ impl Dispatcher<'_> {
                     None => return self.take_blocked(crashes, retries),
                 },
                 (false, true) => self.take_for_queue()?,
-                (true, false) => self.take_pinned()?,
+                (true, false) => self.execution.pop_pinned(self.worker)?,
                 (true, true) => return None,
             };
             // A task that is not ready was pinned, so this worker has been chosen for it.
@@ -77,8 +77,11 @@ impl Dispatcher<'_> {
     }
 
     fn take_for_free_slot(&mut self) -> Option<TaskId> {
-        self.take_pinned()
-            .or_else(|| (0..self.open_stages).find_map(|stage| self.take_recovery(stage)))
+        self.execution
+            .pop_pinned(self.worker)
+            .or_else(|| {
+                (0..self.open_stages).find_map(|stage| self.execution.pop_recovery(self.worker, stage))
+            })
             .or_else(|| self.take_fragment())
             .or_else(|| self.take_orphan())
             .or_else(|| self.helps_map().then(|| self.take_remote())?)
@@ -89,7 +92,7 @@ impl Dispatcher<'_> {
 
     /// Takes a task that lacks an input. One that has failed on this worker is left for a retry, which chooses its worker.
     fn take_blocked(&self, crashes: &CrashTracker, retries: &RetryTracker) -> Option<TaskId> {
-        let Execution { graph, workers, .. } = &*self.execution;
+        let State { graph, workers, .. } = self.execution.state();
         // A ready task may need a remote worker, and only an idle one is made that.
         if self.execution.runs().stale().is_empty() || graph.has_ready_tasks(self.open_stages) {
             return None;
@@ -118,7 +121,7 @@ impl Dispatcher<'_> {
 
     fn take_orphan(&mut self) -> Option<TaskId> {
         let (stage, group) = self.balancer.orphaned_part(&self.execution.graph, self.open_stages)?;
-        Some(TaskId::whole(stage, self.execution.graph[stage].pop_any(group)?))
+        self.execution.pop_any(stage, group)
     }
 
     fn take_remote(&mut self) -> Option<TaskId> {
@@ -148,26 +151,6 @@ impl Dispatcher<'_> {
             return (0..open_stages).find_map(take_split);
         }
         self.take_local(true)
-    }
-
-    fn take_pinned(&mut self) -> Option<TaskId> {
-        while let Some(pinned) = self.execution.workers[self.worker].pinned.pop_front() {
-            let expected = if pinned.is_speculative { TaskState::Running } else { TaskState::Held };
-            if self.execution.graph.state(pinned.task) == expected
-                && self.execution.graph.has_inputs(pinned.task)
-                && !self.execution.attempts.is_running_on(pinned.task, self.worker)
-            {
-                return Some(pinned.task);
-            }
-        }
-        None
-    }
-
-    fn take_recovery(&mut self, stage: usize) -> Option<TaskId> {
-        let tasks = &mut self.execution.graph[stage];
-        let mut memberships = self.execution.workers[self.worker].memberships_in(stage);
-        let index = memberships.find_map(|it| tasks.pop(it.group as usize, QueueKind::Recovery))?;
-        Some(TaskId::whole(stage, index))
     }
 
     /// Takes a fragment, up to the worker's fair share. When there are fewer fragments than slots, the first
@@ -233,13 +216,7 @@ impl Dispatcher<'_> {
         {
             return None;
         }
-        let tasks = &mut self.execution.graph[stage];
-        let index = self.execution.workers[self.worker].memberships_in(stage).find_map(|membership| {
-            let group = membership.group as usize;
-            reduce_side::pop_own_merge(tasks, membership, can_wait)
-                .or_else(|| tasks.pop(group, QueueKind::Shared))
-        })?;
-        Some(TaskId::whole(stage, index))
+        self.execution.pop_merge(self.worker, stage, can_wait)
     }
 
     /// Takes a map or reduce task from the worker's group with the longest backlog, which moves work from
@@ -271,25 +248,7 @@ impl Dispatcher<'_> {
         {
             return None;
         }
-        self.take_from_group(membership).map(|index| TaskId::whole(stage, index))
-    }
-
-    /// Takes a task from a group. A member whose own queue is empty steals the back half of the longest
-    /// queue.
-    fn take_from_group(&mut self, membership: GroupMembership) -> Option<u32> {
-        let stage = &mut self.execution.graph[usize::from(membership.stage)];
-        let group = membership.group as usize;
-        let own = QueueKind::Member(membership.member);
-        while stage.groups[group].ready() > 0 {
-            let kinds = [own, QueueKind::Shared, QueueKind::Recovery];
-            if let Some(task) = kinds.into_iter().find_map(|kind| stage.pop(group, kind)) {
-                return Some(task);
-            }
-            let group = &mut stage.groups[group];
-            let victim = group.queue(QueueKind::Member(group.busiest_member(|_| true)?));
-            *group.queue(own) = victim.split_off(victim.len().div_ceil(2));
-        }
-        None
+        self.execution.pop_or_steal(membership)
     }
 
     /// Returns whether the worker already runs its share of a group's tasks. When there are fewer ranges than
@@ -314,15 +273,13 @@ impl Dispatcher<'_> {
         rows.into_iter().find_map(|membership| {
             let row = membership.group as usize;
             let victim = self.find_victim(stage, row)?;
-            self.execution.graph[stage]
-                .pop(row, QueueKind::Member(victim))
-                .map(|index| TaskId::whole(stage, index))
+            self.execution.pop(stage, row, QueueKind::Member(victim))
         })
     }
 
     /// Chooses the member of a row to steal from: one that is absent, or else the one with the longest queue.
     fn find_victim(&self, stage: usize, row: usize) -> Option<u32> {
-        let Execution { graph, workers, attempts, .. } = &*self.execution;
+        let State { graph, workers, attempts, .. } = self.execution.state();
         let group = &graph[stage].groups[row];
         let timeout = self.execution.absence_timeout();
         if let Some(absent) =

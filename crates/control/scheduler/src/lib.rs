@@ -24,14 +24,14 @@
 //! | | `job` | The plan and the time bound, which never change |
 //! | | `reduce_side` | Every rule in which a reduce-side merge differs from a grid |
 //! | | `execution` | The graph, the workers, the runs, and the running attempts that connect them |
-//! | Data flow | `batching` | Which batch an accepted run joins, and when its readers can start |
-//! | | `materialized` | When the readers of a stage's files can start |
+//! | Data flow | `execution::batching` | Which batch an accepted run joins, and when its readers can start |
+//! | | `execution::materialized` | When the readers of a stage's files can start |
 //! | | `preemption` | Which attempt gives up its slot |
 //! | | `redirects` | What running attempts are told of lost inputs |
 //! | | `execution::lineage` | What is recomputed after a loss |
-//! | | `adoption` | Which runs from earlier leaders are kept |
-//! | | `layout` | Which workers are in which locality group |
-//! | | `transitions` | What follows when a worker changes state |
+//! | | `execution::adoption` | Which runs from earlier leaders are kept |
+//! | | `execution::layout` | Which workers are in which locality group |
+//! | | `execution::transitions` | What follows when a worker changes state |
 //! | Policies | `crashes`, `retry`, `exclusion` | The failure history of tasks and of workers |
 //! | | `speculation` | Speculative attempts and timeouts |
 //! | | `run_checks` | When a worker reads its own runs to find the corrupt ones |
@@ -48,10 +48,8 @@
 //! | Entry | `scheduler` | [`JobScheduler`], which passes events to the other modules |
 
 mod action;
-mod adoption;
 mod backoff;
 mod balance;
-mod batching;
 mod capacity;
 mod connections;
 mod containers;
@@ -64,9 +62,7 @@ mod faults;
 mod graph;
 mod ids;
 mod job;
-mod layout;
 mod loss_series;
-mod materialized;
 mod metrics;
 mod passes;
 mod placement;
@@ -83,7 +79,6 @@ mod scheduler;
 mod slow;
 mod speculation;
 mod splitting;
-mod transitions;
 mod workers;
 
 pub use action::SchedulerAction;

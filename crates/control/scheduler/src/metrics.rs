@@ -10,7 +10,7 @@ use tidewater_types::{
 };
 
 use crate::connections::ConnectionSet;
-use crate::execution::Execution;
+use crate::execution::{Execution, State};
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
@@ -72,7 +72,8 @@ impl JobMetrics {
     }
 
     /// Counts the start of an attempt. Call this before the attempt changes its task's state.
-    pub fn count_start(&mut self, job: &JobInfo, graph: &mut TaskGraph, task: TaskId, now: Duration) {
+    pub fn count_start(&mut self, job: &JobInfo, execution: &mut Execution, task: TaskId, now: Duration) {
+        let graph = &execution.graph;
         let is_speculative = graph.state(task) == TaskState::Running;
         let bytes = ByteCount(if graph[task.stage].node().first_split.is_some() {
             job.split_bytes(graph, task)
@@ -81,7 +82,7 @@ impl JobMetrics {
         });
         self.input_bytes_started += bytes;
         let is_repeat = is_speculative || graph.was_started(task);
-        graph[task.stage].metrics.record_start(is_repeat && !is_speculative, now);
+        execution.stage_metrics(task.stage).record_start(is_repeat && !is_speculative, now);
         self.further_fragments += u64::from(!is_repeat && task.fragment > 1);
         if is_repeat {
             self.redone.input_bytes += bytes;
@@ -100,14 +101,14 @@ impl JobMetrics {
         stats: &TaskStats,
     ) {
         self.count_traffic(execution, task.stage, worker, stats);
-        if execution.graph.count_acceptance(task, stats.run_bytes.0) {
+        if execution.count_acceptance(task, stats.run_bytes.0) {
             self.input_rows = self.input_rows.saturating_add(stats.input_rows);
             self.pruned.row_groups = self.pruned.row_groups.saturating_add(stats.pruned_row_groups);
             self.kept_rows = self.kept_rows.saturating_add(stats.kept_rows);
             self.routed_rows = self.routed_rows.saturating_add(stats.routed_rows);
             self.grouped_rows = self.grouped_rows.saturating_add(stats.grouped_rows);
             self.hottest.merge(&stats.hot_keys);
-            execution.graph[task.stage].metrics.record_rows(stats);
+            execution.stage_metrics(task.stage).record_rows(stats);
             let node = execution.graph[task.stage].node();
             if let StageKind::Reduce { exchange } = node.kind {
                 self.tallies.entry(exchange).or_default().1 += stats.received;
@@ -127,8 +128,7 @@ impl JobMetrics {
         worker: WorkerIdx,
         stats: &TaskStats,
     ) {
-        execution.graph[stage].metrics.record_traffic(stats);
-        execution.workers[worker].record_traffic(stats);
+        execution.record_traffic(stage, worker, stats);
         for &(size, count) in &stats.transfers {
             *self.transfers.entry(size).or_default() += u64::from(count);
         }
@@ -285,7 +285,7 @@ fn running_tasks_done(execution: &Execution, stage: usize, task_s: f64, now: Dur
     worked.map(|worked_s| max_part * worked_s / worked_s.hypot(max_part * task_s)).sum()
 }
 
-fn stage_report(job: &JobInfo, Execution { graph, workers, .. }: &Execution, number: usize) -> StageReport {
+fn stage_report(job: &JobInfo, State { graph, workers, .. }: &State, number: usize) -> StageReport {
     let stage = &graph[number];
     let node = stage.node();
     let split_tasks = || graph.fragments().split_tasks().filter(|task| task.stage == number);

@@ -11,7 +11,6 @@
 //! The sizes in the graph's metrics are always those of whole runs, as if there were no passes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_types::{ByteCount, Exchange, Failure, FailureKind, Pass, PassId};
@@ -357,7 +356,7 @@ impl DiskSpace {
     ) -> Vec<usize> {
         /// Multiples of this are spread evenly, so a pass has work for every part of a merge level.
         const GOLDEN_RATIO: u32 = 0x9e37_79b9;
-        let stage = &mut execution.graph[reducer];
+        let stage = &execution.graph[reducer];
         let mut ranges = Vec::from_iter(stage.tasks().filter(|&range| stage.state(range).is_wanted()));
         ranges.sort_unstable_by_key(|range| range.wrapping_mul(GOLDEN_RATIO));
         ranges.truncate(count as usize);
@@ -365,8 +364,7 @@ impl DiskSpace {
         self.pass_starts.insert(reducer, now);
         self.pass_shares.insert(reducer, (f64::from(count) / f64::from(stage.shape().ranges)).min(1.0));
         self.full.clear();
-        stage.pass = Some(Arc::new(Pass::new(self.last_pass, stage.shape().ranges, &ranges)));
-        stage.metrics.record_pass();
+        execution.begin_pass(reducer, Pass::new(self.last_pass, stage.shape().ranges, &ranges));
         delete_input(execution, reducer, now)
     }
 }
@@ -455,7 +453,7 @@ fn delete_input(execution: &mut Execution, reducer: usize, now: Duration) -> Vec
 
     attempts.iter().for_each(|&(task, worker)| execution.cancel(task, worker, now));
     for &stage in &writers {
-        execution.graph[stage].metrics.forget_starts();
+        execution.stage_metrics(stage).forget_starts();
     }
     lineage::delete_exchange(execution, &writers, reducer, runs, now);
     attempts.into_iter().for_each(|(task, _)| execution.requeue_if_stopped(task, now));

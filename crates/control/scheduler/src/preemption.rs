@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tidewater_types::WorkerId;
 
-use crate::execution::Execution;
+use crate::execution::{Execution, State};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 
 /// A reader that has not stalled is expected to spend this share of a recomputation's time stalled.
@@ -115,7 +115,7 @@ pub fn yield_slot(
 }
 
 fn demand(execution: &Execution, now: Duration) -> Vec<Demand> {
-    let Execution { graph, workers, attempts, .. } = execution;
+    let State { graph, workers, attempts, .. } = execution.state();
     let timeout = execution.absence_timeout();
     let mut demand = Vec::new();
     for (stage, tasks) in graph.stages().iter().enumerate() {
@@ -175,7 +175,7 @@ fn preempt(execution: &mut Execution, task: TaskId, worker: WorkerIdx, now: Dura
 /// Returns the workers on which the job wants another slot. The list is empty while `share` of its attempts can make
 /// progress.
 pub fn wanted_workers(execution: &Execution, open_stages: usize, share: usize) -> Vec<WorkerId> {
-    let Execution { graph, workers, .. } = execution;
+    let State { graph, workers, .. } = execution.state();
     if execution.working_attempts().count() >= share {
         return Vec::new();
     }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use tidewater_types::{Redirect, RunRedirect, WorkerId};
 
-use crate::execution::{Execution, lineage};
+use crate::execution::{Execution, State, lineage};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 
@@ -33,7 +33,7 @@ pub fn update_all(execution: &mut Execution, now: Duration) {
 pub fn update_batch(execution: &mut Execution, stage: usize, batch: u32, now: Duration) {
     let readers = Vec::from_iter(execution.attempts_of_batch(stage, batch));
     let replaced = lineage::take_replaced(execution, stage, batch, now);
-    let Execution { graph, workers, .. } = &*execution;
+    let State { graph, workers, .. } = execution.state();
     let Some(replaced) = replaced.filter(|_| !readers.is_empty()) else { return };
     // An input that has been split since is replaced by several runs.
     let outputs =

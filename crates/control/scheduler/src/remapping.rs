@@ -10,10 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::execution::{Execution, lineage};
+use crate::execution::{Execution, State, lineage};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::workers::PinnedTask;
 
 /// Runs are moved only if two reviews in a row favour it, because workers that are freed together arrive one by one.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
@@ -106,7 +105,7 @@ fn choose_targets(
     stage: usize,
     never_away: &BTreeSet<WorkerIdx>,
 ) -> (Vec<(TaskId, WorkerIdx)>, f64) {
-    let Execution { graph, workers, .. } = execution;
+    let State { graph, workers, .. } = execution.state();
     let tasks = || graph[stage].tasks().map(|index| TaskId::whole(stage, index));
     let mut held = vec![0u32; workers.all().len()];
     tasks().for_each(|task| held[usize::from(execution.runs().last_holder(task))] += 1);
@@ -155,11 +154,8 @@ fn is_available(execution: &Execution, worker: WorkerIdx) -> bool {
 }
 
 fn recompute_on(execution: &mut Execution, task: TaskId, target: WorkerIdx, now: Duration) {
-    // A copy has taken its place, or it waits for a file that it reads.
-    if execution.graph.state(task) != TaskState::Ready {
-        return;
+    // A copy may have taken its place, or it may wait for a file that it reads.
+    if execution.graph.state(task) == TaskState::Ready {
+        execution.pin_ready(task, target, now);
     }
-    execution.graph.set_state(task, TaskState::Held);
-    execution.workers[target].pinned.push_back(PinnedTask { task, is_speculative: false });
-    execution.wake(target, now);
 }

@@ -13,7 +13,7 @@ use crate::containers::splitmix64;
 use crate::crashes::CrashTracker;
 use crate::execution::Execution;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::workers::{PinnedTask, Workers};
+use crate::workers::Workers;
 
 /// With the backoff between them, this many failures take about 20 s, which is enough for a restart or a
 /// repair.
@@ -208,10 +208,7 @@ impl RetryTracker {
     ) {
         while let Some(task) = execution.pop_due(now) {
             match self.choose_worker(execution, crashes, task, now).filter(|_| task.stage < open_stages) {
-                // It goes ahead of older retries, so that a doomed job soon has one task at its limit.
-                Some(worker) => {
-                    execution.workers[worker].pinned.push_front(PinnedTask { task, is_speculative: false })
-                }
+                Some(worker) => execution.pin_retry(task, worker),
                 None => execution.hold(task, now + MAX_BACKOFF),
             }
         }

@@ -9,13 +9,13 @@ use std::time::Duration;
 use tidewater_types::{Slowdown, WorkerId};
 
 use crate::exclusion::ExclusionTracker;
-use crate::execution::{Execution, lineage};
+use crate::execution::{Execution, lineage, transitions};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
 use crate::reduce_side::Laggards;
+use crate::speculation;
 use crate::workers::WorkerState;
-use crate::{speculation, transitions};
 
 /// With fewer other workers than this, slow ones are used like any other.
 const MIN_HEALTHY_WORKERS: usize = 2;

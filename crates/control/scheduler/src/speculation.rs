@@ -14,7 +14,6 @@ use crate::graph::TaskGraph;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::{JobInfo, time_for};
 use crate::retry::{FailureCause, RetryTracker};
-use crate::workers::PinnedTask;
 
 /// An attempt must exceed [`STRAGGLER_FACTOR`] times its expected time by this much to be a straggler.
 const STRAGGLER_MARGIN: Duration = Duration::from_secs(1);
@@ -119,10 +118,7 @@ pub fn speculate(
         if !seeks_a_link && (is_remote(&at) || is_weak(&at)) && waited < execution.absence_timeout() * 2 {
             continue;
         }
-        let worker = free.swap_remove(at);
-        execution.attempts.count_speculation(task, slow);
-        execution.workers[worker].pinned.push_back(PinnedTask { task, is_speculative: true });
-        execution.wake(worker, now);
+        execution.pin_speculative(task, slow, free.swap_remove(at), now);
     }
 }
 

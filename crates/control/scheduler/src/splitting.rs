@@ -95,7 +95,7 @@ pub fn split_oversize(
     now: Duration,
 ) {
     let measured: ByteCount = bytes_by_holder.iter().map(|&(_, bytes)| bytes).sum();
-    if let Some(count) = execution.planned_splits.remove(&task)
+    if let Some(count) = execution.take_planned_split(task)
         && oversize_threshold(execution, task).is_some_and(|threshold| measured <= threshold)
     {
         return split_evenly(execution, task, count, now);
@@ -151,11 +151,11 @@ pub fn split_off_unread(
 /// Splits a task that is about to start, if enough slots would otherwise be idle. Returns whether it did. A range of
 /// unknown size is not split yet: the attempt that starts only measures it.
 pub fn split_for_idle_slots(execution: &mut Execution, task: TaskId, now: Duration) -> bool {
-    execution.planned_splits.remove(&task);
+    execution.take_planned_split(task);
     let Some(count) = fragments_for_idle_slots(execution, task, now) else { return false };
     let stage = &execution.graph[task.stage];
     if !stage.is_merge() && !stage.metrics.was_accepted(task.index) {
-        execution.planned_splits.insert(task, count);
+        execution.plan_split(task, count);
         return false;
     }
     split_evenly(execution, task, count, now);

@@ -143,7 +143,7 @@ impl WorkerInfo {
         self.normal_state
     }
 
-    /// Only [`crate::transitions`] calls this, because the worker's groups and attempts must follow the change.
+    /// Only [`crate::execution::transitions`] calls this, because the worker's groups and attempts must follow the change.
     pub fn set_state(&mut self, state: WorkerState, slots: u32) {
         self.state = state;
         self.slots = slots;

@@ -16,7 +16,7 @@ mod speeds;
 use std::time::Duration;
 
 pub use self::speeds::{Speed, Speeds, Weakness};
-use crate::execution::Execution;
+use crate::execution::{Execution, State};
 use crate::ids::WorkerIdx;
 
 /// Tasks differ in size, and the figure of a disk's free space is up to a second old.
@@ -35,7 +35,7 @@ pub fn leaves_to(
     members: impl Iterator<Item = WorkerIdx>,
     now: Duration,
 ) -> bool {
-    let Execution { graph, workers, .. } = execution;
+    let State { graph, workers, .. } = execution.state();
     let tasks = &graph[stage];
     let reads_runs = !tasks.is_map();
     let speed = execution.speed(worker);

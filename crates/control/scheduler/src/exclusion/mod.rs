@@ -15,9 +15,8 @@ use tidewater_types::ExcludedWorkerReport;
 
 pub use self::blame::Symptom;
 use self::blame::{Incident, Incidents, Review};
-use crate::execution::Execution;
+use crate::execution::{Execution, transitions};
 use crate::ids::WorkerIdx;
-use crate::transitions;
 use crate::workers::{WorkerState, Workers};
 
 /// The length of a first exclusion. It doubles each time that the same worker is excluded again.

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use tidewater_types::AttemptId;
 
-use super::Execution;
+use super::{Execution, batching, materialized};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::runs::Staleness;
-use crate::{batching, materialized, preemption, redirects};
+use crate::{preemption, redirects};
 
 /// Invalidates a worker that cannot be read for now. It becomes the spare holder of its runs, since it may return.
 pub fn suspend_worker(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
@@ -64,7 +64,7 @@ pub fn delete_exchange(
         }
     }
     delete(execution, runs, now);
-    let graph = &execution.graph;
+    let graph = &execution.state.graph;
     execution.runs.release_stale_inputs(|stage| {
         stage == reducer || (graph[stage].is_merge() && writers.contains(&stage))
     });
@@ -77,17 +77,23 @@ pub fn take_replaced(
     batch: u32,
     now: Duration,
 ) -> Option<BTreeSet<(TaskId, AttemptId)>> {
-    let attempts = &execution.attempts;
+    let attempts = &execution.state.attempts;
     let oldest_reader = execution
         .attempts_of_batch(stage, batch)
         .map(|(task, worker)| attempts.get(task, worker).sequence)
         .min();
-    execution.runs.release_replaced(&execution.graph, (stage, batch), oldest_reader, attempts.started(), now)
+    execution.runs.release_replaced(
+        &execution.state.graph,
+        (stage, batch),
+        oldest_reader,
+        attempts.started(),
+        now,
+    )
 }
 
 /// Deletes and replaces every run that a task reads.
 pub fn invalidate_inputs(execution: &mut Execution, reader: TaskId, now: Duration) {
-    delete(execution, execution.graph.input_runs(reader).collect(), now);
+    delete(execution, execution.state.graph.input_runs(reader).collect(), now);
 }
 
 /// Deletes the accepted runs of these tasks from their holders, and replaces them.
@@ -120,28 +126,29 @@ fn replace(execution: &mut Execution, task: TaskId, staleness: Staleness, now: D
         return;
     }
     let whole = task.parent();
-    let was_done = execution.graph.state(whole) == TaskState::Done;
-    let was_readable = execution.graph.writes_files(task) && execution.graph[task.stage].is_complete();
+    let was_done = execution.state.graph.state(whole) == TaskState::Done;
+    let was_readable =
+        execution.state.graph.writes_files(task) && execution.state.graph[task.stage].is_complete();
     execution.mark_stale(task, staleness);
-    if let Some((holder, run)) = execution.runs.release_best_spare(task, &execution.workers) {
+    if let Some((holder, run)) = execution.runs.release_best_spare(task, &execution.state.workers) {
         return execution.mark_done(task, holder, run);
     }
     if was_readable {
         materialized::block_readers(execution, task.stage, now);
     }
-    if execution.graph.fragments().is_repartition(task) {
+    if execution.state.graph.fragments().is_repartition(task) {
         return execution.update_fragments(whole, now);
     }
-    if let Some(number) = execution.graph[task.stage].reader_of(task.index).filter(|_| was_done) {
-        let stage = execution.graph.consumer(task.stage);
-        execution.graph[stage].mark_input_missing(number);
-        if execution.graph[stage].batch(number).missing == 1 {
+    if let Some(number) = execution.state.graph[task.stage].reader_of(task.index).filter(|_| was_done) {
+        let stage = execution.state.graph.consumer(task.stage);
+        execution.state.graph[stage].mark_input_missing(number);
+        if execution.state.graph[stage].batch(number).missing == 1 {
             execution.block_batch(stage, number);
         }
     }
     if was_done {
-        execution.graph.set_state(whole, TaskState::Unneeded);
-        if execution.graph.is_needed(whole) {
+        execution.state.graph.set_state(whole, TaskState::Unneeded);
+        if execution.state.graph.is_needed(whole) {
             recompute(execution, whole, now);
         }
     }
@@ -153,17 +160,17 @@ fn replace(execution: &mut Execution, task: TaskId, staleness: Staleness, now: D
 /// Schedules a lost task again, together with its lost inputs. A split task recomputes only its lost
 /// fragments.
 fn recompute(execution: &mut Execution, task: TaskId, now: Duration) {
-    let is_split = execution.graph.fragments().is_split(task);
-    execution.graph.set_state(task, if is_split { TaskState::Split } else { TaskState::Blocked });
-    match execution.graph[task.stage].batch_of(task.index) {
+    let is_split = execution.state.graph.fragments().is_split(task);
+    execution.state.graph.set_state(task, if is_split { TaskState::Split } else { TaskState::Blocked });
+    match execution.state.graph[task.stage].batch_of(task.index) {
         // If another task of the batch were needed already, its lost inputs would be too.
         Some(batch) if batch.missing > 0 && batch.wanted == 1 => {
-            let is_lost = |&input: &TaskId| execution.graph.state(input) == TaskState::Unneeded;
-            let lost: Vec<_> = execution.graph.inputs(task).filter(is_lost).collect();
+            let is_lost = |&input: &TaskId| execution.state.graph.state(input) == TaskState::Unneeded;
+            let lost: Vec<_> = execution.state.graph.inputs(task).filter(is_lost).collect();
             lost.into_iter().for_each(|input| recompute(execution, input, now));
         }
         Some(batch) if batch.missing > 0 || !batch.closed => {}
-        _ if execution.has_started && !is_split => execution.requeue(task, now),
+        _ if execution.state.has_started && !is_split => execution.requeue(task, now),
         _ => {}
     }
     if is_split {
@@ -177,7 +184,7 @@ pub fn add_holder(execution: &mut Execution, task: TaskId, holder: WorkerIdx, ru
     match (execution.runs().accepted(task), execution.runs().age_of(run)) {
         (Some(accepted), _) if accepted == (holder, run) => {}
         (Some((_, accepted)), _) if accepted == run => execution.runs.copy(task, holder, run),
-        (None, Some(_)) if execution.graph.awaits_output(task) => {
+        (None, Some(_)) if execution.state.graph.awaits_output(task) => {
             execution.cancel_all(task, now);
             execution.mark_done(task, holder, run);
             // The run is in a batch already, so its size is not needed.

@@ -1,20 +1,30 @@
 //! The state that every scheduling policy acts on: tasks, workers, and the attempts that join them.
 //!
+//! Only this module and those within it change that state. A policy reads [`State`], and calls an operation.
+//!
 //! Attempts are started and ended only here, which keeps these true:
 //!
 //! - A running attempt is counted by its task's locality group.
 //! - A worker has at most one attempt at a task.
 //! - An attempt that the scheduler itself ends is cancelled with a [`SchedulerAction`].
 
+pub mod adoption;
 mod attempt_ids;
 mod attempts;
+pub mod batching;
+pub mod layout;
 pub mod lineage;
+pub mod materialized;
+mod observations;
+mod queues;
+pub mod transitions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, JobPlan, OngoingAttempt, Redirect, StoredFile, WorkerId};
+use tidewater_types::{AttemptId, JobPlan, OngoingAttempt, Pass, Redirect, StoredFile, WorkerId};
 
 pub use self::attempts::{Attempts, RunningAttempt};
 use crate::action::SchedulerAction;
@@ -31,8 +41,9 @@ pub const STRAGGLER_FACTOR: u32 = 3;
 /// This is longer than the leader takes to declare a silent worker dead, which is the better remedy.
 pub const MIN_ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// What every module may read. [`Execution`] lends it out, but never mutably.
 #[derive(Debug)]
-pub struct Execution {
+pub struct State {
     pub graph: TaskGraph,
     pub workers: Workers,
     pub attempts: Attempts,
@@ -45,6 +56,11 @@ pub struct Execution {
     pub worker_changes: u64,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
     pub has_started: bool,
+}
+
+#[derive(Debug)]
+pub struct Execution {
+    state: State,
     /// Held tasks, by the time at which their backoff ends. Every held task is here or pinned to a worker.
     held: BTreeSet<(Duration, TaskId)>,
     /// Only this module and [`lineage`] change it.
@@ -52,9 +68,17 @@ pub struct Execution {
     actions: VecDeque<SchedulerAction>,
 }
 
+impl Deref for Execution {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.state
+    }
+}
+
 impl Execution {
     pub fn new(plan: &JobPlan, graph: TaskGraph, term: u32) -> Self {
-        Self {
+        let state = State {
             part_sizer: PartSizer::new(plan, &graph),
             graph,
             workers: Workers::default(),
@@ -62,12 +86,10 @@ impl Execution {
             attempts: Attempts::new(term),
             planned_splits: BTreeMap::new(),
             has_started: false,
-            held: BTreeSet::new(),
             worker_changes: 0,
             losses: LossSeries::default(),
-            runs: RunTable::new(term),
-            actions: VecDeque::new(),
-        }
+        };
+        Self { state, held: BTreeSet::new(), runs: RunTable::new(term), actions: VecDeque::new() }
     }
 
     pub fn poll_action(&mut self) -> Option<SchedulerAction> {
@@ -76,7 +98,11 @@ impl Execution {
 
     /// See [`RunTable::inputs_of`].
     pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
-        self.runs.inputs_of(&self.graph, &self.workers, task)
+        self.runs.inputs_of(&self.state.graph, &self.state.workers, task)
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
     }
 
     pub fn runs(&self) -> &RunTable {
@@ -85,7 +111,7 @@ impl Execution {
 
     /// The task slots of the usable workers, and at least one.
     pub fn usable_slots(&self) -> u32 {
-        self.workers.iter().map(WorkerInfo::usable_slots).sum::<u32>().max(1)
+        self.state.workers.iter().map(WorkerInfo::usable_slots).sum::<u32>().max(1)
     }
 
     pub fn start_attempt(
@@ -96,7 +122,7 @@ impl Execution {
         is_queued: bool,
         now: Duration,
     ) -> AttemptId {
-        let id = self.attempts.next_id(task, worker);
+        let id = self.state.attempts.next_id(task, worker);
         self.add_attempt(task, worker, id, replicas, is_queued, now);
         id
     }
@@ -111,13 +137,13 @@ impl Execution {
         is_queued: bool,
         now: Duration,
     ) {
-        self.graph.set_state(task, TaskState::Running);
+        self.state.graph.set_state(task, TaskState::Running);
         if !is_queued {
-            self.graph.mark_started(task);
+            self.state.graph.mark_started(task);
         }
-        let group = self.graph.group_of(task);
-        self.graph[task.stage].groups[group].attempt_started();
-        self.attempts.start((task, worker), id, group, replicas, is_queued, now);
+        let group = self.state.graph.group_of(task);
+        self.state.graph[task.stage].groups[group].attempt_started();
+        self.state.attempts.start((task, worker), id, group, replicas, is_queued, now);
     }
 
     /// Cancels an attempt of an earlier leader that has not been added.
@@ -127,7 +153,7 @@ impl Execution {
 
     /// Tells such an attempt to go on without its unusable replica targets. Returns false if that would leave one replica.
     pub fn drop_unusable_targets(&mut self, worker: WorkerIdx, ongoing: &mut OngoingAttempt) -> bool {
-        let workers = &self.workers;
+        let workers = &self.state.workers;
         let is_unusable = |id: &mut WorkerId| workers.find(*id).is_none_or(|it| !workers[it].is_usable());
         let dropped = Vec::from_iter(ongoing.replica_targets.extract_if(.., is_unusable));
         let owner = workers[worker].id;
@@ -145,40 +171,48 @@ impl Execution {
 
     /// Forgets a running attempt. The caller must then update its task's state.
     pub fn end_attempt(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) -> RunningAttempt {
-        let attempt = self.attempts.end(task, worker, now);
-        self.graph[task.stage].groups[attempt.group].attempt_ended();
+        let attempt = self.state.attempts.end(task, worker, now);
+        self.state.graph[task.stage].groups[attempt.group].attempt_ended();
         if !attempt.is_queued {
             // An attempt that was queued behind it now has a slot.
-            let with_slots =
-                self.attempts.tasks_on(worker).filter(|&other| !self.attempts.get(other, worker).is_queued);
-            with_slots.for_each(|other| self.graph.mark_started(other));
+            let with_slots = self
+                .state
+                .attempts
+                .tasks_on(worker)
+                .filter(|&other| !self.state.attempts.get(other, worker).is_queued);
+            with_slots.for_each(|other| self.state.graph.mark_started(other));
         }
         attempt
     }
 
     pub fn cancel(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) {
         let attempt = self.end_attempt(task, worker, now);
-        self.actions.push_back(SchedulerAction::Cancel(self.workers[worker].id, attempt.id));
+        self.actions.push_back(SchedulerAction::Cancel(self.state.workers[worker].id, attempt.id));
     }
 
     pub fn cancel_all(&mut self, task: TaskId, now: Duration) {
-        let running: Vec<_> = self.attempts.workers_running(task).collect();
+        let running: Vec<_> = self.state.attempts.workers_running(task).collect();
         running.into_iter().for_each(|worker| self.cancel(task, worker, now));
     }
 
     /// Cancels the attempts that run on a worker. One that sends it a replica goes on without it if that leaves two
     /// replicas, and is cancelled otherwise. The caller must requeue the tasks that are returned.
     pub fn cancel_attempts_involving(&mut self, worker: WorkerIdx, now: Duration) -> Vec<TaskId> {
-        let id = self.workers[worker].id;
+        let id = self.state.workers[worker].id;
         let involved =
-            self.attempts.iter().filter(|(_, owner, it)| *owner == worker || it.replicas.contains(&id));
+            self.state.attempts.iter().filter(|(_, owner, it)| *owner == worker || it.replicas.contains(&id));
         let mut cancelled = Vec::new();
         for (task, owner) in Vec::from_iter(involved.map(|(task, owner, _)| (task, owner))) {
-            let targets =
-                self.attempts.get(task, owner).replicas.iter().filter_map(|&it| self.workers.find(it));
+            let targets = self
+                .state
+                .attempts
+                .get(task, owner)
+                .replicas
+                .iter()
+                .filter_map(|&it| self.state.workers.find(it));
             let others =
-                targets.filter(|&target| target != worker && self.workers[target].is_usable()).count();
-            if owner != worker && others + usize::from(!self.workers[owner].id.is_elastic()) >= 2 {
+                targets.filter(|&target| target != worker && self.state.workers[target].is_usable()).count();
+            if owner != worker && others + usize::from(!self.state.workers[owner].id.is_elastic()) >= 2 {
                 self.redirect(task, owner, Redirect::DropTarget(id), now);
             } else {
                 self.cancel(task, owner, now);
@@ -190,8 +224,8 @@ impl Execution {
 
     /// Queues a task again if its last attempt has ended through no fault of its own.
     pub fn requeue_if_stopped(&mut self, task: TaskId, now: Duration) {
-        if self.graph.state(task) == TaskState::Running
-            && self.attempts.workers_running(task).next().is_none()
+        if self.state.graph.state(task) == TaskState::Running
+            && self.state.attempts.workers_running(task).next().is_none()
         {
             self.requeue(task, now);
         }
@@ -199,19 +233,19 @@ impl Execution {
 
     /// Records an attempt as the accepted one.
     pub fn mark_done(&mut self, task: TaskId, holder: WorkerIdx, run: AttemptId) {
-        self.runs.accept(&self.graph, task, holder, run);
+        self.runs.accept(&self.state.graph, task, holder, run);
         self.set_done(task);
     }
 
     /// Records that a split task is done with this fragment.
     pub fn mark_split_done(&mut self, last: TaskId) {
-        self.runs.accept_split(&self.graph, last);
+        self.runs.accept_split(&self.state.graph, last);
         self.set_done(last.parent());
     }
 
     fn set_done(&mut self, task: TaskId) {
-        self.graph.set_state(task, TaskState::Done);
-        let stage = &mut self.graph[task.stage];
+        self.state.graph.set_state(task, TaskState::Done);
+        let stage = &mut self.state.graph[task.stage];
         stage.metrics.mark_started(task.index);
         if stage.batch_of(task.index).is_some_and(|batch| batch.wanted == 0) {
             self.runs.release_sources(task.stage, stage.shape().batch_number(task.index));
@@ -220,46 +254,48 @@ impl Execution {
 
     /// Queues a task, or blocks it if an input is missing. The caller must wake the task's group.
     pub fn enqueue(&mut self, task: TaskId) {
-        if !self.graph.has_inputs(task) {
-            return self.graph.set_state(task, TaskState::Blocked);
+        if !self.state.graph.has_inputs(task) {
+            return self.state.graph.set_state(task, TaskState::Blocked);
         }
-        self.graph.set_state(task, TaskState::Ready);
+        self.state.graph.set_state(task, TaskState::Ready);
         if task.is_fragment() {
             return;
         }
         let kind = match self.owner_of(task) {
-            _ if self.graph[task.stage].metrics.was_accepted(task.index) && self.graph.was_started(task) => {
+            _ if self.state.graph[task.stage].metrics.was_accepted(task.index)
+                && self.state.graph.was_started(task) =>
+            {
                 QueueKind::Recovery
             }
             Some((member, _)) => QueueKind::Member(member),
             None => QueueKind::Shared,
         };
-        let group = self.graph.group_of(task);
-        self.graph[task.stage].groups[group].queue(kind).push(task.index);
+        let group = self.state.graph.group_of(task);
+        self.state.graph[task.stage].groups[group].queue(kind).push(task.index);
     }
 
     /// Returns the owner of a merge's slice, with its position in the group, if it is usable.
     pub fn owner_of(&self, task: TaskId) -> Option<(u32, WorkerIdx)> {
-        let stage = &self.graph[task.stage];
+        let stage = &self.state.graph[task.stage];
         let group = &stage.groups[stage.group_of(task.index)];
         let member = *group.owners().get((task.index % stage.shape().width) as usize)?;
         let worker = group.members().get(member as usize)?.worker;
-        self.workers[worker].is_usable().then_some((member, worker))
+        self.state.workers[worker].is_usable().then_some((member, worker))
     }
 
     pub fn requeue(&mut self, task: TaskId, now: Duration) {
         self.enqueue(task);
         match task.is_fragment() {
             true => self.wake_for_fragments(now),
-            false => self.wake_group(task.stage, self.graph.group_of(task), now),
+            false => self.wake_group(task.stage, self.state.graph.group_of(task), now),
         }
     }
 
     /// Forgets the accepted attempt at a task. The caller must give the task another holder, or decide whether to recompute
     /// it, and must then redirect the readers.
     fn mark_stale(&mut self, task: TaskId, staleness: Staleness) {
-        self.runs.lose(&self.graph, task, staleness);
-        self.graph.set_state(task, TaskState::Unneeded);
+        self.runs.lose(&self.state.graph, task, staleness);
+        self.state.graph.set_state(task, TaskState::Unneeded);
     }
 
     pub fn holds_runs(&self, worker: WorkerIdx) -> bool {
@@ -267,20 +303,20 @@ impl Execution {
     }
 
     pub fn speed(&self, worker: WorkerIdx) -> Speed {
-        self.speeds.of(&self.graph, worker)
+        self.state.speeds.of(&self.state.graph, worker)
     }
 
     /// Whether the job would lose an attempt or a run with this worker.
     pub fn depends_on(&self, worker: WorkerIdx) -> bool {
         self.holds_runs(worker)
             || self.serves_stale_runs(worker)
-            || self.attempts.count_on(worker) > 0
-            || self.workers.is_suspected(worker)
+            || self.state.attempts.count_on(worker) > 0
+            || self.state.workers.is_suspected(worker)
     }
 
     /// Whether attempts may still read a run of this worker that has been moved, or is being recomputed.
     fn serves_stale_runs(&self, worker: WorkerIdx) -> bool {
-        let is_wanted = |stage: usize, batch| self.graph[stage].batch(batch).wanted > 0;
+        let is_wanted = |stage: usize, batch| self.state.graph[stage].batch(batch).wanted > 0;
         self.runs
             .stale()
             .iter()
@@ -289,10 +325,10 @@ impl Execution {
 
     /// Takes a task out of its queue, to be pinned to a worker at the given time.
     pub fn hold(&mut self, task: TaskId, until: Duration) {
-        if !self.graph.has_inputs(task) {
-            return self.graph.set_state(task, TaskState::Blocked);
+        if !self.state.graph.has_inputs(task) {
+            return self.state.graph.set_state(task, TaskState::Blocked);
         }
-        self.graph.set_state(task, TaskState::Held);
+        self.state.graph.set_state(task, TaskState::Held);
         self.held.insert((until, task));
     }
 
@@ -300,7 +336,7 @@ impl Execution {
     pub fn pop_due(&mut self, now: Duration) -> Option<TaskId> {
         while self.held.first().is_some_and(|&(due, _)| due <= now) {
             let (_, task) = self.held.pop_first()?;
-            if self.graph.state(task) == TaskState::Held {
+            if self.state.graph.state(task) == TaskState::Held {
                 return Some(task);
             }
         }
@@ -309,14 +345,29 @@ impl Execution {
 
     /// Takes back the retries that were pinned to a worker. Its speculative attempts are dropped.
     pub fn unpin_all(&mut self, worker: WorkerIdx, now: Duration) {
-        let pinned = std::mem::take(&mut self.workers[worker].pinned);
+        let pinned = std::mem::take(&mut self.state.workers[worker].pinned);
         self.held.extend(pinned.into_iter().filter(|it| !it.is_speculative).map(|it| (now, it.task)));
+    }
+
+    /// Notes that a task will be split into `count` fragments once its input has been measured.
+    pub fn plan_split(&mut self, task: TaskId, count: u32) {
+        self.state.planned_splits.insert(task, count);
+    }
+
+    pub fn take_planned_split(&mut self, task: TaskId) -> Option<u32> {
+        self.state.planned_splits.remove(&task)
+    }
+
+    /// Begins a pass of a reduce stage's exchange. The caller must delete the runs of the pass before.
+    pub fn begin_pass(&mut self, reducer: usize, pass: Pass) {
+        self.state.graph[reducer].pass = Some(Arc::new(pass));
+        self.stage_metrics(reducer).record_pass();
     }
 
     /// Replaces a task that is needed and not done by its fragments.
     pub fn split(&mut self, task: TaskId, plan: SplitPlan, now: Duration) {
         self.cancel_all(task, now);
-        self.graph.split(task, plan);
+        self.state.graph.split(task, plan);
         self.update_fragments(task, now);
     }
 
@@ -325,13 +376,15 @@ impl Execution {
     /// The first step waits and is redirected just as the whole task would be. The second step is short, and simply
     /// starts again if it loses an input.
     pub fn update_fragments(&mut self, task: TaskId, now: Duration) {
-        let is_needed = self.graph.state(task) == TaskState::Split;
-        for fragment in self.graph.fragments().of(task) {
-            let has_inputs = self.graph.has_inputs(fragment);
-            let state = match self.graph.state(fragment) {
+        let is_needed = self.state.graph.state(task) == TaskState::Split;
+        for fragment in self.state.graph.fragments().of(task) {
+            let has_inputs = self.state.graph.has_inputs(fragment);
+            let state = match self.state.graph.state(fragment) {
                 TaskState::Done => continue,
                 _ if !is_needed => TaskState::Unneeded,
-                TaskState::Running if has_inputs || !self.graph.fragments().is_second_step(fragment) => {
+                TaskState::Running
+                    if has_inputs || !self.state.graph.fragments().is_second_step(fragment) =>
+                {
                     continue;
                 }
                 _ if !has_inputs => TaskState::Blocked,
@@ -339,14 +392,14 @@ impl Execution {
                 _ => TaskState::Ready,
             };
             self.cancel_all(fragment, now);
-            self.graph.set_state(fragment, state);
+            self.state.graph.set_state(fragment, state);
         }
         self.wake_for_fragments(now);
     }
 
     /// Wakes the idle workers, any of which may run a fragment.
     pub fn wake_for_fragments(&mut self, now: Duration) {
-        if !self.graph.fragments().ready().is_empty() {
+        if !self.state.graph.fragments().ready().is_empty() {
             self.wake_all(now);
         }
     }
@@ -354,28 +407,28 @@ impl Execution {
     /// Wakes the idle workers. Those that have received the fewest bytes go first.
     pub fn wake_all(&mut self, now: Duration) {
         let mut idle: Vec<WorkerIdx> =
-            self.workers.usable().filter(|&it| self.workers[it].is_idle()).collect();
-        idle.sort_by_key(|&worker| self.workers[worker].received());
+            self.state.workers.usable().filter(|&it| self.state.workers[it].is_idle()).collect();
+        idle.sort_by_key(|&worker| self.state.workers[worker].received());
         idle.into_iter().for_each(|worker| self.wake(worker, now));
     }
 
     /// Takes the tasks of a batch that lacks an input out of their queues.
     pub fn block_batch(&mut self, stage: usize, batch: u32) {
-        for index in self.graph[stage].shape().tasks_of(batch) {
-            for task in self.graph.fragments().first_step(TaskId::whole(stage, index)) {
-                if self.graph.state(task).is_runnable()
-                    && self.attempts.workers_running(task).next().is_none()
+        for index in self.state.graph[stage].shape().tasks_of(batch) {
+            for task in self.state.graph.fragments().first_step(TaskId::whole(stage, index)) {
+                if self.state.graph.state(task).is_runnable()
+                    && self.state.attempts.workers_running(task).next().is_none()
                 {
-                    self.graph.set_state(task, TaskState::Blocked);
+                    self.state.graph.set_state(task, TaskState::Blocked);
                 }
             }
         }
     }
 
     pub fn redirect(&mut self, task: TaskId, worker: WorkerIdx, redirect: Redirect, now: Duration) {
-        self.attempts.record_redirect(task, worker, &redirect, now);
-        let attempt = self.attempts.get(task, worker).id;
-        self.actions.push_back(SchedulerAction::Redirect(self.workers[worker].id, attempt, redirect));
+        self.state.attempts.record_redirect(task, worker, &redirect, now);
+        let attempt = self.state.attempts.get(task, worker).id;
+        self.actions.push_back(SchedulerAction::Redirect(self.state.workers[worker].id, attempt, redirect));
     }
 
     /// Returns the attempts that read a batch's inputs, which those of a second step do not.
@@ -384,40 +437,41 @@ impl Execution {
         stage: usize,
         batch: u32,
     ) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
-        let tasks = self.graph[stage].shape().tasks_of(batch);
+        let tasks = self.state.graph[stage].shape().tasks_of(batch);
         let attempts =
-            self.attempts.at_tasks(TaskId::whole(stage, tasks.start)..TaskId::whole(stage, tasks.end));
-        attempts.filter(|&(task, _)| !self.graph.fragments().is_second_step(task))
+            self.state.attempts.at_tasks(TaskId::whole(stage, tasks.start)..TaskId::whole(stage, tasks.end));
+        attempts.filter(|&(task, _)| !self.state.graph.fragments().is_second_step(task))
     }
 
     /// Returns the attempts that are waiting for lost input.
     pub fn waiting_attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
-        self.attempts
+        self.state
+            .attempts
             .iter()
             .filter(|(.., attempt)| attempt.is_waiting())
             .map(|(task, worker, _)| (task, worker))
     }
 
     pub fn has_waiting_attempt(&self, worker: WorkerIdx) -> bool {
-        self.attempts.tasks_on(worker).any(|task| self.attempts.get(task, worker).is_waiting())
+        self.state.attempts.tasks_on(worker).any(|task| self.state.attempts.get(task, worker).is_waiting())
     }
 
     /// The tasks of the attempts that have a slot, and do not wait for lost input.
     pub fn working_attempts(&self) -> impl Iterator<Item = TaskId> + '_ {
         let running =
-            self.attempts.iter().filter(|(.., attempt)| !attempt.is_queued && !attempt.is_waiting());
+            self.state.attempts.iter().filter(|(.., attempt)| !attempt.is_queued && !attempt.is_waiting());
         running.map(|(task, ..)| task)
     }
 
     pub fn drop_run(&mut self, holder: WorkerIdx, run: AttemptId) {
-        self.actions.push_back(SchedulerAction::DropRun(self.workers[holder].id, run));
+        self.actions.push_back(SchedulerAction::DropRun(self.state.workers[holder].id, run));
     }
 
     pub fn copy_run(&mut self, run: AttemptId, holder: WorkerIdx, target: WorkerIdx) {
         let action = SchedulerAction::CopyRun {
             run,
-            holder: self.workers[holder].id,
-            target: self.workers[target].id,
+            holder: self.state.workers[holder].id,
+            target: self.state.workers[target].id,
         };
         self.actions.push_back(action);
     }
@@ -427,46 +481,47 @@ impl Execution {
     }
 
     pub fn check_runs(&mut self, holder: WorkerIdx) {
-        self.actions.push_back(SchedulerAction::CheckRuns(self.workers[holder].id));
+        self.actions.push_back(SchedulerAction::CheckRuns(self.state.workers[holder].id));
     }
 
     /// Tells the caller to request a task for an idle worker again.
     pub fn wake(&mut self, worker: WorkerIdx, now: Duration) {
-        if self.workers[worker].wake(now) {
-            self.actions.push_back(SchedulerAction::Wake(self.workers[worker].id));
+        if self.state.workers[worker].wake(now) {
+            self.actions.push_back(SchedulerAction::Wake(self.state.workers[worker].id));
         }
     }
 
     pub fn wake_group(&mut self, stage: usize, group: usize, now: Duration) {
-        if self.graph[stage].groups[group].ready() > 0 {
-            for member in 0..self.graph[stage].groups[group].members().len() {
-                self.wake(self.graph[stage].groups[group].members()[member].worker, now);
+        if self.state.graph[stage].groups[group].ready() > 0 {
+            for member in 0..self.state.graph[stage].groups[group].members().len() {
+                self.wake(self.state.graph[stage].groups[group].members()[member].worker, now);
             }
         }
     }
 
     /// Assigns a worker to help a group that it is not a member of.
     pub fn assign_remote_group(&mut self, worker: WorkerIdx, stage: usize, group: usize) {
-        let earlier = self.workers[worker].replace_remote_group(Some((stage, group)));
+        let earlier = self.state.workers[worker].replace_remote_group(Some((stage, group)));
         assert!(earlier.is_none(), "a worker helps at most one group");
-        self.graph[stage].groups[group].add_helper(self.workers[worker].slots());
+        self.state.graph[stage].groups[group].add_helper(self.state.workers[worker].slots());
     }
 
     pub fn clear_remote_group(&mut self, worker: WorkerIdx) {
-        if let Some((stage, group)) = self.workers[worker].replace_remote_group(None) {
-            self.graph[stage].groups[group].remove_helper(self.workers[worker].slots());
+        if let Some((stage, group)) = self.state.workers[worker].replace_remote_group(None) {
+            self.state.graph[stage].groups[group].remove_helper(self.state.workers[worker].slots());
         }
     }
 
     /// How many more tasks of a stage each of a worker's slots can expect to run.
     pub fn backlog(&self, worker: WorkerIdx, stage: usize) -> f64 {
-        let memberships = self.workers[worker].memberships_in(stage);
-        memberships.map(|membership| self.graph.group(membership).tasks_per_slot()).sum()
+        let memberships = self.state.workers[worker].memberships_in(stage);
+        memberships.map(|membership| self.state.graph.group(membership).tasks_per_slot()).sum()
     }
 
     /// How long a worker may go without asking for a task before its tasks are given to others.
     pub fn absence_timeout(&self) -> Duration {
-        let longest = self.graph.stages().iter().filter_map(|stage| stage.metrics.mean_task_time()).max();
+        let longest =
+            self.state.graph.stages().iter().filter_map(|stage| stage.metrics.mean_task_time()).max();
         MIN_ABSENCE_TIMEOUT.max(longest.unwrap_or_default() * STRAGGLER_FACTOR)
     }
 }

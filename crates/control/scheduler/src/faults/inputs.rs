@@ -106,7 +106,7 @@ impl FaultTracker {
         now: Duration,
     ) -> Result<(), Failure> {
         let &FailedAttempt { task, worker, started } = failed;
-        execution.workers[worker].back_off(now);
+        execution.back_off(worker, now);
         let (is_outage, max_pause) = match error {
             TaskError::FileUnreadable { file, .. } => {
                 (self.awaited_files.contains(file), MAX_PAUSE_FOR_HOLDERS)

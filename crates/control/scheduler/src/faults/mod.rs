@@ -195,7 +195,7 @@ impl FaultTracker {
         worker: WorkerIdx,
         attempt: &RunningAttempt,
     ) {
-        execution.workers[worker].reset_backoff();
+        execution.reset_backoff(worker);
         let inputs = execution.graph.has_inputs(task).then(|| execution.inputs_of(task));
         let reached = |peer: WorkerIdx| {
             inputs.as_ref().is_some_and(|inputs| inputs.holders.contains(peer.into()))
@@ -293,7 +293,7 @@ impl FaultTracker {
         now: Duration,
     ) -> Result<(), Failure> {
         let &FailedAttempt { task, worker, started } = failed;
-        execution.workers[worker].back_off(now);
+        execution.back_off(worker, now);
         self.retries.record_local_error(worker, error, now);
         self.retry(execution, task, worker, FailureCause::Other, error, now)?;
         self.count_worker_failure(execution, worker, started, error, now);
@@ -312,7 +312,7 @@ impl FaultTracker {
     ) -> Result<(), Failure> {
         let &FailedAttempt { task, worker, started } = failed;
         if self.retries.failures(task).is_empty() {
-            execution.workers[worker].back_off(now);
+            execution.back_off(worker, now);
         }
         let failures = self
             .retries
@@ -351,7 +351,7 @@ impl FaultTracker {
             execution.requeue_if_stopped(task, now);
             return Ok(());
         }
-        execution.workers[worker].back_off(now);
+        execution.back_off(worker, now);
         self.retry(execution, task, worker, FailureCause::Unreachable(peer), &error, now)?;
         // A failure to reach a worker that is known to be lost says nothing about the caller.
         if execution.workers[peer].state().serves_runs() {

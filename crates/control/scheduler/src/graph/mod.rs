@@ -23,6 +23,7 @@ use tidewater_types::{Fragment, Pass, StageId, TaskKey};
 
 pub use self::fragments::{FragmentTable, InputRun, SecondStep, SplitPlan};
 pub use self::locality::{LocalityGroup, MemberQueue, QueueKind};
+pub use self::metrics::StageMetrics;
 pub use self::shape::StageShape;
 pub use self::stage::StageState;
 pub use self::task::TaskState;

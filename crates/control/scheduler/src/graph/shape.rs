@@ -236,7 +236,7 @@ fn check_task_count(tasks: u64, cap: ByteCount) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Counts the groups that [`crate::layout`] would form. Each part of a level has a subgrid in the next stage, with
+/// Counts the groups that [`crate::execution::layout`] would form. Each part of a level has a subgrid in the next stage, with
 /// one member from each row.
 fn layout_bytes(plan: &JobPlan, shapes: &[StageShape], workers: usize) -> u64 {
     let mut bytes = plan.all_inputs().count() as u64 * BYTES_PER_INPUT;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::execution::{Execution, lineage};
+use crate::execution::{Execution, State, lineage};
 use crate::graph::StageState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::workers::WorkerState;
@@ -119,7 +119,7 @@ impl Laggards {
 /// Has the others merge again what excluded workers have merged, unless most of it has been reduced. The map's runs come from
 /// the whole cluster at once, whereas the merged ones would all come from one machine.
 fn merge_again_elsewhere(execution: &mut Execution, stage: usize, now: Duration) {
-    let Execution { graph, workers, .. } = &*execution;
+    let State { graph, workers, .. } = execution.state();
     let (merges, reduce) = (&graph[stage], &graph[graph.consumer(stage)]);
     let is_worthwhile = |&task: &TaskId| {
         execution

@@ -8,13 +8,13 @@ use tidewater_types::{
 };
 
 use super::JobScheduler;
-use crate::adoption::AdoptionDecision;
 use crate::dispatch::Dispatcher;
-use crate::execution::lineage;
+use crate::execution::adoption::AdoptionDecision;
+use crate::execution::{batching, lineage};
 use crate::faults::FailedAttempt;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{batching, preemption, redirects, speculation, splitting};
+use crate::{preemption, redirects, speculation, splitting};
 
 impl JobScheduler {
     /// Adopts output that a worker holds from before its present session, if it matches a task. A merged run of an
@@ -49,11 +49,11 @@ impl JobScheduler {
         while let Some(whole) = task
             && splitting::split_for_idle_slots(&mut self.execution, whole, now)
         {
-            self.metrics.count_start(&self.job, &mut self.execution.graph, whole, now);
-            self.execution.graph.mark_started(whole);
+            self.metrics.count_start(&self.job, &mut self.execution, whole, now);
+            self.execution.stage_metrics(whole.stage).mark_started(whole.index);
             task = self.choose_task(index, is_queued, now);
         }
-        self.execution.workers[index].record_request(is_queued, task.is_some(), now);
+        self.execution.record_request(index, is_queued, task.is_some(), now);
         let description = self.start_attempt(task?, index, is_queued, now);
         redirects::attempt_started(&mut self.execution, task?, index, now);
         Some(description)
@@ -93,7 +93,7 @@ impl JobScheduler {
             error.full_disk(self.execution.workers[worker].id).and_then(|id| self.execution.workers.find(id))
         {
             self.space.disk_filled(task, full);
-            self.execution.workers[full].has_filled_disk = true;
+            self.execution.record_full_disk(full);
             self.faults.disk_filled(task);
         }
         let failed = FailedAttempt { task, worker, started };
@@ -115,7 +115,7 @@ impl JobScheduler {
     /// Records that an attempt which waits for lost input has done all that it can without it.
     pub fn attempt_stalled(&mut self, worker: WorkerId, attempt: AttemptId, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
-        self.execution.attempts.record_stall(worker, attempt, now);
+        self.execution.record_stall(worker, attempt, now);
     }
 
     /// Handles output that belongs to no running attempt.
@@ -132,8 +132,8 @@ impl JobScheduler {
         if matches!(decision, AdoptionDecision::Candidate | AdoptionDecision::Accept(_))
             && output.stats.milliseconds > 0
         {
-            self.execution.graph[stage]
-                .metrics
+            self.execution
+                .stage_metrics(stage)
                 .add_to_mean(Duration::from_millis(output.stats.milliseconds.into()));
         }
         match decision {
@@ -171,7 +171,8 @@ impl JobScheduler {
         }
         let inputs = execution.inputs_of(task);
         self.metrics.connections.add(worker, &inputs.holders);
-        self.metrics.count_start(&self.job, &mut execution.graph, task, now);
+        self.metrics.count_start(&self.job, execution, task, now);
+        let attempt = execution.start_attempt(task, worker, replicas.clone(), is_queued, now);
         let node = execution.graph[task.stage].node();
         let fragment = execution.graph.fragments().describe(task);
         TaskDescription {
@@ -182,7 +183,7 @@ impl JobScheduler {
                 .consumer
                 .map(|stage| RunConsumer { stage: StageId(stage as u16), first_piece: node.first_piece }),
             job: self.job.id,
-            attempt: execution.start_attempt(task, worker, replicas.clone(), is_queued, now),
+            attempt,
             stage: StageId(task.stage as u16),
             ranges: execution.graph[task.stage].ranges_of(task.index),
             fragment,
@@ -219,7 +220,7 @@ impl JobScheduler {
         if execution.runs().age_of(attempt.id) != Some(0) {
             elapsed = elapsed.max(Duration::from_millis(output.stats.milliseconds.into()));
         }
-        let metrics = &mut execution.graph[task.stage].metrics;
+        let metrics = execution.stage_metrics(task.stage);
         match task.is_fragment() {
             true => metrics.record_end(task.index, worker, elapsed, now),
             false => metrics.record_task_time(task.index, worker, elapsed, now),
@@ -227,7 +228,7 @@ impl JobScheduler {
         // A remote read says nothing about its worker's speed.
         let group = execution.graph.group_of(task);
         if execution.workers[worker].is_in(task.stage, group) {
-            execution.speeds.record_run(&execution.graph, task, worker, output.stats.run_bytes.0, elapsed);
+            execution.record_pace(task, worker, output.stats.run_bytes.0, elapsed);
         }
         let stalled = speculation::stalled_attempts(execution, task, elapsed, now);
         self.faults.attempt_succeeded(execution, task, worker, &attempt);
@@ -248,7 +249,7 @@ impl JobScheduler {
         }
         for (other, started) in stalled {
             if self.execution.workers[other].is_in(task.stage, group) {
-                self.execution.speeds.record_overtaken(&self.execution.graph, task, other, now - started);
+                self.execution.record_overtaken(task, other, now - started);
             }
             self.faults.count_worker_failure(
                 &mut self.execution,

@@ -16,16 +16,16 @@ use tidewater_types::{
 };
 
 use crate::action::SchedulerAction;
-use crate::adoption::Adoption;
 use crate::balance::LoadBalancer;
 use crate::copies::Copier;
 use crate::crashes::CrashRecord;
-use crate::execution::Execution;
+use crate::execution::adoption::Adoption;
+use crate::execution::layout::GridLayout;
+use crate::execution::{Execution, batching, layout};
 use crate::faults::FaultTracker;
 use crate::graph::{StageShape, TaskGraph};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
-use crate::layout::GridLayout;
 use crate::metrics::JobMetrics;
 use crate::passes::DiskSpace;
 use crate::remapping::Remapper;
@@ -33,7 +33,7 @@ use crate::restoring::ReplicaRestorer;
 use crate::result::ResultTracker;
 use crate::runs::StateVersion;
 use crate::slow::SlowExclusions;
-use crate::{batching, layout, preemption, redirects};
+use crate::{preemption, redirects};
 
 /// The result of a job that has passed every check and is ready to commit.
 #[derive(Clone, Debug, PartialEq)]
@@ -344,7 +344,7 @@ impl JobScheduler {
         }
         let execution = &mut self.execution;
         if execution.graph.stages().iter().any(|stage| stage.metrics.accepted() > 0) {
-            execution.workers.record_disruption();
+            execution.record_disruption();
         }
         self.layout.form_groups(&self.job, execution, &self.adoption, now);
         self.adoption.keep_disjoint_batches(execution, now);

@@ -7,8 +7,7 @@ use tidewater_types::{ByteCount, ExcludedWorkerReport, FileId, Member, Slowdown,
 
 use super::JobScheduler;
 use crate::capacity::Weakness;
-use crate::execution::{Execution, lineage};
-use crate::transitions;
+use crate::execution::{State, lineage, transitions};
 
 impl JobScheduler {
     /// Records that a worker has joined, has returned after being lost, or has stopped draining.
@@ -42,7 +41,7 @@ impl JobScheduler {
     /// it has returned with are not adopted. It is safe to repeat the call.
     pub fn worker_keeps_being_lost(&mut self, worker: WorkerId, until: Duration, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
-        self.execution.workers[worker].mark_lost_repeatedly();
+        self.execution.record_repeated_losses(worker);
         self.faults.exclusions.exclude_for_restarts(&mut self.execution, worker, until, now);
     }
 
@@ -62,7 +61,7 @@ impl JobScheduler {
     /// Returns whether the job is only mapping, and has more to map. A silent worker then holds up no other, so acting on an
     /// early suspicion could only waste work.
     pub fn can_wait_for_suspects(&self) -> bool {
-        let Execution { graph, attempts, .. } = &self.execution;
+        let State { graph, attempts, .. } = self.execution.state();
         let needs_no_peer = |stage: usize| graph[stage].is_map() && graph[stage].node().consumer.is_some();
         (0..graph.stage_count()).all(|stage| needs_no_peer(stage) || !attempts.is_stage_running(stage))
             && self.has_ready_tasks()
@@ -84,10 +83,7 @@ impl JobScheduler {
     /// Records that a suspected worker has been heard from, and has not restarted.
     pub fn worker_cleared(&mut self, worker: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
-        if self.execution.workers.clear_suspicion(worker) {
-            let is_excluded = self.faults.exclusions.is_excluded(worker);
-            transitions::reinstate(&mut self.execution, worker, is_excluded, now);
-        }
+        transitions::clear(&mut self.execution, worker, self.faults.exclusions.is_excluded(worker), now);
     }
 
     /// Records that a worker is dead or has restarted. Its attempts and its replicas of the result are gone, and so
@@ -137,20 +133,19 @@ impl JobScheduler {
 
     /// Sets the complete list of the workers that are known to be slower than most.
     pub fn set_weak_workers(&mut self, weak: impl IntoIterator<Item = (WorkerId, Weakness)>) {
-        let Execution { workers, speeds, .. } = &mut self.execution;
-        speeds.set_known(weak.into_iter().filter_map(|(id, it)| Some((workers.find(id)?, it))).collect());
+        self.execution.set_weak_workers(weak.into_iter());
     }
 
     /// Returns the workers that have run this job's tasks far more slowly than most, each with its [`Weakness::pace`].
     pub fn weak_paces(&self) -> impl Iterator<Item = (WorkerId, f64)> {
-        let Execution { graph, workers, speeds, .. } = &self.execution;
+        let State { graph, workers, speeds, .. } = self.execution.state();
         speeds.weak_paces(graph).map(|(worker, pace)| (workers[worker].id, pace))
     }
 
     /// Call this before [`Self::next_task`].
     pub fn set_free_disk(&mut self, worker: WorkerId, bytes: ByteCount) {
         if let Some(worker) = self.execution.workers.find(worker) {
-            self.execution.workers[worker].free_disk = Some(bytes);
+            self.execution.set_free_disk(worker, bytes);
         }
     }
 

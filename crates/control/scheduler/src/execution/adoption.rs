@@ -14,8 +14,7 @@ use std::time::Duration;
 
 use tidewater_types::{AttemptId, Coverage, HashRanges, OngoingAttempt, StageId, TaskOutput};
 
-use crate::batching;
-use crate::execution::{Execution, lineage};
+use crate::execution::{Execution, State, batching, lineage};
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::runs::coverage;
@@ -135,7 +134,7 @@ impl Adoption {
     pub fn resume_attempts(&mut self, execution: &mut Execution, now: Duration) {
         self.ongoing.retain_mut(|(worker, ongoing)| {
             let worker = *worker;
-            let Execution { graph, workers, attempts, .. } = &*execution;
+            let State { graph, workers, attempts, .. } = execution.state();
             let may_run = |&task: &TaskId| {
                 matches!(graph.state(task), TaskState::Blocked | TaskState::Ready | TaskState::Running)
                     && workers[worker].is_usable()
@@ -190,7 +189,7 @@ fn keep_batch(
     let batch = inputs.map(|inputs| {
         let group = batching::nearest_group(execution, runs[0].holder, stage, part);
         let first_holder = execution.runs().last_holder(*inputs.first().expect("a batch has an input"));
-        let graph = &mut execution.graph;
+        let graph = &mut execution.state.graph;
         let source_set = graph[stage].shape().source_set_of(first_holder);
         let batch = graph[stage].add_batch(part, group as u32, source_set);
         for input in inputs {
@@ -212,7 +211,7 @@ fn keep_batch(
             }
             Some(task) => {
                 execution.mark_done(task, run.holder, run.attempt);
-                execution.graph[stage].count_acceptance(task.index, run.run_bytes);
+                execution.state.graph[stage].count_acceptance(task.index, run.run_bytes);
             }
             None => execution.drop_run(run.holder, run.attempt),
         }

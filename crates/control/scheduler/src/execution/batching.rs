@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use crate::execution::Execution;
+use crate::execution::{Execution, materialized};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{materialized, redirects, reduce_side};
+use crate::{redirects, reduce_side};
 
 /// Lets later stages read the output of a task that has just been accepted.
 pub fn publish_run(execution: &mut Execution, task: TaskId, run_bytes: u64, now: Duration) {
@@ -24,7 +24,7 @@ pub fn publish_run(execution: &mut Execution, task: TaskId, run_bytes: u64, now:
     let Some(batch) = execution.graph[task.stage].reader_of(task.index) else {
         return add_to_open_batch(execution, task, run_bytes, now);
     };
-    execution.graph[consumer].mark_input_restored(batch);
+    execution.state.graph[consumer].mark_input_restored(batch);
     if execution.graph[consumer].batch(batch).missing == 0 {
         redirects::update_batch(execution, consumer, batch, now);
     }
@@ -49,11 +49,11 @@ fn add_to_open_batch(execution: &mut Execution, task: TaskId, run_bytes: u64, no
     let next = execution.graph.consumer(task.stage);
     let group = reading_group(execution, task);
     let holder = execution.runs().last_holder(task);
-    let stage = &mut execution.graph[next];
+    let stage = &mut execution.state.graph[next];
     let part = stage.groups[group].part();
     let set = stage.shape().source_set_of(holder);
     let batch = stage.open_batch(group, set);
-    execution.graph.join_batch(task, batch, run_bytes);
+    execution.state.graph.join_batch(task, batch, run_bytes);
     let stage = &execution.graph[next];
     if stage.is_fully_batched(part) {
         let open: Vec<_> =
@@ -125,9 +125,14 @@ pub fn close_idle_batches(execution: &mut Execution, now: Duration) {
 }
 
 fn close_batch(execution: &mut Execution, stage: usize, group: usize, set: usize, now: Duration) {
-    let Some(number) = execution.graph[stage].groups[group].take_open_batch(set) else { return };
-    execution.part_sizer.size_parts(&mut execution.graph, stage, &execution.workers, &execution.speeds);
-    execution.graph[stage].close_batch(number);
+    let Some(number) = execution.state.graph[stage].groups[group].take_open_batch(set) else { return };
+    execution.state.part_sizer.size_parts(
+        &mut execution.state.graph,
+        stage,
+        &execution.state.workers,
+        &execution.state.speeds,
+    );
+    execution.state.graph[stage].close_batch(number);
     release_batch(execution, stage, number, now);
 }
 
@@ -158,7 +163,7 @@ pub fn start(execution: &mut Execution, now: Duration) {
             }
         }
     }
-    execution.has_started = true;
+    execution.state.has_started = true;
     (0..execution.graph.stage_count()).rev().for_each(|stage| enqueue_stage(execution, stage, now));
 }
 
@@ -171,11 +176,11 @@ fn enqueue_stage(execution: &mut Execution, stage: usize, now: Duration) {
             continue;
         }
         if execution.graph[stage].is_merge() && !execution.graph.is_needed(task) {
-            execution.graph.set_state(task, TaskState::Unneeded);
+            execution.state.graph.set_state(task, TaskState::Unneeded);
         } else if execution.graph[stage].batch_of(index).is_none_or(|it| it.closed && it.missing == 0) {
             execution.enqueue(task);
         } else {
-            execution.graph.set_state(task, TaskState::Blocked);
+            execution.state.graph.set_state(task, TaskState::Blocked);
         }
     }
     (0..execution.graph[stage].groups.len()).for_each(|group| execution.wake_group(stage, group, now));

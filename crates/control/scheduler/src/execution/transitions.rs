@@ -8,16 +8,15 @@ use std::time::Duration;
 
 use tidewater_types::Member;
 
-use crate::execution::{Execution, lineage};
+use crate::execution::{Execution, layout, lineage};
 use crate::ids::WorkerIdx;
-use crate::layout;
 use crate::workers::WorkerState;
 
 /// Records that a worker has joined, has returned after being lost, or has stopped draining. Returns whether its
 /// failure domain has changed.
 pub fn add_member(execution: &mut Execution, member: &Member, now: Duration) -> bool {
-    let Some(index) = execution.workers.find_or_add(member.id, now) else { return false };
-    let worker = &mut execution.workers[index];
+    let Some(index) = execution.state.workers.find_or_add(member.id, now) else { return false };
+    let worker = &mut execution.state.workers[index];
     let has_moved = worker.update_member(member);
     let was_away = matches!(worker.state(), WorkerState::Draining | WorkerState::Dead);
     let state = if was_away { WorkerState::Up } else { worker.state() };
@@ -29,23 +28,30 @@ pub fn add_member(execution: &mut Execution, member: &Member, now: Duration) -> 
 }
 
 pub fn drain(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
-    execution.workers[worker].mark_draining();
+    execution.state.workers[worker].mark_draining();
     restrict(execution, worker, WorkerState::Draining, now);
 }
 
 /// Drains a worker that is about to stop, and has its runs moved.
 pub fn leave(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
-    execution.worker_changes += u64::from(!execution.workers[worker].is_leaving());
-    execution.workers[worker].mark_leaving();
+    execution.state.worker_changes += u64::from(!execution.workers[worker].is_leaving());
+    execution.state.workers[worker].mark_leaving();
     drain(execution, worker, now);
 }
 
 /// Makes a silent worker unreachable, unless it has been suspected before or no other worker is usable.
 pub fn suspect(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
-    let workers = &mut execution.workers;
+    let workers = &mut execution.state.workers;
     if workers[worker].state().serves_runs() && workers.any_usable_besides(worker) && workers.suspect(worker)
     {
         restrict(execution, worker, WorkerState::Unreachable, now);
+    }
+}
+
+/// Returns a suspected worker to service. With `is_excluded`, it serves its runs but gets no tasks.
+pub fn clear(execution: &mut Execution, worker: WorkerIdx, is_excluded: bool, now: Duration) {
+    if execution.state.workers.clear_suspicion(worker) {
+        reinstate(execution, worker, is_excluded, now);
     }
 }
 
@@ -56,12 +62,12 @@ pub fn mark_dead(execution: &mut Execution, worker: WorkerIdx, now: Duration) ->
         return false;
     }
     lineage::forget_worker(execution, worker);
-    execution.workers.clear_suspicion(worker);
+    execution.state.workers.clear_suspicion(worker);
     if has_left_cleanly {
-        execution.workers.record_disruption();
+        execution.state.workers.record_disruption();
     } else if execution.has_started {
-        execution.workers.record_loss(worker);
-        execution.losses.record(now);
+        execution.state.workers.record_loss(worker);
+        execution.state.losses.record(now);
     }
     true
 }
@@ -93,15 +99,15 @@ pub fn reinstate(execution: &mut Execution, worker: WorkerIdx, is_excluded: bool
 /// for it go to the other members.
 fn set_state(execution: &mut Execution, index: WorkerIdx, state: WorkerState, slots: u32, now: Duration) {
     execution.clear_remote_group(index);
-    execution.worker_changes += 1;
-    let worker = &mut execution.workers[index];
+    execution.state.worker_changes += 1;
+    let worker = &mut execution.state.workers[index];
     let before = worker.usable_slots();
     worker.set_state(state, slots);
     let after = worker.usable_slots();
     for position in 0..worker.memberships().len() {
         let membership = execution.workers[index].memberships()[position];
         let stage = usize::from(membership.stage);
-        let group = &mut execution.graph[stage].groups[membership.group as usize];
+        let group = &mut execution.state.graph[stage].groups[membership.group as usize];
         group.resize_member(membership.member, before, after);
         if after == 0 {
             execution.wake_group(stage, membership.group as usize, now);
@@ -111,7 +117,7 @@ fn set_state(execution: &mut Execution, index: WorkerIdx, state: WorkerState, sl
         execution.unpin_all(index, now);
     } else if before == 0 && execution.has_started {
         layout::add_worker(execution, index);
-        execution.workers[index].mark_idle();
+        execution.state.workers[index].mark_idle();
         execution.wake(index, now);
     }
 }

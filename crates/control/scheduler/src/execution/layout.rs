@@ -15,9 +15,9 @@ use tidewater_types::{
     FileId, FileLocation, HashRanges, InputFile, JobPlan, StageNode, StageSource, WorkerId,
 };
 
-use crate::adoption::Adoption;
 use crate::containers::splitmix64;
-use crate::execution::Execution;
+use crate::execution::adoption::Adoption;
+use crate::execution::{Execution, State};
 use crate::graph::{LocalityGroup, StageState, TaskGraph};
 use crate::ids::{GroupMembership, WorkerIdx};
 use crate::job::JobInfo;
@@ -65,8 +65,8 @@ impl GridLayout {
                 let holders = file.as_ref().map_or(&[][..], InputFile::holders);
                 spans.push((task, self.map_group(execution, stage, holders, now)));
             }
-            execution.graph[stage].split_groups.set_spans(spans);
-            execution.graph[stage].groups.shrink_to_fit();
+            execution.state.graph[stage].split_groups.set_spans(spans);
+            execution.state.graph[stage].groups.shrink_to_fit();
         }
 
         let mut order: Vec<WorkerIdx> = execution.workers.usable().collect();
@@ -80,8 +80,8 @@ impl GridLayout {
             if execution.graph.level_before(stage).is_none() {
                 subgrids = vec![everyone.clone()];
             }
-            execution.part_sizer.restore_parts(
-                &mut execution.graph,
+            execution.state.part_sizer.restore_parts(
+                &mut execution.state.graph,
                 stage,
                 adoption.merged_runs(stage).map(|(ranges, _)| ranges),
             );
@@ -124,7 +124,7 @@ impl GridLayout {
         for at in first..self.spans.partition_point(|&(other, ..)| other <= file) {
             let (_, stage, span) = self.spans[at];
             let group = self.map_group(execution, stage.into(), holders, now);
-            execution.graph[stage.into()].move_splits(span as usize, group);
+            execution.state.graph[stage.into()].move_splits(span as usize, group);
         }
     }
 
@@ -137,7 +137,7 @@ impl GridLayout {
         now: Duration,
     ) -> u32 {
         let is_full = self.map_groups.len() >= self.max_map_groups;
-        let workers = &mut execution.workers;
+        let workers = &mut execution.state.workers;
         let index = |&id| if is_full { workers.find(id) } else { workers.find_or_add(id, now) };
         let mut holders: Vec<WorkerIdx> = holders.iter().take(MAX_HOLDERS).filter_map(index).collect();
         holders.sort_unstable();
@@ -149,11 +149,11 @@ impl GridLayout {
             return group;
         }
         let group = execution.graph[stage].groups.len();
-        execution.graph[stage].groups.push(LocalityGroup::default());
+        execution.state.graph[stage].groups.push(LocalityGroup::default());
         let members = if holders.is_empty() { execution.workers.usable().collect() } else { holders.clone() };
         members.into_iter().for_each(|worker| join_group(execution, worker, stage, group));
         if holders.is_empty() {
-            execution.graph[stage].split_groups.external = Some(group);
+            execution.state.graph[stage].split_groups.external = Some(group);
         }
         self.map_groups.insert((stage, holders), group as u32);
         group as u32
@@ -230,7 +230,7 @@ pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
 /// Divides each map group's splits among its members in contiguous spans, so that a worker reads on
 /// through one file.
 pub fn distribute_splits(job: &JobInfo, execution: &mut Execution) {
-    let Execution { graph, workers, .. } = execution;
+    let State { graph, workers, .. } = &mut execution.state;
     for stage in 0..graph.stage_count() {
         if graph[stage].is_map() {
             for (number, group) in graph[stage].groups.iter_mut().enumerate() {
@@ -257,16 +257,16 @@ fn form_stage_groups(
             let group = execution.graph[stage].groups.len();
             let open_batches =
                 vec![(!is_merge).then_some(part as u32); execution.graph[stage].shape().source_sets];
-            execution.graph[stage].groups.push(LocalityGroup::new(part as u32, open_batches));
+            execution.state.graph[stage].groups.push(LocalityGroup::new(part as u32, open_batches));
             for member in &subgrid[row * subgrid.len() / rows..(row + 1) * subgrid.len() / rows] {
                 member.worker.into_iter().for_each(|worker| join_group(execution, worker, stage, group));
                 if let Some((level, previous, slice)) = member.from {
-                    execution.graph[level].groups[previous].set_next_group(slice, group);
+                    execution.state.graph[level].groups[previous].set_next_group(slice, group);
                 }
             }
             let owners =
                 is_merge.then(|| slice_owners(&execution.graph[stage], group, adoption.merged_runs(stage)));
-            let formed = &mut execution.graph[stage].groups[group];
+            let formed = &mut execution.state.graph[stage].groups[group];
             formed.set_owners(owners.unwrap_or_default());
             for (slice, &owner) in formed.owners().iter().enumerate() {
                 let worker = formed.members().get(owner as usize).map(|member| member.worker);
@@ -291,10 +291,10 @@ fn slice_owners(
 }
 
 fn join_group(execution: &mut Execution, index: WorkerIdx, stage: usize, group: usize) {
-    let worker = &mut execution.workers[index];
+    let worker = &mut execution.state.workers[index];
     if worker.is_in(stage, group) {
         return;
     }
-    let member = execution.graph[stage].groups[group].add_member(index, worker.usable_slots());
+    let member = execution.state.graph[stage].groups[group].add_member(index, worker.usable_slots());
     worker.add_membership(GroupMembership { stage: stage as u16, group: group as u32, member });
 }

@@ -34,7 +34,7 @@ pub fn block_readers(execution: &mut Execution, stage: usize, now: Duration) {
             for task in execution.graph.fragments().of(whole).chain([whole]) {
                 if execution.graph.state(task).is_runnable() {
                     execution.cancel_all(task, now);
-                    execution.graph.set_state(task, TaskState::Blocked);
+                    execution.state.graph.set_state(task, TaskState::Blocked);
                 }
             }
         }

@@ -1,0 +1,71 @@
+//! Recording what has been seen of tasks and workers. None of this changes the state of either.
+
+use std::time::Duration;
+
+use tidewater_types::{AttemptId, ByteCount, TaskStats, WorkerId};
+
+use super::Execution;
+use crate::capacity::Weakness;
+use crate::graph::StageMetrics;
+use crate::ids::{TaskId, WorkerIdx};
+
+impl Execution {
+    pub fn stage_metrics(&mut self, stage: usize) -> &mut StageMetrics {
+        &mut self.state.graph[stage].metrics
+    }
+
+    /// See [`crate::graph::TaskGraph::count_acceptance`].
+    pub fn count_acceptance(&mut self, task: TaskId, run_bytes: u64) -> bool {
+        self.state.graph.count_acceptance(task, run_bytes)
+    }
+
+    pub fn record_traffic(&mut self, stage: usize, worker: WorkerIdx, stats: &TaskStats) {
+        self.stage_metrics(stage).record_traffic(stats);
+        self.state.workers[worker].record_traffic(stats);
+    }
+
+    pub fn record_stall(&mut self, worker: WorkerIdx, attempt: AttemptId, now: Duration) {
+        self.state.attempts.record_stall(worker, attempt, now);
+    }
+
+    pub fn record_pace(&mut self, task: TaskId, worker: WorkerIdx, run_bytes: u64, time: Duration) {
+        self.state.speeds.record_run(&self.state.graph, task, worker, run_bytes, time);
+    }
+
+    pub fn record_overtaken(&mut self, task: TaskId, worker: WorkerIdx, time: Duration) {
+        self.state.speeds.record_overtaken(&self.state.graph, task, worker, time);
+    }
+
+    pub fn set_weak_workers(&mut self, weak: impl Iterator<Item = (WorkerId, Weakness)>) {
+        let known = weak.filter_map(|(id, it)| Some((self.workers.find(id)?, it))).collect();
+        self.state.speeds.set_known(known);
+    }
+
+    pub fn record_request(&mut self, worker: WorkerIdx, is_queued: bool, got_task: bool, now: Duration) {
+        self.state.workers[worker].record_request(is_queued, got_task, now);
+    }
+
+    pub fn back_off(&mut self, worker: WorkerIdx, now: Duration) {
+        self.state.workers[worker].back_off(now);
+    }
+
+    pub fn reset_backoff(&mut self, worker: WorkerIdx) {
+        self.state.workers[worker].reset_backoff();
+    }
+
+    pub fn set_free_disk(&mut self, worker: WorkerIdx, bytes: ByteCount) {
+        self.state.workers[worker].free_disk = Some(bytes);
+    }
+
+    pub fn record_full_disk(&mut self, worker: WorkerIdx) {
+        self.state.workers[worker].has_filled_disk = true;
+    }
+
+    pub fn record_repeated_losses(&mut self, worker: WorkerIdx) {
+        self.state.workers[worker].mark_lost_repeatedly();
+    }
+
+    pub fn record_disruption(&mut self) {
+        self.state.workers.record_disruption();
+    }
+}

@@ -1,0 +1,87 @@
+//! Taking tasks out of their queues, and pinning them to workers. The caller must start or hold a task that it takes.
+
+use std::time::Duration;
+
+use super::Execution;
+use crate::graph::{QueueKind, TaskState};
+use crate::ids::{GroupMembership, TaskId, WorkerIdx};
+use crate::reduce_side;
+use crate::workers::PinnedTask;
+
+impl Execution {
+    pub fn pop(&mut self, stage: usize, group: usize, kind: QueueKind) -> Option<TaskId> {
+        Some(TaskId::whole(stage, self.state.graph[stage].pop(group, kind)?))
+    }
+
+    /// Takes a ready task from any of a group's queues.
+    pub fn pop_any(&mut self, stage: usize, group: usize) -> Option<TaskId> {
+        Some(TaskId::whole(stage, self.state.graph[stage].pop_any(group)?))
+    }
+
+    /// Takes a task to recompute from one of a worker's groups.
+    pub fn pop_recovery(&mut self, worker: WorkerIdx, stage: usize) -> Option<TaskId> {
+        let tasks = &mut self.state.graph[stage];
+        let mut memberships = self.state.workers[worker].memberships_in(stage);
+        let index = memberships.find_map(|it| tasks.pop(it.group as usize, QueueKind::Recovery))?;
+        Some(TaskId::whole(stage, index))
+    }
+
+    /// Takes a merge that a worker owns, or else one that has no owner. See [`reduce_side::pop_own_merge`].
+    pub fn pop_merge(&mut self, worker: WorkerIdx, stage: usize, can_wait: bool) -> Option<TaskId> {
+        let tasks = &mut self.state.graph[stage];
+        let index = self.state.workers[worker].memberships_in(stage).find_map(|membership| {
+            reduce_side::pop_own_merge(tasks, membership, can_wait)
+                .or_else(|| tasks.pop(membership.group as usize, QueueKind::Shared))
+        })?;
+        Some(TaskId::whole(stage, index))
+    }
+
+    /// Takes a task from a group. A member whose own queue is empty steals the back half of the longest queue.
+    pub fn pop_or_steal(&mut self, membership: GroupMembership) -> Option<TaskId> {
+        let (stage, group) = (usize::from(membership.stage), membership.group as usize);
+        let own = QueueKind::Member(membership.member);
+        while self.graph[stage].groups[group].ready() > 0 {
+            let kinds = [own, QueueKind::Shared, QueueKind::Recovery];
+            if let Some(task) = kinds.into_iter().find_map(|kind| self.pop(stage, group, kind)) {
+                return Some(task);
+            }
+            let group = &mut self.state.graph[stage].groups[group];
+            let victim = group.queue(QueueKind::Member(group.busiest_member(|_| true)?));
+            *group.queue(own) = victim.split_off(victim.len().div_ceil(2));
+        }
+        None
+    }
+
+    /// Takes the first of a worker's pinned tasks that can still start there.
+    pub fn pop_pinned(&mut self, worker: WorkerIdx) -> Option<TaskId> {
+        while let Some(pinned) = self.state.workers[worker].pinned.pop_front() {
+            let expected = if pinned.is_speculative { TaskState::Running } else { TaskState::Held };
+            if self.graph.state(pinned.task) == expected
+                && self.graph.has_inputs(pinned.task)
+                && !self.attempts.is_running_on(pinned.task, worker)
+            {
+                return Some(pinned.task);
+            }
+        }
+        None
+    }
+
+    /// Pins a held task ahead of older retries, so that a doomed job soon has one task at its limit.
+    pub fn pin_retry(&mut self, task: TaskId, worker: WorkerIdx) {
+        self.state.workers[worker].pinned.push_front(PinnedTask { task, is_speculative: false });
+    }
+
+    /// Takes a ready task out of its queue, and leaves it to one worker.
+    pub fn pin_ready(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) {
+        self.state.graph.set_state(task, TaskState::Held);
+        self.state.workers[worker].pinned.push_back(PinnedTask { task, is_speculative: false });
+        self.wake(worker, now);
+    }
+
+    /// Has `worker` race the attempt that runs on `slow`.
+    pub fn pin_speculative(&mut self, task: TaskId, slow: WorkerIdx, worker: WorkerIdx, now: Duration) {
+        self.state.attempts.count_speculation(task, slow);
+        self.state.workers[worker].pinned.push_back(PinnedTask { task, is_speculative: true });
+        self.wake(worker, now);
+    }
+}
