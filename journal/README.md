@@ -171,6 +171,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Which excluded worker to readmit](readmitting-workers.md) | The one with the fewest broken links to the usable workers | |
 | [The task graph](task-graph.md) | Every stage has the same structure, and task state stays out of the replicated log | `004f5c2` |
 | [The structure of the scheduler](scheduler-parts.md) | There is one shared core, and each policy owns its state | `e905172` |
+| [One owner for the state of runs](run-table.md) | `RunTable` owns coverage and locations, and only `execution` changes shared state. The simulators check it after every event | |
 | [Scheduling the nightly job](scheduling-the-night.md) | Workers form a grid, and idle ones help the columns that lost a member. Its budget of connections was **removed** | `9da6735` |
 | [Splitting a task during the job](splitting-tasks.md) | Many workers repartition and reduce a task that is too large, or that would leave most slots idle | `c4758dc` |
 | [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them while they wait. **Partly superseded** by [worker-states.md](worker-states.md) | `55cfb5b` |
