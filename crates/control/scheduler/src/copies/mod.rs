@@ -48,7 +48,7 @@ pub struct Copier {
     last_target: WorkerIdx,
     needs_review: bool,
     next_review: Duration,
-    /// [`Execution::worker_changes`] at the last review.
+    /// [`crate::execution::State::worker_changes`] at the last review.
     worker_changes: u64,
 }
 
