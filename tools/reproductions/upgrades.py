@@ -14,7 +14,7 @@ def another_build(folder):
     """A stand-in for a rebuild after a change to the routing hash: one multiplier differs, and so do the program's identities."""
     if "SECOND_BUILD" in os.environ:
         return os.environ["SECOND_BUILD"]
-    source = (options.project / "crates/data/record/src/hash.rs").read_text()
+    source = (options.project / "crates/data/vector/src/hash.rs").read_text()
     assert "bf58476d1ce4e5b9" in source.replace("_", "").lower(), "the routing hash has changed, so name a real second build in SECOND_BUILD"
     program = bytearray(options.binary.read_bytes())
     old, new = (number.to_bytes(8, "little") for number in (0xBF58476D1CE4E5B9, 0xD6E8FEB86659FD93))

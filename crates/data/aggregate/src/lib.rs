@@ -42,7 +42,7 @@ pub use key::KeyDictionary;
 pub use selection::ValueSelector;
 pub use state_layout::StateSize;
 pub use sum::decimal_mean;
-pub use tidewater_record::{
+pub use tidewater_vector::{
     BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, hash_vectors, random_seed,
 };
 pub use value_text::ValueFormatter;

@@ -9,8 +9,8 @@
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
-use tidewater_record::{ValueRange, width_of};
 use tidewater_sys::{look_up, vectorized};
+use tidewater_vector::{ValueRange, width_of};
 
 /// Ranks must save this many bits a row to be worth sending and looking up.
 const MIN_SAVING_BITS: i64 = 5;

@@ -4,8 +4,8 @@
 //! the rows of the values before it, and the last also those after it. So every group keeps its number of rows, and has the
 //! same value at each wanted rank. Later stages cannot tell whether a group has been through this.
 
-use tidewater_record::all_rows_where;
 use tidewater_types::TaskError;
+use tidewater_vector::all_rows_where;
 
 use crate::table::{GroupTable, TableSchema};
 use crate::{BATCH_BYTES, BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind, RecordKindId};

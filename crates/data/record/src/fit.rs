@@ -1,5 +1,7 @@
 //! Chooses field encodings for the values that a writer sees. A poor choice costs bytes, and never correctness.
 
+use tidewater_vector::ValueRange;
+
 use crate::layout::{
     CLASS_BITS, ClassWidths, FieldEncoding, FrameOfReference, LAST_CLASS, MAX_CLASSED_FIELDS, Window, mask,
     width_of,
@@ -14,63 +16,6 @@ pub const MIN_ROWS_FOR_CLASSES: usize = 64;
 const LAST_CLASS_SLACK_BITS: u8 = 2;
 /// Up to this fraction of a chunk's numbers, at each end, may be outliers that move no window.
 const OUTLIERS_DIVISOR: usize = 32;
-
-/// The range of some words.
-#[derive(Clone, Copy, Debug)]
-pub struct ValueRange {
-    pub min: i64,
-    pub max: i64,
-    /// The greatest common divisor of the differences. Timestamps in microseconds are often whole milliseconds or
-    /// seconds.
-    pub step: u64,
-}
-
-fn gcd(mut a: u64, mut b: u64) -> u64 {
-    while b != 0 {
-        (a, b) = (b, a % b);
-    }
-    a
-}
-
-impl ValueRange {
-    pub fn of(words: &[i64]) -> Self {
-        let (min, max) =
-            words.iter().fold((i64::MAX, i64::MIN), |(min, max), &word| (word.min(min), word.max(max)));
-        let mut step = 0;
-        for word in words {
-            step = gcd(word.abs_diff(min), step);
-            if step == 1 {
-                break;
-            }
-        }
-        Self { min, max, step }
-    }
-
-    fn join(self, other: Self) -> Self {
-        let step = gcd(gcd(self.step, other.step), self.min.abs_diff(other.min));
-        Self { min: self.min.min(other.min), max: self.max.max(other.max), step }
-    }
-
-    /// Returns a frame with `slack` spare bits, or `None` if the words are all equal.
-    pub fn frame(self, slack: u8, is_rising: bool) -> Option<FrameOfReference> {
-        let steps = self.max.abs_diff(self.min).checked_div(self.step).filter(|&steps| steps > 0)?;
-        let width = width_of(steps) + slack;
-        if u32::from(width) + self.step.trailing_zeros() >= 64 {
-            return Some(FrameOfReference::FULL);
-        }
-        let spare = mask(width.into()) - steps;
-        let below = match self.min as u64 / self.step {
-            to_zero if self.min >= 0 && to_zero <= spare => to_zero,
-            _ if is_rising => spare / 8,
-            _ => spare / 2,
-        };
-        Some(FrameOfReference {
-            base: self.min.wrapping_sub(below.wrapping_mul(self.step) as i64),
-            step: self.step,
-            width,
-        })
-    }
-}
 
 /// The fields of a kind's records, which are widened whenever a batch does not fit them.
 pub struct LayoutFitter {

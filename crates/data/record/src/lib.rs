@@ -1,8 +1,4 @@
-//! Records, the hash that routes them, and their encoding as rows. This crate knows nothing of SQL, and does no
-//! I/O.
-//!
-//! Whatever its SQL types, a record is a few *column vectors* of 64-bit words or of byte strings. A
-//! [`ColumnarBatch`] holds records of one *record kind* by column.
+//! The encoding of records as rows. This crate knows nothing of SQL, and does no I/O.
 //!
 //! A record is encoded once, when a [`HashPartitioner`] scatters it to the bucket of its hash. Those bytes go to
 //! the disk and the network unchanged, and a [`RowDecoder`] turns them back into batches. The encoding is by row,
@@ -21,7 +17,6 @@
 
 #![deny(unsafe_code)]
 
-mod batch;
 mod block;
 mod buffer;
 mod chunk;
@@ -29,26 +24,24 @@ mod decode;
 mod encode;
 mod fit;
 mod forward;
-mod hash;
 mod layout;
 mod partition;
 mod preset;
 mod scatter;
-mod select;
 mod short_strings;
 mod sorted;
 
-pub use batch::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId};
 pub use block::{CorruptBlock, RowBlock};
 pub use buffer::BucketBuffer;
 pub use decode::RowDecoder;
 pub use encode::encoded_bytes;
-pub use fit::ValueRange;
-use hash::{Permutation, inverse};
-pub use hash::{hash_vectors, random_seed};
 pub use layout::{RowLayout, width_of};
 pub use partition::{Buckets, HashPartitioner, SpillFn};
 pub use preset::{Codebook, Preset, PresetFields};
-pub use select::{all_rows_where, rows_where};
 use short_strings::copy_string;
 pub use sorted::BlockSorter;
+use tidewater_vector::Permutation;
+pub use tidewater_vector::{
+    BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, all_rows_where,
+    hash_vectors, random_seed, rows_where,
+};

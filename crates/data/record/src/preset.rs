@@ -10,9 +10,9 @@ use std::sync::Arc;
 use tidewater_sys::vectorized;
 
 use serde::{Deserialize, Serialize};
+use tidewater_vector::{ValueRange, sum_other_terms};
 
-use crate::fit::{self, MIN_CLASSES_SAVING_BITS, choose_classes};
-use crate::hash::sum_other_terms;
+use crate::fit::{MIN_CLASSES_SAVING_BITS, choose_classes};
 use crate::layout::{
     BodyLayout, CLASS_BITS, FieldEncoding, FrameOfReference, HASH_HALF_BITS, MAX_CLASSED_FIELDS, MAX_WINDOWS,
     WINDOW_SLACK_BITS, mask, width_of,
@@ -202,13 +202,13 @@ fn median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
 }
 
 /// Ranges that hold all or nearly all of the words, with how many each leaves out.
-fn ranges(words: &[i64]) -> Vec<(fit::ValueRange, usize)> {
+fn ranges(words: &[i64]) -> Vec<(ValueRange, usize)> {
     let mut sorted = words.to_vec();
     sorted.sort_unstable();
     let middle = sorted[sorted.len() / 2];
     let usual_step =
-        median(words.chunks(LOCAL_SAMPLE_ROWS).map(|words| fit::ValueRange::of(words).step).collect());
-    let mut steps = vec![fit::ValueRange::of(words).step, usual_step.unwrap_or(0), 0];
+        median(words.chunks(LOCAL_SAMPLE_ROWS).map(|words| ValueRange::of(words).step).collect());
+    let mut steps = vec![ValueRange::of(words).step, usual_step.unwrap_or(0), 0];
     steps.dedup();
     let mut ranges = Vec::new();
     for step in steps {
@@ -216,7 +216,7 @@ fn ranges(words: &[i64]) -> Vec<(fit::ValueRange, usize)> {
         for left_out in TRIM_DIVISORS.map(|divisor| sorted.len() / divisor) {
             let ends = sorted.iter().zip(&sorted[sorted.len() - 1 - left_out..]);
             let (&min, &max) = ends.min_by_key(|(min, max)| max.abs_diff(**min)).expect("the middle word");
-            ranges.push((fit::ValueRange { min, max, step }, words.len() - sorted.len() + left_out));
+            ranges.push((ValueRange { min, max, step }, words.len() - sorted.len() + left_out));
         }
     }
     ranges
@@ -257,7 +257,7 @@ fn best_frame(words: &[i64], uses_classes: bool) -> Candidate {
 }
 
 fn windowed(sample: &[ColumnarBatch], vector: usize, words: &[i64]) -> Option<Candidate> {
-    let cost = |(range, left_out): &(fit::ValueRange, usize)| {
+    let cost = |(range, left_out): &(ValueRange, usize)| {
         range.frame(0, true).map_or(0, |frame| usize::from(frame.width)) * words.len()
             + left_out * EXCEPTION_BITS
     };
@@ -266,7 +266,7 @@ fn windowed(sample: &[ColumnarBatch], vector: usize, words: &[i64]) -> Option<Ca
     let local_width = |batch: &ColumnarBatch| {
         let words: Vec<_> =
             (0..batch.rows.min(LOCAL_SAMPLE_ROWS)).map(|row| batch.vectors[vector].word(row)).collect();
-        let local = fit::ValueRange::of(&words);
+        let local = ValueRange::of(&words);
         width_of(local.max.abs_diff(local.min) / frame.step)
     };
     let width =

@@ -6,8 +6,8 @@
 //! finds the first of its class. The few classes that lost their slot to another go through a further round, with
 //! other bits of their hashes. No slot is read before it is written, so none is ever cleared.
 
-use tidewater_record::all_rows_where;
 use tidewater_sys::vectorized;
+use tidewater_vector::all_rows_where;
 
 use crate::{ColumnVector, hash_vectors, random_seed};
 

@@ -12,8 +12,8 @@
 use std::ops::Range;
 
 use arrow::buffer::ScalarBuffer;
-use tidewater_record::all_rows_where;
 use tidewater_sys::{prefetch, vectorized};
+use tidewater_vector::all_rows_where;
 use wide::i64x4;
 
 use super::accumulators::Accumulators;

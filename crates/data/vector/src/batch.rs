@@ -40,7 +40,7 @@ pub enum ColumnVector {
 impl ColumnVector {
     pub const ZERO: Self = Self::Constant(0);
 
-    pub(crate) fn from_bits(words: Vec<u64>) -> Self {
+    pub fn from_bits(words: Vec<u64>) -> Self {
         Self::Words(Buffer::from_vec(words).into())
     }
 
@@ -61,7 +61,7 @@ impl ColumnVector {
         }
     }
 
-    pub(crate) fn as_strings(&self) -> Option<&BinaryArray> {
+    pub fn as_strings(&self) -> Option<&BinaryArray> {
         if let Self::Bytes(strings) = self { Some(strings) } else { None }
     }
 
@@ -186,7 +186,7 @@ impl ColumnVector {
 
     /// Arrow checks offsets one at a time. With a few strings in each batch, that took 1% of a job.
     #[expect(unsafe_code)]
-    pub(crate) fn from_offsets(offsets: Vec<i32>, bytes: Vec<u8>) -> Self {
+    pub fn from_offsets(offsets: Vec<i32>, bytes: Vec<u8>) -> Self {
         let ascend = offsets.iter().zip(&offsets[1..]).fold(true, |all, (start, end)| all & (start <= end));
         assert!(offsets[0] == 0 && ascend, "a string ends before it starts");
         // SAFETY: as asserted, there is an offset, none is negative, and they never fall.
