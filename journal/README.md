@@ -336,6 +336,7 @@ These record searches and the leads that were followed:
 
 - [What grows with workers, jobs and clients](what-grows-in-a-worker.md)
 - [Four outputs that are refused unless the user chooses them](safe-output-defaults.md)
+- [Exports of small or sparse days](exports-of-sparse-days.md)
 - [The tests that went with the rewriting of plain folders](tests-of-rewrites.md)
 - [Leads about input files](leads-about-files.md)
 - [The leads about jobs](leads-about-jobs.md)

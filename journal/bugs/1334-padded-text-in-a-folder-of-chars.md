@@ -6,8 +6,9 @@ Bug 1334, found by an independent model tester of the last fixes.
 
 **Cause.** The fix of bug 1331 compares declared types, and the padding of text is in its values.
 
-**Fix.** None was tried: this is open. It was found just before the release.
+**Fix.** The replacement compares the staged partitions' values with the folder's, and is refused before it changes anything. `conform` could not, since it sees only types.
+Trimming the text was rejected, because it changes a value without a word.
 
-**Test.** `padded_text_leaves_a_folder_of_chars_readable` in `tools/reproductions/replacing.py`. It is expected to fail.
+**Test.** `padded_text_leaves_a_folder_of_chars_readable` in `tools/reproductions/replacing.py`.
 
 **Cost.** None.

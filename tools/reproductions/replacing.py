@@ -10,7 +10,7 @@ from fixtures import operating
 from fixtures.operating import REPLACE, s3_server
 from fixtures.retrying import BY_DAY, OSLO, PLAIN_BY_DAY, SLOW, kill_while_it_runs, last_line, rows, run
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, parquet, s3
-from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
 
 
 @case
@@ -428,13 +428,11 @@ def a_stored_char_stays_one_when_a_partition_is_replaced(folder):
             assert "too long" in done.stderr if "long" in query else ok(done)
 
 
-@open_bug
+@case
 def padded_text_leaves_a_folder_of_chars_readable(folder):
     """After the refusal of a CHAR(5) for a CHAR(3) partition, the same export with a cast to STRING does not spoil the folder.
 
     Bug: 1334
-    Class: REFUSAL
-    Cause: `conform` declares text as the folder's CHAR, and does not check the padding of a partition's value.
     """
     flags = "--output", folder / "out", "--partition-by", "c", "--replace-partitions", "--output-format=parquet"
     with local_cluster(folder, workers=1) as cluster:
@@ -444,6 +442,46 @@ def padded_text_leaves_a_folder_of_chars_readable(folder):
         export = tidewater("run", "SELECT n, CAST(c AS STRING) AS c FROM b", *flags, *cluster)
         done = tidewater("run", f"SELECT * FROM '{folder}/out'", *cluster)
         expect(done.returncode == 0, f"the export exited with {export.returncode}, and then: {done.stderr[-250:]}")
+        assert export.returncode == 2 and "rtrim" in export.stderr, export.stderr
+        ok(tidewater("run", "SELECT n, rtrim(c) AS c FROM b", *flags, *cluster))
+        assert sorted(lines_of(f"SELECT * FROM '{folder}/out'")) == ["1,abc", "2,b"]
+
+
+@case
+def an_empty_text_column_takes_the_type_of_an_existing_output(folder):
+    """A CSV or JSON column without values is exported to a column of any type, by a job too, and is text in a new output.
+
+    Bug: 1514
+    """
+    (folder / "full.csv").write_text("day,fee,due\n1,9.5,2027-01-01\n")
+    (folder / "empty.csv").write_text("day,fee,due\n2,,\n")
+    (folder / "empty.json").write_text('{"day": 3, "fee": null, "due": null}')
+    (folder / "text.csv").write_text("day,fee,due\n4,free,\n")
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in "delta", "parquet":
+            to = "--output", kind, "--output-format", kind, *BY_DAY
+            ok(run(folder, "SELECT * FROM 'full.csv'", *to))
+            job = ok(run(folder, "SELECT DISTINCT day, fee, due FROM 'empty.json'", "--detach", *cluster)).stdout.strip()
+            for done in run(folder, "SELECT * FROM 'empty.csv'", *to), tidewater("job", "wait", job, *to, *cluster, cwd=folder):
+                expect(done.returncode == 0, f"{kind}: {last_line(done)}")
+            for sql in "SELECT * FROM 'text.csv'", "SELECT day, coalesce(fee, 'free') AS fee, due FROM 'empty.csv'":
+                assert run(folder, sql, *to).returncode == 2, sql
+            assert rows(folder, f"SELECT day, fee * 2, year(due) FROM '{kind}'") == ["1,19.0,2027", "2,,", "3,,"]
+            new = "--output", f"new-{kind}", "--output-format", kind, *BY_DAY
+            for name in "empty.csv", "text.csv":
+                ok(run(folder, f"SELECT * FROM '{name}'", *new))
+
+
+@case
+def a_tiny_query_prints_the_rows_that_it_exports(folder):
+    """`--output` with `--format` needs no job, and both get the same rows.
+
+    Bug: 1515
+    """
+    (folder / "day.csv").write_text("id\n1\n2\n")
+    done = run(folder, "SELECT id, now() AS seen FROM 'day.csv'", "--output", "out", "--format", "csv")
+    expect(done.returncode == 0, last_line(done))
+    assert sorted(done.stdout.splitlines()[1:]) == rows(folder, "SELECT * FROM 'out'") and done.stdout.count("\n") == 3, done.stdout
 
 
 if __name__ == "__main__":

@@ -232,6 +232,11 @@ impl InputTable {
         has_changed
     }
 
+    /// Whether inference found no value in this column of CSV or JSON.
+    pub fn has_no_values_in(&self, column: &str) -> bool {
+        self.checks.untyped_columns.iter().any(|name| name == column)
+    }
+
     /// Whether the files may have columns that the table lacks, because its schema comes from a sample.
     pub fn may_lack_columns(&self) -> bool {
         self.checks.may_lack_columns

@@ -359,6 +359,14 @@ impl OutputLocation {
     }
 
     fn layout(&self, schema: &Schema) -> Result<OutputLayout, Failure> {
+        self.layout_as_typed(schema).or_else(|refusal| {
+            // A folder's names give no type to a partition column.
+            let partition_by = if self.is_delta() { &[][..] } else { &self.partition_by };
+            self.layout_as_typed(&crate::empty_columns::with_null_types(schema, partition_by).ok_or(refusal)?)
+        })
+    }
+
+    fn layout_as_typed(&self, schema: &Schema) -> Result<OutputLayout, Failure> {
         if let Storage::Delta(table) = &self.storage {
             let columns = Vec::from_iter(schema.fields().iter().map(crate::written_types::as_in_lake));
             return table

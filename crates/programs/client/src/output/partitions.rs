@@ -9,8 +9,10 @@ use std::path::{Path, PathBuf};
 
 use arrow::datatypes::{DataType, Field};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use tidewater_datasource::{is_catalog_data_file, parse_partition_folder, table_format_at};
-use tidewater_export::{STAGING_PREFIX, has_offset_in_names, with_offset_in_names};
+use tidewater_datasource::{
+    PARTITION_TYPE_PREFIX, is_catalog_data_file, parse_partition_folder, table_format_at,
+};
+use tidewater_export::{STAGING_PREFIX, StagedFile, has_offset_in_names, with_offset_in_names};
 use tidewater_types::{Failure, FailureKind};
 
 use super::columns;
@@ -88,6 +90,28 @@ impl<'a> Partitions<'a> {
         let innermost = self.folders.iter().filter(|(keys, _)| keys.len() == self.columns.len());
         let is_padded = |level| self.values_at(level).any(|it| it.ends_with(' '));
         columns::conform(self.table, innermost.map(|(_, folder)| folder).collect(), is_padded, result)
+    }
+
+    /// Refuses plain text with padding for a column that the folder declares as a `CHAR` and names without padding, unless
+    /// all values have one length. Readers could then take the column neither for a `CHAR` nor for text.
+    pub fn check_padding(&self, layout: &OutputLayout, files: &[StagedFile]) -> Result<(), Failure> {
+        for (level, column) in self.columns.iter().enumerate() {
+            let name = column.name();
+            let is_declared =
+                layout.schema.metadata().contains_key(&format!("{PARTITION_TYPE_PREFIX}{name}"));
+            let Some(length) = tidewater_sql::char_length(column).filter(|_| !is_declared) else { continue };
+            let new = files.iter().filter_map(|file| file.partition.get(level)?.clone());
+            if let Some(padded) = new.clone().find(|it| it.ends_with(' '))
+                && new.chain(self.values_at(level)).any(|it| it.chars().count() != length)
+            {
+                return Err(Failure::invalid(format!(
+                    "the output folder {} has \"{name}\" as CHAR({length}), and the result has the padded text '{padded}': \
+                     use rtrim",
+                    self.table.display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The values that the folders of one level name, with any padding.

@@ -88,6 +88,7 @@ impl Replacement<'_> {
                 Failure::invalid(format!("the columns of {table} have changed during the export")).into()
             );
         }
+        existing.check_padding(self.layout, self.files)?;
         let staging = self.staging.path().file_name().expect("it has a name").into();
         let mut intent = Intent { table: self.table.into(), staging, partitions: BTreeMap::new() };
         for (folder, files) in

@@ -215,7 +215,9 @@ impl PlannerSession {
     }
 
     fn result_schema(&self) -> Bytes {
-        encode_schema(&written_types::result_schema(&self.plan, &self.catalog))
+        let schema = written_types::result_schema(&self.plan, &self.catalog).as_ref().clone();
+        let tables = Vec::from_iter(self.tables.iter().map(|input| &input.table));
+        encode_schema(&crate::empty_columns::record(schema, &self.plan, &tables))
     }
 
     fn digest_lake_columns(&self, reads: &[TableRead]) -> u64 {
@@ -299,6 +301,11 @@ impl PlannerSession {
             }
         }
         match is_final {
+            // A table may gain values for the columns that are empty now.
+            true if request.destination.table.is_some() => {
+                planned.plan.result_schema =
+                    encode_schema(&written_types::result_schema(&self.plan, &self.catalog))
+            }
             true => planned.plan.result_schema = self.result_schema(),
             false => planned.plan.destination = OutputDestination::new(None, request.destination.replicas),
         }

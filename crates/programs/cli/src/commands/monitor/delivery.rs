@@ -9,6 +9,7 @@ use tidewater_client::{Client, OutputLocation, OutputOptions, PublicationState, 
 use tidewater_types::{Cause, Failure, TableManifest};
 
 use super::JobMonitor;
+use super::spool::RowSpool;
 use crate::commands::{export, print_batches, print_rows, warn_of_quorum_risk};
 use crate::error::{Error, PUBLICATION, Result};
 use crate::interrupt::Interrupts;
@@ -66,14 +67,20 @@ impl JobMonitor {
             counter.fetch_add(batch.as_ref().map_or(0, |batch| batch.num_rows() as u64), Ordering::Relaxed);
         });
         match (&self.output, self.delivery.format) {
-            (Some(_), Some(_)) => {
-                let message =
-                    "a tiny query, which runs in the client, cannot have both --output and --format";
+            (Some(_), Some(_)) if self.was_written_before() => {
+                let message = "the retry of a tiny query cannot have both --output and --format, since the rows that it \
+                               has written are not stored anywhere else: leave out --format";
                 return Err(Failure::invalid(message).into());
             }
-            (Some(output), None) => {
+            (Some(output), format) => {
                 self.note_earlier_write();
-                output.write_batches(schema, batches).await?;
+                if let Some(format) = format {
+                    let spool = RowSpool::write(schema.clone(), batches).await?;
+                    output.write_batches(schema.clone(), spool.batches()?).await?;
+                    print_batches(schema, spool.batches()?, format, usize::MAX).await?;
+                } else {
+                    output.write_batches(schema, batches).await?;
+                }
                 if output.was_superseded() {
                     self.was_superseded.store(true, Ordering::Relaxed);
                     note(crate::commands::SUPERSEDED);

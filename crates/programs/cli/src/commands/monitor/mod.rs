@@ -3,6 +3,7 @@
 mod delivery;
 mod output;
 mod report_file;
+mod spool;
 
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
