@@ -36,3 +36,10 @@ An upgrade from 0.3.0 needs a stop, or 0.3.1 in between. The migration itself is
 
 Whatever decides the effect of an old log entry stays, since a folder is replayed from its last snapshot. So do the golden files of version 12:
 `encode_oldest` still labels a plan with the oldest version that holds it, and fingerprints hash those bytes.
+
+## What was deleted
+
+- The client's own resolving of names, its check of a new schema, and opening a table by name in place of by state.
+- Tables that dropped the lengths of `CHAR(n)` and `VARCHAR(n)`, and plans without the digests of their files.
+- The calls by which one worker had another verify a replica. All such requests go through the leader.
+- The leader's search for heirs of a purged version, and its checks of whether a holder or a new leader knows format 13.

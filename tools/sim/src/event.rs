@@ -42,7 +42,7 @@ pub enum Operation {
     Fetch(StoredFile),
     CheckRuns(JobId, Vec<AttemptId>),
     CopyRun(JobId, AttemptId, WorkerId),
-    VerifyHolders(StoredFile),
+    VerifyReplica(FileId),
     Rebuild(StoredFile),
     Delete(Vec<FileId>),
     /// Verifies the replicas periodically, for as long as the process lives.

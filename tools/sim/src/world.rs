@@ -509,7 +509,9 @@ impl World {
             ControlAction::CheckRuns { job, runs } => {
                 self.operations.push((pid, Operation::CheckRuns(job, runs)))
             }
-            ControlAction::VerifyHolders(file) => self.operations.push((pid, Operation::VerifyHolders(file))),
+            ControlAction::VerifyReplica { file, .. } => {
+                self.operations.push((pid, Operation::VerifyReplica(file)))
+            }
             ControlAction::RebuildReplica(file) => self.operations.push((pid, Operation::Rebuild(file))),
             ControlAction::Probe(probe) => self.operations.push((pid, Operation::Probe(probe))),
             ControlAction::CheckLinks(peers) => self.operations.push((pid, Operation::CheckLinks(peers))),

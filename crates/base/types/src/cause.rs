@@ -37,8 +37,7 @@ pub enum Cause {
 }
 
 impl Cause {
-    /// Format versions before 13 have no field for the cause, and carry it in these words. The messages must keep them
-    /// for as long as such a version is spoken.
+    /// A failure that was stored before format 13 has no field for the cause, and carries it in these words.
     fn before_format_13(kind: FailureKind, message: &str) -> Self {
         use FailureKind::*;
         let starts = |words| message.starts_with(words);

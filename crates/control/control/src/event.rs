@@ -90,7 +90,7 @@ pub enum ControlEvent {
         /// Whether every page of the replica has just been read or copied. A failure need not mark it as damaged.
         has_succeeded: bool,
     },
-    /// The driver must send this once for each [`ControlAction::VerifyHolders`].
+    /// The driver must send this once for each [`ControlAction::VerifyReplica`].
     VerificationEnded {
         file: FileId,
         are_intact: bool,
@@ -194,9 +194,12 @@ pub enum ControlAction {
     /// Copy a file to this disk from its `holders`, replacing any corrupt replica. A replica that seems intact is read
     /// first, and kept if it is. Only one fetch runs at a time.
     FetchReplica(StoredFile),
-    /// Have each of a file's `holders` read every page of its own replica, and deliver
+    /// Read every page of this disk's replica, which must have this size, and deliver
     /// [`ControlEvent::VerificationEnded`]. Only one verification runs at a time.
-    VerifyHolders(StoredFile),
+    VerifyReplica {
+        file: FileId,
+        size: ByteCount,
+    },
     /// Replace this disk's corrupt replica if each page is intact on some worker, listed or not. It counts as a fetch.
     RebuildReplica(StoredFile),
     /// Saturate a resource briefly, and then deliver [`ControlEvent::ProbeEnded`].

@@ -10,10 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_memory::{DiskReserve, StoreBudget};
-use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, NO_WORKER, Service};
+use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, NO_WORKER};
 use tidewater_sys::{ALIGN, CancellationToken, PageBuffer};
 use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
@@ -28,8 +27,7 @@ use crate::folder::{ReplicaEvent, ReplicaFolder, ReplicaMeta, ReplicaStatus, Tem
 use crate::local::LocalReplica;
 use crate::scrub_position::ScrubPosition;
 use crate::transfer::{
-    MAX_MESSAGE_BYTES, Section, StoreRequest, StoreResponse, TransferError, receive_into_replica,
-    receive_response, send_body,
+    MAX_MESSAGE_BYTES, Section, StoreRequest, StoreResponse, TransferError, receive_into_replica, send_body,
 };
 use crate::writer::ReplicatedWriter;
 
@@ -231,34 +229,12 @@ impl ReplicaStore {
         }
     }
 
-    /// Has each holder read every page of its own replica, and fails unless all are intact. A holder that meets a bad
-    /// page reports it.
-    pub async fn verify_holders(&self, file: &StoredFile) -> Result<(), TaskError> {
-        let dialer = &self.replica_client.dialer;
-        for offset in (0..file.size.0.max(1)).step_by(VERIFIED_PIECE_BYTES as usize) {
-            let request = &StoreRequest::Verify { file: file.id, offset };
-            let answers = file.holders.iter().map(async |&holder| {
-                let asking = async {
-                    let meta = if holder == dialer.worker_id() {
-                        let verified = timeout(IO_TIMEOUT, self.verify_piece(file.id, offset)).await;
-                        verified.map_err(io::Error::from).flatten().map_err(TransferError::Disk)?
-                    } else {
-                        let mut connection = dialer.call(holder, Service::Store, request).await?;
-                        let meta: ReplicaMeta = receive_response(&mut connection).await?;
-                        dialer.release(connection);
-                        meta
-                    };
-                    let has_size = meta.size == file.size;
-                    has_size
-                        .then_some(())
-                        .ok_or_else(|| TransferError::Peer("its replica has another size".into()))
-                };
-                let failed =
-                    |error| TaskError::FileUnreadable { file: file.id, detail: format!("{holder}: {error}") };
-                asking.await.map_err(failed)
-            });
-            // Every holder is heard out, so that all of them find their damage at once.
-            join_all(answers.collect::<Vec<_>>()).await.into_iter().collect::<Result<(), _>>()?;
+    /// Reads every page of this worker's replica, and fails unless all are intact. A bad page is also reported.
+    pub async fn verify(&self, id: FileId, size: ByteCount) -> io::Result<()> {
+        for offset in (0..size.0.max(1)).step_by(VERIFIED_PIECE_BYTES as usize) {
+            if timeout(IO_TIMEOUT, self.verify_piece(id, offset)).await??.size != size {
+                return Err(io::Error::other("its replica has another size"));
+            }
         }
         Ok(())
     }
@@ -340,9 +316,7 @@ impl ReplicaStore {
                 // Nothing would ever delete a replica that was stored here.
                 StoreRequest::Upload(_) if self.replica_client.dialer.worker_id().is_elastic() => return,
                 StoreRequest::Upload(meta) => Box::pin(self.serve_upload(&mut connection, meta)).await,
-                StoreRequest::Verify { file, offset } => {
-                    Box::pin(self.serve_verify(&mut connection, file, offset)).await
-                }
+                StoreRequest::Verify { .. } => return,
             };
             if let Err(error) = served {
                 return tracing::debug!(peer = %connection.peer(), %error, "a transfer failed");
@@ -383,18 +357,6 @@ impl ReplicaStore {
         let source = Arc::new(move |bytes, buffer: &mut [u8]| replica.read(bytes, buffer));
         let buffers = if is_client { &self.outgoing_to_clients } else { &self.outgoing };
         send_body(connection, buffers, source, bytes, Some(meta)).await
-    }
-
-    async fn serve_verify(
-        &self,
-        connection: &mut Connection,
-        id: FileId,
-        offset: u64,
-    ) -> Result<(), TransferError> {
-        let _permit = self.permit().await?;
-        let verified = self.verify_piece(id, offset).await;
-        let meta = report_disk_error(connection, verified.map_err(TransferError::Disk)).await?;
-        Ok(connection.send_message(&StoreResponse::Ok(meta)).await?)
     }
 
     async fn verify_piece(&self, id: FileId, offset: u64) -> io::Result<ReplicaMeta> {

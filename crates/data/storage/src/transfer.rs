@@ -5,8 +5,6 @@
 //!     <- StoreResponse<ReplicaMeta>                <- StoreResponse<()>
 //!     <- body, digest                          Section, body, digest ->     until the last section
 //!                                                  <- StoreResponse<()>     after the fsync
-//! Verify(file, offset) ->
-//!     <- StoreResponse<ReplicaMeta>
 //! ```
 //!
 //! A body is not framed, so either end can stop at any byte and return its buffer to the pool when the other end
@@ -45,7 +43,7 @@ pub(crate) enum StoreRequest {
         bytes: Range<u64>,
     },
     Upload(ReplicaMeta),
-    /// Checks the pages of one piece of a replica, from this offset on, and sends none of them.
+    /// Only clusters of format 12 sent this. It keeps its place.
     Verify {
         file: FileId,
         offset: u64,

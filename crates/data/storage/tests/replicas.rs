@@ -522,15 +522,14 @@ fn a_replica_whose_error_has_passed_is_intact_again_and_a_corrupt_one_is_not() {
 }
 
 #[test]
-fn a_verification_fails_unless_every_holder_has_every_page() {
+fn a_verification_fails_unless_the_worker_has_every_page() {
     let cluster = Cluster::new(3);
     let file = save(&cluster.stores[0], &content(SEGMENT + 100_000), &[2]).unwrap();
-    let verify = |holders| {
-        let file = StoredFile { holders: workers(holders), ..file.clone() };
-        cluster.runtime.block_on(cluster.stores[2].verify_holders(&file))
-    };
-    assert!(verify(&[1, 2]).is_ok() && verify(&[1, 3]).is_err());
+    let verify =
+        |worker: usize, size| cluster.runtime.block_on(cluster.stores[worker - 1].verify(file.id, size));
+    assert!(verify(1, file.size).is_ok() && verify(2, file.size).is_ok());
+    assert!(verify(3, file.size).is_err() && verify(1, ByteCount(1)).is_err());
     cluster.flip_a_bit(2, SEGMENT as u64 + 50_000);
-    assert!(verify(&[1, 2]).unwrap_err().to_string().contains("w2"));
+    assert!(verify(1, file.size).is_ok() && verify(2, file.size).is_err());
     assert_eq!(cluster.damage.try_iter().collect::<Vec<_>>(), [(WorkerId(2), file.id)]);
 }

@@ -117,10 +117,7 @@ impl TableSnapshot {
 
     /// Opens a table as it was when its name was resolved. Returns `None` if that state is no longer to be had.
     pub(crate) async fn open_at(client: &Client, name: &str, state: TableState) -> Result<Option<Self>> {
-        let what = match client.has_format_13().await? {
-            true => ReadTarget::State(state),
-            false => ReadTarget::Table(name.into()),
-        };
+        let what = ReadTarget::State(state);
         let Some(mut snapshot) = Self::try_open(client, what, Some(name.into())).await? else {
             return Ok(None);
         };

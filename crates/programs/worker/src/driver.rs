@@ -201,7 +201,7 @@ impl Driver {
             ControlAction::DeleteFiles(files) => self.blocking.cleanup(CleanupTask::DeleteFiles(files)),
             ControlAction::FetchReplica(file) => self.blocking.fetch(file),
             ControlAction::CheckRuns { job, runs } => self.blocking.check_runs(job, runs),
-            ControlAction::VerifyHolders(file) => self.blocking.verify_holders(file),
+            ControlAction::VerifyReplica { file, size } => self.blocking.verify(file, size),
             ControlAction::RebuildReplica(file) => self.blocking.rebuild(file),
             ControlAction::Probe(probe) => self.prober.send(probe).expect("the monitor outlives the driver"),
             ControlAction::CheckLinks(peers) => {

@@ -217,14 +217,14 @@ impl WorkerThreads {
         });
     }
 
-    pub fn verify_holders(&self, file: StoredFile) {
+    pub fn verify(&self, file: FileId, size: ByteCount) {
         let shared = self.shared.clone();
         self.data_runtime.spawn(async move {
-            let outcome = shared.store.verify_holders(&file).await;
+            let outcome = shared.store.verify(file, size).await;
             if let Err(error) = &outcome {
-                tracing::warn!(file = %file.id, %error, "keeping a surplus replica, because a holder could not verify its own");
+                tracing::warn!(%file, %error, "could not verify its replica, so another worker keeps a surplus one");
             }
-            let ended = ControlEvent::VerificationEnded { file: file.id, are_intact: outcome.is_ok() };
+            let ended = ControlEvent::VerificationEnded { file, are_intact: outcome.is_ok() };
             send_event(&shared.events, ended);
         });
     }

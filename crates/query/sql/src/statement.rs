@@ -112,8 +112,6 @@ impl StatementKind {
 /// What a statement is planned against.
 #[derive(Clone, Debug, Default)]
 pub struct PlanningCatalog {
-    /// Whether CREATE TABLE takes `CHAR(n)` and `VARCHAR(n)` for plain strings.
-    pub omits_lengths: bool,
     /// One entry for each of [`StatementSummary::tables`], in that order.
     pub tables: Vec<TableInfo>,
     /// The rows of `partitions(t)`, by the name of `t`.

@@ -209,11 +209,7 @@ impl UntypedStatement {
             inserted_into,
             is_stored_source: catalog.step == ChangeStep::Source,
             char_lengths,
-            declared_types: Vec::from_iter(summary.declared_types.iter().map(|declared| {
-                declared.filter(|it| {
-                    !(catalog.omits_lengths && matches!(it, DeclaredType::Char(_) | DeclaredType::Varchar(_)))
-                })
-            })),
+            declared_types: summary.declared_types.clone(),
             known_values: Vec::new(),
         };
         if summary.kind != StatementKind::Describe {

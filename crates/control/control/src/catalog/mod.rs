@@ -198,7 +198,7 @@ impl Catalog {
 
     /// Returns the versions that must stay for as long as one that `is_needed` does. From cluster version 13 on there are
     /// none, because a purge hands files back to the version that they came from.
-    pub fn heirs(&self, is_needed: impl Fn(CatalogVersion) -> bool) -> BTreeSet<CatalogVersion> {
+    fn heirs(&self, is_needed: impl Fn(CatalogVersion) -> bool) -> BTreeSet<CatalogVersion> {
         match self.members.cluster_version() >= FormatVersion::V13 {
             true => BTreeSet::new(),
             false => self.tables.heirs(is_needed),

@@ -149,8 +149,7 @@ impl Leases {
         let jobs = &cx.catalog.jobs;
         self.noticed
             .retain(|&version, (was, _)| tables.get(version).is_some_and(|table| table.status == *was));
-        let heirs = cx.catalog.heirs(|version| jobs.pins(version));
-        self.forgetting.retain(|&it| tables.get(it).is_some() && !jobs.pins(it) && !heirs.contains(&it));
+        self.forgetting.retain(|&it| tables.get(it).is_some() && !jobs.pins(it));
         let mut commands = Vec::new();
         let mut forget = Vec::new();
         for (version, table) in tables.iter().rev().filter(|(_, table)| table.status != TableStatus::Named) {
@@ -168,8 +167,6 @@ impl Leases {
                 forget.push(version);
             }
         }
-        let heirs = cx.catalog.heirs(|version| !forget.contains(&version));
-        forget.retain(|version| !heirs.contains(version));
         if !forget.is_empty() {
             self.forgetting.extend(&forget);
             commands.push(CatalogCommand::Purge(forget));
@@ -183,8 +180,7 @@ impl Leases {
     pub fn purgeable_footprint(&self, cx: &ControlContext) -> ByteCount {
         let retired = cx.catalog.tables.iter().filter(|(_, table)| table.status == TableStatus::Retired);
         let is_used = |version| self.has_reader(cx, version) || cx.catalog.jobs.pins(version);
-        let heirs = cx.catalog.heirs(is_used);
-        let unused = retired.filter(|&(version, _)| !is_used(version) && !heirs.contains(&version));
+        let unused = retired.filter(|&(version, _)| !is_used(version));
         ByteCount(unused.map(|(_, table)| table.footprint() as u64).sum())
     }
 

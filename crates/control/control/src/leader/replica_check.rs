@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{FileId, JobId, StoredFile, WorkerId};
 
 use super::sessions::Sessions;
@@ -82,9 +81,7 @@ impl ReplicaCheck {
             if let Some(session) = sessions.get(holder).filter(|session| session.is_up())
                 && question.is_none_or(|question| question.session_id != session.session_id)
             {
-                // During a rolling upgrade, a worker of release 0.3.0 can only say that it is alive.
-                let held = (session.build.formats.newest >= FormatVersion::V13).then(Vec::new);
-                unasked.insert(holder, (session.session_id, held));
+                unasked.insert(holder, (session.session_id, Vec::new()));
             }
         }
         if unasked.is_empty() {
@@ -92,13 +89,13 @@ impl ReplicaCheck {
         }
         for file in files {
             for holder in &file.holders {
-                if let Some((_, Some(held))) = unasked.get_mut(holder) {
+                if let Some((_, held)) = unasked.get_mut(holder) {
                     held.push(file.id);
                 }
             }
         }
         for (holder, (session_id, held)) in unasked {
-            for chunk in held.unwrap_or_default().chunks(MAX_FILES_IN_COMMAND) {
+            for chunk in held.chunks(MAX_FILES_IN_COMMAND) {
                 let check = OwnedFiles { owner: self.owner, files: chunk.to_vec() };
                 sessions.send(holder, WorkerCommand::CheckFiles(check));
             }

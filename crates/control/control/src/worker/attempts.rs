@@ -6,7 +6,6 @@ use std::mem;
 use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     AttemptId, JobId, JobPlan, Member, OngoingAttempt, Redirect, TaskDescription, TaskError, TaskKey,
     TaskOutput, WorkerId,
@@ -120,7 +119,6 @@ impl LocalAttempts {
                 && running.status == AttemptStatus::Active
                 && !running.is_waiting
                 && u64::from(attempt.term) < cx.term
-                && cx.catalog.members.cluster_version() >= FormatVersion(13)
             {
                 events.push(WorkerEvent::Continues(Box::new((job, running.accepted, ongoing.clone()))));
                 offered.push((job, attempt));

@@ -1,12 +1,11 @@
 //! Has other members verify their replicas of a file, and verifies this worker's for them.
 //!
 //! Requests and answers go through the leader, which every live member reaches. One is lost if either session ends, so a request
-//! is repeated until it is answered. Before cluster version 13, the driver calls the holders directly.
+//! is repeated until it is answered.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileId, StoredFile, WorkerId};
 
 use crate::channel::Channel;
@@ -22,7 +21,8 @@ pub(super) struct Verifier {
     inquiry: Option<Inquiry>,
     /// Each member asks about one file at a time, and has at most one request here.
     requests: VecDeque<(Verification, ByteCount)>,
-    running: Option<DriverTask>,
+    /// The request whose replica the driver is reading.
+    running: Option<Verification>,
 }
 
 struct Inquiry {
@@ -30,11 +30,6 @@ struct Inquiry {
     file: StoredFile,
     are_intact: bool,
     ask_at: Duration,
-}
-
-enum DriverTask {
-    CallHolders { ticket: u64 },
-    Answer(Verification),
 }
 
 impl Verifier {
@@ -67,8 +62,7 @@ impl Verifier {
     pub fn handle_message(&mut self, message: Verification) {
         let Verification { peer, ticket, file, step } = message;
         if let VerificationStep::Request(size) = step {
-            if matches!(self.running, Some(DriverTask::Answer(it)) if (it.peer, it.ticket) == (peer, ticket))
-            {
+            if self.running.is_some_and(|it| (it.peer, it.ticket) == (peer, ticket)) {
                 return;
             }
             match self.requests.iter_mut().find(|(request, _)| request.peer == peer) {
@@ -83,15 +77,9 @@ impl Verifier {
     }
 
     pub fn driver_task_ended(&mut self, events: &mut Channel<WorkerEvent>, are_intact: bool) {
-        match (self.running.take(), &mut self.inquiry) {
-            (Some(DriverTask::Answer(request)), _) => {
-                let step = if are_intact { VerificationStep::Intact } else { VerificationStep::Failed };
-                events.push(WorkerEvent::Verification(Verification { step, ..request }));
-            }
-            (Some(DriverTask::CallHolders { ticket }), Some(inquiry)) if ticket == self.last_ticket => {
-                inquiry.record(|_| true, are_intact)
-            }
-            _ => {}
+        if let Some(request) = self.running.take() {
+            let step = if are_intact { VerificationStep::Intact } else { VerificationStep::Failed };
+            events.push(WorkerEvent::Verification(Verification { step, ..request }));
         }
     }
 
@@ -99,28 +87,17 @@ impl Verifier {
         let ticket = self.last_ticket;
         if let Some(Inquiry { file, ask_at, .. }) = self.inquiry.as_mut().filter(|it| cx.uptime >= it.ask_at)
         {
-            if cx.consensus.cluster_version() >= FormatVersion::V13 {
-                *ask_at = cx.uptime + REPEAT_INTERVAL;
-                let step = VerificationStep::Request(file.size);
-                for &peer in &file.holders {
-                    events.push(WorkerEvent::Verification(Verification {
-                        peer,
-                        ticket,
-                        file: file.id,
-                        step,
-                    }));
-                }
-            } else if self.running.is_none() {
-                self.running = Some(DriverTask::CallHolders { ticket });
-                cx.act(ControlAction::VerifyHolders(file.clone()));
+            *ask_at = cx.uptime + REPEAT_INTERVAL;
+            let step = VerificationStep::Request(file.size);
+            for &peer in &file.holders {
+                events.push(WorkerEvent::Verification(Verification { peer, ticket, file: file.id, step }));
             }
         }
         if self.running.is_none()
             && let Some((request, size)) = self.requests.pop_front()
         {
-            self.running = Some(DriverTask::Answer(request));
-            let own = StoredFile { id: request.file, size, rows: 0, holders: vec![cx.me] };
-            cx.act(ControlAction::VerifyHolders(own));
+            self.running = Some(request);
+            cx.act(ControlAction::VerifyReplica { file: request.file, size });
         }
     }
 }

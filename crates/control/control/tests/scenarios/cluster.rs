@@ -488,7 +488,7 @@ impl TestCluster {
             }
             ControlAction::DropJob(job) => machine.runs.retain(|run| run.0 != job),
             ControlAction::FetchReplica(file) => self.fetch(index, &file),
-            ControlAction::VerifyHolders(file) => self.verify_holders(index, &file),
+            ControlAction::VerifyReplica { file, .. } => self.verify_replica(index, file),
             ControlAction::RebuildReplica(file) => self.rebuild(index, file.id),
             ControlAction::DeleteFiles(files) => {
                 machine.disk.files.retain(|file, _| !files.contains(file));
@@ -545,30 +545,13 @@ impl TestCluster {
         }
     }
 
-    /// The holders whose replicas are damaged find that out.
-    fn verify_holders(&mut self, index: usize, file: &StoredFile) {
-        let mut intact = 0;
-        for holder in 0..self.machines.len() {
-            let machine = &self.machines[holder];
-            let is_cut_off = self.stalled_links.get(&(index, holder)).is_some_and(|&end| end > self.now);
-            if is_cut_off
-                || machine.control.is_none()
-                || machine.id.is_none_or(|id| !file.holders.contains(&id))
-            {
-                continue;
-            }
-            match machine.disk.files.get(&file.id) {
-                Some((_, true)) => intact += 1,
-                Some(_) => self.schedule(
-                    holder,
-                    MS,
-                    Pending::ControlEvent(ControlEvent::FileDamaged(file.id).into()),
-                ),
-                None => {}
-            }
+    /// A worker whose replica is damaged finds that out.
+    fn verify_replica(&mut self, index: usize, file: FileId) {
+        let is_intact = self.machines[index].disk.files.get(&file).map(|&(_, is_intact)| is_intact);
+        if is_intact == Some(false) {
+            self.schedule(index, MS, Pending::ControlEvent(ControlEvent::FileDamaged(file).into()));
         }
-        let ended =
-            ControlEvent::VerificationEnded { file: file.id, are_intact: intact == file.holders.len() };
+        let ended = ControlEvent::VerificationEnded { file, are_intact: is_intact == Some(true) };
         self.schedule(index, 10 * MS, Pending::ControlEvent(ended.into()));
     }
 

@@ -21,7 +21,7 @@ pub struct Relation {
 
 impl Listing {
     pub async fn of(client: &Client, environment: &QueryEnvironment) -> Result<Self> {
-        let catalog = client.list_names(None).await?;
+        let catalog = client.list_names().await?;
         let session = environment.session();
         session.iter().try_for_each(|schema| catalog.check_schema(schema))?;
         let own_prefix = session.map(|schema| schema + ".");

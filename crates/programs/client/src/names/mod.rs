@@ -36,9 +36,8 @@ impl Client {
         Ok(tables)
     }
 
-    /// Returns the definitions that have one of these names, in any case, or else all of them.
-    pub(crate) async fn definitions(&self, names: Option<Vec<String>>) -> Result<Vec<(String, Definition)>> {
-        match self.leader.call(&ClientRequest::Definitions(names)).await? {
+    pub(crate) async fn definitions(&self) -> Result<Vec<(String, Definition)>> {
+        match self.leader.call(&ClientRequest::Definitions(None)).await? {
             ClientReply::Definitions(definitions) => Ok(definitions),
             _ => Err(unexpected_reply()),
         }
@@ -76,10 +75,6 @@ pub(crate) async fn apply(
     } else {
         let scope = match kind.namespace() {
             Namespace::Relations => spell_as_stored(&mut change, is_temporary, names, environment)?,
-            Namespace::Schemas if !client.has_format_13().await? => {
-                client.list_names(Some(vec![name.clone()])).await?.check_schema_name(&name)?;
-                Some(NameScope::Either)
-            }
             Namespace::Schemas | Namespace::Macros => Some(NameScope::Either),
         };
         match scope {

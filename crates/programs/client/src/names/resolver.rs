@@ -180,7 +180,7 @@ impl Client {
         }
         if scope == NameScope::DefaultSchema
             && let Some(schema) = TableName::schema_in(argument)
-            && self.list_names(None).await?.check_schema_name(&schema).is_ok()
+            && self.list_names().await?.check_schema_name(&schema).is_ok()
         {
             let action = NameAction::Define { definition: Definition::Schema, replaces: false };
             let change = NameChange { name: schema, action };
@@ -202,29 +202,16 @@ impl Client {
     }
 
     pub(super) async fn resolve(&self, lookup: &NameLookup) -> Result<CatalogExcerpt> {
-        if !self.has_format_13().await? {
-            return self.list_names(Some(lookup.candidates())).await;
-        }
         match self.leader.call(&ClientRequest::Resolve(lookup.clone())).await? {
             ClientReply::Resolved(excerpt) => Ok(excerpt),
             _ => Err(unexpected_reply()),
         }
     }
 
-    /// Returns all tables, and the definitions of these names or else all. Each list may fill a reply. The definitions
-    /// of given names are those of the moment at which the tables were listed.
-    pub(super) async fn list_names(&self, names: Option<Vec<String>>) -> Result<CatalogExcerpt> {
-        let mut definitions = self.definitions(names.clone()).await?;
-        loop {
-            let tables = self.all_tables().await?.iter().map(|it| (it.name.clone(), it.state())).collect();
-            if names.is_some() {
-                let later = self.definitions(names.clone()).await?;
-                if later != definitions {
-                    definitions = later;
-                    continue;
-                }
-            }
-            return Ok(CatalogExcerpt { tables, definitions });
-        }
+    /// Returns all tables and all definitions. Each list may fill a reply.
+    pub(super) async fn list_names(&self) -> Result<CatalogExcerpt> {
+        let definitions = self.definitions().await?;
+        let tables = self.all_tables().await?.iter().map(|it| (it.name.clone(), it.state())).collect();
+        Ok(CatalogExcerpt { tables, definitions })
     }
 }

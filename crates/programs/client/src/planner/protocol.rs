@@ -94,8 +94,6 @@ pub struct BindRequest {
     pub time_zone: Option<String>,
     /// The value of `now()`, if that is not the present time.
     pub now_us: Option<u64>,
-    /// Whether a new table's `CHAR(n)` and `VARCHAR(n)` are plain strings, since not all of its clients would keep to the lengths.
-    pub omits_lengths: bool,
 }
 
 impl BindRequest {

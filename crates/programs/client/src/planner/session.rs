@@ -94,12 +94,11 @@ impl PlannerSession {
             }
         }
         let change = PendingChange::of(&request, &mut opened)?;
-        let BindRequest { sql, tables, listing, listed_rows, time_zone, now_us, omits_lengths, .. } = request;
+        let BindRequest { sql, tables, listing, listed_rows, time_zone, now_us, .. } = request;
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
         let now = Some(now_us.map_or_else(SystemTime::now, |us| UNIX_EPOCH + Duration::from_micros(us)));
-        let mut catalog =
-            PlanningCatalog { listing, time_zone, now, omits_lengths, ..PlanningCatalog::default() };
+        let mut catalog = PlanningCatalog { listing, time_zone, now, ..PlanningCatalog::default() };
         catalog.listed_rows.extend(listed_rows.into_iter().map(|(name, rows)| (name, rows.to_batch())));
         let own_tables = tables.len();
         let listed = tidewater_sql::listed_partitions(&sql);

@@ -60,8 +60,6 @@ pub struct CheckedQuery {
     saved_as: Option<NewName>,
     /// One entry for each of the summary's tables.
     tables: Vec<QueryTable>,
-    /// See [`BindRequest::omits_lengths`].
-    omits_lengths: bool,
     bound: Option<BoundStatement>,
     target: Option<TargetTable>,
     lake: LakeProgress,
@@ -122,7 +120,6 @@ impl CheckedQuery {
             first_now_us: None,
             claim: None,
             tables: Vec::new(),
-            omits_lengths: false,
             bound: None,
             target: None,
             lake: LakeProgress::default(),
@@ -216,9 +213,6 @@ impl CheckedQuery {
             )
             .into());
         }
-        if let Some(client) = client.filter(|_| self.summary.declared_types.iter().any(Option::is_some)) {
-            self.omits_lengths = !client.has_format_13().await?;
-        }
         if let Some(client) = client.filter(|_| self.identity.repeatable && !self.definitions.is_empty()) {
             self.first_try = client.job_fingerprint(self.identity.id).await?;
         }
@@ -284,7 +278,6 @@ impl CheckedQuery {
             time_zone: self.environment.time_zone.clone(),
             listing,
             now_us: self.first_now_us,
-            omits_lengths: self.omits_lengths,
             listed_rows: self.listed_rows.clone(),
         })
     }

@@ -14,7 +14,6 @@ pub struct PlanningTarget {
     /// That of the median worker, among those that have measured theirs.
     pub free_disk: Option<ByteCount>,
     pub is_encrypted: bool,
-    pub knows_digests: bool,
     /// Whether the leader, and so every worker that runs a job's tasks, has the client's build, and no older one can
     /// take over.
     pub has_own_build: bool,
@@ -44,15 +43,6 @@ impl PlanningTarget {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let is_encrypted = client.leader.dialer.credentials().is_some_and(|it| it.encrypts());
-        let knows_digests = cluster.cluster_version >= tidewater_types::format::FormatVersion(13);
-        Ok(Self {
-            workers,
-            io_limits,
-            free_disk,
-            is_encrypted,
-            knows_digests,
-            has_own_build,
-            as_of: cluster.as_of,
-        })
+        Ok(Self { workers, io_limits, free_disk, is_encrypted, has_own_build, as_of: cluster.as_of })
     }
 }

@@ -230,7 +230,7 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget { workers, io_limits, free_disk, is_encrypted, knows_digests, .. } = target;
+        let PlanningTarget { workers, io_limits, free_disk, is_encrypted, .. } = target;
         Ok(JobRequest {
             workers,
             io_limits,
@@ -239,7 +239,7 @@ impl CheckedQuery {
             destination: self.destination(options),
             overrides: options.overrides,
             needs_job: self.needs_job || options.overrides.input_size.is_some(),
-            needs_digests: knows_digests && (self.identity.repeatable || self.needs_job),
+            needs_digests: self.identity.repeatable || self.needs_job,
         })
     }
 
