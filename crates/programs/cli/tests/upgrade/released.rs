@@ -22,14 +22,20 @@ fn check_release(version: u8) {
     assert_eq!(machines.run(&["cluster", "status", "--json"]).json()["format_version"], 13);
 
     // This job was open when the folders were copied.
-    machines.run(&["job", "wait", "--request-id", "open"]).ended_with(1, "upgraded from an older format");
+    let wait = || machines.run(&["job", "wait", "--request-id", "open"]);
+    if version < 13 {
+        wait().ended_with(1, "upgraded from an older format");
+    } else {
+        machines.run(&["job", "cancel", "--request-id", "open"]).succeeded();
+        wait().ended_with(1, "cancel");
+    }
     check_tables(&machines, 101);
     check_outputs(&machines);
     machines.run(&["run", "INSERT INTO compacted SELECT max(n) + 2 FROM numbers"]).succeeded();
 
     machines.run(&["cluster", "finalize"]).ended_with(0, "is finalized");
 
-    // Each log now has entries of three versions.
+    // Each log now has entries of several versions.
     (0..3).for_each(|worker| machines.kill(worker));
     (0..3).for_each(|worker| machines.restart(worker));
     machines.await_all_up();
@@ -81,4 +87,9 @@ fn what_release_0_2_1_stored_opens_whole() {
 #[test]
 fn what_release_0_3_0_stored_opens_whole() {
     check_release(12);
+}
+
+#[test]
+fn what_release_0_3_1_stored_opens_whole() {
+    check_release(13);
 }
