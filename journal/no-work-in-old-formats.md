@@ -43,3 +43,6 @@ Whatever decides the effect of an old log entry stays, since a folder is replaye
 - Tables that dropped the lengths of `CHAR(n)` and `VARCHAR(n)`, and plans without the digests of their files.
 - The calls by which one worker had another verify a replica. All such requests go through the leader.
 - The leader's search for heirs of a purged version, and its checks of whether a holder or a new leader knows format 13.
+
+A wrong guess: that only stored failures still carry their cause in their words. A worker's export outcome was sent in the oldest version that could hold it,
+and a cause is optional, so it went out in version 10 without one. An error now takes the oldest version that decodes to the same value.

@@ -230,8 +230,23 @@ fn run_together(tasks: &[ExportTask], context: &ExportContext) -> ExportOutcome 
     })
 }
 
+/// An older version would drop a failure's cause, so an error has the oldest version that keeps all of it.
 pub fn encode_outcome(outcome: &ExportOutcome) -> Vec<u8> {
-    format::encode_oldest(outcome)
+    let Err(error) = outcome else { return format::encode_oldest(outcome) };
+    let is_whole =
+        |bytes: &Vec<u8>| matches!(format::decode(bytes), Ok(ExportOutcome::Err(it)) if it == *error);
+    let mut encodings =
+        format::VersionRange::CURRENT.iter().flat_map(|version| format::encode(version, outcome));
+    encodings.find(is_whole).expect("the newest version holds any value")
+}
+
+#[test]
+fn the_cause_of_a_failure_reaches_the_client() {
+    use tidewater_types::{Cause, Failure};
+
+    let error = TaskError::Fatal(Failure::data("any words").because(Cause::FileTouched));
+    let decoded: ExportOutcome = format::decode(&encode_outcome(&Err(error.clone()))).unwrap();
+    assert_eq!(decoded.err(), Some(error));
 }
 
 #[test]
