@@ -5,7 +5,6 @@ Each commit is in the history, and can be cherry-picked.
 | Commits | What they do | What stops them |
 |---|---|---|
 | 60ef8b56 | Bugs 1550, 1552, 1553 and 1559, and a refused read as an outage. Its six cases pass | A job with wrong keys retries for minutes, which fails `wrong_names_and_credentials_are_refused…`. Calling every refusal an outage was the wrong guess. The membership tests were not run |
-| The decimals of 83d2b765 | Bug 1522: compare in a type with all decimal places | `IN` and `least` then overflow where they used to answer, which fails `dialect` and `spark`. `IN` needs the rule of `=`. Spark itself rounds, so its comparison also needs another reference for these cases |
 
 ## Found by reading
 

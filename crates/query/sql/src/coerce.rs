@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
+use crate::decimal_comparison::nested_with_all_places;
 use crate::guards;
 use crate::names::sql_type_name;
 use crate::operators::carry_days;
@@ -373,9 +374,8 @@ pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {
         .expect("there is one for each operand"))
 }
 
-/// Casts values that are compared with each other to their common type.
-pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
-    let mut values = reject_uuids_beside_text(values)?;
+/// Beside a long id, a constant string of digits stands for that whole number, and not for a double.
+pub fn digits_as_ids(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     if values.iter().any(is_long_id) {
         for value in &mut values {
             if let Some(whole) = value.text().and_then(|it| it.trim().parse::<i128>().ok()) {
@@ -386,6 +386,13 @@ pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
             }
         }
     }
+    Ok(values)
+}
+
+/// Casts values that are compared with each other to their common type. That may round decimals: see
+/// [`would_round`](crate::decimal_comparison::would_round).
+pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    let values = digits_as_ids(nested_with_all_places(reject_uuids_beside_text(values)?)?)?;
     // Rounding changes a comparison only if the text is that large too.
     let values = texts_as_doubles(values, guards::unrounded)?;
     let prepare = |value: TypedExpr| match value.storage {

@@ -95,6 +95,10 @@ impl<'a> ExprLowerer<'a> {
                 if operands.len() == 1 && !list.is_empty() {
                     return binary(value.clone(), Operator::Eq, value);
                 }
+                let operands = coerce::digits_as_ids(operands)?;
+                if crate::decimal_comparison::would_round(&operands) {
+                    return crate::decimal_comparison::is_in(operands)?.negated_if(*negated);
+                }
                 TypedExpr::apply(Operation::In, coerce::unify_compared(operands)?)?.negated_if(*negated)
             }
             Expr::Like(like) => self.like(like),

@@ -9,6 +9,7 @@ use crate::coerce::{
     self, OnFailure, argument, has_calendar_days, has_fixed_length, is_length_of_time, narrow_literal,
     unify_pair, with_calendar_days,
 };
+use crate::decimal_comparison;
 use crate::functions::regex;
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::time_zone;
@@ -44,7 +45,11 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
             if is_text_beside_id(&left, &right) || is_text_beside_id(&right, &left) {
                 return compare_unless_rounded(left, operator, right);
             }
-            let mut operands = coerce::unify_compared(vec![left, right])?;
+            let operands = [left, right];
+            if decimal_comparison::would_round(&operands) {
+                return decimal_comparison::compare(operands, operator);
+            }
+            let mut operands = coerce::unify_compared(operands.into())?;
             operands.remove(0).binary(operator, operands.remove(0))
         }
         And | Or => coerce::condition(left)?.binary(operator, coerce::condition(right)?),

@@ -9,6 +9,7 @@ use super::expressions::{by_length, readable, storable, tagged};
 use super::{Rows, Translator, Value, no_columns};
 use crate::algebra::scalars::NOT_DISTINCT;
 use crate::algebra::{Aggregate, ColumnId, Join, Rel};
+use crate::decimal_comparison::{equality_key, nested_with_all_places, would_round};
 use crate::{coerce, rules, time_zone};
 
 impl Translator<'_> {
@@ -97,11 +98,21 @@ impl Translator<'_> {
         let mut terms = Vec::new();
         for position in 0..sides[0].values.len() {
             let own_type = sides[0].values[position].typed.storage.clone();
-            unify_column(&mut sides, position)?;
+            let pair: Vec<_> = sides.iter().map(|side| readable(&side.values[position])).collect::<Result<_>>()?;
+            // The result has only left values, so those need no type that would round them.
+            let keeps_types = would_round(&pair);
+            if own_type.is_nested() {
+                for (side, typed) in sides.iter_mut().zip(nested_with_all_places(pair)?) {
+                    side.values[position].typed = typed;
+                }
+            }
+            if !keeps_types {
+                unify_column(&mut sides, position)?;
+            }
             is_converted |= sides[0].values[position].typed.storage != own_type;
             let mut keys: Vec<ColumnId> = Vec::new();
             for side in &mut sides {
-                let key = side.values[position].map(by_length)?;
+                let key = side.values[position].map(if keeps_types { equality_key } else { by_length })?;
                 keys.push(self.store(&mut side.rel, &key)?.0);
                 let value = &mut side.values[position];
                 *value = value.read_from(self.define(&mut side.rel, value))?;

@@ -17,6 +17,7 @@ use tidewater_expr::{ScalarExpr, kernels};
 use super::expressions::{readable, storable, tagged};
 use super::guards::{GuardFinder, takes_null_for_false};
 use super::{Rows, Scope, Translator, Value};
+use crate::decimal_comparison;
 use crate::algebra::scalars::{self, EQUALS, binary, literal};
 use crate::algebra::{Aggregate, Call, ColumnId, Definition, Function, Join, Rel};
 use crate::lower::within;
@@ -179,7 +180,12 @@ impl Translator<'_> {
         let name = format!("{} {test} (subquery)", operand.name);
         let compared = || {
             let left = coerce::narrow_literal(readable(&operand)?, &value.typed)?;
-            coerce::unify_compared(vec![left, readable(&value)?])
+            let operands = vec![left, readable(&value)?];
+            match decimal_comparison::would_round(&operands) {
+                true if operator == Operator::Eq => operands.into_iter().map(decimal_comparison::equality_key).collect(),
+                true => Ok(operands),
+                false => coerce::unify_compared(operands),
+            }
         };
         let mut compared = compared().map_err(|error| within(&name, &error))?;
         let left = compared.remove(0);
@@ -210,6 +216,7 @@ impl Translator<'_> {
             Operator::NotEq => &["min", "max"],
             _ => return not_impl_err!("{operator} ANY"),
         };
+        let operand_type = self.plan.data_type(operand).clone();
         let value_type = self.plan.data_type(values).clone();
         let argument =
             Definition { column: self.plan.add_column_like(values), scalar: ScalarExpr::Column(values) };
@@ -226,7 +233,14 @@ impl Translator<'_> {
         let mut alternatives = vec![scalars::all(vec![has_null, literal(None::<bool>)])];
         for name in extremes {
             let extreme = call(AggregateFunctionRef::named(name).expect("it is an aggregate"), &value_type);
-            alternatives.push(binary(ScalarExpr::Column(operand), &operator.to_string(), extreme));
+            let operands = [TypedExpr::column(operand, &operand_type), TypedExpr { scalar: extreme, ..TypedExpr::column(values, &value_type) }];
+            alternatives.push(match decimal_comparison::would_round(&operands) {
+                true => decimal_comparison::compare(operands, operator)?.scalar,
+                false => {
+                    let [operand, extreme] = operands;
+                    binary(operand.scalar, &operator.to_string(), extreme.scalar)
+                }
+            });
         }
         rel.update(|rel| Rel::Aggregate(Aggregate::new(rel, Vec::new(), calls).into()));
         Ok(scalars::all(vec![binary(rows, ">", literal(0_i64)), scalars::any(alternatives)]))

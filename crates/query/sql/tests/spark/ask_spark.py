@@ -12,7 +12,7 @@ import math
 import os
 import re
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from decimal import Decimal
 from random import Random
 
@@ -20,6 +20,7 @@ import numpy
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+import exact_comparisons
 import expressions
 from expressions import Form
 from table import ROWS, table
@@ -55,6 +56,8 @@ KINDS = {
 class Demand:
     VALUE = "v"
     APPROXIMATE_VALUE = "a"
+    # Spark has rounded a comparison, and the answer is the exact one. Spark's answers to what is built on it are not used.
+    CORRECTED_VALUE = "c"
     FAILURE = "f"
     # Beside a NULL, or in nanvl or IN, Spark may leave out an implicit cast that would fail.
     VALUE_OR_FAILURE = "n"
@@ -120,6 +123,34 @@ class Oracle:
             if term.is_a("float", "double"):
                 term.misprinted = frozenset(row for row, fields in enumerate(result.to_pylist()) if is_misprinted(term, fields))
             term.demands = "".join(demand(term, row, has_value) for row, has_value in enumerate(result.is_valid().to_pylist()))
+            self.correct_comparison(term)
+
+    def correct_comparison(self, term: Term) -> None:
+        """Replaces the answers for which Spark has rounded the numbers that it compares."""
+        is_case = term.form.text.startswith("CASE {n}")
+        compared = term.operands[:2] if is_case else term.operands
+        if not any(it.is_a("decimal") for it in compared) or not all(it.is_a("decimal", "void", *KINDS["i"]) for it in compared):
+            return
+        values = [[operand.at(row) for operand in compared] for row in range(ROWS)]
+        if is_case:
+            # Spark picks the branch, by a condition that is exact.
+            def branches(condition: str) -> list[pa.Scalar]:
+                fixed = Term(f"CASE WHEN {condition} THEN {term.operands[2].sql} ELSE {term.operands[3].sql} END", Form(""), [], term.type)
+                self.evaluate([fixed])
+                return list(fixed.answers or [])
+
+            rows = zip(values, branches("true"), branches("false"))
+            exact = [then if exact_comparisons.compare(it[0], "=", it[1]) else otherwise for it, then, otherwise in rows]
+        elif (reference := exact_comparisons.reference(term.form.text)) and term.answers is not None:
+            exact = [pa.scalar(reference(it), term.answers.type) for it in values]
+        else:
+            return
+        of_spark = list(term.answers or [])
+        has_value = (Demand.VALUE, Demand.VALUE_OR_FAILURE)
+        is_wrong = [it in has_value and not own.equals(other) for it, own, other in zip(term.demands, of_spark, exact)]
+        if any(is_wrong):
+            term.answers = pa.array([other if wrong else own for wrong, own, other in zip(is_wrong, of_spark, exact)], exact[0].type)
+            term.demands = "".join(Demand.CORRECTED_VALUE if wrong else it for wrong, it in zip(is_wrong, term.demands))
 
 
 def is_misprinted(term, fields):
@@ -202,19 +233,22 @@ def is_inexact_in_spark(term, row, values):
 def random_term(random, pool, newest):
     form = random.choice(random.choice(expressions.FAMILIES))
     operands = []
+    chosen = {}
 
     def fill(match):
         kind = match[1]
         if kind == "type":
             return expressions.type_name(random)
         if kind in ("op", "places"):
-            return random.choice(expressions.OPERATORS if kind == "op" else ["-2", "-1", "0", "1", "2", "5", "20"])
+            chosen[kind] = random.choice(expressions.OPERATORS if kind == "op" else ["-2", "-1", "0", "1", "2", "5", "20"])
+            return chosen[kind]
         fits = (lambda term: True) if kind == "a" or random.random() < 0.2 else lambda term: term.is_a(*KINDS[kind])
         candidates = list(filter(fits, newest if random.random() < 0.5 else pool)) or list(filter(fits, pool))
         operands.append(random.choice(candidates))
         return operands[-1].sql
 
     term = Term(re.sub(r"\{(\w+)\}", fill, form.text), form, operands)
+    term.form = replace(form, text=form.text.replace("{op}", chosen.get("op", "")))
     shifts_unsigned = re.search("<<|>>", form.text) and re.search("u64|9223372036854775808", operands[0].sql)
     return random_term(random, pool, newest) if shifts_unsigned else term
 
@@ -243,6 +277,9 @@ def ask(spark, folder, seed):
 
     fixed = [Term(form.text, form, []) for form in expressions.REGRESSIONS + expressions.FORMERLY_OTHERWISE]
     assert len(answer(fixed)) == len(fixed), "Spark refuses a fixed case"
+    for form, texts in expressions.ROUNDED_BY_SPARK:
+        operands = answer([Term(text, Form(text), []) for text in texts])
+        assert answer([Term(form.replace("{n}", "{}").format(*texts), Form(form), operands)]), "Spark refuses a fixed case"
     columns = answer([Term(name, Form(name), []) for name in rows.column_names])
     pool = newest = columns * 3 + answer([Term(sql, Form(sql), []) for sql in expressions.constants(random)])
     for count in ROUNDS:

@@ -79,5 +79,7 @@ s < NULL; s IN (NULL, 'hello'); m <> 0 AND n % m = 0; m = 0 OR price / m > 1
 FORMERLY_OTHERWISE = listed("""
 price / m; price / 3.0; price / 3; price / 0.25; n / 0.3; single / 3; single * 3; single * 0.5; single = 0.1; d - DATE '2024-01-01'
 CAST(instant AS STRING); div(price, 2); CAST(ceil(x) AS STRING); CAST(ms AS TIMESTAMP); CAST(price AS DECIMAL); to_timestamp(ms / 1000)
-extract(day FROM ts - start + INTERVAL 1 HOUR); whole > 1.5; whole IN (1, 2.5); 2.00 / 3; CAST(1.005e0 AS DECIMAL(3, 2))
+extract(day FROM ts - start + INTERVAL 1 HOUR); 2.00 / 3; CAST(1.005e0 AS DECIMAL(3, 2))
 """)
+# So were these. Each has its operands, since Spark would round them.
+ROUNDED_BY_SPARK = [("({n} > {n})", ["whole", "1.5"]), ("({n} IN ({n}, {n}))", ["whole", "1", "2.5"])]
