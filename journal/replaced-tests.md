@@ -420,3 +420,13 @@ These await a second reader. This release no longer talks to 0.3.0.
 | The case of bug 1161 | The upgrade that is rolled back goes to 0.3.1. This release then opens the folders, as before |
 | `what_release_0_3_0_stored_opens_whole` | The open job must fail, where it was cancelled. All three releases' folders must also be in format 13 at once, and be finalized |
 | `an_older_catalog_keeps_every_table_whatever_its_name` | The names are made by workers of format 12, and migrated in place of finalized |
+
+## Wide decimals, and confirmed statistics
+
+These await a second reader.
+
+- `expressions_give_what_spark_gives` demands the exact answer where Spark rounds a comparison. Expressions that are built on such a row
+  demand nothing for it, since Spark has no right answer to give. `whole > 1.5` and `whole IN (1, 2.5)` are checked in the same way.
+- `the_usual_filters_prune_the_row_groups_of_the_usual_writers` reads DuckDB's file with `statistics=trust`, and adds a file with a page index.
+- `statistics_that_are_in_doubt_prune_nothing` makes its old checks with `statistics=trust`, and also demands the true count by default, for the believable lie too.
+- `prunable_row_groups` in `parquet_writers.rs` uses `statistics=trust`, since its tests are about which footers count, and their pages have no statistics.

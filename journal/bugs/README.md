@@ -279,7 +279,7 @@ See also [format version 11](../format-version-11.md), [the checks of the promis
 | 431 | [A Delta partition of a year after 9999 could not be read](partition-with-a-remote-year.md) |
 | 432 | [The files of `table get` could have both JSON and plain strings](table-get-with-json.md) |
 | 433 | [A `CHAR` field of a Delta struct cannot be read once it is renamed](renamed-char-field.md) |
-| 166 | [Damaged statistics in a Parquet footer lose rows through pruning](false-parquet-statistics.md), which is partly open |
+| 166 | [Damaged statistics in a Parquet footer lose rows through pruning](false-parquet-statistics.md) |
 | 165 | [A file that is replaced by one of the same size and time is not noticed](file-replaced-with-the-same-time.md) |
 | 434 | [The alias of a constant was padded beside a `CHAR`](char-beside-an-alias.md) |
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](unmarked-calendar-of-spark-2.md) |

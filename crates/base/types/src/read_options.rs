@@ -30,6 +30,21 @@ pub struct ReadOptions {
     /// The columns that hold durations in Parquet files, each with the table's unit as digits of a second.
     #[serde(with = "Since::<12>")]
     pub duration_units: Vec<(String, u8)>,
+    #[serde(with = "Since::<14>")]
+    pub statistics: StatisticsPolicy,
+}
+
+/// When a Parquet footer's statistics may prune a row group. See `journal/confirming-statistics.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StatisticsPolicy {
+    /// If a checksum, the page index or the pages' headers agree with them.
+    #[default]
+    Confirm,
+    /// Always. That saves reading the second copy, and prunes files that have none, such as DuckDB's. It is off because
+    /// a damaged footer then loses rows. It suits storage that has checksums of its own.
+    Trust,
+    /// Never, for a writer whose statistics are false in every copy.
+    Ignore,
 }
 
 /// The identity of a column, which survives its renaming.

@@ -60,6 +60,8 @@ pub fn open_files(
     stated.extend(declared.iter().flatten().cloned());
     let has_unseen_files = declared.is_none() && sampled.len() < files.len();
     let may_lack_columns = declared.is_none() && (format == InputFormat::Json || sampled.len() < files.len());
+    let statistics =
+        if format == InputFormat::Parquet { spec.take_statistics()? } else { Default::default() };
     let mut inferred = match (format, declared) {
         (InputFormat::Parquet, declared) => {
             spec.finish("Parquet files")?;
@@ -80,6 +82,7 @@ pub fn open_files(
             InferredSchema { fields, options, checks, ..InferredSchema::default() }
         }
     };
+    inferred.options.statistics = statistics;
     inferred.checks.has_identical_files &= sampled.len() == files.len() && stated.is_empty();
     inferred.checks.may_lack_columns = may_lack_columns;
     inferred.checks.unfinished_files = unfinished;

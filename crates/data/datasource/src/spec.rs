@@ -9,10 +9,10 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use percent_encoding::percent_decode_str;
 use tidewater_nested::{MAX_DEPTH, list_of, map_of, struct_of};
 use tidewater_s3::without_passwords;
-use tidewater_types::Failure;
+use tidewater_types::{Failure, StatisticsPolicy};
 
 /// A `#` starts the options only if one of these follows it, so a file's name may contain the character.
-const OPTION_NAMES: [&str; 22] = [
+const OPTION_NAMES: [&str; 23] = [
     "catalog",
     "columns",
     "date_format",
@@ -29,6 +29,7 @@ const OPTION_NAMES: [&str; 22] = [
     "schema_files",
     "skip",
     "snapshot",
+    "statistics",
     "thousands",
     "totals",
     "types",
@@ -88,6 +89,17 @@ impl TableSpec {
     ) -> Result<Option<T>, Failure> {
         let Some(value) = self.take(name) else { return Ok(None) };
         parse(&value).map(Some).ok_or_else(|| self.invalid(format!("{name}={value} must be {expected}")))
+    }
+
+    /// Takes the option `statistics`, which applies to Parquet files and lake tables.
+    pub fn take_statistics(&mut self) -> Result<StatisticsPolicy, Failure> {
+        let policy = self.take_parsed("statistics", "confirm, trust or ignore", |value| match value {
+            "confirm" => Some(StatisticsPolicy::Confirm),
+            "trust" => Some(StatisticsPolicy::Trust),
+            "ignore" => Some(StatisticsPolicy::Ignore),
+            _ => None,
+        })?;
+        Ok(policy.unwrap_or_default())
     }
 
     /// Takes a list such as `zip:VARCHAR,price:DECIMAL(12,2),note`.

@@ -37,11 +37,14 @@ pub fn open_table(
         None => open_files(spec, allowed, &**open),
         Some(format) => {
             spec.take("format");
-            match format {
+            let statistics = spec.take_statistics()?;
+            let mut table = match format {
                 TableFormat::Delta => delta::open_table(spec, allowed, false),
                 TableFormat::Both => delta::open_table(spec, allowed, true),
                 TableFormat::Iceberg => iceberg::open_table(spec, allowed, open),
-            }
+            }?;
+            table.options.statistics = statistics;
+            Ok(table)
         }
     }
 }

@@ -92,9 +92,9 @@ fn numbers(path: &Path) -> Vec<i64> {
     numbers.as_primitive::<arrow::datatypes::Int64Type>().values().to_vec()
 }
 
-/// How many row groups are pruned by a predicate that rejects any for which this column has statistics.
+/// How many row groups are pruned by a predicate that rejects any for which this column has statistics in the footer.
 fn prunable_row_groups(path: &Path, column: usize) -> u64 {
-    let source = resolve_table(path.to_str().unwrap()).unwrap();
+    let source = resolve_table(&format!("{}#statistics=trust", path.display())).unwrap();
     let input = build_input(&source, ByteCount(WHOLE_FILE), &PathOpener).unwrap();
     let batches =
         scan(&input, InputSplits::new(&input).get(&input, 0), source.schema, MEMORY, Arc::new(PathOpener));

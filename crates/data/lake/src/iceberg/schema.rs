@@ -208,6 +208,8 @@ impl IcebergColumn {
         // Otherwise the name of an imported file's folder would stand in for the column.
         table.partition_columns.are_listed = true;
         table.options.has_declared_types = true;
+        // Its callers ask what the footer has, and lose no rows by that.
+        table.options.statistics = tidewater_types::StatisticsPolicy::Trust;
         table.options.column_mapping = vec![self.mapping()];
         Ok(scan_file(&table, parquet_file(file)?, SCAN_BYTES, open.clone()))
     }

@@ -16,6 +16,7 @@ use super::annotations::Annotations;
 use super::calendar::Calendar;
 use super::codec::Codec;
 use super::created_by::CreatedBy;
+use super::page_statistics::PageLocations;
 use super::schema::{FileColumn, LeafColumn, decode_schema_cached, skip_schema};
 use super::statistics::{Statistics, read_created_by, read_known_orders};
 use super::thrift::{FieldType, ThriftReader, required, short_bytes};
@@ -410,6 +411,7 @@ fn column_chunk(
     mut statistics: Option<&mut Statistics>,
 ) -> Result<ColumnChunkMetadata> {
     let mut metadata = ColumnChunkMetadata::default();
+    let mut index = [None; 2];
     reader.fields(|reader, id, kind| match (id, kind) {
         (1, _) if reader.fill(1)?.first() != Some(&0) => {
             Err(ScanError::Unsupported("a column in another file".into()))
@@ -423,9 +425,17 @@ fn column_chunk(
             });
             read.map(|numbers| metadata.numbers = numbers)
         }
+        // The offset and the length of its page index.
+        (6 | 7, _) if statistics.is_some() => {
+            reader.zigzag().map(|it| index[id as usize - 6] = u64::try_from(it).ok())
+        }
         // A file with a plaintext footer may still have encrypted columns.
         (8, FieldType::STRUCT) => reader.skip_value(kind).map(|()| metadata.is_encrypted = true),
         _ => reader.skip_value(kind),
     })?;
+    if let Some(statistics) = statistics {
+        let index = index[0].zip(index[1]).map(|(start, length)| start..start + length);
+        statistics.locations = PageLocations { pages: metadata.bytes().unwrap_or_default(), index };
+    }
     Ok(metadata)
 }

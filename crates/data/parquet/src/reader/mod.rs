@@ -14,7 +14,9 @@ mod lz4;
 mod nested;
 mod page;
 mod page_header;
+mod page_statistics;
 mod projection;
+mod pruning;
 mod rle;
 mod schema;
 mod snappy;
@@ -40,7 +42,8 @@ use self::field::FieldReader;
 use self::footer::ColumnChunk;
 pub use self::footer::{Footer, MAGIC};
 use self::nested::{LeafBuffer, NestedReader, Shape};
-use self::projection::{FilePruningFn, ProjectedColumn, ProjectedField, project};
+use self::projection::{ProjectedColumn, ProjectedField, project};
+pub use self::pruning::Pruning;
 pub use self::schema::FileColumn;
 
 /// Reads the row groups of one slice of a file.
@@ -80,7 +83,7 @@ impl ParquetSlice {
         slice: &Range<u64>,
         wanted: &SchemaRef,
         options: &ReadOptions,
-        pruning: Option<FilePruningFn>,
+        pruning: Option<Pruning>,
         budget: &ScanMemory,
     ) -> Result<Self> {
         let (fields, selection) = project(&mut file, slice, wanted, options, pruning, budget)?;

@@ -2,6 +2,7 @@
 
 use tidewater_fileio::{ByteStream, RangeReader, Result};
 
+use super::statistics::Statistics;
 use super::thrift::{FieldType, ThriftReader, required};
 
 pub(super) struct PageHeader {
@@ -32,6 +33,22 @@ pub(super) enum LevelLayout {
 
 impl PageHeader {
     pub fn read(reader: &mut RangeReader) -> Result<Self> {
+        Self::read_with_statistics(reader, None)
+    }
+
+    /// Also reads a data page's statistics, if it has any.
+    pub fn read_with_statistics(
+        reader: &mut RangeReader,
+        mut statistics: Option<&mut Statistics>,
+    ) -> Result<Self> {
+        let mut data_header = |reader: &mut RangeReader, statistics_id| {
+            reader.numbers_and(|reader, id, kind| match &mut statistics {
+                Some(slot) if (id, kind) == (statistics_id, FieldType::STRUCT) => {
+                    Statistics::read(reader).map(|read| **slot = read)
+                }
+                _ => reader.skip_value(kind),
+            })
+        };
         let mut common = [None; 5];
         // Each type of page has a nested header in a field of its own.
         let mut data = [None; 8];
@@ -39,9 +56,9 @@ impl PageHeader {
         let mut data_v2 = [None; 8];
         reader.fields(|reader, id, kind| match (id, kind) {
             (1..=4, _) => reader.zigzag().map(|number| common[id as usize] = Some(number)),
-            (5, FieldType::STRUCT) => reader.numbers().map(|numbers| data = numbers),
+            (5, FieldType::STRUCT) => data_header(reader, 5).map(|numbers| data = numbers),
             (7, FieldType::STRUCT) => reader.numbers().map(|numbers| dictionary = numbers),
-            (8, FieldType::STRUCT) => reader.numbers().map(|numbers| data_v2 = numbers),
+            (8, FieldType::STRUCT) => data_header(reader, 8).map(|numbers| data_v2 = numbers),
             _ => reader.skip_value(kind),
         })?;
         // Each of these is an `i32` in a valid file.

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, new_null_array};
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use parquet::basic::Type;
 use tidewater_fileio::{OpenFile, Result, ScanError, ScanMemory};
@@ -13,14 +13,12 @@ use tidewater_types::ReadOptions;
 use super::annotations::{Annotations, digits_of};
 use super::footer::{Footer, RowGroupSelection};
 use super::nested::Shape;
+use super::pruning::{Pruning, select_row_groups};
 use super::schema::{FileColumn, LeafColumn};
 use super::statistics::Statistics;
 use crate::parts::is_within;
 use crate::types::{ambiguous_name, stored_type};
 use crate::widening::{common_type, convert};
-
-/// Like [`PruningFn`](tidewater_fileio::PruningFn), for the columns that are read from the file.
-pub(super) type FilePruningFn<'a> = &'a dyn Fn(Vec<Option<ArrayRef>>) -> bool;
 
 /// A wanted column, and the file's leaves that are read for it.
 pub(super) struct ProjectedField {
@@ -44,7 +42,7 @@ pub(super) fn project(
     slice: &Range<u64>,
     wanted: &Schema,
     options: &ReadOptions,
-    pruning: Option<FilePruningFn>,
+    pruning: Option<Pruning>,
     budget: &ScanMemory,
 ) -> Result<(Vec<ProjectedField>, RowGroupSelection)> {
     let annotations = match options
@@ -84,40 +82,7 @@ pub(super) fn project(
         found.or_else(|error| if is_null(field) { Ok(missing) } else { Err(error.in_column(field.name())) })
     });
     let mut columns = columns.collect::<Result<Vec<_>>>()?;
-    let leaves: Vec<LeafColumn> =
-        columns.iter().flat_map(|it| &it.leaves).map(|column| column.leaf).collect();
-    let select = |footer: Footer, columns: &[ProjectedField], unreliable_leaves: &[usize]| {
-        let may_match = |statistics: &[Statistics], rows: u64| {
-            let bounds = columns.iter().zip(wanted.fields()).map(|(column, field)| {
-                match (&column.shape, &column.leaves[..]) {
-                    (Shape::Missing, _) => Some(new_null_array(field.data_type(), 1)),
-                    (Shape::Leaf(_), [column]) if !unreliable_leaves.contains(&column.leaf.index) => {
-                        column.bounds(&statistics[column.leaf.index], rows)
-                    }
-                    _ => None,
-                }
-            });
-            pruning.is_none_or(|pruning| pruning(bounds.collect()))
-        };
-        footer.select_row_groups(&leaves, slice, pruning.and(Some(&may_match)), budget)
-    };
-    let mut selection = select(footer, &columns, &[])?;
-    for column in columns.iter_mut().flat_map(|it| &mut it.leaves) {
-        column.leaf.rebase = selection.calendar.rebase_for(column.leaf.physical, &column.decoded);
-    }
-    let is_rebased = columns.iter().flat_map(|it| &it.leaves).any(|column| column.leaf.rebase.is_some());
-    // The replicas of a cluster table have checksums of their own.
-    if let Some(recorded) = &selection.statistics_checksum
-        && selection.pruned_row_groups > 0
-        && !options.has_exact_columns()
-        && Footer::read(file, budget)?.into_statistics_checksum(budget)? != *recorded
-    {
-        selection.unreliable_leaves = leaves.iter().map(|leaf| leaf.index).collect();
-    }
-    // The writer's name comes last in the footer, so only now is it known whether the statistics are reliable.
-    if selection.pruned_row_groups > 0 && (is_rebased || !selection.unreliable_leaves.is_empty()) {
-        selection = select(Footer::read(file, budget)?, &columns, &selection.unreliable_leaves)?;
-    }
+    let selection = select_row_groups(file, footer, slice, (wanted, &mut columns), pruning, budget)?;
     Ok((columns, selection))
 }
 
@@ -289,7 +254,7 @@ impl ProjectedColumn {
     }
 
     /// Returns a column chunk's bounds in the table's type.
-    fn bounds(&self, statistics: &Statistics, rows: u64) -> Option<ArrayRef> {
+    pub fn bounds(&self, statistics: &Statistics, rows: u64) -> Option<ArrayRef> {
         let bounds = statistics.bounds_array(&self.leaf, &self.decoded, rows);
         let bounds = bounds.filter(|bounds| self.leaf.rebase.is_none_or(|rebase| rebase.keeps(bounds)))?;
         match &self.converted {

@@ -14,6 +14,7 @@
 //! - A bound may have been truncated, so it is never taken for a value, unless the two are equal and
 //!   neither is marked as inexact.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -28,6 +29,7 @@ use tidewater_fileio::{ByteStream, RangeReader, Result};
 
 use super::convert::decimal_from_bytes;
 use super::created_by::CreatedBy;
+use super::page_statistics::PageLocations;
 use super::schema::LeafColumn;
 use super::thrift::{FieldType, ThriftReader, short_bytes};
 use crate::statistics_checksum::StatisticsChecksum;
@@ -45,6 +47,7 @@ pub(super) struct Statistics {
     nan_count: Option<i64>,
     has_inexact_bound: bool,
     differs_from_old_bounds: bool,
+    pub locations: PageLocations,
 }
 
 impl Statistics {
@@ -68,6 +71,47 @@ impl Statistics {
         read.differs_from_old_bounds = (old_max.is_some() && old_max != read.max_value)
             || (old_min.is_some() && old_min != read.min_value);
         Ok(read)
+    }
+
+    pub fn of_no_rows() -> Self {
+        Self { null_count: Some(0), nan_count: Some(0), ..Self::default() }
+    }
+
+    pub fn of_index(
+        [min_value, max_value]: [Option<Vec<u8>>; 2],
+        [null_count, nan_count]: [Option<i64>; 2],
+    ) -> Self {
+        Self { min_value, max_value, null_count, nan_count, ..Self::default() }
+    }
+
+    /// Adds a page's statistics to those of the pages before it. Returns `None` if its bounds are unknown.
+    pub fn add_page(&mut self, page: Self, rows: u64, leaf: &LeafColumn, kind: &DataType) -> Option<()> {
+        let sum = |total: Option<i64>, own: Option<i64>| total?.checked_add(own.filter(|it| *it >= 0)?);
+        self.null_count = sum(self.null_count, page.null_count);
+        self.nan_count = sum(self.nan_count, page.nan_count);
+        self.has_inexact_bound |= page.has_inexact_bound;
+        self.differs_from_old_bounds |= page.differs_from_old_bounds;
+        if rows == 0 || page.has_only_nulls(leaf, rows) {
+            return Some(());
+        }
+        Self::widen(&mut self.min_value, page.min_value, false, leaf, kind)?;
+        Self::widen(&mut self.max_value, page.max_value, true, leaf, kind)
+    }
+
+    /// Makes `bound` cover a page's bound too. Returns `None` if that is unknown, or is no value of the column.
+    pub fn widen(
+        bound: &mut Option<Vec<u8>>,
+        of_page: Option<Vec<u8>>,
+        is_upper: bool,
+        leaf: &LeafColumn,
+        kind: &DataType,
+    ) -> Option<()> {
+        let of_page = of_page?;
+        let order = compare_bounds(&of_page, bound.as_ref().unwrap_or(&of_page), leaf, kind)?;
+        if bound.is_none() || order == if is_upper { Ordering::Greater } else { Ordering::Less } {
+            *bound = Some(of_page);
+        }
+        Some(())
     }
 
     pub fn add_to(&self, checksum: &mut StatisticsChecksum) {
@@ -137,6 +181,18 @@ impl Statistics {
                 make_array(data.build().ok()?)
             }
         })
+    }
+}
+
+fn compare_bounds(left: &[u8], right: &[u8], leaf: &LeafColumn, kind: &DataType) -> Option<Ordering> {
+    let float = |bound: &[u8]| match leaf.physical {
+        Type::FLOAT => bound.try_into().ok().map(|it| f32::from_le_bytes(it).into()),
+        _ => bound.try_into().ok().map(f64::from_le_bytes),
+    };
+    match (leaf.physical, kind) {
+        (Type::FLOAT | Type::DOUBLE, _) => float(left)?.partial_cmp(&float(right)?),
+        (Type::BOOLEAN, _) | (_, DataType::Utf8 | DataType::Binary) => Some(left.cmp(right)),
+        _ => Some(decode_integer(left, leaf, kind)?.cmp(&decode_integer(right, leaf, kind)?)),
     }
 }
 

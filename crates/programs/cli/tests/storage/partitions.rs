@@ -98,12 +98,13 @@ rows = duckdb.sql("""SELECT i::INT AS n, (i / 100)::DECIMAL(20, 2) AS money, i /
     TIMESTAMP '2027-01-01' + to_minutes(i) AS moment, CASE WHEN i >= 2048 THEN 1 END AS late, i < 9 AS early
     FROM range(8192) t(i)""")
 pq.write_table(rows.to_arrow_table(), 'pyarrow.parquet', row_group_size=2048)
+pq.write_table(rows.to_arrow_table(), 'indexed.parquet', row_group_size=2048, write_page_index=True)
 rows.write_parquet('duckdb.parquet', row_group_size=2048)
 "#;
     python(script, &[&cluster.path("")]);
     let filters = "n = 7; n IN (1, 2); NOT (n > 9.5 AND n <> 3); money BETWEEN 1 AND 2; ratio < 3; word <= '00009'; \
         moment < '2027-01-01 06:00'; CAST(moment AS DATE) = '2027-01-01'; late IS NULL; early";
-    for file in ["pyarrow.parquet", "duckdb.parquet"] {
+    for file in ["pyarrow.parquet", "indexed.parquet", "duckdb.parquet#statistics=trust"] {
         for filter in filters.split("; ") {
             let (sql, table) =
                 (format!("SELECT count(*) FROM t WHERE {filter}"), format!("t={}", cluster.path(file)));
@@ -146,7 +147,10 @@ write('null', [1111, None], pa.int32())
     python(script, &[&cluster.path("")]);
     let count = |file: &str, filter: &str| {
         let sql = format!("SELECT count(*) FROM t WHERE {filter}");
-        answer(&cluster, &sql, &["--table", &format!("t={}", cluster.path(file))]).0
+        let count_with =
+            |options| answer(&cluster, &sql, &["--table", &format!("t={}{options}", cluster.path(file))]).0;
+        assert_eq!(count_with(""), ["1"], "{file}");
+        count_with("#statistics=trust")
     };
     assert_eq!(count("believed", "x > 6000"), ["0"], "the lie must be one that a reader could fall for");
     for file in ["unordered", "unknown_order", "old_writer", "too_wide", "unsigned", "nan"] {

@@ -159,8 +159,7 @@ pub(super) fn of_one(call: Call) -> Result<TypedExpr> {
 /// The functions of two arrays, which take them for sets.
 pub(super) fn of_sets(call: Call) -> Result<TypedExpr> {
     let sets = crate::decimal_comparison::nested_with_all_places(call.args.clone())?;
-    let sets =
-        unify(sets)?.into_iter().map(TypedExpr::comparable).collect::<Result<Vec<_>>>()?;
+    let sets = unify(sets)?.into_iter().map(TypedExpr::comparable).collect::<Result<Vec<_>>>()?;
     let [left, right] = &sets[..] else { return call.mismatch() };
     let without = |other: TypedExpr| by_library("array_except", vec![left.clone(), other]);
     let result = match call.name {

@@ -98,7 +98,8 @@ impl Translator<'_> {
         let mut terms = Vec::new();
         for position in 0..sides[0].values.len() {
             let own_type = sides[0].values[position].typed.storage.clone();
-            let pair: Vec<_> = sides.iter().map(|side| readable(&side.values[position])).collect::<Result<_>>()?;
+            let pair: Vec<_> =
+                sides.iter().map(|side| readable(&side.values[position])).collect::<Result<_>>()?;
             // The result has only left values, so those need no type that would round them.
             let keeps_types = would_round(&pair);
             if own_type.is_nested() {

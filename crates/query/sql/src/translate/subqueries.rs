@@ -17,9 +17,9 @@ use tidewater_expr::{ScalarExpr, kernels};
 use super::expressions::{readable, storable, tagged};
 use super::guards::{GuardFinder, takes_null_for_false};
 use super::{Rows, Scope, Translator, Value};
-use crate::decimal_comparison;
 use crate::algebra::scalars::{self, EQUALS, binary, literal};
 use crate::algebra::{Aggregate, Call, ColumnId, Definition, Function, Join, Rel};
+use crate::decimal_comparison;
 use crate::lower::within;
 use crate::typed::TypedExpr;
 use crate::{coerce, unnest};
@@ -182,7 +182,9 @@ impl Translator<'_> {
             let left = coerce::narrow_literal(readable(&operand)?, &value.typed)?;
             let operands = vec![left, readable(&value)?];
             match decimal_comparison::would_round(&operands) {
-                true if operator == Operator::Eq => operands.into_iter().map(decimal_comparison::equality_key).collect(),
+                true if operator == Operator::Eq => {
+                    operands.into_iter().map(decimal_comparison::equality_key).collect()
+                }
                 true => Ok(operands),
                 false => coerce::unify_compared(operands),
             }
@@ -233,7 +235,10 @@ impl Translator<'_> {
         let mut alternatives = vec![scalars::all(vec![has_null, literal(None::<bool>)])];
         for name in extremes {
             let extreme = call(AggregateFunctionRef::named(name).expect("it is an aggregate"), &value_type);
-            let operands = [TypedExpr::column(operand, &operand_type), TypedExpr { scalar: extreme, ..TypedExpr::column(values, &value_type) }];
+            let operands = [
+                TypedExpr::column(operand, &operand_type),
+                TypedExpr { scalar: extreme, ..TypedExpr::column(values, &value_type) },
+            ];
             alternatives.push(match decimal_comparison::would_round(&operands) {
                 true => decimal_comparison::compare(operands, operator)?.scalar,
                 false => {

@@ -3,11 +3,13 @@
 import datetime
 import json
 import os
+import struct
 import threading
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
-from reading import case, control, expect, expect_none, main, ok, open_bug, problem, run, tidewater, write
+from reading import case, control, expect, expect_none, main, ok, problem, run, tidewater, write
 
 
 def expect_replacement_to_fail(folder, padding):
@@ -177,16 +179,11 @@ def a_job_with_a_request_id_survives_a_new_mode_or_link_of_its_input(folder):
     run_and_touch(folder / "link", lambda path: os.link(path, folder / "backup"), "--request-id", "night")
 
 
-@open_bug
+@case
 def a_damaged_bound_in_a_parquet_footer_loses_no_rows(folder):
     """A filter finds its rows, or fails, in a Parquet file whose recorded maximum has been damaged.
 
     Promise 1.1.
-
-    Cause: a footer has no checksum, and a row group that its statistics rule out is not read. Here both copies of the bound are
-    false, and a bound of strings has only one.
-
-    Fix: none is known that keeps pruning. See journal/bugs/false-parquet-statistics.md.
     """
     path, query = write(folder / "a.parquet", {"n": [1, 5000]}), "SELECT count(*) FROM t WHERE n > 4000"
     control(query, path, [(1,)])
@@ -194,6 +191,54 @@ def a_damaged_bound_in_a_parquet_footer_loses_no_rows(folder):
     start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
     path.write_bytes(content[:start] + content[start:].replace((5000).to_bytes(8, "little"), (904).to_bytes(8, "little")))
     expect_none(problem(query, path, [(1,)], may_refuse=True))
+
+
+def damage_footer(path, true, false):
+    content = path.read_bytes()
+    start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    assert true in content[start:]
+    path.write_bytes(content[:start] + content[start:].replace(true, false))
+
+
+def pruned_row_groups(sql, path, wanted, report):
+    expect_none(problem(sql, path, wanted, "--report", report))
+    return json.loads(report.read_text())["input"]["pruned"]["row_groups"]
+
+
+@case
+def a_row_group_is_pruned_only_if_its_pages_agree_with_the_footer(folder):
+    """Whichever statistic of a later page is false in the footer, its rows are found, and sound row groups are still pruned."""
+    numbers = [*range(1000, 1299), 77777, *range(2000, 2600)]
+    words = [None if n == 1298 else f"w{n}" for n in numbers]
+    table = pa.table({"n": numbers, "word": words, "x": [n / 2 for n in numbers]})
+    damages = [
+        ("n > 70000", struct.pack("<q", 77777), struct.pack("<q", 1298)),
+        ("word = 'w77777'", b"w77777", b"w12999"),
+        ("n > 70000 OR x < 0", struct.pack("<q", 77777), struct.pack("<q", 1298)),
+        ("x < 500.5", struct.pack("<d", 500), struct.pack("<d", 501)),
+        # The count of NULLs comes just before the maximum.
+        ("word IS NULL", b"\x02(\x06w77777", b"\x00(\x06w77777"),
+    ]
+    path = folder / "a.parquet"
+    for layout in {"data_page_version": "1.0"}, {"data_page_version": "2.0"}, {"write_page_index": True}:
+        for condition, true, false in damages:
+            pq.write_table(table, path, row_group_size=300, data_page_size=1, write_batch_size=50, **layout)
+            damage_footer(path, true, false)
+            query = f"SELECT count(*) FROM t WHERE {condition}"
+            expect(pruned_row_groups(query, path, [(1,)], folder / "report.json") == 2, f"{layout}, {condition}: sound row groups were read")
+
+
+@case
+def the_option_statistics_says_what_prunes(folder):
+    """DuckDB's statistics have no second copy, so they prune only with `trust`. With `ignore`, no file's do."""
+    confirmable = write(folder / "a.parquet", {"n": [1, 5000]})
+    duckdb.read_parquet(str(confirmable)).write_parquet(str(single := folder / "b.parquet"))
+    for path, wanted in (confirmable, [1, 1, 0]), (single, [0, 1, 0]):
+        specs = [path, f"{path}#statistics=trust", f"{path}#statistics=ignore"]
+        found = [pruned_row_groups("SELECT count(*) FROM t WHERE n > 6000", spec, [(0,)], folder / "report.json") for spec in specs]
+        expect(found == wanted, f"{path.name}: {found} row groups were pruned")
+    damage_footer(single, struct.pack("<q", 5000), struct.pack("<q", 904))
+    expect_none(problem("SELECT count(*) FROM t WHERE n > 4000", single, [(1,)]))
 
 
 @case

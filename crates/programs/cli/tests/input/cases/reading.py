@@ -23,23 +23,18 @@ CASES = []
 
 def case(function):
     """Registers a case. It is given an empty folder, and the first line of its docstring says what must hold."""
-    CASES.append((function, True))
-
-
-def open_bug(function):
-    """Registers a case that is expected to fail."""
-    CASES.append((function, False))
+    CASES.append(function)
 
 
 def main():
     failures = 0
-    for number, (function, must_hold) in enumerate(CASES):
+    for number, function in enumerate(CASES):
         (folder := Path(sys.argv[2], str(number))).mkdir()
         try:
             function(folder)
-            wrong = None if must_hold else "it holds, but is marked as an open bug"
+            wrong = None
         except AssertionError as error:
-            wrong = repr(error) if must_hold else None
+            wrong = repr(error)
         print(f"FAILED {function.__name__}: {wrong}" if wrong else f"ok {function.__name__}", flush=True)
         failures += bool(wrong)
     sys.exit(failures > 0)

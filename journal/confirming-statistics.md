@@ -1,0 +1,42 @@
+# Confirming Parquet statistics before they prune
+
+**Problem.** [Bug 166](bugs/false-parquet-statistics.md): a footer has no checksum, and a row group that it rules out is never read.
+So one damaged bound lost rows without an error.
+
+| Option | Outcome |
+|---|---|
+| Trust bounds that the footer has twice | Not built. Strings and counts of NULLs have one copy, and both copies lie within a few bytes |
+| Never prune another writer's files | It is `statistics=ignore` |
+| Demand that the pages' statistics equal the footer's | Not built. A page index truncates long bounds, so sound files would differ |
+| **Ask the filter again, with what the pages' statistics add up to** | Chosen. A row group is skipped only if both sources rule it out |
+
+Only the columns that decide are confirmed, for up to 512 chunks at a time. A file with our checksum and a cluster table need no pages.
+If the second source cannot be read, the row group is.
+
+## What it costs
+
+8 million rows of three BIGINTs, in two files and 16 row groups. The filter is on one column, and rules out 15 groups. One worker read
+from a loopback S3 without latency. Requests and bytes are of one run and include the client's sample, and requests vary by about 15.
+The local time is that of the map stage from the page cache, as the least and the median of five runs. The machine was overloaded, so it shows only the trend.
+
+| Writer | `statistics` | Pruned | Requests | MB | Local ms |
+|---|---|---|---|---|---|
+| pyarrow, with a page index | `trust`, as in 0.3.1 | 15 | 170 | 64 | 31, 89 |
+| | `confirm` | 15 | 157 | 60 | 49, 101 |
+| | `ignore` | 0 | 259 | 179 | 96, 154 |
+| pyarrow's default, with statistics in the pages' headers | `trust` | 15 | 181 | 68 | 58, 68 |
+| | `confirm` | 15 | 208 | 106 | 53, 133 |
+| | `ignore` | 0 | 246 | 181 | 148, 187 |
+| DuckDB, with neither | `trust` | 15 | 109 | 36 | 58, 89 |
+| | `confirm` | 0 | 194 | 174 | 96, 321 |
+| | `ignore` | 0 | 196 | 161 | 137, 160 |
+
+A page index costs less than the noise. Headers cost the filter's column in S3, because a request for each page would cost more.
+DuckDB's files lose their pruning. The first version read the headers with a plain range reader, and took 80 more requests than `trust`, one after another.
+Through the download window it takes 27 more. A scan that prunes nothing costs nothing more.
+
+## What remains
+
+- A writer that computes both copies wrongly is caught only by reading. The list of trusted writers and `ignore` are for that.
+- A Delta log's or an Iceberg manifest's own statistics still prune files.
+- A column whose type conflicts with the table's is still taken for all NULL on the footer's word, if that has no bounds and counts every row as NULL.
