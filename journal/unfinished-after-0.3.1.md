@@ -1,13 +1,6 @@
 # Designs that were built after 0.3.1, and are not applied
 
-Each commit is in the history, and can be cherry-picked.
-
-| Commits | What they do | What stops them |
-|---|---|---|
-| 60ef8b56 | Bugs 1550, 1552, 1553 and 1559, and a refused read as an outage. Its six cases pass | A job with wrong keys retries for minutes, which fails `wrong_names_and_credentials_are_refused…`. Calling every refusal an outage was the wrong guess. The membership tests were not run |
-
-## Found by reading
-
+All of them have since been applied, and their lessons are in their own entries.
 
 ## Build times
 

@@ -10,7 +10,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_types::{ByteCount, WorkerId};
-use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -275,8 +274,17 @@ impl Dialer {
 
     /// Makes a new connection to whichever worker listens at `host:port`.
     pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, NetError> {
+        Ok(self.connect_and_identify(address, service).await?.0)
+    }
+
+    /// Like [`Self::connect_to`], but also returns who has answered.
+    pub async fn connect_and_identify(
+        &self,
+        address: &str,
+        service: Service,
+    ) -> Result<(Connection, PeerIdentity), NetError> {
         let hello = Hello { service, from: self.identity(), to: NO_WORKER };
-        Ok(self.retry_while_busy(|| self.dial(address, hello)).await?.0)
+        self.retry_while_busy(|| self.dial(address, hello)).await
     }
 
     /// Connects as a client to a worker of any cluster, and returns that worker's identity for the caller to check.
@@ -321,7 +329,8 @@ impl Dialer {
     async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, PeerIdentity), NetError> {
         let Hello { service, to, .. } = hello;
         let hello_exchange = async {
-            let established = hello.connect(TcpStream::connect(address).await?, self.credentials()).await?;
+            let established =
+                hello.connect(crate::addresses::connect(address).await?, self.credentials()).await?;
             let listener = established.hello.from;
             Ok((self.wrap(service, established, None), listener))
         };

@@ -12,6 +12,7 @@
 //!   use only [`Service::Client`], [`Service::Store`] and [`Service::Export`].
 //!   The code above the hello sees the same byte stream either way.
 
+mod addresses;
 mod backoff;
 mod connection;
 mod contention;

@@ -35,6 +35,7 @@ pub fn command(argument: &str) -> io::Result<(Command, UnixStream, CapturedStder
     // This path is the running program, even if its file has been replaced by another version.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("tidewater").arg(argument).env("RUST_BACKTRACE", "0");
+    crate::sibling_cache::pass_to(&mut command);
     command.stdin(OwnedFd::from(child_socket)).stdout(Stdio::null()).stderr(OwnedFd::from(child_stderr));
     Ok((command, socket, CapturedStderr(stderr)))
 }

@@ -63,6 +63,13 @@ impl Failure {
         Self::new(FailureKind::Internal, message)
     }
 
+    /// Whether an object store has refused the caller's keys or permissions, as it may for a while when those change. The
+    /// message tells, so that this also holds for the failures of workers of the previous release.
+    pub fn is_refusal_by_store(&self) -> bool {
+        let reason = self.message.split_once(" was refused (").map_or("", |(_, reason)| reason);
+        ["400", "401", "403", "no credentials are set"].iter().any(|start| reason.starts_with(start))
+    }
+
     /// Whether a task with a larger budget might not have failed. Every such message has one of these phrases.
     pub fn is_lack_of_memory(&self) -> bool {
         ["the memory cap", "memory that a task may use"].iter().any(|phrase| self.message.contains(phrase))

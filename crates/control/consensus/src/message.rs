@@ -251,6 +251,14 @@ impl RaftMessage {
 }
 
 impl ConsensusMessage {
+    /// The worker that this is meant for, unless it is for whichever is at an address.
+    pub fn addressee(&self) -> Option<(ClusterId, WorkerId)> {
+        match self.body {
+            MessageBody::Peer { cluster, to, .. } => Some((cluster, to)),
+            _ => None,
+        }
+    }
+
     /// Returns the parts of one frame: a small header, and payloads that are shared and not copied.
     pub fn encode(&self, version: FormatVersion) -> Result<Vec<Bytes>, FormatError> {
         let mut bare = self.clone();

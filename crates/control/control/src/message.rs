@@ -39,6 +39,15 @@ const SESSION: &[u8] = b"s";
 const ELASTIC: &[u8] = b"e";
 
 impl ControlMessage {
+    /// The worker that this is meant for, unless it is for whichever is at an address.
+    pub fn addressee(&self) -> Option<(ClusterId, WorkerId)> {
+        match &self.0 {
+            MessageKind::Consensus(message) => message.addressee(),
+            MessageKind::Session(envelope) => Some((envelope.cluster, envelope.to)),
+            MessageKind::Elastic(_) => None,
+        }
+    }
+
     /// Returns the parts of one frame. Large parts are shared with the copies of this message for other
     /// peers.
     pub fn encode(&self, version: FormatVersion) -> Result<Vec<Bytes>, FormatError> {

@@ -1,18 +1,20 @@
 //! The connections to a bucket, the runtime that drives them, and all timeouts.
 
 use std::collections::VecDeque;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::{ClientConfigKey, RetryConfig};
+use object_store::ClientConfigKey;
+use object_store::aws::{AmazonS3, AmazonS3ConfigKey};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::http::Connector;
 use crate::retry::REQUEST_RETRIES;
+use crate::role::Role;
+use crate::settings::builder_from_env;
 use crate::url::S3Url;
 
 /// Each client holds its own connections and its own copy of the trusted certificates.
@@ -20,8 +22,6 @@ const MAX_CLIENTS: usize = 2;
 /// One thread can decrypt the input of about this many tasks.
 const CORES_PER_THREAD: usize = 4;
 static MAX_THREADS: AtomicUsize = AtomicUsize::new(8);
-/// A machine that has no role never answers, and its user should soon hear that the keys are missing.
-const MAX_CREDENTIAL_RETRIES: usize = 10;
 /// An idle connection keeps its buffers, and the stages after the map stage need that memory.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -120,7 +120,7 @@ pub fn close_idle_connections() {
 
 /// Whether requests are sent without a signature, as to a public bucket.
 pub(crate) fn is_anonymous() -> bool {
-    let setting = AmazonS3Builder::from_env().get_config_value(&AmazonS3ConfigKey::SkipSignature);
+    let setting = builder_from_env().get_config_value(&AmazonS3ConfigKey::SkipSignature);
     setting.is_some_and(|it| ["1", "true", "on", "yes", "y"].contains(&it.to_ascii_lowercase().as_str()))
 }
 
@@ -129,7 +129,7 @@ fn connect(
     direction: TransferDirection,
     runtime: Option<Handle>,
 ) -> object_store::Result<AmazonS3> {
-    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    let mut builder = builder_from_env().with_bucket_name(bucket);
     if is_anonymous() {
         // No request uses these. The library gives out a URL only with a signature, which the caller then removes.
         builder = builder.with_access_key_id("anonymous").with_secret_access_key("anonymous");
@@ -147,11 +147,14 @@ fn connect(
     });
     let mut builder = timed
         .with_allow_http(endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")))
-        .with_http_connector(Connector { runtime, direction });
-    if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
-        let retries = RetryConfig { max_retries: MAX_CREDENTIAL_RETRIES, ..REQUEST_RETRIES };
-        let credentials = builder.clone().with_retry(retries).build()?.credentials().clone();
-        builder = builder.with_credentials(credentials);
+        .with_http_connector(Connector { runtime: None, direction: TransferDirection::Download, role: None });
+    let mut role = None;
+    let fixed_keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey];
+    if fixed_keys.iter().all(|key| builder.get_config_value(key).is_none()) {
+        let no_thread = |error| object_store::Error::Generic { store: "S3", source: Box::new(error) };
+        let runtime = RUNTIME.as_ref().map_err(no_thread)?.handle().clone();
+        let role = role.insert(Role { settings: Arc::new(builder.clone()), runtime });
+        builder = builder.with_credentials(Arc::new(role.clone()));
     }
-    builder.with_retry(REQUEST_RETRIES).build()
+    builder.with_http_connector(Connector { runtime, direction, role }).with_retry(REQUEST_RETRIES).build()
 }

@@ -28,6 +28,9 @@ pub enum S3ErrorKind {
     Unavailable,
 }
 
+pub(crate) const NO_ROLE: &str = "no credentials are set, and the machine has no role";
+pub(crate) const NO_KEYS: &str = "AWS_ACCESS_KEY_ID is not set, and no role's keys could be fetched";
+
 const SECRET_VARIABLES: [&str; 3] = ["AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_TOKEN"];
 /// The text of every error of a request has one of these.
 const REQUEST_ERROR_MARKERS: [&str; 3] = ["Generic S3 error", "Error performing ", "<Error>"];
@@ -56,6 +59,9 @@ impl S3Error {
     pub fn from_store(error: &object_store::Error, url: &S3Url) -> Self {
         use object_store::Error::{AlreadyExists, NotFound, NotImplemented, Precondition};
         let text = error.to_string();
+        if text.contains(NO_ROLE) {
+            return Self::new(S3ErrorKind::Rejected, url, NO_ROLE);
+        }
         // For a listing, the library gives the status only in the error's text.
         let status = text.split_once("status code: ").and_then(|(_, rest)| rest.split(':').next());
         let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
@@ -71,18 +77,17 @@ impl S3Error {
         let detail = match (status, code) {
             (Some(status), Some(code)) => format!("{status}: {code}"),
             (Some(reason), None) | (None, Some(reason)) => reason.into(),
-            (None, None) if text.contains("/latest/api/token") => {
-                return Self::new(
-                    S3ErrorKind::Rejected,
-                    url,
-                    "no credentials are set, and the machine has no role",
-                );
-            }
             (None, None) => std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source())
                 .last()
                 .map_or(text.clone(), ToString::to_string),
         };
-        Self::new(kind, url, detail.split("<Error>").next().unwrap_or_default())
+        let detail = detail.split("<Error>").next().unwrap_or_default();
+        // The status is then that of the service that gives out keys, and says nothing about the object.
+        if text.contains(NO_KEYS) {
+            let reason = detail.rsplit(&format!("{NO_KEYS}: ")).next().unwrap_or_default();
+            return Self::new(S3ErrorKind::Unavailable, url, &format!("{NO_KEYS}: {reason}"));
+        }
+        Self::new(kind, url, detail)
     }
 
     /// Recovers the store's error from that of a library, which may have kept only its text.

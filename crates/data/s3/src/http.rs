@@ -19,12 +19,16 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use crate::bucket::TransferDirection;
 use crate::listing_page;
+use crate::renewal::RenewingClient;
+use crate::role::Role;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Connector {
     /// The runtime that runs each request, if the caller's own does not.
     pub runtime: Option<Handle>,
     pub direction: TransferDirection,
+    /// The source of new keys, unless the keys are fixed.
+    pub role: Option<Role>,
 }
 
 impl HttpConnector for Connector {
@@ -33,7 +37,11 @@ impl HttpConnector for Connector {
             Some(runtime) => SpawnedReqwestConnector::new(runtime.clone()).connect(options)?,
             None => ReqwestConnector::default().connect(options)?,
         };
-        Ok(HttpClient::new(Client { inner, direction: self.direction }))
+        let inner = HttpClient::new(Client { inner, direction: self.direction });
+        Ok(match self.role.clone() {
+            Some(role) => HttpClient::new(RenewingClient { inner, role }),
+            None => inner,
+        })
     }
 }
 

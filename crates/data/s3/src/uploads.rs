@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use object_store::ClientOptions;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::AmazonS3;
 use object_store::client::{HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector};
 use object_store::path::Path;
 use object_store::signer::{Method, SignedUrlOptions, Signer};
@@ -11,6 +10,7 @@ use object_store::signer::{Method, SignedUrlOptions, Signer};
 use crate::bucket::{TransferDirection, is_anonymous};
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::retry::retry_unavailable;
+use crate::settings::client_options;
 use crate::url::S3Url;
 
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(900);
@@ -53,7 +53,8 @@ impl S3Url {
                 let unsigned = Vec::from_iter(pairs.filter(|pair| !pair.starts_with("X-Amz-"))).join("&");
                 url.set_query(Some(&unsigned));
             }
-            let client = ReqwestConnector::default().connect(&client_options(url.scheme() == "http"))?;
+            let options = client_options().with_allow_http(url.scheme() == "http");
+            let client = ReqwestConnector::default().connect(&options.with_timeout(REQUEST_TIMEOUT))?;
             let mut request = HttpRequest::new(HttpRequestBody::empty());
             // The URL has the session token, so no error that may quote it is kept.
             let answer = async {
@@ -72,20 +73,6 @@ impl S3Url {
             Some((status, _)) => Err(S3Error::new(S3ErrorKind::Rejected, self, &format!("status {status}"))),
         }
     }
-}
-
-/// The environment's settings for proxies and certificates, as the store's own client has them.
-fn client_options(allows_http: bool) -> ClientOptions {
-    let builder = AmazonS3Builder::from_env();
-    let mut options = ClientOptions::new();
-    for (name, _) in std::env::vars_os() {
-        if let Ok(key @ AmazonS3ConfigKey::Client(setting)) = name.to_string_lossy().to_lowercase().parse()
-            && let Some(value) = builder.get_config_value(&key)
-        {
-            options = options.with_config(setting, value);
-        }
-    }
-    options.with_allow_http(allows_http).with_timeout(REQUEST_TIMEOUT)
 }
 
 /// Returns the text of the first element of this name.

@@ -3,6 +3,9 @@
 //! Sending never blocks. Each address has a queue and a task that drains it into one connection, which is opened on
 //! demand and closed when idle. The control plane tolerates the loss of any message, so the queue for a frozen or
 //! dead peer is bounded and drops messages.
+//!
+//! A name may lead to the wrong worker for a while. So only a message that names the worker at the other end keeps a
+//! connection open. Any other connection is soon closed, and the name is looked up again.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -15,7 +18,7 @@ use tidewater_rpc::{
 };
 use tidewater_types::WorkerId;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const MAX_QUEUED: usize = 256;
 /// A message of this age has been sent again or has become useless.
@@ -25,6 +28,9 @@ const MESSAGE_TTL: Duration = Duration::from_secs(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel repeats a lost SYN after 1, 3 and 7 s. A new attempt notices a repaired network sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The lifetime of a connection to another worker than its messages name. They are still sent, because a worker that has
+/// replaced a member answers recovery queries for it.
+const MISDIRECTED_LIFETIME: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
 struct PeerQueue {
@@ -74,9 +80,11 @@ impl Outbox {
     async fn deliver(self, address: Arc<str>, enqueued: Arc<Notify>) {
         loop {
             // The future is boxed because it is larger than the rest of this task, and short-lived.
-            let connecting = Box::pin(self.dialer.connect_to(&address, Service::Control));
+            let connecting = Box::pin(self.dialer.connect_and_identify(&address, Service::Control));
             let outcome = match tokio::time::timeout(CONNECT_TIMEOUT, connecting).await {
-                Ok(Ok(mut connection)) => self.drain(&mut connection, &address, &enqueued).await,
+                Ok(Ok((mut connection, peer))) => {
+                    self.drain(&mut connection, peer, &address, &enqueued).await
+                }
                 Ok(Err(error)) => Err(error),
                 Err(_) => Err(NetError { peer: NO_WORKER, kind: NetErrorKind::TimedOut(CONNECT_TIMEOUT) }),
             };
@@ -98,15 +106,25 @@ impl Outbox {
         }
     }
 
-    /// Sends until the connection is idle, or the peer has closed it.
+    /// Sends until the connection is idle or misdirected, or the peer has closed it.
     async fn drain(
         &self,
         connection: &mut Connection,
+        peer: PeerIdentity,
         address: &str,
         enqueued: &Notify,
     ) -> Result<(), NetError> {
+        let mut confirmed = Instant::now();
+        let mut lifetime = IDLE_TIMEOUT;
         loop {
             while let Some((_, message)) = self.with_messages(address, VecDeque::pop_front) {
+                match message.addressee() {
+                    Some(to) if to == (peer.cluster, peer.worker) => {
+                        (confirmed, lifetime) = (Instant::now(), IDLE_TIMEOUT)
+                    }
+                    Some(_) => lifetime = MISDIRECTED_LIFETIME,
+                    None => {}
+                }
                 let parts = message
                     .encode(connection.version())
                     .map_err(|error| NetError { peer: NO_WORKER, kind: error.into() })?;
@@ -115,8 +133,8 @@ impl Outbox {
             tokio::select! {
                 biased;
                 () = connection.closed() => return Ok(()),
+                () = sleep_until(confirmed + lifetime) => return Ok(()),
                 () = enqueued.notified() => {}
-                () = sleep(IDLE_TIMEOUT) => return Ok(()),
             }
         }
     }

@@ -111,6 +111,10 @@ impl FaultTracker {
             TaskError::FileUnreadable { file, .. } => {
                 (self.awaited_files.contains(file), MAX_PAUSE_FOR_HOLDERS)
             }
+            // A store that refuses what it has served will probably serve it again. Otherwise the keys may be wrong.
+            TaskError::UnsuitableWorker(_) => {
+                (execution.graph[task.stage].metrics.accepted() > 0, Duration::ZERO)
+            }
             _ => (true, Duration::ZERO),
         };
         let error = &error.to_string();

@@ -126,6 +126,9 @@ impl FaultTracker {
             {
                 self.handle_unsuitable_worker(execution, failed, failure, now)
             }
+            TaskError::UnsuitableWorker(ref failure) if failure.is_refusal_by_store() => self
+                .handle_unavailable_input(execution, failed, &error, now)
+                .map_err(|last| failure.reworded(last.message)),
             TaskError::UnsuitableWorker(failure) => {
                 self.handle_unsuitable_worker(execution, failed, failure, now)
             }

@@ -45,6 +45,18 @@ fn missing() -> TaskError {
     TaskError::UnsuitableWorker(Failure::data("cannot read scans"))
 }
 
+fn refused_by_store() -> TaskError {
+    TaskError::UnsuitableWorker(Failure::data("s3://lake/scans was refused (403 Forbidden: AccessDenied)"))
+}
+
+#[test]
+fn a_store_that_refuses_a_minority_gets_nobody_excluded() {
+    for stage in [0, 1] {
+        let report = run(&members(9), |id, task| (id < 4 && task.stage.0 == stage).then(refused_by_store));
+        assert!(report.unwrap().excluded_workers.is_empty());
+    }
+}
+
 #[test]
 fn any_minority_that_lacks_the_input_is_excluded_with_the_reason() {
     for workers in [3, 5, 9, 39] {

@@ -173,6 +173,31 @@ fn separate_outages_of_the_input_do_not_add_up() {
 }
 
 #[test]
+fn a_refusal_is_an_outage_only_if_the_store_has_served_the_stage() {
+    let seconds_to_fail = |has_served: bool| {
+        let mut script = Script::with_splits(5, 4);
+        if has_served {
+            let (worker, task) = script.next_task();
+            script.succeed(worker, &task);
+        }
+        while script.scheduler.outcome().is_none() {
+            let (worker, task) = script.next_task();
+            let refusal =
+                tidewater_types::Failure::data("s3://lake/a was refused (400 Bad Request: ExpiredToken)");
+            script.scheduler.attempt_failed(
+                worker,
+                task.attempt,
+                TaskError::UnsuitableWorker(refusal),
+                script.now,
+            );
+        }
+        script.now.as_secs()
+    };
+    let (never_served, served) = (seconds_to_fail(false), seconds_to_fail(true));
+    assert!((15..60).contains(&never_served) && served >= 300, "{never_served} s, {served} s");
+}
+
+#[test]
 fn silent_holders_that_are_no_longer_awaited_fail_a_job_as_soon_as_dead_ones() {
     let time_to_fail = |attempt_time: Duration| {
         let mut script = Script::new(5);

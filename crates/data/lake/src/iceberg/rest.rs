@@ -5,10 +5,12 @@
 
 use std::collections::HashMap;
 use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use iceberg::spec::TableMetadataRef;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::redirect::Policy;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde_json::Value;
@@ -18,6 +20,8 @@ use tidewater_s3::{retry_while, without_secrets};
 use tidewater_types::{Cause, Failure, FailureKind};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The library divides this among a name's addresses.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const TOKEN_VARIABLE: &str = "TIDEWATER_ICEBERG_TOKEN";
 const CREDENTIAL_VARIABLE: &str = "TIDEWATER_ICEBERG_CREDENTIAL";
 /// What is escaped in a segment of a URL's path: all but the unreserved characters of RFC 3986.
@@ -152,7 +156,7 @@ impl RestTable {
     }
 
     async fn sign_in(&self) -> Result<Session, CallError> {
-        let variable = |name| std::env::var(name).ok();
+        let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         let client = new_client(Policy::default())?;
         let mut session = Session { client, token: variable(TOKEN_VARIABLE), settings: HashMap::new() };
         if let Some(credential) = variable(CREDENTIAL_VARIABLE).filter(|_| session.token.is_none()) {
@@ -296,7 +300,19 @@ fn restricts_reads(restrictions: &str) -> bool {
 }
 
 fn new_client(redirects: Policy) -> Result<Client, CallError> {
-    Client::builder().timeout(REQUEST_TIMEOUT).redirect(redirects).build().map_err(CallError::Connection)
+    let builder = Client::builder().timeout(REQUEST_TIMEOUT).connect_timeout(CONNECT_TIMEOUT);
+    builder.dns_resolver(Arc::new(Resolver)).redirect(redirects).build().map_err(CallError::Connection)
+}
+
+struct Resolver;
+
+impl Resolve for Resolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            let addresses = tidewater_sys::dns::resolve(name.as_str()).await?;
+            Ok(Box::new(addresses.into_iter().map(|address| (address, 0_u16).into())) as Addrs)
+        })
+    }
 }
 
 fn parse_json(reply: &[u8]) -> Result<Value, CallError> {
