@@ -79,7 +79,8 @@ pub const CLUSTER_REMOVE: &str = "Example:\n  tidewater cluster remove w4 --clus
 pub const RECOVER: &str = "\
 Examples:
   Export the tables, and load one into a new cluster:
-    tidewater recover --data /var/lib/tidewater --output rescued --not-rolled-back
+    tidewater recover --data /var/lib/tidewater --output rescued \\
+      --not-rolled-back
     tidewater table put totals rescued/tables/totals --cluster 10.0.1.1:7440
 
   For folders on several machines, recover on each, copy the outputs into one,
