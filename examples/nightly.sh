@@ -20,26 +20,28 @@ request_id() {
     echo "rollup-$day-try-$1"
 }
 
-# Prints the state of a try's job, or nothing if the cluster has no such job.
+# Prints "failed" if a try has failed for good, and otherwise the state of its job, or nothing if it has none.
 state_of() {
     local shown code=0
     shown=$(tidewater job show --request-id "$(request_id "$1")" --json 2>&1) || code=$?
     case $code in
-        0) grep -Eo -m 1 '"job_state": ?"[a-z]+"' <<<"$shown" | cut -d '"' -f 4 || true ;;
+        0) python3 -c 'import json, sys
+shown = json.load(sys.stdin)
+print("failed" if shown["state"] == "failed" else shown["job_state"] or "")' <<<"$shown" ;;
         2) ;;
         *) echo "$shown" >&2; return "$code" ;;
     esac
 }
 
-# `job show` does not know a try that the cluster has forgotten, but `run` still refuses its id. The script then starts
-# again after that try.
+# `job show` does not know a try that the cluster has forgotten, but `run` still refuses its id. A try that had succeeded
+# fails for good if its totals must be exported again and its table has changed. The script then starts again after that try.
 rollup() {
     local said code=0
     {
         said=$(tidewater run --request-id "$(request_id "$1")" --deadline 06:00 \
             --file "$sql" --table "scans=$scans" --save "totals_${day//-/_}" "${@:2}" 2>&1 >&3 | tee >(cat >&2)) || code=$?
     } 3>&1
-    if [[ $code == 2 && $said == *"has almost certainly saved a table"* ]]; then
+    if [[ $code == 2 && $said == *"has almost certainly saved a table"* || $code == 1 && $1 == "${succeeded_try:-}" ]]; then
         tidewater job dismiss --request-id "$(request_id "$1")" 2>/dev/null || true
         ROLLUP_FORGOTTEN_TRIES=$1 exec "$BASH" "$0" "$day"
     fi
@@ -66,6 +68,8 @@ while true; do
     try=$((try + 1))
     state=$next_state
 done
+
+[[ $state != succeeded ]] || succeeded_try=$try
 
 is_new=true
 if [[ $state != none && $state != failed ]]; then

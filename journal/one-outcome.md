@@ -1,17 +1,56 @@
-# One outcome for a statement
+# One outcome for each request id
 
-**Problem.** The exit code, the cluster's record, `--report`, `job show` and `job wait` each mapped errors and states in their own way, and disagreed:
-`job wait` exited with 0 where `job show` said `failed`, for a statement whose outcome nobody knew (bugs 709 and 713).
+## The problem
 
-**Choice.** `StatementOutcome` is `Applied`, `NotApplied` or `Unknown`. A command gets it from `Error::outcome`, and an observer from `Statement::outcome`.
-The exit code, the recorded state and `DisplayedState` are functions of it.
+Exit code 1 tells a script to use a new request id. If an attempt with the old id then publishes, the rows count twice. Release 0.3.1 had three
+holes of that kind, all found by testers with paused clients:
 
-| Option for showing `unknown` | Why not, or why |
-|---|---|
-| A new `JobState` | No job is ever in that state, and it would change a format |
-| A new field beside `state: failed` | Whoever believes `failed` appends twice |
-| **A displayed state that replaces the job's in the JSON** | Chosen. Scripts that poll `state` must learn one value |
+| Bug | The attempt that published | Why nothing stopped it |
+|---|---|---|
+| 1340 | A twin that first reached the next leader | A failure revoked the attempts that were *launched* before it, and two leaders' clocks cannot be compared |
+| 1425, 1501 | A paused exporter, after a retry's export had failed | Exports asked nobody before they published |
+| 1501 | The same, after `job cancel` | The job had succeeded, so there was nothing to cancel |
 
-**Not done.** Restarts are still decided from the words of messages (`is_change_conflict` and its kin in `protocol.rs`). A typed cause in `Failure` needs a
-format change, and a leader of 0.3.0 sends only words. The command and the gateway still have a driver each. A request id is still registered only by its
-last job, which is the cause of bugs 727 and 729 and of the gap in 712.
+Bug 1345 was the same design seen from the other side: a retry that waited under `flock` looked older than the failure, and was refused.
+
+The cause is that exit code 1 meant two things, "repeat the command" and "use a new id". So the cluster had to tell a retry from a twin, and they differ only in
+when their processes began.
+
+## Options
+
+1. **A clock that passes between leaders.** It fixes 1340 alone, and keeps 1345. Not built.
+2. **Every failure exits with 4.** It is safe and needs no state, but a script could never take a new id, and `job cancel` would promise nothing. It is what a
+   cluster does until its upgrade is finalized, and what a command without a cluster does.
+3. **Every failure closes the id.** One expired key at the end of an export would throw away a night's job.
+4. **Close the id, or exit with 4.** Chosen. The log orders `Export`, `Commit` and the final job against `Close` and `Cancel`, so no clock is needed.
+5. **A claim for each pair of id and output.** A failed export could then be rescued to another output. Rejected: two spellings of one output would be two claims.
+
+## What decides between 1 and 4
+
+Safety does not depend on this choice, only the cost of a failure does. Before the last job, bad data and cancellations close the id, and faults and refusals
+leave it open. After it, the id closes only for a cause that is marked `Undeliverable` or `ResultGone`.
+
+- **Wrong guess: the failure's kind is enough.** The first version closed on `Data` and `Invalid` after the job too. But S3's `ExpiredToken` is `Data`, and a wrong
+  `--partition-by` in `job wait` is `Invalid`. Three existing tests lost a finished job that way. Hence the list of causes, where an omission costs only a 4.
+- **Exit code 3 became 4** for a write with a request id. It leaves the id open, and launch times had been all that kept a twin from publishing after it.
+- **Exit code 2 stays.** A command with bad SQL or a missing input must not spend the id. It exits with 4 if another attempt has begun. One that the cluster has
+  not yet heard of is judged on its own when it comes, like the corrected command.
+- **A failed copy to another output closes nothing,** and a successful one settles nothing (bug 1502).
+
+## What else had to change
+
+- An earlier job's failure no longer marks its statement as failed, since `job wait` would say so before the id was closed.
+- An attempt that dies after its `Export` step stays listed, because it may only be paused. Later failures of that request exit with 4, and a retry can still succeed.
+- An exporter ends its entry with the record of its outcome. A step of its own would have left a moment in which `job cancel` could call a published request failed.
+- `night.sh` had fixed ids, so one failure would have ended a night for good. It notes closed ids in the lake, and not in the cluster: a new cluster would not know
+  that the first id was closed, and would run it after the second had committed.
+
+## Cost
+
+An export on a standing cluster takes one more log entry and two reads of the leader, and now needs a majority at its commit. The catalog keeps 8 bytes for each of the
+last 8,192 closed ids. The client lost its reading of `/proc/self/stat`, its two probes of the leader's clock, and its search through the list of other attempts.
+
+## Limits
+
+A closed id is known only to its cluster, and a client of 0.3.1 exports without asking. A `run` without a request id that fails with 1 closes nothing, so that
+`job wait --output` can still rescue its result.

@@ -430,3 +430,9 @@ These await a second reader.
 - `the_usual_filters_prune_the_row_groups_of_the_usual_writers` reads DuckDB's file with `statistics=trust`, and adds a file with a page index.
 - `statistics_that_are_in_doubt_prune_nothing` makes its old checks with `statistics=trust`, and also demands the true count by default, for the believable lie too.
 - `prunable_row_groups` in `parquet_writers.rs` uses `statistics=trust`, since its tests are about which footers count, and their pages have no statistics.
+
+## One outcome for each request id
+
+These await a second reader. Failed writes that leave their id open now expect exit code 4 in place of 1, in `request_ids.rs`, `direct.rs`, `publishing.rs` and `output.py`. The case of bug 1425 moved from `timed.py` to `twins.py`.
+Two tests of `job wait` exported a refused result to another output. They now require a refusal and an unchanged output, and one repeats the export with a request that has not failed.
+`a_client_whose_earlier_job_fails_does_not_deny…` expected exit code 4. Its client now starts again, finds the other attempt's result, and must exit with 0 and add no row.

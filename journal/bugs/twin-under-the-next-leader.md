@@ -1,6 +1,6 @@
 # A twin that first reaches the next leader commits after exit 1
 
-Bug 1340, found by the model that fixed [bug 1287](twin-commits-after-exit-1.md), of which it is the rest. **It is open.**
+Bug 1340, found by the model that fixed [bug 1287](twin-commits-after-exit-1.md), of which it is the rest. **It was closed by [one outcome for each request id](../one-outcome.md).** The rest of this page describes 0.3.1.
 
 **How it shows.** One attempt is paused before its first request. Another exits with 1, and the leader is then killed. The paused one goes on, and commits.
 

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -365,6 +366,26 @@ def a_statement_that_writes_nothing_does_not_end_an_alert(folder):
         ok(run(folder, "SELECT 2 AS k, 1 AS v", *flags))
         ok(run(folder, "DELETE FROM t", "--table", "t=deleted", *cluster))
         expect(len(after := unwritten(fetch)) == 2, f"after two writes, {after} are left")
+
+
+@case
+def the_nightly_script_exports_a_day_whose_saved_table_has_changed(folder):
+    """examples/nightly.sh gets a day exported although its saved table was changed between a lost export and the next run.
+
+    Bug: 1516
+    """
+    with local_cluster(folder) as cluster:
+
+        def codes_after(day, sql):
+            add_scans(folder, day, "first", 1)
+            assert nightly(folder, cluster, day).returncode == 0
+            shutil.rmtree(folder / f"totals/day={day}")
+            ok(tidewater("run", sql.format(f"totals_{day.replace('-', '_')}"), *cluster))
+            return [nightly(folder, cluster, day).returncode for _ in range(3)], (folder / f"totals/day={day}").exists()
+
+        assert codes_after("2027-01-01", "SELECT * FROM {}") == ([0, 0, 0], True)
+        codes, is_exported = codes_after("2027-01-02", "DELETE FROM {} WHERE depot = 'Oslo'")
+        expect(codes == [0, 0, 0] and is_exported, f"expected the first of three runs to export the day, and they exited with {codes}")
 
 
 if __name__ == "__main__":

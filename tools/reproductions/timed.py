@@ -1,7 +1,6 @@
 """Cases that wait ten minutes or need a quiet machine, so only `run.py --long` runs them."""
 
 import contextlib
-import json
 import os
 import shutil
 import signal
@@ -9,13 +8,11 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pyarrow as pa
-import pyarrow.parquet as pq
 from fixtures.changing import Database, database, said
 from fixtures.connecting import rows
 from fixtures.racing import distant, running_jobs, started
 from fixtures.restarting import NIGHT, UPDATE, doomed_update
-from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
 from steps import machines, start
 
 
@@ -185,32 +182,6 @@ def a_paused_twin_does_not_commit_after_exit_1(folder):
         twin.communicate()
         found = rows(cluster, "SELECT n FROM t")
         expect(found != ["2"], f"exit {first.returncode}, a new id as the guide says, then the twin's exit {twin.returncode}: n is {found}")
-
-
-@open_bug
-def a_refused_replacement_is_not_published_by_its_running_twin(folder):
-    """No attempt publishes a replacement of partitions after another has exited with 1, "nothing was written".
-
-    Bug: 1425
-    Class: MISREPORT
-    Cause: `OtherAttempts::consider` looks for no other attempt after a failed export.
-    """
-    pq.write_table(pa.table({"i": range(3_000_000)}), folder / "t.parquet")
-    with local_cluster(folder) as cluster:
-        to = "--output", folder / "out", "--partition-by", "k", "--replace-partitions", "--output-format=parquet", *cluster
-        ok(tidewater("run", "SELECT 0 AS k, CAST(1 AS BIGINT) AS n", *to))
-        request = "run", f"SELECT 0 AS k, count(DISTINCT md5(CAST(i AS STRING))) AS n FROM '{folder}/t.parquet'", *to, "--request-id", "r"
-        first = subprocess.Popen(list(map(str, [options.binary, *request])), stderr=subprocess.DEVNULL)
-        try:
-            while json.loads(tidewater("job", "show", "--request-id", "r", "--json", *cluster).stdout or "{}").get("job_state") != "running":
-                assert first.poll() is None
-            first.send_signal(signal.SIGSTOP)
-            pq.write_table(pa.table({"n": [2]}), folder / "out/k=0/other.parquet")
-            second = tidewater(*request)
-            first.send_signal(signal.SIGCONT)
-            expect((first.wait(60), second.returncode) != (0, 1), f"the first has published, after: {second.stderr[-200:]}")
-        finally:
-            first.kill()
 
 
 if __name__ == "__main__":

@@ -34,6 +34,8 @@ pub enum Cause {
     FileUnreadable(FileId),
     /// The request id is among those that have saved a table, and whose outcomes are no longer kept.
     SavedLongAgo,
+    /// No retry can export the result: the output cannot hold one of its values, or has rows that may be newer.
+    Undeliverable,
 }
 
 impl Cause {
@@ -94,6 +96,11 @@ impl<'de> Deserialize<'de> for Failure {
 impl Serialize for Failure {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let &Self { kind, ref message, cause } = self;
+        let cause = if cause == Cause::Undeliverable && !serializer.is_human_readable() && !has(14) {
+            Cause::Other
+        } else {
+            cause
+        };
         match serializer.is_human_readable() {
             true => ShownFailure { kind, message }.serialize(serializer),
             false => EncodedFailure { kind, message, cause }.serialize(serializer),

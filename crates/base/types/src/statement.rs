@@ -51,7 +51,7 @@ pub struct Statement {
     /// Whether the cluster has listed this attempt in the claim, so that it can be revoked.
     #[serde(with = "OptionalSince::<13>")]
     pub has_claimed: bool,
-    /// When this attempt's process started, or slightly later. It is recorded only with a request id.
+    /// When this attempt's process started, or slightly later. Only clients of release 0.3.1 record it.
     #[serde(with = "OptionalSince::<13>")]
     pub launched: Option<LeaderTime>,
 }

@@ -154,7 +154,11 @@ pub struct RequestState {
     /// The id that stands for the request now, if the job with this one has lost a race at its commit.
     pub successor: Option<JobId>,
     pub first_try: Option<FirstTry>,
+    /// Only clients of release 0.3.1 use this.
     pub answered_at: Option<LeaderTime>,
+    /// Whether a command has said that the request failed, so that nothing more of it is published.
+    #[serde(with = "OptionalSince::<14>")]
+    pub is_closed: bool,
 }
 
 /// What a retry needs in order to compute an ended job's rows again, and to deliver them in that job's place.
@@ -185,16 +189,38 @@ pub struct ClaimRequest {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClaimStep {
-    /// Comes before the first job. It is refused if a different request has the id, or if it would repeat a forgotten save.
-    /// `launched` is [`Statement::launched`].
+    /// Comes before the first job. It is refused if a different request has the id, if the id is closed, or if it would repeat a
+    /// forgotten save. `launched` is [`Statement::launched`].
     Begin { request: RequestFingerprint, saves_table: bool, launched: Option<LeaderTime> },
     /// Comes before a commit to a lake table. Like the job with the request's id, it is refused to a revoked attempt.
     Commit,
-    /// Comes before a failure is reported, and revokes the other attempts. It is refused if one of them may have committed.
-    /// `launched` is present if this attempt has not claimed the id.
+    /// Version 13's step before a failure is reported. It revokes the other attempts, and leaves the id open.
     GiveUp { launched: Option<LeaderTime> },
-    /// Revokes every attempt, also if the id has passed to a successor. It is refused if one of them may have committed.
+    /// Version 13's `job cancel`. It revokes every attempt, and leaves the id open.
     Cancel,
+    #[serde(serialize_with = "Since::<14>::variant")]
+    Decide(Decision),
+}
+
+/// A step that decides whether a request is published. It also applies to the successor of its id.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Decision {
+    /// Comes before an export is published. It is refused if the id is closed.
+    Export,
+    /// This attempt has published nothing and never will. The id stays open.
+    Leave,
+    /// Like [`Self::Leave`], but closes the id. It is refused if another attempt may have published, or may yet.
+    /// `has_result` says that the attempt knows of its job's success, and that only the export has failed.
+    Close { has_result: bool },
+    /// Closes the id of a request that waits for a client. It is refused like [`Self::Close`].
+    Cancel,
+}
+
+/// The refusal of a request whose id is closed.
+pub fn closed_request() -> Failure {
+    let message = "this request has failed or was cancelled earlier, which is final, so this attempt changed nothing. \
+                   Use a new request id to run it";
+    Failure::new(FailureKind::Cancelled, message)
 }
 
 /// `id` and `as_of` are as in [`ClientRequest::DropTable`].

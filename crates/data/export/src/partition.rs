@@ -123,7 +123,8 @@ pub(crate) fn folder_name(column: &Field, value: Option<&str>) -> Result<String,
         name if name.len() <= MAX_FOLDER_NAME_BYTES => Ok(name),
         name => Err(Failure::data(format!(
             "a value of \"{column}\" is too long for a folder's name: {name:.60}…"
-        ))),
+        ))
+        .because(tidewater_types::Cause::Undeliverable)),
     }
 }
 

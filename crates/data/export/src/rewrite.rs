@@ -10,7 +10,7 @@ use arrow::error::ArrowError;
 use tidewater_datasource::{InputTable, cast_to_schema, decode_schema, scan_file};
 use tidewater_expr::{decimal_to_float, float_to_decimal};
 use tidewater_sort::ExternalSorter;
-use tidewater_types::{Failure, InputFile, InputFormat, TaskError, ensure_valid};
+use tidewater_types::{Cause, Failure, InputFile, InputFormat, TaskError, ensure_valid};
 
 use crate::length::fit_to_length;
 use crate::staging::Stager;
@@ -118,12 +118,15 @@ fn cast_exactly(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, 
                 field.name(),
                 field.data_type()
             ))
+            .because(Cause::Undeliverable)
         })
     });
     let mut columns = columns.collect::<Result<Vec<_>, _>>()?;
     for field in &schema.fields()[columns.len()..] {
         let computed = crate::transform::compute(&columns, field);
-        columns.push(computed.map_err(|error| Failure::data(format!("a row has no partition: {error}")))?);
+        columns.push(computed.map_err(|error| {
+            Failure::data(format!("a row has no partition: {error}")).because(Cause::Undeliverable)
+        })?);
     }
     RecordBatch::try_new(schema.clone(), columns).map_err(internal)
 }

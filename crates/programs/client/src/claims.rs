@@ -1,16 +1,18 @@
-//! Follows and cancels a request whose id no job has: one that is in its earlier jobs, or that changes a lake table.
+//! The client's steps that give a request id one outcome, and what it shows of a request whose id no job has.
 //!
 //! Each attempt has a record, which is soon evicted and speaks only for that attempt. The request's claim speaks for all
-//! attempts, and is kept for as long as a job's outcome.
+//! attempts, and is kept for as long as a job's outcome. A request has failed only if its id is closed, or its job has failed.
+
+use std::sync::Arc;
 
 use tidewater_control::protocol::{
-    ClaimRequest, ClaimState, ClaimStep, ClientReply, ClientRequest, RequestState,
+    ClaimRequest, ClaimState, ClaimStep, ClientReply, ClientRequest, Decision, RequestState, closed_request,
 };
-use tidewater_types::{
-    Failure, FailureKind, JobId, Statement, StatementOutcome, StatementReport, StatementState,
-};
+use tidewater_types::format::FormatVersion;
+use tidewater_types::{JobId, JobState, Statement, StatementOutcome, StatementReport, StatementState};
 
 use crate::error::{Error, Result, no_job, unexpected_reply};
+use crate::leader::LeaderClient;
 use crate::{Client, JobIdentity, StatementTracker, request_label};
 
 /// Whether `id` is that of an attempt at a request that ends in its client, so that no job will have it.
@@ -21,12 +23,25 @@ fn is_attempt_without_job(statement: &Statement, id: JobId) -> bool {
         && statement.request_id.as_deref().is_some_and(|request| JobIdentity::new(Some(request)).id != id)
 }
 
+/// An attempt's right to publish an export, for which it asks the cluster at the last moment.
+#[derive(Clone)]
+pub(crate) struct ExportClaim {
+    leader: Arc<LeaderClient>,
+    request: ClaimRequest,
+}
+
+impl ExportClaim {
+    pub async fn pass(&self) -> Result<()> {
+        self.leader.call(&ClientRequest::Claim(self.request.into())).await.map(drop)
+    }
+}
+
 impl Client {
     /// Returns the report that users are shown for a job, or for a statement that has no job with its id.
     pub async fn statement_report(&self, id: JobId) -> Result<StatementReport> {
-        // A request that has failed before its last job has left its id unused, unless that is a successor.
         let is_shown = |statement: &Statement| {
             statement.jobs.is_empty()
+                || statement.claim == Some(id) && !statement.jobs.contains(&id)
                 || is_attempt_without_job(statement, id)
                 || statement.id == id && (!statement.has_ended() || statement.has_lost_race)
                 || !statement.jobs.contains(&id) && matches!(statement.state, StatementState::Unknown(_))
@@ -44,27 +59,38 @@ impl Client {
         }
     }
 
-    /// Like [`Client::statement`], but until the request has its last job or has succeeded, its claim gives the outcome.
+    /// Like [`Client::statement`], but with the outcome of the whole request, and not that of its latest attempt.
     pub async fn statement_with_claim(&self, id: JobId) -> Result<Option<Box<Statement>>> {
         let record = self.statement(id).await?;
-        if record.as_ref().is_some_and(|it| it.jobs.contains(&id) || it.state == StatementState::Succeeded) {
+        if record.as_ref().is_some_and(|it| it.state == StatementState::Succeeded) {
             return Ok(record);
         }
-        let outcome = record.as_ref().map(|it| it.outcome());
-        let state = match (self.request_state(id).await?.claim, outcome) {
-            (None, _) | (Some(ClaimState::Open), Some(None)) => return Ok(record),
-            (Some(ClaimState::Revoked), Some(Some(StatementOutcome::NotApplied(_)))) => return Ok(record),
-            // A revocation does not stop a job that was accepted before it.
-            (Some(ClaimState::Revoked), _) if self.find_job(id).await?.is_some() => {
+        let claim = record.as_ref().and_then(|it| it.claim).unwrap_or(id);
+        let RequestState { claim: claim_state, is_closed, .. } = self.request_state(claim).await?;
+        let writes = |it: &Statement| it.claim.is_some() && (it.table.is_some() || it.output.is_some());
+        let state = match record.as_deref().map(|it| (it, it.outcome())) {
+            // The job has been accepted since, or its record is gone.
+            None if (is_closed || claim_state.is_some()) && self.find_job(id).await?.is_some() => {
                 return self.statement(id).await;
             }
-            (Some(ClaimState::Revoked), _) => {
-                StatementState::Failed(Failure::new(FailureKind::Cancelled, "the statement was cancelled"))
+            Some((_, Some(StatementOutcome::NotApplied(_)))) if is_closed => return Ok(record),
+            // Its client is about to say why it has closed the id.
+            Some((_, None)) => return Ok(record),
+            _ if is_closed => StatementState::Failed(closed_request()),
+            _ if claim_state == Some(ClaimState::Committed) => StatementState::Succeeded,
+            Some((it, Some(StatementOutcome::NotApplied(failure))))
+                if writes(it)
+                    && (claim == it.id || claim_state.is_some())
+                    && !self.has_failed_job(claim).await? =>
+            {
+                StatementState::Unknown(format!(
+                    "an attempt has failed, and the request id is still open: {failure}"
+                ))
             }
-            (Some(ClaimState::Committed), _) => StatementState::Succeeded,
-            (Some(ClaimState::Open), _) => StatementState::Unknown(
+            None if claim_state.is_some() => StatementState::Unknown(
                 "an attempt at this request has begun, and has not reported its end".into(),
             ),
+            _ => return Ok(record),
         };
         Ok(Some(Box::new(match record {
             Some(record) => Statement { state, ..*record },
@@ -72,24 +98,28 @@ impl Client {
         })))
     }
 
-    /// Keeps all attempts at a claimed request from committing or starting again, and cancels the latest job of the statement
-    /// `id`. Returns `None` if there is no such request, or if it has reached its last job or its commit.
+    /// Closes the id of a request that waits for a client, and cancels the jobs of the statement that has this id or
+    /// job. Returns `None` if there is no such request, if its last job is running, or if it has begun to publish.
     pub async fn cancel_claim(&self, id: JobId) -> Result<Option<StatementReport>> {
-        let claim = self.statement(id).await?.filter(|it| it.id == id).and_then(|it| it.claim).unwrap_or(id);
-        match self.claim(ClaimRequest { id: claim, attempt: 0, step: ClaimStep::Cancel }).await {
+        let record = self.statement(id).await?;
+        let claim = record.as_ref().and_then(|it| it.claim).unwrap_or(id);
+        let can_close = self.can_close_ids().await?;
+        let step = if can_close { ClaimStep::Decide(Decision::Cancel) } else { ClaimStep::Cancel };
+        match self.claim(ClaimRequest { id: claim, attempt: 0, step }).await {
             Err(Error::Failed(_)) => return Ok(None),
             revoked => revoked?,
         };
         // From here on, no attempt that had begun can move the request to another id.
-        let id = self.latest_id(id).await?;
-        let statement = self.statement_with_claim(id).await?.filter(|it| {
-            it.claim.is_some() && !it.jobs.contains(&id) && matches!(it.state, StatementState::Failed(_))
-        });
-        let Some(statement) = statement else { return Ok(None) };
-        if let Some(&job) = statement.jobs.last() {
-            self.leader.call(&ClientRequest::Cancel(job)).await?;
+        let (id, claim) = (self.latest_id(id).await?, self.latest_id(claim).await?);
+        let state = self.request_state(claim).await?;
+        if !state.is_closed && (can_close || state.claim != Some(ClaimState::Revoked)) {
+            return Ok(None);
         }
-        Ok(Some(StatementReport::without_job(&statement)))
+        let jobs = self.statement(id).await?.map(|it| it.jobs).unwrap_or_default();
+        for job in self.jobs().await?.iter().filter(|job| !job.state.has_ended() && jobs.contains(&job.id)) {
+            self.leader.call(&ClientRequest::Cancel(job.id)).await?;
+        }
+        self.statement_report(id).await.map(Some)
     }
 
     /// Returns the id that stands for the request now. See [`RequestState::successor`].
@@ -141,14 +171,65 @@ impl Client {
         self.leader.call(&ClientRequest::Claim(request.into())).await.map(|_| true)
     }
 
-    /// Keeps the other attempts at a request that have begun from committing. It fails if that is too late.
-    pub async fn give_up_request(&self, id: JobId, own: &StatementTracker) -> Result<()> {
-        let step = ClaimStep::GiveUp { launched: own.launched().filter(|_| !own.has_claimed()) };
-        self.claim(ClaimRequest { id, attempt: own.attempt(), step }).await.map(drop)
+    async fn can_close_ids(&self) -> Result<bool> {
+        Ok(self.cluster().await?.cluster_version >= FormatVersion::V14)
     }
 
-    /// Whether no attempt that has claimed the id can commit any more.
-    pub async fn is_revoked(&self, id: JobId) -> Result<bool> {
-        Ok(self.request_state(id).await?.claim == Some(ClaimState::Revoked))
+    /// Returns false if the cluster's version has no such step. No command then says that an open request has failed.
+    async fn decide(&self, id: JobId, own: &StatementTracker, decision: Decision) -> Result<bool> {
+        let request = ClaimRequest { id, attempt: own.attempt(), step: ClaimStep::Decide(decision) };
+        Ok(self.can_close_ids().await? && self.claim(request).await?)
+    }
+
+    /// Makes this client's next export pass the claim of job `id`.
+    pub async fn require_claim_for_export(&self, id: JobId, own: &StatementTracker) -> Result<()> {
+        if self.can_close_ids().await? {
+            let request =
+                ClaimRequest { id, attempt: own.attempt(), step: ClaimStep::Decide(Decision::Export) };
+            self.record.require(ExportClaim { leader: self.leader.clone(), request });
+        }
+        Ok(())
+    }
+
+    /// Spares an export the work that its claim would refuse at the end.
+    pub async fn check_open(&self, id: JobId) -> Result<()> {
+        if self.request_state(id).await?.is_closed { Err(closed_request().into()) } else { Ok(()) }
+    }
+
+    /// See [`Decision::Leave`].
+    pub async fn leave_request(&self, id: JobId, own: &StatementTracker) -> Result<()> {
+        if !self.decide(id, own, Decision::Leave).await? && own.has_claimed() {
+            let step = ClaimStep::GiveUp { launched: None };
+            if let Err(unknown @ Error::NoMajority { .. }) =
+                self.claim(ClaimRequest { id, attempt: own.attempt(), step }).await
+            {
+                return Err(unknown);
+            }
+        }
+        Ok(())
+    }
+
+    /// See [`Decision::Close`]. Returns false if the cluster cannot close ids, because its upgrade is not finalized.
+    pub async fn close_request(&self, id: JobId, own: &StatementTracker, has_result: bool) -> Result<bool> {
+        let is_closed = self.decide(id, own, Decision::Close { has_result }).await?;
+        if !is_closed {
+            self.leave_request(id, own).await?;
+        }
+        Ok(is_closed)
+    }
+
+    pub async fn is_closed(&self, id: JobId) -> Result<bool> {
+        Ok(self.request_state(id).await?.is_closed)
+    }
+
+    /// Whether an attempt that has claimed the id may have committed, or may yet.
+    pub async fn is_claimed(&self, id: JobId) -> Result<bool> {
+        Ok(matches!(self.request_state(id).await?.claim, Some(ClaimState::Open | ClaimState::Committed)))
+    }
+
+    /// Whether the job with this id has failed, and has no successor.
+    pub async fn has_failed_job(&self, id: JobId) -> Result<bool> {
+        let has_failed = self.find_job(id).await?.is_some_and(|job| job.state == JobState::Failed);
+        Ok(has_failed && self.latest_id(id).await? == id)
     }
 }

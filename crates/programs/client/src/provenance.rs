@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{AllowedPaths, FileOpener, PathOpener, TableSpec};
-use tidewater_types::{Failure, FileLocation, InputFile};
+use tidewater_types::{Cause, Failure, FileLocation, InputFile};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::{digest_files, is_known_empty, resolved};
@@ -166,7 +166,7 @@ pub(crate) fn check_unchanged(output: &str, inputs: &[PathInput]) -> Result<(), 
         "the job read from {output}, which does not hold exactly the files that the job found. Its result \
          could erase what another writer has done since, so nothing was written. Run the statement again with \
          `run --output`, and with a new request id if it has one"
-    )))
+    )).because(Cause::Undeliverable))
 }
 
 #[cfg(test)]

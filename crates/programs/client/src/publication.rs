@@ -9,6 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_types::{Failure, FailureKind};
 
+use crate::claims::ExportClaim;
 use crate::{Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +30,8 @@ struct Record {
     pending: usize,
     is_published: bool,
     is_closed: bool,
+    /// The claim that the statement's export has yet to pass.
+    claim: Option<ExportClaim>,
 }
 
 /// A change that may have been sent. If this is dropped, the change's outcome stays unknown.
@@ -66,7 +69,9 @@ impl PublicationRecord {
 
     /// Forgets the changes of a script's earlier statements, which have succeeded.
     pub fn start_statement(&self) {
-        self.0.lock().is_published = false;
+        let mut record = self.0.lock();
+        record.is_published = false;
+        record.claim = None;
     }
 
     /// Closes the record, and turns a failure into an unknown outcome if a change was sent before it.
@@ -79,8 +84,22 @@ impl PublicationRecord {
         }
     }
 
-    /// Runs a blocking step that returns [`Error::Failed`] only if it has changed nothing.
+    pub(crate) fn require(&self, claim: ExportClaim) {
+        self.0.lock().claim = Some(claim);
+    }
+
+    /// Passes the export's claim, unless that has been done. Call it just before [`Self::publish`] to clean up after a
+    /// refusal. This blocks.
+    pub(crate) fn pass_claim(&self) -> Result<()> {
+        let Some(claim) = self.0.lock().claim.clone() else { return Ok(()) };
+        tokio::runtime::Handle::current().block_on(claim.pass())?;
+        self.0.lock().claim = None;
+        Ok(())
+    }
+
+    /// Runs the blocking step that publishes an export. It returns [`Error::Failed`] only if it has changed nothing.
     pub(crate) fn publish(&self, step: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.pass_claim()?;
         self.begin()?.end(step())
     }
 }

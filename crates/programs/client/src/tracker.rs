@@ -5,14 +5,13 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tidewater_control::protocol::{ClientRequest, LEASE_DURATION, MAX_DESTINATION_BYTES, listed};
 use tidewater_s3::without_passwords;
 use tidewater_types::{
-    Failure, FailureKind, JobId, LeaderTime, Priority, Statement, StatementState, TEMPORARY_PREFIX,
-    abbreviated,
+    Failure, FailureKind, JobId, Priority, Statement, StatementState, TEMPORARY_PREFIX, abbreviated,
 };
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
@@ -136,27 +135,6 @@ impl StatementTracker {
         self.0.lock().statement.attempt
     }
 
-    /// Sets [`Statement::launched`], unless it is known. `launched` is that moment by this machine's clock.
-    ///
-    /// A delay of the request makes the result later and never earlier, so a retry is not taken for an older attempt. It
-    /// is measured twice, since the process may be paused or cut off during one request.
-    pub async fn measure_launch(&self, client: &Client, launched: Instant) -> Result<()> {
-        let Some(id) = self.claim().filter(|_| self.launched().is_none()) else { return Ok(()) };
-        let mut measured = Vec::new();
-        for _ in 0..2 {
-            let age_ms = launched.elapsed().as_millis() as u64;
-            let now = client.request_state(id).await?.answered_at;
-            measured
-                .extend(now.map(|now| LeaderTime { clock_ms: now.clock_ms.saturating_sub(age_ms), ..now }));
-        }
-        self.0.lock().statement.launched = measured.into_iter().min();
-        Ok(())
-    }
-
-    pub(crate) fn launched(&self) -> Option<LeaderTime> {
-        self.0.lock().statement.launched
-    }
-
     pub(crate) fn claim(&self) -> Option<JobId> {
         self.0.lock().statement.claim
     }
@@ -168,10 +146,6 @@ impl StatementTracker {
 
     pub(crate) fn set_claimed(&self) {
         self.0.lock().statement.has_claimed = true;
-    }
-
-    pub fn is_own(&self, record: &Statement) -> bool {
-        self.0.lock().statement.is_same_attempt(record)
     }
 
     pub(crate) fn set_lost_race(&self) {
@@ -329,7 +303,11 @@ fn attempts_of_one_millisecond_differ() {
     let [own, twin] =
         [(); 2].map(|()| StatementTracker::new(JobIdentity::new(Some("night")), Some("night"), None, None));
     let twin = Statement { started_ms: own.current().started_ms, ..twin.current() };
-    assert!(own.is_own(&own.current()) && !own.is_own(&twin) && own.attempt() != twin.attempt);
+    assert!(
+        own.current().is_same_attempt(&own.current())
+            && !own.current().is_same_attempt(&twin)
+            && own.attempt() != twin.attempt
+    );
 }
 
 #[cfg(test)]

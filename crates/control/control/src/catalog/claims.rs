@@ -3,10 +3,9 @@
 //! A change runs several jobs, of which only the last has the request's id. A change to a lake table has no such job at
 //! all. So each attempt claims the id first, and no different request can use it from then on.
 //!
-//! An attempt that is about to report a failure gives the claim up. That revokes the other attempts, which may only be
-//! paused, since its caller is then free to run the request again under a new id. `job cancel` revokes all of them.
-//! **An attempt that has begun may commit only while the claim lists it as live,** so forgetting one revokes it too.
-//! An attempt whose process is older than the id's latest revocation counts as having begun, which tells it from a retry.
+//! **An attempt that has begun may commit only while the claim lists it as live,** so forgetting one revokes it. So does
+//! [closing the id](super::outcomes), which also stops the attempts that have not begun. Version 13 cannot close an id. Its
+//! clients revoke the attempts whose processes are older than a failure, and those steps remain for them and for old logs.
 //!
 //! A job's outcome never changes. So if the last job loses a race at its commit, the claim passes to a *successor* id, under
 //! which the request starts again.
@@ -156,13 +155,28 @@ impl Claims {
         }
     }
 
-    fn revoke(&mut self, revocation @ Revocation { id, .. }: Revocation) -> Result<(), Failure> {
+    /// The id is free for another request again if no attempt is left.
+    pub(super) fn leave(&mut self, id: JobId, attempt: u64) {
+        if let Some(claim) = self.find_mut(id) {
+            claim.attempts.retain(|&(known, _)| known != attempt);
+            if claim.attempts.is_empty() && !claim.is_committed {
+                self.remove(id);
+            }
+        }
+    }
+
+    pub(super) fn revoke_attempts(&mut self, id: JobId) -> Result<(), Failure> {
         if let Some(Claim { attempts, is_committed, .. }) = self.find_mut(id) {
             if *is_committed || attempts.iter().any(|&(_, state)| state == AttemptState::Committing) {
                 return Err(Failure::data("another attempt with the same request id has begun to commit"));
             }
             attempts.iter_mut().for_each(|(_, state)| *state = AttemptState::Revoked);
         }
+        Ok(())
+    }
+
+    fn revoke(&mut self, revocation @ Revocation { id, .. }: Revocation) -> Result<(), Failure> {
+        self.revoke_attempts(id)?;
         self.revocations.retain(|it| it.id != id);
         if self.revocations.len() == MAX_REVOCATIONS {
             self.revocations.pop_front();
@@ -199,6 +213,7 @@ impl Catalog {
             successor: self.jobs.successor(id),
             first_try: self.jobs.first_try(id),
             answered_at: None,
+            is_closed: self.outcomes.is_closed(id),
         }
     }
 
@@ -225,7 +240,9 @@ impl Catalog {
                 }
                 Ok(())
             }
+            ClaimStep::Decide(decision) => self.decide(id, attempt, decision),
             ClaimStep::Commit => {
+                self.outcomes.check_open(id)?;
                 self.claims.check_not_revoked(id, attempt, true)?;
                 self.claims.advance(id, attempt, AttemptState::Committing);
                 Ok(())

@@ -12,6 +12,7 @@ mod jobs;
 pub(crate) mod listing;
 mod members;
 mod old_plan;
+mod outcomes;
 mod past_writes;
 mod statements;
 mod swaps;
@@ -37,6 +38,7 @@ pub(crate) use self::definitions::Definitions;
 pub(crate) use self::jobs::{Jobs, OpenJob, Outcome, PlanSize};
 pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
+use self::outcomes::Outcomes;
 pub use self::past_writes::WriteFilterPiece;
 pub(crate) use self::statements::{Statements, bounded};
 pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
@@ -64,6 +66,8 @@ pub(crate) struct Catalog {
     pub definitions: Definitions,
     #[serde(with = "Since::<13>")]
     pub claims: Claims,
+    #[serde(with = "Since::<14>")]
+    pub outcomes: Outcomes,
 }
 
 /// The effects of a command that the leader and worker roles react to.
@@ -93,6 +97,7 @@ impl Catalog {
     ) -> ClientReply {
         self.version = at;
         self.statements.has_format_13 = self.members.cluster_version() >= FormatVersion(13);
+        self.statements.has_format_14 = self.members.cluster_version() >= FormatVersion::V14;
         if command.touches_files() {
             changes.push(CatalogChange::Files);
         }
@@ -130,6 +135,7 @@ impl Catalog {
             }
             CatalogCommand::RecordStatement(statement) => {
                 self.claims.record(&statement);
+                self.outcomes.record(&statement);
                 if statement.output.is_some() {
                     self.jobs.note_export(statement.id);
                 }
@@ -390,7 +396,10 @@ impl Catalog {
             _ if self.jobs.knows(id) => {
                 Err(Failure::invalid(format!("the id {id} belongs to another request")))
             }
-            (_, Some(retry)) => self.claims.check_request(id, retry).map(|()| false),
+            (_, Some(retry)) => {
+                self.outcomes.check_open(id)?;
+                self.claims.check_request(id, retry).map(|()| false)
+            }
             _ => Ok(false),
         }
     }
@@ -523,7 +532,10 @@ impl Catalog {
             .then(|| crate::decode_from_log::<JobReport>(&ending.report).error)
             .flatten();
         let ended_ms = job.metadata.submitted_ms.saturating_add((ending.seconds * 1e3) as u64);
-        self.statements.job_ended(id, error, ended_ms, &mut self.jobs);
+        // An earlier job's failure leaves a request id open, so the statement's outcome is still its client's to tell.
+        let is_left_to_client = self.members.cluster_version() >= FormatVersion::V14
+            && self.statements.find(id).is_some_and(|it| it.id != id && it.claim.is_some());
+        self.statements.job_ended(id, error.filter(|_| !is_left_to_client), ended_ms, &mut self.jobs);
         if let Some((schema, files)) = result {
             job.destination.table.iter().for_each(|table| self.add_implied_schema(table));
             job.destination.table.iter().for_each(|table| self.statements.table_written(table));

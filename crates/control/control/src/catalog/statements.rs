@@ -35,6 +35,8 @@ pub(crate) struct Statements {
     /// Whether the log has reached the version whose rules for alerts differ from those of 12.
     #[serde(with = "OptionalSince::<13>")]
     pub(super) has_format_13: bool,
+    #[serde(with = "OptionalSince::<14>")]
+    pub(super) has_format_14: bool,
 }
 
 impl Statements {
@@ -49,6 +51,20 @@ impl Statements {
     /// Finds a statement by its own id, or by that of one of its jobs.
     pub fn find(&self, id: JobId) -> Option<&Statement> {
         self.records.iter().rfind(|record| record.id == id || record.jobs.contains(&id))
+    }
+
+    /// Returns the record with this id, and those of the attempts that end in their clients.
+    pub(super) fn of_request(&self, id: JobId) -> impl Iterator<Item = &Statement> {
+        self.records.iter().filter(move |record| record.id == id || record.claim == Some(id))
+    }
+
+    /// Gives an outcome to each record of a closed request that has none for certain.
+    pub(super) fn fail_request(&mut self, id: JobId, failure: &Failure) {
+        for record in self.records.iter_mut().filter(|record| record.id == id || record.claim == Some(id)) {
+            if matches!(record.state, StatementState::InClient | StatementState::Unknown(_)) {
+                record.state = StatementState::Failed(failure.clone());
+            }
+        }
     }
 
     /// Whether an older statement on the same table has had to start again. Quicker changes would beat it every time, so they give way.
@@ -81,10 +97,12 @@ impl Statements {
         }
     }
 
-    /// Whether a result that has been delivered could not be exported to a further output.
+    /// Whether a result could not be exported to a further output.
     fn is_failed_second_export(&self, told: &Statement) -> bool {
-        let went_elsewhere =
-            |known: &Statement| known.state == StatementState::Succeeded && known.output != told.output;
+        let went_elsewhere = |known: &Statement| {
+            known.state == StatementState::Succeeded && known.output != told.output
+                || self.has_format_14 && is_copy_elsewhere(known, told)
+        };
         told.output.is_some() && told.error().is_some() && self.find(told.id).is_some_and(went_elsewhere)
     }
 
@@ -114,6 +132,8 @@ impl Statements {
             {
                 false
             }
+            // Only its own output settles a statement.
+            _ if self.has_format_14 && is_copy_elsewhere(known, told) => false,
             // Printing a result does not make up for its export.
             _ => known.output.is_none() || told.output.is_some(),
         };
@@ -260,6 +280,11 @@ impl Statements {
             ..oldest
         };
     }
+}
+
+/// Whether `told` exports the result of the statement's job to another output than its own.
+fn is_copy_elsewhere(known: &Statement, told: &Statement) -> bool {
+    known.jobs.contains(&known.id) && known.output.is_some() && known.output != told.output
 }
 
 fn request_of(statement: &Statement) -> String {

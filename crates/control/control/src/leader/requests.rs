@@ -140,7 +140,9 @@ impl RequestHandler<'_> {
                     cx.unlogged.record_statement(told);
                     return Ok(action(ClientReply::Done));
                 }
-                match cx.catalog.statements.is_news(&told, &cx.catalog.jobs) {
+                match cx.catalog.statements.is_news(&told, &cx.catalog.jobs)
+                    || cx.catalog.outcomes.ends_export(&told)
+                {
                     true => propose(cx, &CatalogCommand::RecordStatement(told.into()), None, None),
                     false if told.has_ended() => RequestAction::IfCurrent(ClientReply::Done),
                     false => RequestAction::Reply(ClientReply::Done),

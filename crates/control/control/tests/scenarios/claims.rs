@@ -1,6 +1,8 @@
 //! Tests of request ids that are claimed before their jobs.
 
-use tidewater_control::protocol::{ClaimRequest, ClaimStep, ClientReply, ClientRequest, RequestFingerprint};
+use tidewater_control::protocol::{
+    ClaimRequest, ClaimStep, ClientReply, ClientRequest, Decision, RequestFingerprint,
+};
 use tidewater_types::{JobId, Statement, StatementState};
 
 use crate::client::plan;
@@ -8,6 +10,9 @@ use crate::cluster::TestCluster;
 
 const ID: JobId = JobId(7);
 const GIVE_UP: ClaimStep = ClaimStep::GiveUp { launched: None };
+const CLOSE: ClaimStep = ClaimStep::Decide(Decision::Close { has_result: false });
+const EXPORT: ClaimStep = ClaimStep::Decide(Decision::Export);
+const LEAVE: ClaimStep = ClaimStep::Decide(Decision::Leave);
 
 fn request(sql: u32) -> RequestFingerprint {
     RequestFingerprint { sql, ..Default::default() }
@@ -82,4 +87,33 @@ fn no_attempt_can_give_up_once_another_has_begun_to_commit() {
     }
     assert!(!claim(cluster, 39, GIVE_UP));
     assert!(claim(cluster, 1, GIVE_UP));
+}
+
+#[test]
+fn a_closed_id_is_refused_to_every_attempt_under_every_leader() {
+    let cluster = &mut TestCluster::new(3);
+    assert!(claim(cluster, 1, begin(1)) && claim(cluster, 2, CLOSE));
+    cluster.restart(cluster.leader().unwrap());
+    for attempt in [1, 3] {
+        assert!([begin(1), ClaimStep::Commit, EXPORT].into_iter().all(|step| !claim(cluster, attempt, step)));
+        assert!(!submit(cluster, attempt, 1) && !submit(cluster, attempt, 2));
+        assert!(claim(cluster, attempt, LEAVE) && claim(cluster, attempt, CLOSE));
+    }
+}
+
+#[test]
+fn an_id_cannot_be_closed_while_another_attempt_may_publish() {
+    for publication in [ClaimStep::Commit, EXPORT] {
+        let cluster = &mut TestCluster::new(3);
+        assert!(claim(cluster, 1, begin(1)) && claim(cluster, 1, publication));
+        assert!(!claim(cluster, 2, CLOSE) && !claim(cluster, 0, ClaimStep::Decide(Decision::Cancel)));
+        assert!(claim(cluster, 1, LEAVE) && claim(cluster, 2, CLOSE));
+    }
+}
+
+#[test]
+fn an_attempt_that_leaves_stops_no_other() {
+    let cluster = &mut TestCluster::new(3);
+    assert!(claim(cluster, 1, begin(1)) && claim(cluster, 2, begin(1)) && claim(cluster, 2, LEAVE));
+    assert!(submit(cluster, 1, 1) && !claim(cluster, 3, CLOSE));
 }

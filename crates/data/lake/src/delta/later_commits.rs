@@ -2,7 +2,7 @@
 
 use delta_kernel::snapshot::SnapshotRef;
 use serde_json::Value;
-use tidewater_types::Failure;
+use tidewater_types::{Cause, Failure};
 
 use super::partition_set::PartitionSet;
 use super::read::actions_of;
@@ -85,7 +85,7 @@ impl DeltaWriter {
                     return Err(self.refuse(&format!(
                         "has been changed since this job began, in version {version}, and the job's result could undo that, \
                          so nothing was written. Only if it should, use a new request id"
-                    )));
+                    )).because(Cause::Undeliverable));
                 }
             }
         }

@@ -6,8 +6,8 @@ use tidewater_types::{
     Cause, DisplayedState, Failure, JobId, JobState, Priority, StatementOutcome, StatementReport,
 };
 
+use super::failure::FailedAttempt;
 use super::monitor::JobMonitor;
-use super::other_attempts::OtherAttempts;
 use super::{connect, outcome};
 use crate::args::{ClusterArgs, DeliveryArgs, JobArgs, JobCommand, JobSelector};
 use crate::error::{Error, Result};
@@ -46,11 +46,18 @@ async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
         Some(cancelled) => cancelled,
         None => match client.cancel(id).await {
             Ok(report) if report.state == JobState::Failed => StatementReport::new(report, None),
-            Ok(_) | Err(tidewater_client::Error::Failed(_)) => client.statement_report(id).await?,
+            // The job may have ended since the first try, and left its export to a client.
+            Ok(_) | Err(tidewater_client::Error::Failed(_)) => match client.cancel_claim(id).await? {
+                Some(cancelled) => cancelled,
+                None => client.statement_report(id).await?,
+            },
             Err(unknown) => return Err(unknown.into()),
         },
     };
     note(match (&shown.report.error, shown.report.state) {
+        (Some(error), _) if shown.state == DisplayedState::Unknown => {
+            format!("Job {id} could not be cancelled for good, and may still publish: {error}.")
+        }
         (Some(error), _) => format!("Job {id} has ended: {error}."),
         (None, JobState::Succeeded) => format!("Job {id} had already succeeded."),
         (None, _) => format!(
@@ -125,6 +132,7 @@ async fn wait_for(
             return Err(Failure::invalid(message).into());
         }
         let last_job = statement.as_ref().map_or(id, |it| it.id);
+        let has_request_id = statement.as_ref().is_some_and(|it| it.claim.is_some());
         let to_same_output = statement.filter(|it| tracker.has_output_of(it));
         match prepare_output(&mut monitor, &client).await {
             // The statement's own options for its output are known only once the job has a result.
@@ -151,6 +159,11 @@ async fn wait_for(
             tracker.follow_job(&client, true);
         }
         let mut watched = monitor.watch(&client).await;
+        if watched.is_err() && last_job != id && has_request_id && monitor.report().state == JobState::Failed
+        {
+            // The failure of an earlier job does not settle its request.
+            watched = monitor.follow_statement(&client).await;
+        }
         if watched.is_ok() && !monitor.delivers() {
             monitor.confirm_save(&client, interrupts).await?;
             watched = monitor.follow_statement(&client).await;
@@ -176,22 +189,9 @@ async fn wait_for(
     }
     // The delivery handles Ctrl-C itself, because it must not be dropped while it publishes.
     let outcome = match followed {
-        Ok(client) => match deliver(&mut monitor, &tracker, &client, interrupts).await {
-            Ok(()) => {
-                note(summary(monitor.report()));
-                Ok(())
-            }
-            Err(error) => {
-                let others = OtherAttempts {
-                    monitor: &monitor,
-                    cluster: None,
-                    new_request: None,
-                    tracker: &tracker,
-                    earlier: None,
-                };
-                Err(others.consider(error, interrupts).await)
-            }
-        },
+        Ok(client) => deliver(id, &mut monitor, &tracker, &client, interrupts)
+            .await
+            .map(|()| note(summary(monitor.report()))),
         Err(error) => Err(error),
     };
     let outcome = outcome.map_err(|error| monitor.record_failure(error));
@@ -208,12 +208,26 @@ async fn prepare_output(monitor: &mut JobMonitor, client: &Client) -> Result<()>
 }
 
 async fn deliver(
+    id: JobId,
     monitor: &mut JobMonitor,
     tracker: &StatementTracker,
     client: &Client,
     interrupts: &Interrupts,
 ) -> Result<()> {
-    let outcome = monitor.deliver(client, interrupts).await;
+    let delivering = async {
+        if monitor.has_output() {
+            interrupts.guard(client.require_claim_for_export(id, tracker)).await?;
+        }
+        monitor.deliver(client, interrupts).await
+    };
+    let outcome = match delivering.await {
+        Err(error) if monitor.has_output() => {
+            let attempt =
+                FailedAttempt { monitor, tracker, client: Some(Ok(client.clone())), id, new_request: None };
+            Err(attempt.conclude(error, interrupts).await)
+        }
+        outcome => outcome,
+    };
     if outcome.is_ok() && monitor.was_written_before() {
         note(
             "The result has been delivered there already. Keep it, since the cluster may have no other copy.",

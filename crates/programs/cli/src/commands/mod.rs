@@ -3,10 +3,10 @@
 pub mod cluster;
 pub mod credentials;
 pub mod demo;
+mod failure;
 pub mod job;
 mod monitor;
 pub mod node;
-mod other_attempts;
 mod outcome;
 pub mod recover;
 pub mod run;

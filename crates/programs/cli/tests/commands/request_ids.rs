@@ -177,30 +177,32 @@ fn a_client_whose_earlier_job_fails_does_not_deny_what_another_attempt_publishes
         ["run", &ranked, "--table", &table, "--request-id", "ranked", "--output", &output],
     ];
 
-    let [(first, first_job), (second, second_job)] = [0, 0].map(|_| start_endless(&cluster, &requests[0]));
+    let [(first, first_job), (second, _)] = [0, 0].map(|_| start_endless(&cluster, &requests[0]));
     cancel(&first_job);
-    first.wait().ended_with(4, &format!("job {second_job} has the same request id and is still running"));
-    let (unrelated, _) = start_endless(&cluster, &requests[1]);
-    cancel(&second_job);
-    second.wait().ended_with(1, "cancelled");
-    signal(unrelated.pid(), Signal::INT);
-    unrelated.wait().ended_with(1, "cancelled");
+    for client in [first, second] {
+        client.wait().ended_with(1, "cancelled");
+    }
+    cluster.run(&requests[0]).ended_with(1, "Use a new request id");
 
+    let requests = [("saved", requests[0]), ("exported", requests[1])].map(|(id, mut request)| {
+        request[5] = id;
+        request
+    });
     let paused = requests.map(|request| {
-        let (client, job) = start_endless(&cluster, &[&request[..], &["--leader-timeout", "180s"]].concat());
+        let (client, _) = start_endless(&cluster, &[&request[..], &["--leader-timeout", "180s"]].concat());
         signal(client.pid(), Signal::STOP);
-        cancel(&job);
         client
     });
-    // With less input, the other attempts end.
+    // With less input, the paused clients' jobs fail, and the other attempts end.
     (1..2000).for_each(|name| fs::remove_file(cluster.path(&format!("endless/{name}.parquet"))).unwrap());
     duckdb(&format!("COPY (SELECT 1::BIGINT AS n) TO '{}'", cluster.path("endless/0.parquet")));
-    for ((request, client), found) in requests.iter().zip(paused).zip(["has succeeded", "has been written"]) {
+    for (request, client) in requests.iter().zip(paused) {
         cluster.run(request).succeeded();
         signal(client.pid(), Signal::CONT);
-        client.wait().ended_with(4, found);
+        client.wait().ended_with(0, "starts again");
         cluster.run(request).succeeded();
     }
+    assert_eq!(duckdb(&format!("SELECT count(*) FROM '{output}/*.parquet'")), ["1"]);
 }
 
 #[test]

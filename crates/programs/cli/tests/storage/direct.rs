@@ -141,8 +141,12 @@ fn race_retries(flags: &[&str]) -> [Outcome; 3] {
         .ended_with(4, "succeeded, but its result may not have been delivered");
     paused.iter().for_each(|&pid| signal(pid, Signal::CONT));
 
-    for other_use in [&["--format", "csv"][..], &["--output", &output, "--partition-by", "city"]] {
-        cluster.run(&[&["job", "wait", &job], other_use].concat()).ended_with(1, "the cluster has no copy");
+    for (code, other_use) in
+        [(1, &["--format", "csv"][..]), (4, &["--output", &output, "--partition-by", "city"])]
+    {
+        cluster
+            .run(&[&["job", "wait", &job], other_use].concat())
+            .ended_with(code, "the cluster has no copy");
     }
     assert!(!names_in(cluster.path("out")).contains(&"rows".into()));
     let wait = [&["job", "wait", &job, "--output", &output, "--partition-by=day"], flags].concat();

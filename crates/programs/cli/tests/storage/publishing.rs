@@ -111,7 +111,7 @@ fn a_delta_table_without_partitions_is_replaced_only_by_insert_overwrite() {
     }
     let job = cluster.run(&["run", TOTALS, "--table", &writer.table, "--detach"]).succeeded().stdout;
     let late = cluster.run(&["job", "wait", job.trim(), "--output", &output, "--replace-partitions"]);
-    late.ended_with(1, "use INSERT OVERWRITE");
+    late.ended_with(4, "use INSERT OVERWRITE");
     assert_eq!(writer.totals(&output), ["1,100"]);
     writer.start_over(&format!("t={output}"), "INSERT OVERWRITE t VALUES (2, 7)", &[]).wait().succeeded();
     assert_eq!(writer.totals(&output), ["2,7"]);
@@ -176,8 +176,12 @@ fn job_wait_replaces_its_own_input_only_if_that_is_unchanged() {
         assert_eq!(writer.totals(&output), ["1,110"]);
         outdated.ended_with(1, "could erase");
     }
-    replace_days_later(&cluster, &other, "second").succeeded();
-    assert_eq!(writer.totals(&other), ["1,11"]);
+    replace_days_later(&cluster, &other, "second").ended_with(1, "Use a new request id");
+    assert_eq!(writer.totals(&other), ["1,10"]);
+    // A request that has not failed may replace a table that it has not read.
+    merge_detached(&cluster, &output, "third", "1,1");
+    replace_days_later(&cluster, &other, "third").succeeded();
+    assert_eq!(writer.totals(&other), ["1,111"]);
 }
 
 #[test]
@@ -188,7 +192,7 @@ fn neither_job_wait_nor_a_script_replaces_partitions_of_a_plain_folder_that_was_
     writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
     for (id, glob) in [("folder", ""), ("glob", "/*/*.parquet")] {
         merge_detached(&cluster, &format!("{output}{glob}"), id, "1,100");
-        replace_days_later(&cluster, &output, id).ended_with(1, "Use a Delta table");
+        replace_days_later(&cluster, &output, id).ended_with(4, "Use a Delta table");
     }
     let script = "CREATE TABLE copy AS SELECT day, n FROM t; SELECT day, n + 1 AS n FROM copy";
     let run = ["run", script, "--table", &format!("t={output}"), "--output", &output];
@@ -415,7 +419,7 @@ fn a_folder_is_read_through_any_link_but_not_through_a_hidden_folder_in_its_root
     for (id, input) in ["links", "out/day=2", "chain", "out/day=1/_incoming"].into_iter().enumerate() {
         replace(input).ended_with(2, "Use a Delta table");
         merge_detached(&cluster, &at(input), &id.to_string(), "1,100");
-        replace_days_later(&cluster, &at("out"), &id.to_string()).ended_with(1, "Use a Delta table");
+        replace_days_later(&cluster, &at("out"), &id.to_string()).ended_with(4, "Use a Delta table");
     }
 }
 
@@ -530,7 +534,7 @@ fn a_reused_request_id_is_refused_wherever_its_write_would_be_skipped() {
     let (slow, release) = writer.hold(is_completion, || writer.start(&one_row("2", 7), "s3://lake/t", flags));
     writer.write(TOTALS, "s3://lake/t", flags).succeeded();
     release.wait();
-    slow.wait().ended_with(1, "a different request");
+    slow.wait().ended_with(4, "a different request");
 
     let cluster = writer.server.cluster(1);
     let other = ["run", &one_row("2", 7), "--table", &writer.table, "--request-id", "load"];
@@ -601,7 +605,7 @@ fn an_export_to_s3_deletes_no_file_of_an_export_below_it() {
     writer.write(TOTALS, "s3://lake/out/night=1", "").succeeded();
     let before = writer.server.names("out/night=1");
     release.wait();
-    outer.wait().ended_with(1, "someone else");
+    outer.wait().ended_with(4, "someone else");
     assert_eq!(writer.server.names("out/night=1"), before);
 }
 
@@ -772,8 +776,10 @@ fn job_wait_cannot_export_a_rewrite_that_has_been_refused() {
     assert_eq!(writer.totals(&output), ["1,110"]);
     retry.ended_with(1, "could erase");
     let elsewhere = cluster.path("elsewhere");
-    cluster.run(&["job", "wait", "--request-id", "night", "--output", &elsewhere]).succeeded();
-    assert_eq!(writer.totals(&elsewhere), ["1,10"]);
+    cluster
+        .run(&["job", "wait", "--request-id", "night", "--output", &elsewhere])
+        .ended_with(1, "Use a new request id");
+    assert!(!std::path::Path::new(&elsewhere).exists());
 }
 
 #[test]
@@ -884,7 +890,7 @@ fn a_slow_export_leaves_a_folder_in_s3_alone_once_another_job_has_it() {
         }
         let before = writer.server.names(name);
         release.wait();
-        slow.wait().ended_with(1, "output of job");
+        slow.wait().ended_with(if flags.is_empty() { 1 } else { 4 }, "output of job");
         assert_eq!(writer.server.names(name), before);
     }
 }
@@ -935,7 +941,7 @@ fn a_retry_from_before_a_folder_was_emptied_leaves_newer_partitions_alone() {
     }
     write("second", "2", 6).succeeded();
     write("corrected", "1", 8).succeeded();
-    write("wrong", "1", 5).ended_with(1, "use a new request id");
+    write("wrong", "1", 5).ended_with(4, "use a new request id");
     write("third", "3", 7).succeeded();
     assert_eq!(writer.totals(&output), ["1,8", "2,6", "3,7"]);
 }
@@ -975,7 +981,7 @@ fn a_late_retry_leaves_a_plain_export_into_an_emptied_folder_alone() {
         writer
             .write(&one_row("1", 8), &output, format!("--partition-by day {request_id}").trim())
             .succeeded();
-        write_wrong().ended_with(1, "use a new request id");
+        write_wrong().ended_with(4, "use a new request id");
         assert_eq!(writer.totals(&output), ["1,8"]);
     }
 }
@@ -1209,13 +1215,13 @@ fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone()
         }
 
         write("new", "1", 7).succeeded();
-        write("old", "1", 100).ended_with(1, "may be newer");
+        write("old", "1", 100).ended_with(4, "may be newer");
         assert_eq!(writer.totals(&output), ["1,7"]);
         // A rerun fills a partition that has no rows, once.
         write("other", "2", 200).succeeded();
         write("other", "2", 200).ended_with(0, "nothing is written again");
         write("newer", "3", 8).succeeded();
-        write("third", "3", 300).ended_with(1, "may be newer");
+        write("third", "3", 300).ended_with(4, "may be newer");
         assert_eq!(writer.totals(&output), ["1,7", "2,200", "3,8"]);
     }
 }
@@ -1242,12 +1248,12 @@ fn a_retry_from_before_a_delta_log_in_s3_was_deleted_leaves_newer_partitions_alo
         os._exit(0)";
     let found = python(vacuum, &[&on_disk]);
     assert!(found.starts_with("[7]") && found.contains(".parquet") && !found.contains(RECEIPTS), "{found}");
-    write("1", 100).ended_with(1, "may be newer");
+    write("1", 100).ended_with(4, "may be newer");
     writer.server.proxy.set(|head| match head.contains(RECEIPTS) {
         true => Fault::error("503 Slow Down", "SlowDown"),
         false => Fault::None,
     });
-    write("1", 100).ended_with(1, "is not available");
+    write("1", 100).ended_with(4, "is not available");
     writer.server.proxy.set(|_| Fault::None);
     write("2", 200).succeeded();
     assert_eq!(writer.totals("s3://lake/t"), ["1,7", "2,200"]);
@@ -1284,7 +1290,7 @@ fn a_delta_commit_in_s3_needs_no_right_to_its_receipt_and_a_retry_adds_one_that_
 
     fs::remove_dir_all(writer.server.path("buckets/lake/t/_delta_log")).unwrap();
     write(4).succeeded();
-    write(3).ended_with(1, "may be newer");
+    write(3).ended_with(4, "may be newer");
     assert_eq!(writer.totals("s3://lake/t"), ["1,4"]);
 }
 
@@ -1312,9 +1318,9 @@ fn the_requests_of_a_deleted_delta_table_can_be_run_again_in_their_order() {
 
         // Neither a later request nor a writer without a receipt is written over.
         start_again_with(10);
-        write(1).ended_with(1, "may be newer");
+        write(1).ended_with(4, "may be newer");
         writer.write(&one_row("1", 7), &output, &flags).succeeded();
-        write(100).ended_with(1, "may be newer");
+        write(100).ended_with(4, "may be newer");
     }
 }
 
@@ -1338,7 +1344,7 @@ fn a_receipt_that_a_retry_adds_does_not_order_the_reruns_of_a_delta_table() {
     for (first, second) in [(2, 1), (1, 2)] {
         delete(false);
         write(first).succeeded();
-        write(second).ended_with(1, "may be newer");
+        write(second).ended_with(4, "may be newer");
     }
 }
 
@@ -1363,7 +1369,7 @@ fn a_delta_receipt_that_a_retry_adds_does_not_order_the_reruns_of_plain_files() 
         write(2).ended_with(0, "nothing is written again");
         delete(|name| !name.starts_with('.'));
         write(first).succeeded();
-        write(second).ended_with(1, "may now hold the rows of a later request");
+        write(second).ended_with(4, "may now hold the rows of a later request");
         assert_eq!(writer.totals(&output), [format!("1,{first}")]);
     }
 }

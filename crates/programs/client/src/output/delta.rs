@@ -18,7 +18,7 @@ use tidewater_export::{STAGING_PREFIX, StagedFile, check_partition_columns};
 use tidewater_lake::delta::{DataFile, DeltaCommit, DeltaWriter, LOG_FOLDER};
 use tidewater_lake::{CommitOutcome, LakeLayout, Rejection, WrittenStatistics};
 use tidewater_s3::{S3Error, S3Url};
-use tidewater_types::Failure;
+use tidewater_types::{Cause, Failure};
 
 use super::order::{LateDelivery, PartitionAge, RequestOrder, may_be_newer};
 use super::owner::{Digests, OutputRequest, Owner};
@@ -271,7 +271,7 @@ impl DeltaTable {
                     "the query reads {}, and another writer has changed its rows, so nothing was written. Run the \
                      statement again, with a new request id if it has one, or use INSERT, which starts again by itself",
                     self.path.display()
-                )).into());
+                )).because(Cause::Undeliverable).into());
             }
             CommitOutcome::Unknown(failure) => {
                 return Err(Error::CommitUnknown(format!("{failure}. {}", self.how_to_repeat())));
@@ -317,7 +317,7 @@ fn late_retry_failure(path: &Path, owner: &Owner) -> Option<Failure> {
              write there again",
             owner.name,
             path.display()
-        ))
+        )).because(Cause::Undeliverable)
     })
 }
 
@@ -329,7 +329,7 @@ fn rerun_failure(path: &Path, owner: &Owner, receipts: &Receipts) -> Option<Fail
              may be newer: use a new request id to write there again",
             owner.name,
             path.display()
-        ))
+        )).because(Cause::Undeliverable)
     })
 }
 

@@ -132,7 +132,7 @@ impl FileOutput {
                     outcome.and_then(|()| record.publish(|| folder.commit(staging, &files, &layout)))?
                 }
                 Staging::S3(folder) => {
-                    outcome.inspect_err(|_| folder.abort(&files))?;
+                    outcome.and_then(|()| record.pass_claim()).inspect_err(|_| folder.abort(&files))?;
                     record.publish(|| folder.commit(&files))?
                 }
             }

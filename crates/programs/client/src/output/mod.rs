@@ -36,7 +36,7 @@ use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{PARTITION_TYPE_PREFIX, PathOpener, is_utc};
 use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
 use tidewater_s3::S3Url;
-use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
+use tidewater_types::{ByteCount, Cause, Failure, FailureKind, JobId};
 
 use self::delta::DeltaTable;
 pub use self::direct::JobStaging;
@@ -326,6 +326,10 @@ impl OutputLocation {
                         Some(url) => s3::with_published_sizes(url, files)?,
                         None => files,
                     };
+                    if let Err(refusal) = record.pass_claim() {
+                        shared.is_none().then(|| delta::remove_folder(&folder));
+                        return Err(refusal);
+                    }
                     record.publish(|| table.commit(&folder, &layout, &files, shared.is_some()))
                 })
                 .await
@@ -436,7 +440,7 @@ fn changed_meanwhile(place: &Path) -> Failure {
         "the query reads {}, and another writer has changed a partition that it would replace, so nothing was \
          written. Run the statement again, with a new request id if it has one. Do not export this job with `job wait`",
         place.display()
-    ))
+    )).because(Cause::Undeliverable)
 }
 
 impl TableSnapshot {

@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::is_exported_file_name;
-use tidewater_types::Failure;
+use tidewater_types::{Cause, Failure};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::partitions::visible_children;
@@ -178,7 +178,7 @@ pub(super) fn may_be_newer(place: &Path) -> Failure {
         "{} may now hold the rows of a later request, which may be newer than this job's, so nothing was written. \
          Only if those rows should be replaced, use a new request id",
         place.display()
-    ))
+    )).because(Cause::Undeliverable)
 }
 
 #[test]

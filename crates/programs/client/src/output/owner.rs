@@ -10,7 +10,7 @@
 use std::fmt::Display;
 
 use tidewater_control::protocol::{InputFingerprint, RequestFingerprint};
-use tidewater_types::Failure;
+use tidewater_types::{Cause, Failure};
 
 use super::order::{LateDelivery, RequestOrder};
 use crate::fingerprint::{beside_empty_tables, request_digests, without_definitions};
@@ -157,7 +157,7 @@ impl Owner {
             Mismatch::DifferentRequest => Err(Failure::invalid(format!(
                 "{place} holds the output of a different request that had the same request id: use a new id, or \
                  another output"
-            ))
+            )).because(Cause::Undeliverable)
             .into()),
         }
     }

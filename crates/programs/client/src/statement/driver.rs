@@ -148,8 +148,7 @@ impl CheckedQuery {
     ) -> Result<(), F::Error> {
         if self.identity.repeatable && self.claim.is_none() {
             let saves_table = self.destination(options).table.is_some() || self.lake_path.is_some();
-            let launched = frontend.tracker().launched();
-            let step = ClaimStep::Begin { request: self.fingerprint(options), saves_table, launched };
+            let step = ClaimStep::Begin { request: self.fingerprint(options), saves_table, launched: None };
             let claim = ClaimRequest { id: self.identity.id, attempt: frontend.tracker().attempt(), step };
             if frontend.interruptible(client.claim(claim)).await? {
                 frontend.tracker().set_claimed();

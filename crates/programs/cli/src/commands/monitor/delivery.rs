@@ -28,7 +28,7 @@ impl JobMonitor {
     /// Confirms, exports and prints the result of a successful job, as the options ask.
     pub async fn deliver(&mut self, client: &Client, interrupts: &Interrupts) -> Result<()> {
         self.confirm_save(client, interrupts).await?;
-        self.deliver_stored(self.open_result(client), interrupts).await
+        self.deliver_stored(client, self.open_result(client), interrupts).await
     }
 
     async fn open_result(&self, client: &Client) -> tidewater_client::Result<TableSnapshot> {
@@ -52,7 +52,7 @@ impl JobMonitor {
         saved: &TableManifest,
         interrupts: &Interrupts,
     ) -> Result<()> {
-        self.deliver_stored(TableSnapshot::open_saved(client, table, saved), interrupts).await
+        self.deliver_stored(client, TableSnapshot::open_saved(client, table, saved), interrupts).await
     }
 
     /// Exports and prints rows that are computed in the client.
@@ -104,6 +104,7 @@ impl JobMonitor {
 
     async fn deliver_stored(
         &self,
+        client: &Client,
         open: impl Future<Output = tidewater_client::Result<TableSnapshot>>,
         interrupts: &Interrupts,
     ) -> Result<()> {
@@ -120,7 +121,7 @@ impl JobMonitor {
         let delivering = async {
             let snapshot = open.await.map_err(|error| export_error(error.into()))?;
             if let Some(output) = output
-                && let Err(error) = self.export_checked(&snapshot, output.clone()).await
+                && let Err(error) = self.export_checked(client, &snapshot, output.clone()).await
             {
                 snapshot.close().await;
                 return Err(export_error(error));
@@ -134,13 +135,21 @@ impl JobMonitor {
         interrupts.guard(delivering).await
     }
 
-    async fn export_checked(&self, result: &TableSnapshot, mut output: OutputLocation) -> Result<()> {
+    async fn export_checked(
+        &self,
+        client: &Client,
+        result: &TableSnapshot,
+        mut output: OutputLocation,
+    ) -> Result<()> {
         let unlisted =
             |given: &OutputOptions| (given.replace_partitions || output.is_delta()) && !self.has_listed_input;
         let protected = match self.delivery.output_options().filter(unlisted) {
             Some(given) => output.protect_input_of(result, &given).await,
             None => Ok(()),
         };
+        if protected.is_ok() {
+            client.check_open(self.id).await?;
+        }
         // A rival that publishes this very result changes the input, or removes the rows.
         let (outcome, may_have_rival) = match protected {
             Ok(()) => (export(result, &output).await, result.is_exported_once()),

@@ -1,6 +1,5 @@
 //! `tidewater run`, which checks a query, plans it, submits it, follows the job and fetches the result.
 
-mod launch;
 mod retries;
 mod steps;
 
@@ -14,8 +13,9 @@ use tidewater_client::{
     RequestFingerprint, StatementKind, StatementTracker, TemporarySchema, UTC, check_table_names,
     defines_names, split_script,
 };
-use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination, Statement};
+use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
 
+use super::failure::left_open;
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, outcome};
 use crate::args::{DeliveryArgs, PlanOverrideArgs, RunArgs};
@@ -30,7 +30,6 @@ const PLANNING: &str = "Planning";
 
 /// Runs each statement of the text in turn, and stops at the first that fails.
 pub async fn run(mut args: RunArgs) -> Result<()> {
-    let launched = launch::process_start();
     if args.events {
         events::enable();
     }
@@ -45,7 +44,14 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         .for_user(user_name().as_deref(), args.priority);
     tracker.set_sql(args.sql.as_deref().unwrap_or_default());
     tracker.set_table(args.save.as_deref());
-    let mut monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery))?;
+    let mut monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery)).map_err(
+        |error| match error {
+            Error::Failed(ref failure) if name.repeatable && failure.kind != FailureKind::Invalid => {
+                left_open(error)
+            }
+            error => error,
+        },
+    )?;
     let save = args.save.take();
     let time_zone = args.planning.time_zone.take();
     // The options for the result apply to the last statement, but are checked before the first one runs.
@@ -65,7 +71,6 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     let mut last = QueryRun {
         temporary_schema: temporary_schema.clone(),
         args: &args,
-        launched,
         name,
         monitor,
         tracker,
@@ -78,7 +83,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         temporary: None,
         is_retry: false,
         new_request: None,
-        earlier_attempt: None,
+        only_reads: false,
         has_checked_lake: false,
         has_begun_rows: false,
         plan: None,
@@ -93,7 +98,9 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
                 "{failure}.\nWhether an earlier attempt at this request has published is not known yet, so repeat this command for the outcome"
             )))
         }
-        (Err(error), Some(id)) => Err(last.other_attempts(id).consider(error, &interrupts).await),
+        (Err(error), Some(_)) if !last.only_reads => {
+            Err(last.failed_attempt().conclude(error, &interrupts).await)
+        }
         (outcome, _) => outcome,
     };
     let plan = last.plan.take();
@@ -123,7 +130,6 @@ async fn read_script(args: &RunArgs) -> Result<String> {
 /// Runs one statement.
 struct QueryRun<'a> {
     args: &'a RunArgs,
-    launched: std::time::Instant,
     name: JobIdentity,
     monitor: JobMonitor,
     tracker: StatementTracker,
@@ -143,8 +149,8 @@ struct QueryRun<'a> {
     is_retry: bool,
     /// The request, if it has an id and the cluster had not accepted it.
     new_request: Option<RequestFingerprint>,
-    /// See [`OtherAttempts::earlier`](super::other_attempts::OtherAttempts::earlier).
-    earlier_attempt: Option<Box<Statement>>,
+    /// Whether the statement is known to save, change and export nothing.
+    only_reads: bool,
     /// Whether the statement is known to change no lake table, or one that did not have its request id.
     has_checked_lake: bool,
     /// Whether rows that are computed in the client may have been delivered.
@@ -177,7 +183,6 @@ impl QueryRun<'_> {
             let monitor = JobMonitor::new(name.id, delivery).await?;
             let mut run = QueryRun {
                 args: self.args,
-                launched: self.launched,
                 name,
                 tracker: StatementTracker::new(name, None, monitor.deadline().map(Into::into), None)
                     .for_user(user_name().as_deref(), self.args.priority),
@@ -192,7 +197,7 @@ impl QueryRun<'_> {
                 temporary_schema: self.temporary_schema.clone(),
                 is_retry: false,
                 new_request: None,
-                earlier_attempt: None,
+                only_reads: false,
                 has_checked_lake: false,
                 has_begun_rows: false,
                 plan: self.plan.take(),
@@ -238,12 +243,13 @@ impl QueryRun<'_> {
             Ok(query.map_err(|error| self.unplanned(error.into()))?)
         };
         if let Ok(query) = &mut query {
+            self.only_reads = query.explain_mode() == ExplainMode::Plan
+                || !(self.args.detach || self.monitor.has_output() || self.changes_table(query));
             // The table to change may be a remembered one. A mistake in the statement is reported when it is bound.
             if let (Some(cluster), Some(_), None) =
                 (&self.args.cluster, query.kind().target(), query.changed_path())
             {
                 let client = &self.client.insert(self.connect(cluster)?).clone();
-                interrupts.guard(self.tracker.measure_launch(client, self.launched)).await?;
                 interrupts.guard(self.follow_successor(client, query)).await?;
                 match interrupts.guard(query.resolve_names(Some(client))).await {
                     Err(Error::Failed(failure)) if failure.kind == FailureKind::Invalid => {}

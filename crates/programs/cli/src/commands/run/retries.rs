@@ -4,7 +4,7 @@ use tidewater_client::{CheckedQuery, Client, ExplainMode, InputFingerprint, JobO
 use tidewater_types::{Failure, FailureKind};
 
 use super::QueryRun;
-use crate::commands::other_attempts::OtherAttempts;
+use crate::commands::failure::FailedAttempt;
 use crate::error::{Error, PUBLICATION, Result};
 use crate::terminal::note;
 
@@ -54,6 +54,7 @@ impl QueryRun<'_> {
             return Ok(false);
         }
         first_try.inspect(|&first| self.monitor.deliver_as(client, first));
+        self.require_claim(client).await?;
         query.waive_job();
         self.check_delivery(query)?;
         self.monitor.bind_to_request(OutputRequest::Local(retry)).map(|()| true)
@@ -72,15 +73,22 @@ impl QueryRun<'_> {
         Ok(true)
     }
 
-    pub(super) fn other_attempts<'a>(&'a self, request_id: &'a str) -> OtherAttempts<'a> {
-        let cluster = self.args.cluster.as_ref().map(|cluster| (self.connect(cluster), request_id));
-        OtherAttempts {
+    pub(super) fn failed_attempt(&self) -> FailedAttempt<'_> {
+        FailedAttempt {
             monitor: &self.monitor,
-            cluster,
-            new_request: self.new_request,
             tracker: &self.tracker,
-            earlier: self.earlier_attempt.as_deref(),
+            client: self.args.cluster.as_ref().map(|cluster| self.connect(cluster)),
+            id: self.name.id,
+            new_request: self.new_request,
         }
+    }
+
+    /// Makes the export pass the claim of a standing cluster, where other clients may deliver the same job or cancel it.
+    pub(super) async fn require_claim(&self, client: &Client) -> Result<()> {
+        if self.monitor.has_output() && self.args.cluster.is_some() && !self.args.temporary_output {
+            client.require_claim_for_export(self.name.id, &self.tracker).await?;
+        }
+        Ok(())
     }
 
     /// Whether a fault or Ctrl-C has kept this attempt from asking a lake table whether an earlier one has changed it.

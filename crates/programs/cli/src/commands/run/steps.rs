@@ -66,7 +66,6 @@ impl Frontend for Steps<'_, '_> {
             if interrupts.guard(run.monitor.has_written_own_input(query, options)).await? {
                 return run.skip_published_request().map(Some);
             }
-            interrupts.guard(run.tracker.measure_launch(client, run.launched)).await?;
             let fingerprint = query.fingerprint(options);
             run.is_retry = interrupts.guard(client.recognize(run.name.id, fingerprint)).await?;
             if run.is_retry && interrupts.guard(run.prepare_refill(client, query, options)).await? {
@@ -97,12 +96,6 @@ impl Frontend for Steps<'_, '_> {
 
     async fn run_intermediate_job(&mut self, query: &CheckedQuery, job: PreparedJob) -> Result<JobId> {
         let &mut Self { ref mut run, client, interrupts, .. } = self;
-        if run.name.repeatable
-            && let Some(record) = interrupts.guard(client.statement(run.name.id)).await?
-            && !run.tracker.is_own(&record)
-        {
-            run.earlier_attempt = Some(record);
-        }
         let name = JobIdentity::new(None);
         let delivery = DeliveryArgs { deadline: run.monitor.deadline(), ..DeliveryArgs::default() };
         let mut monitor = JobMonitor::new(name.id, delivery).await?;
@@ -239,6 +232,7 @@ impl QueryRun<'_> {
                 job.allow_restart();
             }
         }
+        interrupts.guard(self.require_claim(client)).await?;
         if self.save.is_some() {
             self.monitor.expect_save()?;
         }
