@@ -39,6 +39,7 @@ Whatever decides the effect of an old log entry stays, since a folder is replaye
 
 ## What was deleted
 
+- Request ids without claims, and the round trip in which each client first asked for the cluster's version.
 - The client's own resolving of names, its check of a new schema, and opening a table by name in place of by state.
 - Tables that dropped the lengths of `CHAR(n)` and `VARCHAR(n)`, and plans without the digests of their files.
 - The calls by which one worker had another verify a replica. All such requests go through the leader.

@@ -49,9 +49,12 @@ def a_client_does_no_work_in_format_12(folder):
         done = count_late_version(folder, *cluster)
         expect(done.returncode and "of the protocol" in done.stderr, f"0.3.0 gave {done.stdout}{done.stderr}")
     with local_cluster(folder, workers=1, memory="256MiB", binary=released("0.3.1")) as cluster:
-        for words in ("run", LATE_VERSION.format(folder)), ("run", "CREATE SCHEMA s"), ("table", "put", "t", folder / "t.csv"):
+        lake = "run", "CREATE TABLE d AS SELECT 1 AS n", "--table", f"d={folder}/d#format=delta", "--request-id", "lake"
+        for words in ("run", LATE_VERSION.format(folder)), ("run", "CREATE SCHEMA s"), ("table", "put", "t", folder / "t.csv"), lake:
             done = tidewater(*words, *cluster)
-            expect(done.returncode == 3 and "cluster finalize" in done.stderr, f"{words} gave {done.stdout}{done.stderr}")
+            codes = (3, 4) if words == lake else (3,)
+            expect(done.returncode in codes and "cluster finalize" in done.stderr, f"{words} gave {done.stdout}{done.stderr}")
+        expect(not (folder / "d/_delta_log").exists(), "the Delta table was created")
         ok(tidewater("cluster", "status", *cluster))
         ok(tidewater("cluster", "finalize", *cluster))
         done = count_late_version(folder, *cluster)

@@ -128,9 +128,6 @@ impl Client {
     }
 
     pub async fn request_state(&self, id: JobId) -> Result<RequestState> {
-        if !self.has_format_13().await? {
-            return Ok(RequestState::default());
-        }
         match self.leader.call(&ClientRequest::RequestState(id)).await? {
             ClientReply::RequestState(state) => Ok(state),
             _ => Err(unexpected_reply()),
@@ -163,12 +160,8 @@ impl Client {
         Ok(ranked.min().filter(|&(rank, _)| rank == 0 || !is_committed).map_or(id, |(_, id)| id))
     }
 
-    /// Returns whether the cluster records claims, which it does once it has format version 13.
-    pub(crate) async fn claim(&self, request: ClaimRequest) -> Result<bool> {
-        if !self.has_format_13().await? {
-            return Ok(false);
-        }
-        self.leader.call(&ClientRequest::Claim(request.into())).await.map(|_| true)
+    pub(crate) async fn claim(&self, request: ClaimRequest) -> Result<()> {
+        self.leader.call(&ClientRequest::Claim(request.into())).await.map(drop)
     }
 
     async fn can_close_ids(&self) -> Result<bool> {
@@ -178,7 +171,10 @@ impl Client {
     /// Returns false if the cluster's version has no such step. No command then says that an open request has failed.
     async fn decide(&self, id: JobId, own: &StatementTracker, decision: Decision) -> Result<bool> {
         let request = ClaimRequest { id, attempt: own.attempt(), step: ClaimStep::Decide(decision) };
-        Ok(self.can_close_ids().await? && self.claim(request).await?)
+        if !self.can_close_ids().await? {
+            return Ok(false);
+        }
+        self.claim(request).await.map(|()| true)
     }
 
     /// Makes this client's next export pass the claim of job `id`.

@@ -1,7 +1,6 @@
 //! The handle to a cluster, and the requests that need only one round trip to its leader.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tidewater_control::protocol::{
@@ -25,7 +24,6 @@ pub struct Client {
     pub(crate) leader: Arc<LeaderClient>,
     pub(crate) replicas: ReplicaClient,
     pub(crate) record: PublicationRecord,
-    pub(crate) has_format_13: Arc<AtomicBool>,
 }
 
 impl Client {
@@ -46,7 +44,7 @@ impl Client {
     ) -> Self {
         let leader = Arc::new(LeaderClient::new(addresses, cluster, leader_timeout, credentials));
         let replicas = ReplicaClient::new(leader.dialer.clone(), Handle::current());
-        Self { leader, replicas, record: PublicationRecord::default(), has_format_13: Arc::default() }
+        Self { leader, replicas, record: PublicationRecord::default() }
     }
 
     /// Records there each table that this client uploads or drops. A job's save is for whoever follows the job to record.

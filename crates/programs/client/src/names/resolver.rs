@@ -1,10 +1,7 @@
 //! The one place where a client finds out what a name means, for SQL, `--save`, the `table` commands and the gateway.
 
-use std::sync::atomic::Ordering;
-
 use tidewater_control::protocol::{CatalogEntry, CatalogExcerpt, ClientReply, ClientRequest, NameLookup};
 use tidewater_sql::{INFORMATION_SCHEMA, TableName};
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     Definition, Failure, NameAction, NameChange, NameScope, Namespace, OutputDestination, TEMPORARY_PREFIX,
 };
@@ -189,16 +186,6 @@ impl Client {
             scope = NameScope::OwnSchema;
         }
         Ok(OutputDestination { scope, ..OutputDestination::new(Some(name), replicas) })
-    }
-
-    /// Whether the cluster has format version 13, in which its catalog resolves and checks names, and records claims.
-    pub(crate) async fn has_format_13(&self) -> Result<bool> {
-        if !self.has_format_13.load(Ordering::Relaxed)
-            && self.cluster().await?.cluster_version >= FormatVersion(13)
-        {
-            self.has_format_13.store(true, Ordering::Relaxed);
-        }
-        Ok(self.has_format_13.load(Ordering::Relaxed))
     }
 
     pub(super) async fn resolve(&self, lookup: &NameLookup) -> Result<CatalogExcerpt> {

@@ -150,10 +150,9 @@ impl CheckedQuery {
             let saves_table = self.destination(options).table.is_some() || self.lake_path.is_some();
             let step = ClaimStep::Begin { request: self.fingerprint(options), saves_table, launched: None };
             let claim = ClaimRequest { id: self.identity.id, attempt: frontend.tracker().attempt(), step };
-            if frontend.interruptible(client.claim(claim)).await? {
-                frontend.tracker().set_claimed();
-                self.claim = Some(claim);
-            }
+            frontend.interruptible(client.claim(claim)).await?;
+            frontend.tracker().set_claimed();
+            self.claim = Some(claim);
         }
         Ok(())
     }
