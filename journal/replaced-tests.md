@@ -417,6 +417,7 @@ These await a second reader. This release no longer talks to 0.3.0.
 | The cases of bugs 934, 1082, 1217, 1276 and 805 | 0.3.0 still writes the state, but through workers of its own or of 0.3.1. The checks are the same |
 | The handshakes that `security.py` and `engine.py` write by hand | They name version 13. The requests and the checks are the same |
 | `a_verification_fails_unless_every_holder_has_every_page` | Each worker verifies only its own replica. The test keeps the absent and the damaged one, and adds a wrong size |
+| The case of bug 934, again | A cluster of format 13 cannot close an id, so its refusal exits with 4. The case now upgrades and finalizes before it delivers, and still requires 1 |
 | The case of bug 1161 | The upgrade that is rolled back goes to 0.3.1. This release then opens the folders, as before |
 | `what_release_0_3_0_stored_opens_whole` | The open job must fail, where it was cancelled. All three releases' folders must also be in format 13 at once, and be finalized |
 | `an_older_catalog_keeps_every_table_whatever_its_name` | The names are made by workers of format 12, and migrated in place of finalized |

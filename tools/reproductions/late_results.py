@@ -106,15 +106,21 @@ def a_late_job_of_the_last_release_spares_newer_rows(folder):
 
     Bug: 934
     """
+    jobs = {}
     # Only workers of 0.3.1 talk to both clients.
     with local_cluster(folder, binary=released("0.3.1")) as cluster:
+        for name in "control", "out":
+            ok(run(folder, day_one("old"), "--output", name, *PLAIN_BY_DAY))
+            jobs[name] = subprocess.check_output([released("0.3.0"), "run", day_one("late"), "--detach", *cluster], text=True).strip()
+        wait(lambda: all(state_of(job, cluster) == "succeeded" for job in jobs.values()), "the jobs to end")
+    with local_cluster(folder) as cluster:
+        ok(tidewater("cluster", "finalize", *cluster))
+
         def after(name, is_corrected):
             flags = "--output", name, *PLAIN_BY_DAY
-            ok(run(folder, day_one("old"), *flags))
-            job = subprocess.check_output([released("0.3.0"), "run", day_one("late"), "--detach", *cluster], text=True).strip()
             if is_corrected:
                 ok(run(folder, day_one("corrected"), *flags))
-            return deliver(folder, cluster, job, *flags).returncode, values(folder, name)
+            return deliver(folder, cluster, jobs[name], *flags).returncode, values(folder, name)
 
         assert after("control", False) == (0, ["late"])
         found = after("out", True)
