@@ -437,3 +437,4 @@ These await a second reader.
 These await a second reader. Failed writes that leave their id open now expect exit code 4 in place of 1, in `request_ids.rs`, `direct.rs`, `publishing.rs` and `output.py`. The case of bug 1425 moved from `timed.py` to `twins.py`.
 Two tests of `job wait` exported a refused result to another output. They now require a refusal and an unchanged output, and one repeats the export with a request that has not failed.
 `a_client_whose_earlier_job_fails_does_not_deny…` expected exit code 4. Its client now starts again, finds the other attempt's result, and must exit with 0 and add no row.
+- The cases of bugs 1248, 1321 and 1326 demand the same message for a doubtful total, now with exit code 2 in place of 1.

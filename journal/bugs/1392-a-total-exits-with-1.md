@@ -6,8 +6,8 @@ Bug 1392, found by an independent model reader of the manual.
 
 **Cause.** Only the scan looks for totals and empty rows, since they are usually beyond the sample.
 
-**Fix.** None was tried: this is open. It was found just before the release, and the message is right.
+**Fix.** After 0.3.1, the scan's error says that the row is ambiguous, and the exit code follows from that, wherever the row is.
 
-**Test.** `a_small_file_with_a_total_exits_with_2` in `tools/reproductions/sampled_types.py`. It is expected to fail.
+**Test.** `a_small_file_with_a_total_exits_with_2` in `tools/reproductions/sampled_types.py`.
 
 **Cost.** None.

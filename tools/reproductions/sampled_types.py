@@ -28,6 +28,12 @@ def rows(sql, *more):
     return ok(done).stdout.splitlines()[1:]
 
 
+def refusal(sql, *more):
+    """The message of a statement that exits with 2, or else its exit code."""
+    done = tidewater("run", sql, "--format", "csv", *more)
+    return done.stderr if done.returncode == 2 else f"exit {done.returncode}"
+
+
 @case
 def to_date_keeps_its_pattern_when_the_column_is_also_returned(folder):
     """`to_date(day, 'MM.dd.yyyy')` of a CSV file's 01.02.2027 is 2 January, or is refused, also beside `*`.
@@ -565,7 +571,7 @@ def a_ledgers_total_is_seen_in_any_number_of_slices(folder):
     lines = "2027,debit,-10\n" * 400_000 + "2027,credit,10\n" * 400_000
     for total in 77, 0:
         t = text(folder, "t.csv", f"year,name,v\n2027,opening,{total}\n{lines}2027,Total,{total}\n")
-        got = rows("SELECT sum(v) FROM t", t, "--workers", 1, "--split-size", "1MiB")
+        got = refusal("SELECT sum(v) FROM t", t, "--workers", 1, "--split-size", "1MiB")
         expect("may be the total" in got, f"expected a failure at the total {total}, got {got}")
 
 
@@ -641,14 +647,14 @@ def a_rounded_total_is_not_a_row(folder):
 
     Bug: 1321
     """
-    def count(numbers, footer=""):
+    def count(numbers, footer="", run=rows):
         *above, last = numbers
         lines = "".join(f"x,d,{it}\n" for it in above)
-        return rows("SELECT count(n) FROM t", text(folder, "t.csv", f"area,depot,n\n{lines}x,Total,{last}\n{footer}"), "--workers", 1)
+        return run("SELECT count(n) FROM t", text(folder, "t.csv", f"area,depot,n\n{lines}x,Total,{last}\n{footer}"), "--workers", 1)
 
     for numbers in [33, 33, 33, 100], [1, 1, 1, 4], [0.1, 0.1, 0.1, 0.4], [-2, -2, -5], [1.2, 1.3, 1.1, 4]:
-        expect("may be the total" in (got := count(numbers)), f"expected a refusal of {numbers}, got {got}")
-    expect("may be the total" in (got := count([33, 33, 33, 100], "x,Mean,33\n")), f"expected a refusal above a footer, got {got}")
+        expect("may be the total" in (got := count(numbers, run=refusal)), f"expected a refusal of {numbers}, got {got}")
+    expect("may be the total" in (got := count([33, 33, 33, 100], "x,Mean,33\n", refusal)), f"expected a refusal above a footer, got {got}")
     for numbers in [0, 1] * 20, [10, 20, 33], [0.1, 0.2, 0], [0, 0, 0], [1, 2]:
         expect((got := count(numbers)) == [str(len(numbers))], f"expected each of {numbers}, got {got}")
 
@@ -687,7 +693,7 @@ def a_ledgers_total_is_seen_beside_a_year(folder):
     """
     ledger = "day,account,amount,other\nmon,rent,-500.00,%s\ntue,sale,800.00,%s\nwed,fee,-300.00,%s\nweek,Total,0.00,%s\n"
     for others in (2027, 2027, 2027, 2027), (500, 1300, 1000, 1000), (2027, 2027, 2027, ""):
-        got = rows("SELECT count(amount) FROM t", text(folder, "t.csv", ledger % others), "--workers", 1)
+        got = refusal("SELECT count(amount) FROM t", text(folder, "t.csv", ledger % others), "--workers", 1)
         expect("may be the total" in got, f"expected a refusal beside {others}, got {got}")
 
 
@@ -754,15 +760,89 @@ def a_header_above_numbers_is_one_although_a_value_equals_a_name(folder):
     expect_rows(t, ("SELECT count(*) FROM t", ["3"]))
 
 
-@open_bug
+@case
 def a_small_file_with_a_total_exits_with_2(folder):
     """A row that may be a total makes a file ambiguous, which has exit code 2.
 
     Bug: 1392
-    Class: PROMISE
-    Cause: only the scan looks for totals and empty rows, so the job fails with 1.
     """
     expect((found := rows("SELECT sum(n) FROM t", text(folder, "t.csv", "city,n\nOslo,1\nBergen,2\nTotal,3\n"))) == REFUSED, found)
+
+
+@case
+def an_ambiguous_row_after_the_sample_exits_with_2(folder):
+    """The exit code says what is wrong with a row, and not where it is. Only a damaged row has 1.
+
+    Bug: 1392
+    """
+    start = "city,n\n" + "Oslo,100000000\n" * 700_000
+    for row, wanted in [("Total,70000000000000", 2), (",", 2), ("Oslo,1,2", 1)]:
+        done = tidewater("run", "SELECT sum(n) FROM t", text(folder, "t.csv", f"{start}{row}\nAlta,1\n"))
+        expect(done.returncode == wanted, f"{row}: exit {done.returncode}, {done.stderr[-200:]}")
+
+
+@case
+def a_shorter_price_after_the_sample_is_a_key(folder):
+    """Prices in their shortest form can be grouped, and a second spelling of one is still refused.
+
+    Bug: 1556
+    """
+    def prices(sampled, late):
+        content = "shipment,price\n" + f"100000000,4.95\n100000001,{sampled}\n" * 350_000 + "".join(f"7,{it}\n" for it in late)
+        return rows("SELECT count(DISTINCT price) FROM t", text(folder, "t.csv", content))
+
+    for sampled, late in [("9.99", ["12.5"]), ("9.90", ["12.50"])]:
+        expect((found := prices(sampled, late)) == ["3"], found)
+    for sampled in "9.99", "9.90":
+        expect(isinstance(found := prices(sampled, ["12.5", "12.50"]), str), found)
+
+
+@case
+def codes_among_numbers_are_keys_but_have_no_order(folder):
+    """The routes 1, 31 and 12X can be grouped and matched. Sorting or adding them is refused, and so are keys beside a marker of NULL.
+
+    Bug: 1557
+    """
+    t = text(folder, "t.csv", "route,n\n1,1\n31,2\n20,3\n12X,4\n12X,5\n1,6\n")
+    for sql, wanted in [
+        ("SELECT route, sum(n) FROM t GROUP BY route ORDER BY 2", ["31,2", "20,3", "1,7", "12X,9"]),
+        ("SELECT count(DISTINCT route) FROM t", ["4"]),
+        ("SELECT sum(n) FROM t WHERE route = '12X'", ["9"]),
+        ("SELECT route FROM t GROUP BY route ORDER BY route", REFUSED),
+        ("SELECT max(route), count(DISTINCT route) FROM t", REFUSED),
+        ("SELECT DISTINCT route FROM t WHERE route > '2'", REFUSED),
+        ("SELECT sum(route) FROM t WHERE route <> '12X'", REFUSED),
+    ]:
+        expect((found := rows(sql, t)) == wanted, f"{sql}: {found}")
+    for other in "NA", "12kg":
+        mixed = text(folder, "t.csv", f"route,n\n1,1\n31,2\n20,3\n12X,4\n{other},5\n")
+        expect((found := rows("SELECT count(DISTINCT route) FROM t", mixed)) == REFUSED, f"{other}: {found}")
+
+
+@case
+def times_stay_behind_their_guard(folder):
+    """What is computed from a time does not fail for the `infinity` of a row that an earlier condition drops.
+
+    Bug: 1512
+    """
+    rates = table(folder, "rates", id=[1, 2], t=pa.array([0, 2**63 - 1], pa.timestamp("us")), d=pa.array([0, 2**31 - 1], pa.date32()))
+    ended = table(folder, "ended", id=[1, 3])
+    for condition in ["t + INTERVAL 1 DAY > '1960-01-01'", "year(t) = 1970", "year(d) = 1970", "d <= t", "hour(timezone('Europe/Oslo', t)) < 24"]:
+        for guard in "WHERE id IN (SELECT id FROM ended) AND", "JOIN ended USING (id) WHERE":
+            expect((found := rows(f"SELECT id FROM rates {guard} {condition}", rates, ended)) == ["1"], f"{guard} {condition}: {found}")
+
+
+@case
+def a_column_may_be_named_index_or_key(folder):
+    """Exports of pandas have such columns.
+
+    Bug: 1524
+    """
+    columns = "index INT, key VARCHAR(10), fulltext STRING, spatial DECIMAL(9, 2)"
+    sql = f"CREATE TABLE t ({columns}); INSERT INTO t VALUES (1, 'a', 'b', 2); SELECT index, key, fulltext, spatial FROM t"
+    with local_cluster(folder, workers=1) as cluster:
+        found = [rows(statement, *cluster) for statement in sql.split("; ")]
+    expect(found[-1] == ["1,a,b,2.00"], found)
 
 
 @case

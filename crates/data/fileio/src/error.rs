@@ -21,6 +21,9 @@ pub enum ScanError {
     /// The file is of a kind that cannot be read as a table, so the user has named the wrong input.
     #[error("{0}")]
     WrongFormat(String),
+    /// The file has two meanings, and the user must give an option that says which.
+    #[error("{0}")]
+    Ambiguous(String),
     #[error("column \"{0}\": {1}")]
     InColumn(String, Box<ScanError>),
     #[error("line {0}: {1}")]
@@ -40,6 +43,13 @@ impl ScanError {
         match self {
             Self::InColumn(_, error) | Self::OnLine(_, error) => error.is_too_large(),
             _ => matches!(self, Self::TooLarge { .. }),
+        }
+    }
+
+    fn is_ambiguous(&self) -> bool {
+        match self {
+            Self::InColumn(_, error) | Self::OnLine(_, error) => error.is_ambiguous(),
+            _ => matches!(self, Self::Ambiguous(_)),
         }
     }
 
@@ -63,6 +73,7 @@ impl ScanError {
         match self {
             Self::Task(error) => error,
             Self::WrongFormat(_) => Failure::invalid(format!("{name}: {self}")).into(),
+            _ if self.is_ambiguous() => Failure::invalid(format!("{name}: {self}")).into(),
             _ => Failure::data(format!("{name}: {self}")).into(),
         }
     }

@@ -1,5 +1,6 @@
 //! Divides SQL text into tokens, and refuses the sequences that the parser would misread.
 
+use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::parser::ParserError;
 use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, TokenizerError, Whitespace};
 
@@ -17,6 +18,26 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, TokenizerError> {
         }
     }
     Ok(tokens)
+}
+
+/// In a list of columns, the parser would take a name such as `index` or `key` for the start of MySQL's definition of an index.
+pub fn allow_column_names(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{CREATE, FULLTEXT, INDEX, KEY, SPATIAL};
+    let mut tokens =
+        tokens.iter_mut().map(|it| &mut it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
+    if !matches!(tokens.next(), Some(Token::Word(word)) if word.keyword == CREATE) {
+        return;
+    }
+    let mut starts_item = false;
+    for token in tokens {
+        if let Token::Word(word) = token
+            && starts_item
+            && [INDEX, KEY, FULLTEXT, SPATIAL].contains(&word.keyword)
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+        starts_item = matches!(token, Token::LParen | Token::Comma);
+    }
 }
 
 /// The parser would take the end of `1_000`, `1.5D` or `'a' 'b'` for an alias.

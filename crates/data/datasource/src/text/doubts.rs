@@ -33,6 +33,8 @@ pub(super) enum DoubtKind {
     Unreadable,
     /// As `Unreadable`, but a cast would misread the values that are readable, because it knows only the standard notation.
     Nonstandard,
+    /// As `Unreadable`, but of whole numbers and codes such as `12X`. As keys they mean the same in any reading.
+    Codes,
     /// Text whose meaning only an option settles.
     Ambiguous,
     /// The text of JSON arrays or objects of no one type, which says little when it is compared.
@@ -66,6 +68,9 @@ impl DoubtKind {
         let is_unaware = |parsers: &[ColumnUse]| has(&[Computed]) || has(&[Returned]) && !has(parsers);
         match self {
             Self::Unreadable => is_unaware(&[Parsed, Cast]),
+            Self::Codes => {
+                is_unaware(&[Parsed, Cast]) && (!has(&[Matched]) || has(&[Ordered, Converted, Floated]))
+            }
             Self::Nonstandard => is_unaware(&[Parsed]) || has(&[Cast]),
             Self::Ambiguous => !uses.is_empty(),
             Self::Nested => has(&[Computed]),

@@ -102,6 +102,8 @@ pub(super) struct ColumnEvidence {
     has_whole_numbers: bool,
     /// How many values are groups of three digits with commas between them, as `101` and `101,102` are.
     triples: usize,
+    /// How many values are digits and then capitals that [`Shape`] takes for a unit, as in `12X`.
+    lettered: usize,
     /// The first value that is no number, date or time, and whether there are others that differ from it.
     pub first_word: Option<Box<Example>>,
     pub has_several_words: bool,
@@ -151,6 +153,10 @@ impl ColumnEvidence {
         self.has_other_zones |= values::has_other_zone(text);
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
         self.has_whole_numbers |= shape == Shape::Digits && text != "0";
+        let letters = text.trim_start_matches(|it: char| it.is_ascii_digit());
+        self.lettered += usize::from(
+            shape == Shape::Word && letters != text && letters.bytes().all(|it| it.is_ascii_uppercase()),
+        );
         self.triples += usize::from(
             shape.is_quantity()
                 && text.split(',').all(|it| values::split_digits(it) == (it, "") && it.len() == 3),
@@ -247,6 +253,7 @@ impl ColumnEvidence {
         self.time_separators.extend(&other.time_separators);
         self.has_other_zones |= other.has_other_zones;
         self.triples += other.triples;
+        self.lettered += other.lettered;
         self.spellings.add(other.spellings);
         self.has_fields |= other.has_fields;
         self.has_rewritten_dates |= other.has_rewritten_dates;
@@ -287,6 +294,12 @@ impl ColumnEvidence {
     /// The number of values, without arrays, objects, NULLs and their markers.
     pub fn values(&self) -> usize {
         self.shapes.iter().sum()
+    }
+
+    /// Whether it has only whole numbers and codes, as the routes `31` and `12X` are, and no marker of NULL.
+    pub fn is_of_digits_and_codes(&self) -> bool {
+        let codes = self.lettered + self.count(Shape::Code) + self.count(Shape::Padded);
+        self.lettered > 0 && self.null_markers == 0 && codes + self.count(Shape::Digits) == self.values()
     }
 
     /// Whether it is a column of numbers, dates or times, even if no type holds them all.

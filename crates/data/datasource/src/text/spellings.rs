@@ -148,7 +148,10 @@ impl Fractions {
 
     /// What a later value must agree with. Since all tasks allow a number the same one spelling, no two can pass unseen.
     pub fn assumption(&self, of_any: bool) -> Option<Assumption> {
-        let min_places = self.numbers.values().map(|it| it.least).min().filter(|_| of_any);
+        // Unless the sample shows padding, its writer is taken to use the shortest form, as most do for doubles.
+        let is_padded = self.numbers.values().any(|it| it.greatest > it.needed.max(1));
+        let min_places =
+            self.numbers.values().map(|it| if is_padded { it.least } else { 1 }).min().filter(|_| of_any);
         // Leaving out what `min_places` implies keeps the plan of a wide table small.
         let is_listed = |it: &Places| min_places.map_or(it.is_tenth, |min| it.least != it.needed.max(min));
         let known = self.numbers.iter().filter(|it| is_listed(it.1));

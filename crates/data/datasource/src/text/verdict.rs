@@ -84,6 +84,13 @@ impl Conventions {
                 return Err(doubt(DoubtKind::Unreadable, problem));
             }
             Some(reading) => return Ok(reading),
+            None if column.is_of_quantities() && column.is_of_digits_and_codes() => {
+                let example = column.first_word.as_ref().map_or("codes".into(), ToString::to_string);
+                let problem = format!(
+                    "has numbers, but also {example}, so it would sort wrongly as text. For the numbers alone, read it with TRY_CAST"
+                );
+                return Err(doubt(DoubtKind::Codes, problem));
+            }
             None if column.is_of_quantities() => {
                 return Err(doubt(DoubtKind::Unreadable, describe_misfit(column)));
             }

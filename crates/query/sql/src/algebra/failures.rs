@@ -1,20 +1,16 @@
 //! Tells which expressions can fail. Only the others may be computed for rows that do not need them.
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Schema, TimeUnit};
 use datafusion_common::Result;
 use tidewater_expr::compile::compile;
 use tidewater_expr::{Engine, FAILS, Operation, ScalarExpr, kernels, regex};
 
-use crate::rules::has_nanoseconds;
-
-/// These have a value for all arguments. Those of times are here although they have a range, because it spans half a
-/// million years.
+/// These have a value for all arguments. Functions of times do not, since files hold `infinity` as the greatest time.
 #[rustfmt::skip]
 const TOTAL_FUNCTIONS: &[&str] = &[
     "greatest", "least", "isnan",
     "btrim", "character_length", "concat", "concat_ws", "contains", "ends_with", "left", "lower", "ltrim", "md5",
     "octet_length", "replace", "reverse", "right", "rtrim", "starts_with", "strpos", "substr", "upper",
-    "date_part", "timezone", "to_local_time",
     "list_length", "make_array", "make_struct", "sort_key", "struct_field",
 ];
 
@@ -27,9 +23,8 @@ pub fn can_fail(scalar: &ScalarExpr, input: &Schema) -> bool {
         Operation::Binary(symbol) => match symbol.as_str() {
             "+" | "-" | "*" => {
                 // Lowering uses these operators for decimals only if the result has room for all digits.
-                first_type_is(&|it| {
-                    it.is_floating() || it.is_decimal() || it.is_temporal() && !has_nanoseconds(it)
-                }) || operands.iter().all(|operand| is_widened(operand, input))
+                first_type_is(&|it| it.is_floating() || it.is_decimal())
+                    || operands.iter().all(|operand| is_widened(operand, input))
             }
             "/" | "%" => first_type_is(&DataType::is_floating),
             _ => true,
@@ -87,9 +82,25 @@ pub fn is_total_cast(from: &DataType, to: &DataType) -> bool {
         }
         (Some(from_digits), Some(to_digits)) => from_digits <= to_digits,
         _ if to.is_floating() || to.is_string() => from.is_numeric() || from.is_string() && to.is_string(),
-        // Nanoseconds reach only from 1677 to 2262.
-        _ if has_nanoseconds(to) => from.is_null() || has_nanoseconds(from),
-        _ => from.is_null() || from.is_temporal() && to.is_temporal(),
+        _ => from.is_null() || is_total_cast_of_time(from, to),
+    }
+}
+
+/// A finer unit has a smaller range, and the rules of time zones do not reach the greatest times.
+fn is_total_cast_of_time(from: &DataType, to: &DataType) -> bool {
+    use DataType::{Date32, Duration, Time32, Time64, Timestamp};
+    let is_utc = |zone: Option<&str>| matches!(zone, None | Some("UTC" | "+00:00"));
+    match (from, to) {
+        (Timestamp(unit, zone), Timestamp(other_unit, other_zone)) => {
+            let zones = [zone.as_deref(), other_zone.as_deref()];
+            other_unit <= unit && (zones.iter().all(Option::is_some) || zones.into_iter().all(is_utc))
+        }
+        (Timestamp(unit, zone), Date32 | Time64(_)) => {
+            *unit >= TimeUnit::Microsecond && is_utc(zone.as_deref())
+        }
+        (Duration(unit), Duration(other_unit)) => other_unit <= unit,
+        (Time32(_) | Time64(_), Time32(_) | Time64(_)) => true,
+        _ => from == to && from.is_temporal(),
     }
 }
 

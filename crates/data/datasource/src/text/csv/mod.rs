@@ -162,18 +162,18 @@ impl CsvRows {
     }
 
     /// Whether the current record is a row of the table. The error says why it may not be skipped either.
-    fn is_row(&self) -> Result<bool, String> {
+    fn is_row(&self) -> Result<bool> {
+        let ambiguous = |message: &str| Err(ScanError::Ambiguous(message.into()));
         let fields = self.records.fields;
         if self.records.is_blank() {
             return match self.empty_rows {
                 _ if fields != self.width => Ok(false),
                 RowPolicy::Keep => Ok(true),
                 RowPolicy::Skip => Ok(false),
-                RowPolicy::Refuse => {
-                    Err("all of its fields are empty, so it may be a blank line or a row of NULLs. \
-                                          Give PATH#empty_rows=skip or PATH#empty_rows=keep"
-                        .into())
-                }
+                RowPolicy::Refuse => ambiguous(
+                    "all of its fields are empty, so it may be a blank line or a row of NULLs. \
+                                          Give PATH#empty_rows=skip or PATH#empty_rows=keep",
+                ),
             };
         }
         let has_gaps = || (0..fields).any(|index| self.records.field(index).is_empty());
@@ -183,23 +183,25 @@ impl CsvRows {
             | (RowPolicy::Refuse, Some(Label::Total | Label::Word))
                 if has_id_and_time(&self.records, &self.header) => {}
             (RowPolicy::Skip, None) if has_subtotal(&self.records) => return Ok(false),
-            (RowPolicy::Skip, Some(Label::Qualified)) => return Err(MAY_BE_A_TOTAL.into()),
+            (RowPolicy::Skip, Some(Label::Qualified)) => return ambiguous(MAY_BE_A_TOTAL),
             (RowPolicy::Skip, Some(_)) => return Ok(false),
-            (_, Some(Label::Subtotal)) => return Err(SEEMS_A_TOTAL.into()),
-            (_, Some(Label::Total)) if self.has_rows => return Err(SEEMS_A_TOTAL.into()),
-            (_, Some(Label::Total | Label::Word)) if has_gaps() => return Err(SEEMS_A_TOTAL.into()),
+            (_, Some(Label::Subtotal)) => return ambiguous(SEEMS_A_TOTAL),
+            (_, Some(Label::Total)) if self.has_rows => return ambiguous(SEEMS_A_TOTAL),
+            (_, Some(Label::Total | Label::Word)) if has_gaps() => return ambiguous(SEEMS_A_TOTAL),
             _ => {}
         }
         if fields != self.width {
             let plural = if fields == 1 { "" } else { "s" };
             let expected = if self.header.is_empty() { "the table" } else { "the header" };
-            return Err(format!("it has {fields} field{plural}, but {expected} has {}", self.width));
+            return Err(ScanError::InvalidData(format!(
+                "it has {fields} field{plural}, but {expected} has {}",
+                self.width
+            )));
         }
         if self.records.may_be_several_rows() {
-            return Err(
+            return ambiguous(
                 "a quote joins it with the next line, though each has the fields of a whole row. Give \
-                        PATH#quote= if fields are never quoted, or PATH#quote=%22 if they are"
-                    .into(),
+                        PATH#quote= if fields are never quoted, or PATH#quote=%22 if they are",
             );
         }
         Ok(!self.is_header_again())
@@ -218,7 +220,7 @@ impl CsvRows {
     }
 
     fn refuse(&self, start: u64, message: &str) -> ScanError {
-        self.stream().with_line_number(start, ScanError::InvalidData(message.into()))
+        self.stream().with_line_number(start, ScanError::Ambiguous(message.into()))
     }
 
     /// The label in the first field that is not empty, apart from an index without a name.
@@ -239,7 +241,7 @@ impl CsvRows {
 impl TextRows for CsvRows {
     fn advance(&mut self) -> Result<bool> {
         while self.records.advance()? {
-            if self.is_row().map_err(|message| self.refuse(self.records.start, &message))? {
+            if self.is_row().map_err(|error| self.stream().with_line_number(self.records.start, error))? {
                 if let Some(start) = self.first_total {
                     return Err(self.refuse(start, SEEMS_A_TOTAL));
                 }
