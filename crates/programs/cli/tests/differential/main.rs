@@ -111,6 +111,11 @@ fn distinct_counts_by_skewed_keys_of_every_type_agree_with_duckdb() {
 }
 
 #[test]
+fn aggregations_of_rows_in_bursts_agree_with_duckdb() {
+    check_chosen_seeds("bursts.py", "100", &[]);
+}
+
+#[test]
 fn colliding_names_and_ties_mean_the_same_in_every_statement() {
     check_chosen_seeds("names.py", "60", &[]);
 }

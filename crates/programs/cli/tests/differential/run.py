@@ -48,7 +48,7 @@ class Fixture:
         self.tidewater = self.cluster.attempt
         self.is_csv, self.is_stored = random.random() < 0.2, random.random() < 0.2
         self.longest_value = Random(f"length {number}").choice(self.LONGEST_VALUES)
-        self.columns = tables.random_table(random, self.is_csv, self.longest_value)
+        self.columns = self.random_columns(random)
         self.data.mkdir()
         (tables.write_csv if self.is_csv else tables.write_parquet)(random, self.columns, self.data)
         self.source = f"{self.data}{tables.csv_options(self.columns) if self.is_csv else ''}"
@@ -57,6 +57,9 @@ class Fixture:
         self.database = duckdb.connect(config={"threads": 2})
         self.database.execute("PRAGMA disable_optimizer; PRAGMA disable_progress_bar")
         self.database.from_arrow(tables.to_arrow(self.columns)).create("t")
+
+    def random_columns(self, random):
+        return tables.random_table(random, self.is_csv, self.longest_value)
 
     def __str__(self):
         form = ("CSV" if self.is_csv else "Parquet") + (" in the cluster" if self.is_stored else "")
