@@ -81,7 +81,10 @@ impl Combiner {
     /// A key with `hot_share` of a kind's records would overload its reducer, so records bypass the combiner only
     /// while there is no such key. If `hot_share` is zero, they never do.
     pub fn new(grouping: &Grouping, memory: usize, hot_share: f64) -> Self {
-        let schemas = grouping.schemas();
+        Self::of_schemas(grouping.schemas(), memory, hot_share)
+    }
+
+    fn of_schemas(schemas: Arc<[TableSchema]>, memory: usize, hot_share: f64) -> Self {
         Self {
             kinds: schemas.iter().map(|_| TableState::default()).collect(),
             schemas,
@@ -100,6 +103,16 @@ impl Combiner {
             state.expected_groups = hint.load(Relaxed);
         }
         Self { size_hints: Some(hints), ..self }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.memory
+    }
+
+    /// Gives some of its memory to a new combiner.
+    pub fn split_off(&mut self, memory: usize) -> Self {
+        self.memory -= memory;
+        Self::of_schemas(self.schemas.clone(), memory, self.hot_share)
     }
 
     pub fn add(

@@ -15,6 +15,7 @@ use tidewater_types::{ByteCount, Failure};
 
 use crate::key::{DictionaryRemap, KeyCodec, KeyDictionary, KeyShape};
 use crate::merge::MergeOp;
+use crate::neighbours::Runs;
 use crate::ordinal::{self, StorageClass};
 use crate::state_layout::StateLayout;
 use crate::sum::Sum;
@@ -217,9 +218,12 @@ impl Grouping {
     }
 
     pub(crate) fn key_of(&self, set: usize, keys: &[ColumnVector]) -> Vec<ColumnVector> {
-        let vectors =
-            self.sets[set].iter().flat_map(|&key| &keys[self.key_starts[key]..self.key_starts[key + 1]]);
-        vectors.cloned().collect()
+        self.vectors_of_set(set).map(|at| keys[at].clone()).collect()
+    }
+
+    /// The positions of a set's key among the vectors of all keys.
+    pub(crate) fn vectors_of_set(&self, set: usize) -> impl Iterator<Item = usize> {
+        self.sets[set].iter().flat_map(|&key| self.key_starts[key]..self.key_starts[key + 1])
     }
 
     /// Builds a set's partials from a key and some measures. The remaining states are set to their identities.
@@ -480,6 +484,42 @@ impl<'a> InputEncoder<'a> {
 }
 
 impl EncodedInput<'_> {
+    /// Makes one row of each run of rows with equal keys and DISTINCT values, unless that would gain too little.
+    pub fn merge_neighbours(&self) -> Option<Self> {
+        let compared = Vec::from_iter(self.keys.iter().chain(self.values.iter().flat_map(|it| &it.0)));
+        // A table with one group already reduces its records in registers.
+        if compared.is_empty() {
+            return None;
+        }
+        let runs = Runs::find(&compared, self.rows)?;
+        let firsts = &runs.first_rows[..];
+        let take = |vectors: &[ColumnVector]| vectors.iter().map(|vector| vector.take(firsts)).collect();
+        let take_nulls =
+            |nulls: &NullBuffer| firsts.iter().map(|&row| nulls.is_valid(row as usize)).collect();
+        Some(Self {
+            grouping: self.grouping,
+            rows: firsts.len(),
+            measures: runs.merge(self.grouping.ops(), &self.measures)?,
+            keys: take(&self.keys),
+            values: self
+                .values
+                .iter()
+                .map(|(value, nulls)| (take(value), nulls.as_ref().map(take_nulls)))
+                .collect(),
+        })
+    }
+
+    /// The vectors of every key.
+    pub fn keys(&self) -> ColumnarBatch {
+        ColumnarBatch { rows: self.rows, vectors: self.keys.clone() }
+    }
+
+    /// The vectors of one key.
+    pub fn key(&self, key: usize) -> ColumnarBatch {
+        let starts = &self.grouping.key_starts;
+        ColumnarBatch { rows: self.rows, vectors: self.keys[starts[key]..starts[key + 1]].to_vec() }
+    }
+
     /// The rows' measures, as one set's [`RecordKind::Partials`].
     pub fn partials(&self, set: usize) -> ColumnarBatch {
         self.grouping.partials(set, self.grouping.key_of(set, &self.keys), &self.measures, self.rows)

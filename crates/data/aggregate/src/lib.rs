@@ -12,6 +12,7 @@
 //! amount of memory. [`DistinctCounter`] counts distinct values without a set for each group. The `function`
 //! module has the aggregate functions, and explains how to add one.
 
+mod cascade;
 mod combiner;
 mod distinct;
 mod extremes;
@@ -20,6 +21,7 @@ mod grouping;
 mod hot_keys;
 mod key;
 mod merge;
+mod neighbours;
 mod ordinal;
 mod ranks;
 mod selection;
@@ -31,6 +33,7 @@ mod table;
 mod template;
 mod value_text;
 
+pub use cascade::{CascadingCombiner, SetTree};
 pub use combiner::{Combiner, TableSizeHints};
 pub use distinct::DistinctCounter;
 pub use function::ParameterType;

@@ -2,7 +2,9 @@
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take;
-use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
+use tidewater_aggregate::{
+    BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, SetTree, hash_vectors,
+};
 use tidewater_expr::{EvaluatedRows, RowEvaluator};
 use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{AggregationPlan, DistinctRoute};
@@ -27,6 +29,7 @@ pub struct Mapper<'a> {
     aside_bytes: usize,
     output: ShuffleWriter<'a>,
     rows: u64,
+    has_routed: bool,
 }
 
 impl<'a> Mapper<'a> {
@@ -41,7 +44,7 @@ impl<'a> Mapper<'a> {
             _ => None,
         };
         let columns = physical.query.keys().len() + physical.query.aggregates().len();
-        let mut mapper = Self {
+        Ok(Self {
             attempt,
             evaluator,
             encoder: InputEncoder::new(grouping, physical.budget.max_record()),
@@ -51,11 +54,8 @@ impl<'a> Mapper<'a> {
             aside: vec![RowsSetAside::default(); physical.routes.len()],
             aside_bytes: 0,
             rows: 0,
-        };
-        if attempt.task_number() == 0 {
-            mapper.add_empty_groups()?;
-        }
-        Ok(mapper)
+            has_routed: false,
+        })
     }
 
     /// The rows that have passed the aggregation's filter so far.
@@ -87,6 +87,9 @@ impl<'a> Mapper<'a> {
     /// Ends the run. Returns the rows that were sent towards groups, once for each grouping set.
     pub fn finish(mut self) -> Result<u64, TaskError> {
         self.route_rows_set_aside()?;
+        if self.attempt.task_number() == 0 {
+            self.add_empty_groups()?;
+        }
         self.output.finish()?;
         Ok(self.rows * self.attempt.aggregation.grouping.sets() as u64)
     }
@@ -108,7 +111,12 @@ impl<'a> Mapper<'a> {
                 continue;
             }
             let encoded = self.encoder.encode(count, &keys, &arguments)?;
-            self.route(&encoded)?;
+            if !std::mem::replace(&mut self.has_routed, true)
+                && let Some(tree) = SetTree::choose(&self.attempt.aggregation.grouping, &encoded.keys())
+            {
+                self.output.combiner.derive(tree);
+            }
+            self.route(&encoded.merge_neighbours().unwrap_or(encoded))?;
         }
         Ok(())
     }
@@ -140,9 +148,8 @@ impl<'a> Mapper<'a> {
     fn route(&mut self, encoded: &EncodedInput) -> Result<(), TaskError> {
         let AggregationContext { physical, grouping, .. } = self.attempt.aggregation;
         if physical.measure_carrier.is_none() {
-            for set in 0..grouping.sets() {
-                self.output.add(RecordKind::Partials { set }, &encoded.partials(set))?;
-            }
+            let partials = |set| Some((RecordKind::Partials { set }, encoded.partials(set)));
+            self.output.add_to_sets(0..grouping.sets(), partials)?;
         }
         for (column, route) in physical.routes.iter().enumerate() {
             let rows = encoded.rows(column, physical.measure_carrier == Some(column));
@@ -179,10 +186,9 @@ impl<'a> Mapper<'a> {
             }
             if let Some(rows) = concat(by_pair) {
                 self.output.add_measures(column, &rows)?;
-                for set in grouping.aggregated_sets() {
-                    self.output
-                        .add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &rows))?;
-                }
+                let pairs =
+                    |set| Some((RecordKind::Pairs { column, set }, grouping.pairs_of(column, set, &rows)));
+                self.output.add_to_sets(grouping.aggregated_sets(), pairs)?;
             }
         }
         Ok(())

@@ -5,7 +5,7 @@
 //! which is combined here and routed by its set, key and value. Every row of the range is treated alike, so no
 //! value is counted both as rows and as pairs.
 
-use tidewater_aggregate::{ColumnarBatch, Combiner, RecordKind, RecordKindId};
+use tidewater_aggregate::{CascadingCombiner, ColumnarBatch, Combiner, RecordKind, RecordKindId};
 use tidewater_types::{Partitioning, TaskError, TaskStats};
 
 use crate::context::{AggregationContext, AggregationTask};
@@ -26,7 +26,10 @@ pub fn run(
     let spans = [attempt.input_buckets(&exchanges[exchange], level).0.span];
     let mut reader = ShuffleReader::new(attempt, &exchanges[exchange], level, &spans, budget.input)?;
     let mut output = ShuffleWriter {
-        combiner: Combiner::new(grouping, budget.combiner, physical.hot_share),
+        combiner: CascadingCombiner::new(
+            grouping,
+            Combiner::new(grouping, budget.combiner, physical.hot_share),
+        ),
         partition_writer: PartitionWriter::repartitioned(attempt, exchange, partitioning, budget.buffer)?,
     };
     if partitioning.spreads_values {

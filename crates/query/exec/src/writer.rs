@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use tidewater_aggregate::{ColumnVector, ColumnarBatch, Combiner, RecordKind, RecordKindId, hash_vectors};
+use tidewater_aggregate::{
+    CascadingCombiner, ColumnVector, ColumnarBatch, RecordKind, RecordKindId, hash_vectors,
+};
 use tidewater_memory::OperatorBudgets;
 use tidewater_record::{BATCH_BYTES, BATCH_ROWS, HashPartitioner, RowBlock, RowDecoder};
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
@@ -196,7 +198,7 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
 
 /// A task's output: a combiner, followed by a partition writer for the next level.
 pub struct ShuffleWriter<'a> {
-    pub combiner: Combiner,
+    pub combiner: CascadingCombiner<'a>,
     pub partition_writer: PartitionWriter<'a, OutputSink<'a>>,
 }
 
@@ -210,7 +212,10 @@ impl<'a> ShuffleWriter<'a> {
         budget: OperatorBudgets,
     ) -> Result<Self, TaskError> {
         Ok(Self {
-            combiner: attempt.combiner(CombinerRole::Output, budget.combiner),
+            combiner: CascadingCombiner::new(
+                &attempt.aggregation.grouping,
+                attempt.combiner(CombinerRole::Output, budget.combiner),
+            ),
             partition_writer: PartitionWriter::output(attempt, exchange, level, ranges, budget.buffer)?,
         })
     }
@@ -222,6 +227,26 @@ impl<'a> ShuffleWriter<'a> {
             RecordKind::Rows { .. } => self.partition_writer.push(id, batch),
             _ => self.combiner.add(id, batch, &mut |id, batch| self.partition_writer.push(id, &batch)),
         }
+    }
+
+    /// Adds the same input rows to some sets, which must be all the aggregated ones at least. `records_of` makes a set's
+    /// records, if it has any.
+    pub fn add_to_sets(
+        &mut self,
+        sets: Range<usize>,
+        records_of: impl Fn(usize) -> Option<(RecordKind, ColumnarBatch)>,
+    ) -> Result<(), TaskError> {
+        let Self { combiner, partition_writer } = self;
+        let grouping = &partition_writer.attempt.aggregation.grouping;
+        let mut emit = |id, batch: ColumnarBatch| partition_writer.push(id, &batch);
+        for set in sets {
+            if !combiner.is_derived(set)
+                && let Some((kind, batch)) = records_of(set).filter(|(_, batch)| batch.rows > 0)
+            {
+                combiner.add_with_descendants(grouping.id(kind), &batch, &mut emit)?;
+            }
+        }
+        Ok(())
     }
 
     /// Adds all the records of the reader's next span. Rows that cannot be combined are not decoded.
@@ -238,10 +263,8 @@ impl<'a> ShuffleWriter<'a> {
     /// Adds the measures that some rows carry, if they carry any, to every grouping set.
     pub fn add_measures(&mut self, column: usize, rows: &ColumnarBatch) -> Result<(), TaskError> {
         let grouping = &self.partition_writer.attempt.aggregation.grouping;
-        (0..grouping.sets()).try_for_each(|set| {
-            grouping
-                .measures_of(column, set, rows)
-                .map_or(Ok(()), |partials| self.add(RecordKind::Partials { set }, &partials))
+        self.add_to_sets(0..grouping.sets(), |set| {
+            Some((RecordKind::Partials { set }, grouping.measures_of(column, set, rows)?))
         })
     }
 

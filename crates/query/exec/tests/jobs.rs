@@ -209,6 +209,30 @@ fn values_with_many_groups_are_counted_once_in_each_grouping_set() {
     check(sql, expected);
 }
 
+/// Runs of five rows have equal keys, and so do runs of equal values.
+#[test]
+fn a_cube_of_rows_in_bursts_counts_each_row_once_in_every_set() {
+    let mut groups = BTreeMap::<(usize, Row), (i64, i64, i64, BTreeSet<i64>)>::new();
+    for v in facts().into_iter().map(|row| row[1].unwrap()) {
+        let keys = [v / 5 % 3000, v / 10 % 3, v / 5000, v / 20 % 2];
+        for set in 0..16 {
+            let key = (0..4).map(|at| (set >> at & 1 == 1).then_some(keys[at])).collect();
+            let (rows, sum, max, values) = groups.entry((set, key)).or_default();
+            (*rows, *sum, *max) = (*rows + 1, *sum + v, v.max(*max));
+            values.insert(v / 5 % 7);
+        }
+    }
+    let rows = groups.into_iter().map(|((_, key), (rows, sum, max, values))| {
+        [key, [rows, sum, max, values.len() as i64].map(Some).to_vec()].concat()
+    });
+    let rows = Vec::from_iter(rows);
+    let from = "FROM (SELECT v, v // 5 % 3000 AS a, v // 10 % 3 AS b, v // 5000 AS c, v // 20 % 2 AS d FROM facts) \
+                GROUP BY CUBE (a, b, c, d)";
+    let select = "SELECT a, b, c, d, count(*), sum(v), max(v)";
+    check(&format!("{select} {from}"), rows.iter().map(|row| row[..7].to_vec()).collect());
+    check(&format!("{select}, count(DISTINCT v // 5 % 7) {from}"), rows);
+}
+
 #[test]
 fn groups_that_outgrow_memory_are_spilled_and_sorted() {
     let rows = BTreeSet::from_iter(facts().into_iter().map(|row| vec![row[1], row[0]]));

@@ -51,6 +51,7 @@ pub struct CardinalityEstimate {
     slope: f64,
     /// The logarithm of the keys at each point, if the Zipf law fits.
     curve: Option<[f32; CURVE_POINTS]>,
+    max_keys: Option<f64>,
 }
 
 /// A set of keys that are all equally likely.
@@ -80,6 +81,7 @@ impl FrequencySpectrum {
             keys: self.keys,
             slope: self.single_batch_keys / self.keys.max(1.0),
             curve: classes.map(|classes| self.curve(&classes)),
+            max_keys: None,
         }
     }
 
@@ -187,7 +189,12 @@ impl CardinalityEstimate {
             }
             None => self.keys * size.powf(self.slope),
         };
-        keys.min(records)
+        keys.min(records).min(self.max_keys.unwrap_or(records))
+    }
+
+    /// Adds an upper bound that is known from elsewhere.
+    pub fn at_most(self, keys: f64) -> Self {
+        Self { max_keys: Some(keys.max(self.keys)), ..self }
     }
 
     /// Whether no key of the sample occurred in two separate places of the input.

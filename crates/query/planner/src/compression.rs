@@ -18,6 +18,8 @@ const MIN_SORTED_BLOCK_ROWS: f64 = 1200.0;
 pub struct RowEncoding {
     pub preset: Option<PresetFields>,
     pub row_bytes: f64,
+    /// The records for each input row. There are fewer if the map merges neighbours.
+    pub records_per_row: f64,
 }
 
 impl RowEncoding {
@@ -29,9 +31,14 @@ impl RowEncoding {
         with_measures: bool,
     ) -> Self {
         let kind = grouping.id(RecordKind::Rows { column });
+        let [mut input_rows, mut records] = [0; 2];
         // A row whose value is NULL is never sent as this kind of record.
         let without_nulls = |encoded: &EncodedInput| {
+            let merged = encoded.merge_neighbours();
+            input_rows += encoded.keys().rows;
+            let encoded = merged.as_ref().unwrap_or(encoded);
             let rows = encoded.rows(column, with_measures);
+            records += rows.rows;
             let valid = encoded.nulls(column).map(|nulls| Vec::from_iter(nulls.inner().set_indices_u32()));
             valid.map_or_else(|| rows.clone(), |valid| rows.take(&valid))
         };
@@ -50,7 +57,8 @@ impl RowEncoding {
         });
         let bytes = encoded_bytes(kind, hashed, &codebook, MAX_MAP_BUCKETS);
         let rows: usize = batches.iter().map(|batch| batch.rows).sum();
-        Self { preset, row_bytes: bytes as f64 / rows.max(1) as f64 }
+        let records_per_row = records.max(1) as f64 / input_rows.max(1) as f64;
+        Self { preset, row_bytes: bytes as f64 / rows.max(1) as f64, records_per_row }
     }
 }
 

@@ -445,10 +445,11 @@ fn fit_to_exchanges(
     plan.exchanges = exchanges.iter().map(|planned| planned.spec).collect();
     let first = &exchanges[0];
     let reduce_buckets = first.exchange.ranges * first.spec.buckets_per_range;
+    let records_per_row = sample.columns.first().map_or(1.0, |it| it.without_measures.records_per_row);
     subdivide_map_buckets(
         plan,
         first.exchange.merges.first().map_or(reduce_buckets, |_| first.exchange.level_buckets(0)),
-        sample.rows / f64::from(producers.max(1)),
+        sample.rows * records_per_row / f64::from(producers.max(1)),
         first.flow.parts.iter().filter(|part| part.key_stats.is_none()).map(|part| part.record_bytes).sum(),
     );
     if let Some(order) = exchanges.last().filter(|last| last.flow.kind == ExchangeKind::Order) {

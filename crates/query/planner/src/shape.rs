@@ -44,6 +44,8 @@ const MIN_READ_BYTES: f64 = (16 << 10) as f64;
 const MIN_BLOCK_BYTES: f64 = (1 << 10) as f64;
 /// Buckets differ in size and estimates have errors, so a bucket is planned to fill only this share of its budget.
 const TARGET_FILL: f64 = 0.85;
+/// A bucket of groups is planned to fill only this share, where that makes no block or read too small.
+const TABLE_FILL: f64 = 0.4;
 /// One more pass can sort a bucket that is this many times too large.
 const FILLS_PER_PASS: f64 = 16.0;
 
@@ -503,7 +505,21 @@ impl<'a> ExchangePlanner<'a> {
         let block = runs.bytes / runs.spills() / buckets;
         let is_one_pass = memory_fills <= 1.0 || packed_read >= MIN_READ_BYTES && block >= MIN_BLOCK_BYTES;
         let buckets = if is_one_pass { memory_fills } else { memory_fills / FILLS_PER_PASS };
-        (buckets.ceil().max(self.buckets_for_cache(runs, ranges, parts)).max(1.0) as u32, is_one_pass)
+        let finer = match self.flow.kind {
+            ExchangeKind::Group if is_one_pass => self.buckets_for_tables(runs, ranges, parts),
+            _ => self.buckets_for_cache(runs, ranges, parts),
+        };
+        (buckets.ceil().max(finer).max(1.0) as u32, is_one_pass)
+    }
+
+    /// Hash tables grow by doubling, and those of a bucket's grouping sets compete for memory. So a bucket that nearly fills
+    /// it spills. A range gets buckets that fill far less, while their blocks and reads stay large enough.
+    fn buckets_for_tables(self, runs: RunEstimate, ranges: u32, parts: u32) -> f64 {
+        let wanted = (self.flow.memory_fills() / f64::from(ranges) / TABLE_FILL).ceil();
+        let ways = f64::from(ranges / parts);
+        let by_blocks = runs.bytes / runs.spills() / ways / MIN_BLOCK_BYTES / self.flow.parts.len() as f64;
+        let by_reads = self.disk_read_size(runs, ways).map_or(wanted, |size| size.0 as f64 / MIN_READ_BYTES);
+        wanted.min(by_blocks.min(by_reads).floor())
     }
 
     /// Plain rows are joined or sorted about twice as fast if those that are held fit the processor's cache. So a range has

@@ -154,7 +154,7 @@ impl Strategy {
             let name = arguments[grouping.distinct_argument(at)].name();
             let pairs: Vec<_> = column.pairs.iter().map(|pairs| combined(pairs, 1.0)).collect();
             let mut rows = RecordFlow {
-                records: sample.rows,
+                records: sample.rows * column.without_measures.records_per_row,
                 record_bytes: column.without_measures.row_bytes + 0.5,
                 key_stats: None,
                 compression_ratio: 1.0,
@@ -170,7 +170,7 @@ impl Strategy {
             reasons.push(by_value_reason(name, column, as_pairs, as_rows));
             physical.routes.push(DistinctRoute::ByValue { hot: column.hot.clone() });
             let measure_bytes = column.with_measures.row_bytes - column.without_measures.row_bytes;
-            let (carried, at_map) = (sample.rows * measure_bytes, after_map(&partials));
+            let (carried, at_map) = (rows.records * measure_bytes, after_map(&partials));
             if physical.measure_carrier.is_none() && carried <= at_map * MIN_PAIR_REDUCTION {
                 let (carried, at_map) = (size(carried), size(at_map));
                 reasons.push(format!("The other aggregates' inputs travel with {name}: {carried}, where combining them at the map would leave {at_map} to send twice."));

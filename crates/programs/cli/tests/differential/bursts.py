@@ -40,17 +40,24 @@ class Fixture(run.Fixture):
         ]
 
 
+class AlwaysKills(Random):
+    """The fixture kills a worker if it draws under a quarter."""
+
+    def random(self):
+        return super().random() / 4
+
+
 def check_under_losses(binary, scratch):
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         fixture = operators.Fixture(binary, Path(folder), 0)
         try:
             fixture.database.execute(f"CREATE OR REPLACE TABLE a AS {TABLE}")
             fixture.database.execute(f"COPY a TO '{folder}/a.parquet' (ROW_GROUP_SIZE 16384)")
-            random = Random(1)
+            ways = [([], Random(0)), (["--task-memory=2MiB", "--split-size=256KiB"], AlwaysKills(0))]
             for grouping in GROUPINGS:
                 for counted in COUNTED:
                     sql = f"SELECT depot, service, hour, {MEASURES}{counted} FROM a GROUP BY {grouping}"
-                    for flags in [[], ["--task-memory=2MiB", "--split-size=256KiB"]]:
+                    for flags, random in ways:
                         assert not (mismatch := fixture.mismatch(sql, flags, random)), f"{sql} {flags}: {mismatch}"
         finally:
             fixture.down()

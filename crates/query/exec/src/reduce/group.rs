@@ -13,8 +13,8 @@ use super::order::SortWriter;
 use super::ranks::wanted_ranks;
 use crate::reader::ShuffleReader;
 
-/// A group in a table is about this many times the size of a packed partial.
-const UNPACKED_GROWTH: usize = 4;
+/// A group in a table, with the table's spare room, is up to this many times the size of a packed partial.
+const UNPACKED_GROWTH: usize = 10;
 /// Spans are kept this small where the buckets allow, so that the hash table stays in the processor's caches.
 const MAX_SPAN_BYTES: usize = 8 << 20;
 

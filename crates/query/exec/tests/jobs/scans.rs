@@ -23,11 +23,15 @@ fn log() -> Vec<Row> {
 }
 
 fn write(rows: &[Row]) -> (TempDir, InputTable) {
+    write_in_groups(rows, 1000)
+}
+
+fn write_in_groups(rows: &[Row], group_rows: usize) -> (TempDir, InputTable) {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("log.parquet");
     let column = |at: usize| Arc::new(Int64Array::from_iter(rows.iter().map(|row| row[at]))) as ArrayRef;
     let batch = RecordBatch::try_from_iter([("k", column(0)), ("v", column(1))]).unwrap();
-    let properties = WriterProperties::builder().set_max_row_group_row_count(Some(1000)).build();
+    let properties = WriterProperties::builder().set_max_row_group_row_count(Some(group_rows)).build();
     let mut writer =
         ArrowWriter::try_new(File::create(&path).unwrap(), batch.schema(), Some(properties)).unwrap();
     writer.write(&batch).unwrap();
@@ -108,4 +112,17 @@ fn small_files_with_the_same_holders_share_a_task_unless_their_order_matters() {
     assert_eq!(tasks("SELECT count(*) FROM log"), 4);
     assert_eq!(tasks("SELECT * FROM log"), 200);
     assert_eq!(tasks("SELECT * FROM log LIMIT 5"), 200);
+}
+
+#[test]
+fn a_key_that_rises_slowly_is_not_taken_for_one_of_many_values() {
+    let rows =
+        Vec::from_iter((0..2_400_000).map(|row| vec![Some(row / 100_000 * 3600), Some(row * 7919 % 10)]));
+    let (_folder, table) = write_in_groups(&rows, 50_000);
+    let plan = plan("SELECT k, v, count(*) FROM log GROUP BY ROLLUP (k, v)", &table);
+    for (set, groups) in [("(k)", 24), ("(k, v)", 240)] {
+        let after = plan.estimates.explanation.split(&format!("Grouping set {set}: about ")).nth(1).unwrap();
+        let estimate: u32 = after.split(" groups").next().unwrap().parse().unwrap();
+        assert!((groups..groups * 3 / 2).contains(&estimate), "{}", plan.estimates.explanation);
+    }
 }

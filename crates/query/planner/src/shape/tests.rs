@@ -4,7 +4,22 @@ use tidewater_memory::{OperatorBudgets, WorkerBudget};
 use tidewater_types::IoLimits;
 
 use super::*;
+use crate::sample::KeyStats;
 use crate::strategy::RecordFlow;
+
+fn cluster_of(workers: u32, cores: u32, memory: ByteCount, io_limits: IoLimits) -> ClusterModel {
+    let plan = WorkerBudget::new(memory, cores);
+    ClusterModel {
+        merge_scale: 1.0,
+        workers,
+        slots: workers * plan.slots,
+        memory,
+        run_memory: plan.runs,
+        io_limits,
+        free_disk: None,
+        shares_one_host: false,
+    }
+}
 
 /// The first exchange's topology.
 fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits: IoLimits) -> Topology {
@@ -26,17 +41,7 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits
         merger: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
         reducer: OperatorBudgets { rows: share(35), table: share(5), ..OperatorBudgets::default() },
     }];
-    let slots = workers * plan.slots;
-    let cluster = ClusterModel {
-        merge_scale: 1.0,
-        workers,
-        slots,
-        memory,
-        run_memory: plan.runs,
-        io_limits,
-        free_disk: None,
-        shares_one_host: false,
-    };
+    let cluster = cluster_of(workers, cores, memory, io_limits);
     let bytes = ByteCount((rows * 28.0) as u64);
     let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
     let map = Phase { load: Load::scan(6.0 * rows, bytes.0 as f64), tasks: splits };
@@ -67,4 +72,31 @@ fn large_clusters_merge_on_the_reducers() {
         assert_eq!(with_workers(52), Topology::Direct, "{link_mb} MB/s");
         assert_eq!(with_workers(399), Topology::ReduceSideMerge, "{link_mb} MB/s");
     }
+}
+
+#[test]
+fn a_bucket_of_groups_leaves_its_tables_room_to_double() {
+    let mut key_stats = KeyStats::default();
+    key_stats.table_bytes = 64.0;
+    let budget = OperatorBudgets { buffer: 8 << 20, table: 19 << 20, ..OperatorBudgets::default() };
+    let flows = [ExchangeFlow {
+        kind: ExchangeKind::Group,
+        parts: vec![RecordFlow {
+            records: 8e6,
+            record_bytes: 16.0,
+            key_stats: Some(key_stats),
+            compression_ratio: 1.0,
+        }],
+        feared_groups: 8e6,
+        max_ranges: u32::MAX,
+        is_final: true,
+        producer: budget,
+        merger: budget,
+        reducer: budget,
+    }];
+    let cluster = cluster_of(4, 1, ByteCount::mib(64), IoLimits::default());
+    let planned =
+        &exchanges(&flows, cluster, Phase { load: Load::default(), tasks: 20 }, PlanOverrides::default())[0];
+    let buckets = planned.exchange.ranges * planned.spec.buckets_per_range;
+    assert!(flows[0].memory_fills() / f64::from(buckets) < 0.5, "{buckets} buckets");
 }
