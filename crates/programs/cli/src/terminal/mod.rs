@@ -3,6 +3,7 @@
 pub mod events;
 pub mod progress;
 pub mod report;
+mod row_text;
 pub mod rows;
 pub mod text_table;
 

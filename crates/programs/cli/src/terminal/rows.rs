@@ -1,17 +1,16 @@
 //! Prints a result of any size, one batch at a time. A nested value is printed as JSON.
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 
-use arrow::array::{Array, ArrayRef, RecordBatch};
-use arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{FieldRef, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
-use arrow::util::display::FormatOptions;
 use clap::ValueEnum;
-use tidewater_aggregate::ValueFormatter;
-use tidewater_nested::json::JsonWriter;
 
+use super::row_text;
 use super::text_table::TextTable;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -29,8 +28,14 @@ pub enum Format {
 /// Aligning columns requires buffering rows, so a long table is printed in pages of about this much text.
 const PAGE_BYTES: usize = 1 << 20;
 
-/// A value as text, or NULL.
-type Cell = Option<String>;
+/// CSV and JSON are formatted on a thread for each batch, until this many batches, or bytes of them, are waiting.
+const MAX_PENDING_BATCHES: usize = 12;
+const MAX_PENDING_BYTES: usize = 16 << 20;
+
+struct PendingText {
+    batch_bytes: usize,
+    thread: JoinHandle<Result<String, ArrowError>>,
+}
 
 pub struct RowPrinter<W> {
     out: W,
@@ -42,6 +47,7 @@ pub struct RowPrinter<W> {
     page_bytes: usize,
     /// Encodes the Arrow format into a buffer, which is emptied after each batch.
     encoder: Option<StreamWriter<Vec<u8>>>,
+    pending: VecDeque<PendingText>,
 }
 
 impl<W: Write> RowPrinter<W> {
@@ -52,12 +58,20 @@ impl<W: Write> RowPrinter<W> {
             Format::Arrow => {
                 encoder = Some(StreamWriter::try_new(Vec::new(), &schema).map_err(io::Error::other)?)
             }
-            Format::Csv => {
-                writeln!(out, "{}", csv_line(schema.fields().iter().map(|f| Some(f.name().clone()))))?
-            }
+            Format::Csv => out.write_all(row_text::csv_header(&schema).as_bytes())?,
             Format::Json => write!(out, "[")?,
         }
-        Ok(Self { out, format, schema, width, rows: 0, page: Vec::new(), page_bytes: 0, encoder })
+        Ok(Self {
+            out,
+            format,
+            schema,
+            width,
+            rows: 0,
+            page: Vec::new(),
+            page_bytes: 0,
+            encoder,
+            pending: VecDeque::new(),
+        })
     }
 
     pub fn print(&mut self, batch: &RecordBatch) -> io::Result<()> {
@@ -65,45 +79,30 @@ impl<W: Write> RowPrinter<W> {
             encoder.write(batch).map_err(io::Error::other)?;
             return self.out.write_all(&std::mem::take(encoder.get_mut()));
         }
-        let options = match self.format {
-            Format::Table => FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f")),
-            _ => FormatOptions::new(),
-        };
-        let texts = |leaf: &ArrayRef| {
-            let formatter = ValueFormatter::new(leaf, &options)?;
-            (0..leaf.len()).map(|row| formatter.text(row).map(Some)).collect()
-        };
-        let flat = |column: &ArrayRef| match column.data_type().is_nested() {
-            true => {
-                Ok(Arc::new(JsonWriter { leaf: &texts, omits_null_fields: false }.write(column)?) as ArrayRef)
-            }
-            false => Ok(column.clone()),
-        };
-        let arrays = batch
-            .columns()
-            .iter()
-            .map(flat)
-            .collect::<Result<Vec<_>, ArrowError>>()
-            .map_err(io::Error::other)?;
-        let mut columns = Vec::new();
-        for column in &arrays {
-            columns.push((
-                ValueFormatter::new(column, &options).map_err(io::Error::other)?,
-                column.logical_nulls(),
-            ));
+        if self.format == Format::Table {
+            return row_text::cells(batch)
+                .map_err(io::Error::other)?
+                .into_iter()
+                .try_for_each(|row| self.add_to_page(row));
         }
-        for row in 0..batch.num_rows() {
-            let cells = columns.iter().map(|(text, nulls)| {
-                nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)).then(|| text.text(row)).transpose()
-            });
-            let cells = cells.collect::<Result<Vec<Cell>, _>>().map_err(io::Error::other)?;
-            self.print_row(cells.into_iter())?;
-            self.rows += 1;
+        let (batch_bytes, is_json, is_first) =
+            (batch.get_array_memory_size(), self.format == Format::Json, self.rows == 0);
+        self.rows += batch.num_rows() as u64;
+        let batch = batch.clone();
+        let format = move || if is_json { row_text::json(&batch, is_first) } else { row_text::csv(&batch) };
+        self.pending.push_back(PendingText { batch_bytes, thread: thread::Builder::new().spawn(format)? });
+        while self.pending.len() > MAX_PENDING_BATCHES
+            || self.pending.iter().map(|it| it.batch_bytes).sum::<usize>() > MAX_PENDING_BYTES
+        {
+            self.print_oldest()?;
         }
         Ok(())
     }
 
     pub fn finish(mut self) -> io::Result<()> {
+        while !self.pending.is_empty() {
+            self.print_oldest()?;
+        }
         match self.format {
             Format::Table => self.print_page()?,
             Format::Csv => {}
@@ -116,27 +115,21 @@ impl<W: Write> RowPrinter<W> {
         self.out.flush()
     }
 
-    fn print_row(&mut self, cells: impl Iterator<Item = Cell>) -> io::Result<()> {
-        match self.format {
-            Format::Table => {
-                if self.page_bytes > PAGE_BYTES {
-                    self.print_page()?;
-                }
-                let row: Vec<_> = cells.map(|cell| cell.map_or("NULL".into(), printable)).collect();
-                self.page_bytes += row.iter().map(|cell| cell.len() + 3).sum::<usize>();
-                self.page.push(row);
-                Ok(())
-            }
-            Format::Arrow => unreachable!("Arrow is encoded a batch at a time"),
-            Format::Csv => writeln!(self.out, "{}", csv_line(cells)),
-            Format::Json => {
-                let members = self.schema.fields().iter().zip(cells).map(|(field, cell)| {
-                    format!("{}: {}", json_string(field.name().clone()), json_value(field.data_type(), cell))
-                });
-                let members = members.collect::<Vec<_>>().join(", ");
-                write!(self.out, "{}\n  {{{members}}}", if self.rows > 0 { "," } else { "" })
-            }
+    fn print_oldest(&mut self) -> io::Result<()> {
+        let Some(oldest) = self.pending.pop_front() else { return Ok(()) };
+        let text = oldest.thread.join().expect("a panic ends the process").map_err(io::Error::other)?;
+        self.out.write_all(text.as_bytes())
+    }
+
+    fn add_to_page(&mut self, cells: Vec<Option<String>>) -> io::Result<()> {
+        if self.page_bytes > PAGE_BYTES {
+            self.print_page()?;
         }
+        let row: Vec<_> = cells.into_iter().map(|cell| cell.map_or("NULL".into(), printable)).collect();
+        self.page_bytes += row.iter().map(|cell| cell.len() + 3).sum::<usize>();
+        self.page.push(row);
+        self.rows += 1;
+        Ok(())
     }
 
     fn print_page(&mut self) -> io::Result<()> {
@@ -159,33 +152,11 @@ fn printable(text: String) -> String {
     if text.contains(char::is_control) { text.chars().map(escape).collect() } else { text }
 }
 
-fn csv_line(cells: impl Iterator<Item = Cell>) -> String {
-    let field = |cell: Cell| match cell {
-        Some(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
-            format!("\"{}\"", text.replace('"', "\"\""))
-        }
-        _ => cell.unwrap_or_default(),
-    };
-    cells.map(field).collect::<Vec<_>>().join(",")
-}
-
-/// Numbers keep every digit. JSON has no NaN or infinity, so those are strings.
-fn json_value(data_type: &DataType, cell: Cell) -> String {
-    match cell {
-        None => "null".into(),
-        Some(text) if data_type == &DataType::Boolean || data_type.is_nested() => text,
-        Some(text) if data_type.is_numeric() && text.ends_with(|c: char| c.is_ascii_digit()) => text,
-        Some(text) => json_string(text),
-    }
-}
-
-fn json_string(text: String) -> String {
-    serde_json::Value::String(text).to_string()
-}
-
 #[cfg(test)]
 mod tests {
-    use arrow::array::{Float64Array, StringArray};
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Float64Array, Int64Array, StringArray};
 
     use super::*;
 
@@ -216,6 +187,26 @@ mod tests {
                 {"name": "a,\"b\"\n", "size": 1.5}, {"name": "", "size": "NaN"}, {"name": null, "size": null}
             ])
         );
+    }
+
+    #[test]
+    fn many_batches_are_printed_in_order() {
+        let batch = |numbers: std::ops::Range<i64>| {
+            RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from_iter_values(numbers)) as ArrayRef)])
+                .unwrap()
+        };
+        let [csv, json] = [Format::Csv, Format::Json].map(|format| {
+            let mut out = Vec::new();
+            let mut printer = RowPrinter::start(&mut out, format, batch(0..0).schema(), usize::MAX).unwrap();
+            // The first batch is empty, and the second takes longest.
+            let ends = Vec::from_iter([0, 0].into_iter().chain(50_000..=50_100));
+            ends.windows(2).for_each(|ends| printer.print(&batch(ends[0]..ends[1])).unwrap());
+            printer.finish().unwrap();
+            String::from_utf8(out).unwrap()
+        });
+        assert!(csv.lines().skip(1).map(|line| line.parse::<i64>().unwrap()).eq(0..50_100));
+        let objects: Vec<serde_json::Value> = serde_json::from_str(&json).unwrap();
+        assert!(objects.iter().map(|it| it["n"].as_i64().unwrap()).eq(0..50_100));
     }
 
     #[test]
