@@ -438,3 +438,7 @@ These await a second reader. Failed writes that leave their id open now expect e
 Two tests of `job wait` exported a refused result to another output. They now require a refusal and an unchanged output, and one repeats the export with a request that has not failed.
 `a_client_whose_earlier_job_fails_does_not_deny…` expected exit code 4. Its client now starts again, finds the other attempt's result, and must exit with 0 and add no row.
 - The cases of bugs 1248, 1321 and 1326 demand the same message for a doubtful total, now with exit code 2 in place of 1.
+
+## A detached job's wrong option
+
+This awaits a second reader. In `monitoring/outcomes.py`, a `job wait` with a wrong `--partition-by` is followed by one that succeeds. So the first now expects exit code 4 and the state `unknown`, in place of 1 and `failed`.

@@ -66,7 +66,7 @@ pub use tidewater_control::protocol::{
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::{
     ExplainMode, ScalarFunction, StatementKind, creates_temporary, defines_names, is_complete_script,
-    is_in_transaction_after, split_script, sql_type_name, statements_of,
+    is_in_transaction_after, is_plainly_a_query, split_script, sql_type_name, statements_of,
 };
 pub use tracker::{StatementTracker, request_label};
 pub use upload::upload_files;

@@ -21,6 +21,20 @@ pub fn defines_names(sql: &str) -> bool {
     creates(sql, &[TEMP, TEMPORARY, VIEW, MACRO, FUNCTION, SCHEMA])
 }
 
+/// Whether a statement's words alone show that it is a query, so that this is known even if it cannot be planned.
+pub fn is_plainly_a_query(sql: &str) -> bool {
+    let Ok(tokens) = tokens::tokenize(sql) else { return false };
+    let mut keywords = tokens.iter().filter_map(|it| match &it.token {
+        Token::Word(word) => Some(word.keyword),
+        _ => None,
+    });
+    match keywords.next() {
+        Some(SELECT | VALUES | FROM) => true,
+        Some(WITH) => !keywords.any(|it| matches!(it, INSERT | UPDATE | DELETE | MERGE)),
+        _ => false,
+    }
+}
+
 fn creates(sql: &str, keywords: &[Keyword]) -> bool {
     let Ok(tokens) = tokens::tokenize(sql) else { return false };
     let mut parser = Parser::new(&GenericDialect).with_tokens_with_locations(tokens);

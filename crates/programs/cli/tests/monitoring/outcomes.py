@@ -75,8 +75,8 @@ def a_killed_client_leaves_its_outcome_unknown_until_a_retry_delivers(page):
 def a_detached_job_needs_no_client(page):
     job = tidewater("run", TOTALS, TRIPS, "--detach")
     is_shown_as(job, "succeeded")
-    tidewater("job", "wait", job, "--output=days", "--partition-by=no_such_column", code=1)
-    is_shown_as(job, "failed")
+    tidewater("job", "wait", job, "--output=days", "--partition-by=no_such_column", code=4)
+    is_shown_as(job, "unknown")
     tidewater("job", "wait", job[:8], "--output=days")
     is_shown_as(job, "succeeded")
     page.get(f"{URL}/#job/{job[:8]}")

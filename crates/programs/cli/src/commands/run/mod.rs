@@ -11,7 +11,7 @@ use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, JobIdentity, JobOptions, OutputRequest, PathInput,
     PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
     RequestFingerprint, StatementKind, StatementTracker, TemporarySchema, UTC, check_table_names,
-    defines_names, split_script,
+    defines_names, is_plainly_a_query, split_script,
 };
 use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
 
@@ -232,6 +232,8 @@ impl QueryRun<'_> {
 
     async fn run(&mut self, sql: String, interrupts: &Interrupts) -> Result<()> {
         self.tracker.set_sql(&sql);
+        let delivers = self.args.detach || self.monitor.has_output() || self.save.is_some();
+        self.only_reads = !delivers && is_plainly_a_query(&sql);
         let checking = CheckedQuery::check(sql.clone(), self.environment(), self.planner());
         let query = interrupts
             .guard(async { Ok::<_, Error>(with_spinner("Looking at the input", checking).await) })
@@ -243,8 +245,8 @@ impl QueryRun<'_> {
             Ok(query.map_err(|error| self.unplanned(error.into()))?)
         };
         if let Ok(query) = &mut query {
-            self.only_reads = query.explain_mode() == ExplainMode::Plan
-                || !(self.args.detach || self.monitor.has_output() || self.changes_table(query));
+            self.only_reads =
+                query.explain_mode() == ExplainMode::Plan || !(delivers || self.changes_table(query));
             // The table to change may be a remembered one. A mistake in the statement is reported when it is bound.
             if let (Some(cluster), Some(_), None) =
                 (&self.args.cluster, query.kind().target(), query.changed_path())
