@@ -369,17 +369,17 @@ Those of bugs 851 and 1028 wait for output in place of sleeping, and are as stri
 
 ## JDBC's counts, and the paths of workers with certificates
 
-These await a second reader. `jdbc_is_told_how_many_rows_an_insert_added` now takes the true count, or a refusal that leaves the table empty. The writes of `Jdbc.java` and of the case of bug 1271 add
+[A second reader](#the-first-fixes-after-031) has judged these. `jdbc_is_told_how_many_rows_an_insert_added` now takes the true count, or a refusal that leaves the table empty. The writes of `Jdbc.java` and of the case of bug 1271 add
 `tidewater-ignore-counts=true`, and keep every check. Fixtures that start a local cluster with certificates now pass `--allow-path /`, which was their default.
 
 ## `recover` and rolled-back volumes
 
-These await a second reader. Every test of `recover`, and the history checker's power cut, now pass `--not-rolled-back`, which changes only exit code 4 into 0. So each check of exit code 0 or 1 is as before.
+[A second reader](#the-first-fixes-after-031) has judged these. Every test of `recover`, and the history checker's power cut, now pass `--not-rolled-back`, which changes only exit code 4 into 0. So each check of exit code 0 or 1 is as before.
 The case of bug 1158 passes no flag. It now requires exit code 4 with two folders, and 0 and the new table with all three.
 
 ## JDBC's times
 
-This awaits a second reader. The case of the guide's advice reads `TIMESTAMP_NTZ`, so it adds `tidewater-allow-times=true`. Its checks are the same.
+[A second reader](#the-first-fixes-after-031) has judged this. The case of the guide's advice reads `TIMESTAMP_NTZ`, so it adds `tidewater-allow-times=true`. Its checks are the same.
 
 ## The removal of waves
 
@@ -389,10 +389,11 @@ This awaits a second reader. The case of the guide's advice reads `TIMESTAMP_NTZ
 Six tests of the scheduler went with the code that they tested: `faults_during_waves_never_change_the_answer`, `waves_give_way_to_passes_under_faults`,
 `each_run_is_read_once_and_little_is_left_for_the_last_wave`, `waves_end_when_the_checkpoints_have_filled_the_memory`,
 `a_loss_costs_only_its_own_checkpoints_and_a_new_leader_none` and `there_is_no_wave_while_the_producers_need_the_cores`. So did `every_vector_comes_back`, of the checkpoints' packing.
-`a_stored_plan_with_waves_runs_as_a_direct_exchange` is new. Nobody else has read this change.
+`a_stored_plan_with_waves_runs_as_a_direct_exchange` is new. [A second reader](#the-first-fixes-after-031) has judged this.
+
 ## The safe defaults of outputs
 
-These follow [four new refusals](safe-output-defaults.md), and await a second reader.
+These follow [four new refusals](safe-output-defaults.md). [A second reader](#the-first-fixes-after-031) has judged them.
 
 | Test | Change |
 |---|---|
@@ -409,7 +410,7 @@ These follow [four new refusals](safe-output-defaults.md), and await a second re
 
 ## No work in formats older than 13
 
-These await a second reader. This release no longer talks to 0.3.0.
+[A second reader](#the-first-fixes-after-031) has judged these. This release no longer talks to 0.3.0.
 
 | Test | Change |
 |---|---|
@@ -424,7 +425,7 @@ These await a second reader. This release no longer talks to 0.3.0.
 
 ## Wide decimals, and confirmed statistics
 
-These await a second reader.
+[A second reader](#the-first-fixes-after-031) has judged these.
 
 - `expressions_give_what_spark_gives` demands the exact answer where Spark rounds a comparison. Expressions that are built on such a row
   demand nothing for it, since Spark has no right answer to give. `whole > 1.5` and `whole IN (1, 2.5)` are checked in the same way.
@@ -434,7 +435,7 @@ These await a second reader.
 
 ## One outcome for each request id
 
-These await a second reader. Failed writes that leave their id open now expect exit code 4 in place of 1, in `request_ids.rs`, `direct.rs`, `publishing.rs` and `output.py`. The case of bug 1425 moved from `timed.py` to `twins.py`.
+[A second reader](#the-first-fixes-after-031) has judged these. Failed writes that leave their id open now expect exit code 4 in place of 1, in `request_ids.rs`, `direct.rs`, `publishing.rs` and `output.py`. The case of bug 1425 moved from `timed.py` to `twins.py`.
 Two tests of `job wait` exported a refused result to another output. They now require a refusal and an unchanged output, and one repeats the export with a request that has not failed.
 `a_client_whose_earlier_job_fails_does_not_deny…` expected exit code 4. Its client now starts again, finds the other attempt's result, and must exit with 0 and add no row.
 - The cases of bugs 1248, 1321 and 1326 demand the same message for a doubtful total, now with exit code 2 in place of 1.
@@ -442,3 +443,36 @@ Two tests of `job wait` exported a refused result to another output. They now re
 ## A detached job's wrong option
 
 This awaits a second reader. In `monitoring/outcomes.py`, a `job wait` with a wrong `--partition-by` is followed by one that succeeds. So the first now expects exit code 4 and the state `unknown`, in place of 1 and `failed`.
+## The first fixes after 0.3.1
+
+An independent model reader judged every test, checker, fixture and simulator that changed between `b08e8957` and `9b4ef544`. It ran only those that it restored.
+
+**These were weaker, and are restored.**
+
+| Test | What was lost | What restores it |
+|---|---|---|
+| The three cases of `mixed_builds.py` (bugs 1420 and 1421) | They could no longer fail. They saw an old worker by its wrong times, and 0.3.1 converts those rightly | The old workers are traced, and may create no file in the output. On a build without the two fixes, all three pass their earlier check and fail this one |
+| `a_client_whose_earlier_job_fails_does_not_deny…` | The unrelated request that ran meanwhile, and its exit code after Ctrl-C | Both are back |
+| `a_retry_that_replaces_its_shell_is_no_twin` | Its first attempt became the same UPDATE with a short time limit. If that succeeded, the case passed without a retry | The first attempt must exit with 4 |
+| The case of bug 1082 | Its cluster was in the newest format, and now stayed in 13. So no id of 0.3.0 met the claims of format 14 | It retries both before and after `cluster finalize` |
+
+**These test less, because the product promises less.**
+
+- The case of bug 706 no longer stalls a reader of a plain folder, and that of 140 no longer kills a client in a store that lists no uploads. Both were expected to fail.
+  Both faults remain for a user who chooses that output, and 706 for every existing plain folder. The manual says so, and no test shows them now.
+- The cases of `passed_values.py` on old workers cannot fail for their own bugs, which were those of 0.3.0's workers. They now test working beside 0.3.1.
+  `old_formats.py` guards the refusal that replaces their fixes, and `mixed_builds.py` guards the fix of bug 980.
+- A failed write with a request id often exits with 4, which claims less than 1. The tests still require the same messages and rows.
+
+**The others are as strict, or stricter.** No seed or limit changed, and a fault changed only where the old one now closes a request id.
+
+| Tests | Why |
+|---|---|
+| JDBC, and `--allow-path` | The options give the earlier behaviour, and new cases test the defaults. The case of bug 869 accepts a refusal only with an empty table |
+| `recover` | Every call that judges an exit code of 0 or 1 passes the flag, so none passes merely through the new code 4 |
+| Waves | Their subject is gone. `passes.rs`, `copies.rs` and `splitting.rs` keep the same kinds of faults |
+| The safe defaults of outputs | Each remaining `--replace-partitions` without a format meets an existing output, or expects its refusal. The mode and the append that were dropped are refused, and that is tested |
+| Verification, in `replicas.rs` and both simulators | It follows the product, in which each holder now answers for itself |
+| The other tests of old formats | The old release still writes the state. The golden files still check the layouts of 12 |
+| Wide decimals and statistics | Only rows that Spark rounds have another reference. Statistics are checked both by default and with `trust` |
+| `twins.py` | The sleeps served a rule of clocks that is gone. A closed id now also refuses later attempts, and the case of bug 1425 requires exact codes and rows |

@@ -1,14 +1,23 @@
 """Exports beside workers of an earlier release."""
 
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 from harness import Cluster, case, expect, main, ok, options, released, wait
 
 
+def traced_old_release(folder):
+    """Release 0.3.1 converts these times rightly, so only a trace of the files that it creates shows whether it took part."""
+    trace = f"strace -f --seccomp-bpf -y -e trace=open,openat,openat2 -A -o {folder}/old.trace"
+    (program := folder / "old").write_text(f'#!/bin/sh\nexec {trace} {released("0.3.1")} "$@"\n')
+    program.chmod(0o755)
+    return program
+
+
 def old_cluster(cluster, members):
-    cluster.peers, cluster.binary = [cluster.addresses[:members]] * len(cluster.addresses), released("0.3.1")
+    cluster.peers, cluster.binary = [cluster.addresses[:members]] * len(cluster.addresses), traced_old_release(cluster.folder)
     cluster.start(*range(members))
     cluster.found(*range(members))
     for n in range(members, len(cluster.addresses)):
@@ -25,7 +34,7 @@ def upgrade(cluster, *workers):
 
 
 def expect_exact_export(folder, cluster, *flags, files=12, fault=lambda: None):
-    """Appends local times of 12:00 in Tokyo, plain and in a struct, to a Delta table of instants. Each must be 03:00 UTC."""
+    """Appends local times of 12:00 in Tokyo, plain and in a struct, to a Delta table of instants. Each must be 03:00 UTC, and written by this build."""
     db = duckdb.connect(config={"threads": 2})
     (folder / "in").mkdir()
     for n in range(files):
@@ -41,6 +50,10 @@ def expect_exact_export(folder, cluster, *flags, files=12, fault=lambda: None):
     got = db.sql(f"""SELECT epoch_ms(plain) // 3600000 % 24, epoch_ms(scan.seen) // 3600000 % 24, count(*)
                      FROM '{folder}/d/tidewater-*/*.parquet' GROUP BY ALL ORDER BY ALL""").fetchall()
     expect(got == [(3, 3, files * 200000)], f"exit 0; expected (plain hour, nested hour, rows) = [(3, 3, {files * 200000})], got {got}")
+    created = [line for line in (folder / "old.trace").read_text().splitlines() if "O_CREAT" in line]
+    assert created, "the trace lacks even the workers' own files"
+    exported = [line for line in created if re.search(rf"{re.escape(str(folder))}/(d/|\.tidewater)", line)]
+    expect(not exported, f"0.3.1 has written a part of the export: {exported[:1]}")
 
 
 @case

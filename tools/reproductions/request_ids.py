@@ -84,7 +84,9 @@ def an_export_of_a_view_can_be_retried_after_the_upgrade(folder):
             subprocess.run([released("0.3.0"), "run", *words, *cluster], check=True)
     with database(folder) as db:
         codes = [db.attempt(*request).returncode for _ in range(2)]
-        expect((codes, db.rows("SELECT n FROM 'out'")) == ([0, 0], ["1"]), f"the retries exited with {codes}")
+        ok(tidewater("cluster", "finalize", *db.flags))
+        codes += [db.attempt(*request).returncode for _ in range(2)]
+        expect((codes, db.rows("SELECT n FROM 'out'")) == ([0] * 4, ["1"]), f"the retries exited with {codes}")
 
 
 @case

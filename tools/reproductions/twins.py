@@ -126,7 +126,8 @@ def a_retry_that_replaces_its_shell_is_no_twin(folder):
     with database(folder) as db:
         db.run("CREATE TABLE own AS SELECT 0 AS n; CREATE TABLE t AS SELECT 0 AS n")
         first, retry = (shlex.join(map(str, [options.binary, "run", *words, *db.flags, "--request-id", "r"])) for words in (REFUSED, [UPDATE]))
-        done = subprocess.run(["sh", "-c", f"{first} || exec {retry}"], capture_output=True, text=True)
+        done = subprocess.run(["sh", "-c", f"{first} || {{ echo first=$? >&2; exec {retry}; }}"], capture_output=True, text=True)
+        assert "first=4" in done.stderr, done.stderr
         expect(db.rows("SELECT n FROM t") == ["1"], done.stderr)
 
 

@@ -178,10 +178,13 @@ fn a_client_whose_earlier_job_fails_does_not_deny_what_another_attempt_publishes
     ];
 
     let [(first, first_job), (second, _)] = [0, 0].map(|_| start_endless(&cluster, &requests[0]));
+    let (unrelated, _) = start_endless(&cluster, &requests[1]);
     cancel(&first_job);
     for client in [first, second] {
         client.wait().ended_with(1, "cancelled");
     }
+    signal(unrelated.pid(), Signal::INT);
+    unrelated.wait().ended_with(1, "cancelled");
     cluster.run(&requests[0]).ended_with(1, "Use a new request id");
 
     let requests = [("saved", requests[0]), ("exported", requests[1])].map(|(id, mut request)| {
