@@ -1,0 +1,252 @@
+//! The leader's control thread, around the real scheduler.
+//!
+//! As in a real leader, a *step* handles one message or one tick, and then assigns the tasks that this has made possible. Messages
+//! wait while the thread is busy, and a step that outlasts the election timeout loses the leader its office.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_scheduler::{JobScheduler, SchedulerAction};
+use tidewater_types::{AttemptId, ByteCount, JobId, JobPlan, Redirect, TaskError, TaskOutput};
+
+use super::fleet::Fleet;
+use super::{SLOTS, STEP_S, id_of, index_of, member};
+
+const ELECTION_TIME: Duration = Duration::from_secs(1);
+/// A real leader assigns no more tasks while a few megabytes of them are unacknowledged.
+const MAX_WORKERS_FILLED_IN_STEP: usize = 256;
+
+pub enum Message {
+    Tick,
+    Ended(usize, AttemptId, Box<Result<TaskOutput, TaskError>>),
+    Stalled(usize, AttemptId),
+    CopyEnded(usize, AttemptId, bool),
+    Joined(usize),
+    Leaving(usize),
+    /// These two take effect at the next tick, together with all others of their kind.
+    Silent(usize),
+    Dead(usize),
+    /// Some workers have yet to be offered tasks.
+    Acknowledged,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct LeaderStats {
+    /// Processor time in the scheduler.
+    pub time: Duration,
+    pub longest_step: Duration,
+    pub longest_step_at: Duration,
+    pub losses: u32,
+    pub moves_sent: usize,
+}
+
+pub struct Leader {
+    pub scheduler: JobScheduler,
+    pub stats: LeaderStats,
+    plan: Arc<JobPlan>,
+    term: u32,
+    now: Duration,
+    inbox: VecDeque<Message>,
+    silent: Vec<usize>,
+    dead: Vec<usize>,
+    offers: BTreeSet<usize>,
+    /// Whether the scheduler's real time passes in the model too, which makes a night depend on the machine.
+    is_charged: bool,
+    busy_until: Duration,
+    in_step: Duration,
+    /// While there is no leader, when the next is elected.
+    elected_at: Option<Duration>,
+}
+
+fn processor_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is to a local of the right type.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+impl Leader {
+    pub fn new(plan: Arc<JobPlan>, workers: usize, is_charged: bool) -> Self {
+        let members = Vec::from_iter((0..workers).map(member));
+        Self {
+            scheduler: JobScheduler::new(JobId(1), 1, plan.clone(), &members, Duration::ZERO),
+            stats: LeaderStats::default(),
+            plan,
+            term: 1,
+            now: Duration::ZERO,
+            inbox: VecDeque::new(),
+            silent: Vec::new(),
+            dead: Vec::new(),
+            offers: (0..workers).collect(),
+            is_charged,
+            busy_until: Duration::ZERO,
+            in_step: Duration::ZERO,
+            elected_at: None,
+        }
+    }
+
+    pub fn send(&mut self, message: Message) {
+        self.inbox.push_back(message);
+    }
+
+    pub fn lose(&mut self, now: Duration) {
+        self.stats.losses += 1;
+        self.elected_at = Some(now + ELECTION_TIME);
+    }
+
+    /// Takes the steps for which there is time before the model's next.
+    pub fn run(&mut self, fleet: &mut Fleet, now: Duration) {
+        self.now = now;
+        self.busy_until = self.busy_until.max(now);
+        if self.elected_at.take_if(|at| now >= *at).is_some() {
+            self.take_office(fleet);
+        }
+        if !self.inbox.iter().any(|it| matches!(it, Message::Tick)) {
+            self.inbox.push_back(Message::Tick);
+        }
+        while self.elected_at.is_none()
+            && self.busy_until < now + Duration::from_secs_f64(STEP_S)
+            && let Some(message) = self.inbox.pop_front()
+        {
+            self.handle(fleet, message);
+            self.assign_tasks(fleet);
+            self.end_step();
+        }
+    }
+
+    fn call<T>(&mut self, call: impl FnOnce(&mut JobScheduler, Duration) -> T) -> T {
+        if !self.is_charged {
+            return call(&mut self.scheduler, self.now);
+        }
+        let began = processor_time();
+        let result = call(&mut self.scheduler, self.now);
+        self.in_step += processor_time() - began;
+        result
+    }
+
+    fn end_step(&mut self) {
+        let time = mem::take(&mut self.in_step);
+        self.stats.time += time;
+        self.busy_until += time;
+        if time > self.stats.longest_step {
+            (self.stats.longest_step, self.stats.longest_step_at) = (time, self.now);
+        }
+        if time > ELECTION_TIME {
+            self.lose(self.now);
+        }
+    }
+
+    /// Begins a term. The scheduler is new, and learns of the job only from what the workers hold.
+    fn take_office(&mut self, fleet: &mut Fleet) {
+        self.term += 1;
+        self.inbox.clear();
+        self.busy_until = self.now;
+        let is_live = |&worker: &usize| !fleet.machines[worker].is_dead;
+        let (live, dead): (Vec<_>, Vec<_>) = (0..fleet.machines.len()).partition(is_live);
+        let known = (0..fleet.machines.len()).filter(|it| is_live(it) || !id_of(*it).is_elastic());
+        let members = Vec::from_iter(known.map(member));
+        let (term, plan) = (self.term, self.plan.clone());
+        self.scheduler = self.call(|_, now| JobScheduler::new(JobId(1), term, plan, &members, now));
+        for &worker in &live {
+            let outputs = Vec::from_iter(fleet.machines[worker].outputs.values().map(|it| it.0.clone()));
+            let ongoing = fleet.begin_session(worker);
+            self.call(|it, now| {
+                outputs.into_iter().for_each(|output| it.adopt(id_of(worker), output, now));
+                ongoing.into_iter().for_each(|attempt| it.resume(id_of(worker), attempt, now));
+            });
+            self.end_step();
+        }
+        self.dead = dead;
+        self.offers = live.into_iter().collect();
+    }
+
+    fn handle(&mut self, fleet: &Fleet, message: Message) {
+        match message {
+            Message::Tick => self.tick(fleet),
+            Message::Ended(worker, attempt, result) => {
+                self.call(|it, now| match *result {
+                    Ok(output) => it.attempt_succeeded(id_of(worker), output, now),
+                    Err(error) => it.attempt_failed(id_of(worker), attempt, error, now),
+                });
+                self.offers.insert(worker);
+            }
+            Message::Stalled(worker, attempt) => {
+                self.call(|it, now| it.attempt_stalled(id_of(worker), attempt, now))
+            }
+            Message::CopyEnded(target, run, has_succeeded) => {
+                self.call(|it, now| it.copy_ended(id_of(target), run, has_succeeded, now))
+            }
+            Message::Joined(worker) => {
+                self.call(|it, now| it.worker_up(&member(worker), now));
+                self.offers.insert(worker);
+            }
+            Message::Leaving(worker) => self.call(|it, now| it.worker_leaving(id_of(worker), now)),
+            Message::Silent(worker) => self.silent.push(worker),
+            Message::Dead(worker) => self.dead.push(worker),
+            Message::Acknowledged => {}
+        }
+    }
+
+    fn tick(&mut self, fleet: &Fleet) {
+        let (mut silent, dead) = (mem::take(&mut self.silent), mem::take(&mut self.dead));
+        // With more than a third of the fleet silent, the leader suspects none, and waits for their deaths.
+        silent.truncate(if 3 * silent.len() > fleet.machines.len() { 0 } else { silent.len() });
+        let free: f64 = fleet.machines.iter().filter(|it| !it.is_dead).map(|it| it.free_disk).sum();
+        self.call(|it, now| {
+            dead.into_iter().for_each(|worker| it.worker_lost(id_of(worker), now));
+            silent.into_iter().for_each(|worker| it.worker_suspected(id_of(worker), now));
+            it.set_slow_workers(&[], now);
+            it.set_max_space(ByteCount(free as u64) + it.held_space(), ByteCount(0));
+            it.offer_space(ByteCount(free as u64));
+            it.tick(now)
+        });
+    }
+
+    fn assign_tasks(&mut self, fleet: &mut Fleet) {
+        self.apply_actions(fleet);
+        for _ in 0..MAX_WORKERS_FILLED_IN_STEP {
+            let Some(worker) = self.offers.pop_first() else { return };
+            // A job that runs alone queues a task behind each slot.
+            while let count = fleet.machines[worker].attempts.len()
+                && count < 2 * SLOTS
+                && let free_disk = ByteCount(fleet.machines[worker].free_disk as u64)
+                && let Some(task) = self.call(|it, now| {
+                    it.set_free_disk(id_of(worker), free_disk);
+                    it.next_task(id_of(worker), count >= SLOTS, now)
+                })
+            {
+                fleet.start(worker, task);
+            }
+            self.apply_actions(fleet);
+        }
+        self.inbox.push_back(Message::Acknowledged);
+    }
+
+    fn apply_actions(&mut self, fleet: &mut Fleet) {
+        while let Some(action) = self.scheduler.poll_action() {
+            match action {
+                SchedulerAction::Wake(worker) => _ = self.offers.insert(index_of(worker)),
+                SchedulerAction::Cancel(worker, attempt) => {
+                    fleet.cancel(index_of(worker), attempt);
+                    self.send(Message::Ended(index_of(worker), attempt, Err(TaskError::Cancelled).into()));
+                }
+                SchedulerAction::Redirect(worker, attempt, redirect) => {
+                    if let Redirect::Moved(moves) = &redirect {
+                        self.stats.moves_sent += moves.len();
+                    }
+                    fleet.redirect(index_of(worker), attempt, &redirect)
+                }
+                SchedulerAction::CopyRun { run, holder, target } => {
+                    fleet.copy(run, index_of(holder), index_of(target))
+                }
+                SchedulerAction::FetchFile(target, file) => {
+                    self.scheduler.fetch_ended(target, file.id, !fleet.machines[index_of(target)].is_dead)
+                }
+                SchedulerAction::DropRun(worker, run) => fleet.drop_run(index_of(worker), run),
+                SchedulerAction::CheckRuns(_) => {}
+            }
+        }
+    }
+}
