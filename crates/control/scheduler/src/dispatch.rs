@@ -91,10 +91,13 @@ impl Dispatcher<'_> {
     }
 
     /// Takes a task that lacks an input. One that has failed on this worker is left for a retry, which chooses its worker.
-    fn take_blocked(&self, crashes: &CrashTracker, retries: &RetryTracker) -> Option<TaskId> {
+    fn take_blocked(&mut self, crashes: &CrashTracker, retries: &RetryTracker) -> Option<TaskId> {
         let State { graph, workers, .. } = self.execution.state();
         // A ready task may need a remote worker, and only an idle one is made that.
-        if self.execution.runs().stale().is_empty() || graph.has_ready_tasks(self.open_stages) {
+        if self.execution.runs().stale().is_empty()
+            || graph.has_ready_tasks(self.open_stages)
+            || self.execution.speed(self.worker).is_weak_at(true)
+        {
             return None;
         }
         let is_suitable = |&task: &TaskId| {
@@ -106,17 +109,14 @@ impl Dispatcher<'_> {
                 None => graph[task.stage].groups[group].slots() == 0,
             };
             is_local
-                && !self.execution.speed(self.worker).is_weak_at(true)
                 && retries.failed_turns(task, self.worker) == 0
                 && retries.failures(task).len() <= MAX_FAILURES_WITHOUT_BACKOFF
                 && retries.failures(task).iter().all(|failure| failure.worker != self.worker)
                 && !crashes.has_crashed(graph.key_of(task), workers[self.worker].id)
         };
-        redirects::startable_tasks(self.execution, self.open_stages).find_map(|mut batch| {
-            batch
-                .find(is_suitable)
-                .filter(|&task| self.execution.runs().runs_to_read(&self.execution.graph, task).is_some())
-        })
+        let batches = redirects::startable_tasks(self.execution, self.open_stages);
+        let tasks = Vec::from_iter(batches.filter_map(|mut batch| batch.find(is_suitable)));
+        tasks.into_iter().find(|&task| self.execution.try_inputs_of(task).is_some())
     }
 
     fn take_orphan(&mut self) -> Option<TaskId> {

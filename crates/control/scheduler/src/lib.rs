@@ -21,6 +21,7 @@
 //! | State | `graph` | The stages, each task's state, the run batches and the queues |
 //! | | `workers` | Each worker's state, and what that allows |
 //! | | `runs` | What each run covers, and which workers hold it |
+//! | | `work` | The count of operations, by which a leader bounds its steps |
 //! | | `job` | The plan and the time bound, which never change |
 //! | | `reduce_side` | Every rule in which a reduce-side merge differs from a grid |
 //! | | `execution` | The graph, the workers, the runs, and the running attempts that connect them |
@@ -79,6 +80,7 @@ mod scheduler;
 mod slow;
 mod speculation;
 mod splitting;
+mod work;
 mod workers;
 
 pub use action::SchedulerAction;
@@ -86,3 +88,4 @@ pub use capacity::Weakness;
 pub use crashes::CrashRecord;
 pub use placement::ReplicaPlacement;
 pub use scheduler::{CompletedJob, JobScheduler};
+pub use work::StepBudget;

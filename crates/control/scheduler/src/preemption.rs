@@ -13,8 +13,10 @@ use std::time::Duration;
 
 use tidewater_types::WorkerId;
 
+use crate::containers::BitSet;
 use crate::execution::{Execution, State};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
+use crate::work::{self, StepBudget};
 
 /// A reader that has not stalled is expected to spend this share of a recomputation's time stalled.
 const STALL_RISK: f64 = 0.15;
@@ -23,32 +25,49 @@ const SWITCH_TIME: Duration = Duration::from_millis(250);
 
 /// Preempts attempts that wait for lost input, in favour of this job's own ready tasks.
 pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
-    let mut waiting: Vec<_> = execution.waiting_attempts().collect();
+    let waiting = execution.attempts.iter().filter(|(.., attempt)| attempt.is_waiting());
+    let mut waiting = Vec::from_iter(waiting.map(|(task, worker, attempt)| WaitingReader {
+        task,
+        worker,
+        worked: attempt.time_worked(now),
+        stall: if attempt.is_stalled() { 1.0 } else { STALL_RISK },
+    }));
     if waiting.is_empty() {
         return;
     }
-    let worked =
-        |execution: &Execution, (task, worker)| execution.attempts.get(task, worker).time_worked(now);
-    waiting.sort_by_key(|&attempt| worked(execution, attempt));
+    waiting.sort_by_key(|it| it.worked);
+    let timeout = execution.absence_timeout();
+    let budget = StepBudget::begin();
     for demand in demand(execution, now) {
-        let free_slots: usize = demand.workers.iter().map(|&worker| free_slots(execution, worker, now)).sum();
-        let is_candidate = |&(_, worker): &(TaskId, WorkerIdx)| demand.workers.binary_search(&worker).is_ok();
-        let stall = |&(task, worker): &(TaskId, WorkerIdx)| {
-            if execution.attempts.get(task, worker).is_stalled() { 1.0 } else { STALL_RISK }
-        };
-        let candidates =
-            waiting.iter().copied().filter(is_candidate).map(|it| (worked(execution, it), stall(&it)));
-        let count = demand.worth_preempting(free_slots, waiting.iter().map(stall).sum(), candidates);
-        for (task, worker) in waiting.extract_if(.., |attempt| is_candidate(attempt)).take(count) {
-            preempt(execution, task, worker, now);
+        // The next tick goes on where this has stopped.
+        if budget.is_spent() {
+            return;
+        }
+        work::count(waiting.len());
+        let free_slots =
+            demand.workers.iter().map(|&worker| free_slots(execution, worker, timeout, now)).sum();
+        let workers = BitSet::from_iter(demand.workers.iter().map(|&worker| worker.into()));
+        let is_candidate = |it: &WaitingReader| workers.contains(it.worker.into());
+        let candidates = waiting.iter().filter(|it| is_candidate(it)).map(|it| (it.worked, it.stall));
+        let count = demand.worth_preempting(free_slots, waiting.iter().map(|it| it.stall).sum(), candidates);
+        for it in waiting.extract_if(.., |it| is_candidate(it)).take(count).take_while(|_| !budget.is_spent())
+        {
+            preempt(execution, it.task, it.worker, now);
         }
     }
+}
+
+struct WaitingReader {
+    task: TaskId,
+    worker: WorkerIdx,
+    worked: Duration,
+    /// The share of a recomputation's time for which it is expected to stall.
+    stall: f64,
 }
 
 /// Some ready tasks that the same workers could run.
 #[derive(Default)]
 struct Demand {
-    /// These are sorted.
     workers: Vec<WorkerIdx>,
     ready: usize,
     /// How many tasks like them are running, and about how long each takes, if that is known.
@@ -121,9 +140,8 @@ fn demand(execution: &Execution, now: Duration) -> Vec<Demand> {
     for (stage, tasks) in graph.stages().iter().enumerate() {
         for (number, group) in tasks.groups.iter().enumerate().filter(|(_, group)| group.ready() > 0) {
             let needs_help = group.workers().all(|worker| workers[worker].is_absent(now, timeout));
-            let mut members: Vec<_> =
+            let members: Vec<_> =
                 if needs_help { workers.all().collect() } else { group.workers().collect() };
-            members.sort_unstable();
             let running = members.iter().flat_map(|&worker| {
                 let own = attempts
                     .tasks_on(worker)
@@ -143,7 +161,9 @@ fn demand(execution: &Execution, now: Duration) -> Vec<Demand> {
         }
     }
     let fragments = graph.fragments().ready().len();
-    demand.push(Demand { workers: workers.all().collect(), ready: fragments, ..Demand::default() });
+    if fragments > 0 {
+        demand.push(Demand { workers: workers.all().collect(), ready: fragments, ..Demand::default() });
+    }
     for worker in workers.all().filter(|&worker| !workers[worker].pinned.is_empty()) {
         demand.push(Demand {
             workers: vec![worker],
@@ -154,10 +174,10 @@ fn demand(execution: &Execution, now: Duration) -> Vec<Demand> {
     demand
 }
 
-fn free_slots(execution: &Execution, worker: WorkerIdx, now: Duration) -> usize {
+fn free_slots(execution: &Execution, worker: WorkerIdx, absence_timeout: Duration, now: Duration) -> usize {
     let running = execution.attempts.count_on(worker);
     let worker = &execution.workers[worker];
-    let is_absent = worker.is_absent(now, execution.absence_timeout());
+    let is_absent = worker.is_absent(now, absence_timeout);
     if is_absent { 0 } else { (worker.slots() as usize).saturating_sub(running) }
 }
 

@@ -13,15 +13,16 @@
 //! Any other waits, because it may be split once its inputs are back, but only for the losses that first held it up. Otherwise a
 //! job that loses a worker during each recovery would never start another.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_types::{Redirect, RunRedirect, WorkerId};
 
-use crate::execution::{Execution, State, lineage};
+use crate::execution::{Execution, lineage};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
+use crate::runs::StaleBatch;
 
 /// Tells the running attempts of the losses and the recomputations since the last call.
 pub fn update_all(execution: &mut Execution, now: Duration) {
@@ -31,32 +32,76 @@ pub fn update_all(execution: &mut Execution, now: Duration) {
 }
 
 pub fn update_batch(execution: &mut Execution, stage: usize, batch: u32, now: Duration) {
-    let readers = Vec::from_iter(execution.attempts_of_batch(stage, batch));
-    let replaced = lineage::take_replaced(execution, stage, batch, now);
-    let State { graph, workers, .. } = execution.state();
-    let Some(replaced) = replaced.filter(|_| !readers.is_empty()) else { return };
-    // An input that has been split since is replaced by several runs.
-    let outputs =
-        replaced.into_iter().flat_map(|(task, old)| graph.fragments().outputs(task).map(move |it| (it, old)));
-    let moves = Arc::from_iter(outputs.map(|(output, old)| {
-        let (holder, new) = execution.runs().accepted(output).expect("its task is done");
-        RunRedirect { old, new, holder: workers[holder].id }
-    }));
+    let Some(replaced) = lineage::take_replaced(execution, stage, batch, now) else { return };
+    let mut readers = Vec::from_iter(execution.attempts_of_batch(stage, batch));
+    if readers.is_empty() {
+        return;
+    }
+    // A worker is sent a list of moves once, for all its readers in a row.
+    readers.sort_by_key(|&(_, worker)| worker);
+    let mut moves = Vec::with_capacity(replaced.len());
+    for (task, old) in replaced {
+        let redirect = |(holder, new)| RunRedirect { old, new, holder: execution.workers[holder].id };
+        match execution.runs().accepted(task) {
+            Some(run) => moves.push(redirect(run)),
+            // An input that has been split since is replaced by several runs.
+            None => moves.extend(
+                execution
+                    .graph
+                    .fragments()
+                    .outputs(task)
+                    .map(|output| redirect(execution.runs().accepted(output).expect("its task is done"))),
+            ),
+        }
+    }
+    let moves = Arc::<[_]>::from(moves);
     let missing = MissingInputs::of(execution, stage, batch);
+    let mut by_span = BTreeMap::new();
     for (task, worker) in readers {
         if !moves.is_empty() {
             execution.redirect(task, worker, Redirect::Moved(moves.clone()), now);
         }
-        missing.tell(execution, task, worker, now);
+        let Some(missing) = &missing else { continue };
+        let span = || execution.graph.fragments().input_span(task);
+        if !task.is_fragment() || *by_span.entry(span()).or_insert_with(|| lacks_run(execution, task)) {
+            missing.tell(execution, task, worker, now);
+        }
     }
 }
 
 /// Call this when an attempt has started. If it has been given lost runs, it is told so.
 pub fn attempt_started(execution: &mut Execution, task: TaskId, worker: WorkerIdx, now: Duration) {
-    if !execution.graph.has_inputs(task) {
-        let batch = execution.graph[task.stage].shape().batch_number(task.index);
-        MissingInputs::of(execution, task.stage, batch).tell(execution, task, worker, now);
+    if execution.graph.has_inputs(task) {
+        return;
     }
+    let batch = execution.graph[task.stage].shape().batch_number(task.index);
+    let Some(missing) = MissingInputs::of(execution, task.stage, batch) else { return };
+    let has_lost_run = !task.is_fragment()
+        || match execution.graph[task.stage].is_merge() {
+            true => lacks_run(execution, task),
+            false => {
+                let inputs = execution.inputs_of(task);
+                stale_inputs(execution, task)
+                    .is_some_and(|it| it.lost_holders().any(|it| inputs.holders.contains(it.into())))
+            }
+        };
+    if has_lost_run {
+        missing.tell(execution, task, worker, now);
+    }
+}
+
+fn stale_inputs(execution: &Execution, task: TaskId) -> Option<&StaleBatch> {
+    execution.runs().stale().get(&(task.stage, execution.graph[task.stage].shape().batch_number(task.index)))
+}
+
+/// Whether one of a task's inputs is lost, and not recomputed yet.
+fn lacks_run(execution: &Execution, task: TaskId) -> bool {
+    let graph = &execution.graph;
+    let Some(stale) = stale_inputs(execution, task) else { return false };
+    let is_undone = |&input: &TaskId| graph.state(input) != TaskState::Done;
+    let undone = graph.direct_inputs(task).filter(is_undone);
+    let mut runs = undone.flat_map(|input| graph.fragments().of(input).filter(is_undone).chain([input]));
+    runs.any(|input| stale.lost_run_of(input).is_some())
 }
 
 /// Returns the blocked tasks that may start all the same, batch by batch.
@@ -73,11 +118,9 @@ pub fn startable_tasks(
             && graph.has_files(stage)
     });
     batches.map(move |(&(stage, batch), _)| {
-        let tasks = graph[stage].shape().tasks_of(batch);
+        let tasks = graph[stage].blocked_or_split(batch);
         let tasks = tasks.flat_map(move |index| graph.fragments().first_step(TaskId::whole(stage, index)));
-        tasks.filter(move |&task| {
-            graph.state(task) == TaskState::Blocked && !graph[stage].is_deferred(task.index)
-        })
+        tasks.filter(move |&task| graph.state(task) == TaskState::Blocked)
     })
 }
 
@@ -92,10 +135,8 @@ fn lacks_little(execution: &Execution, stage: usize, batch: u32) -> bool {
         && 2 * batch.wanted.saturating_sub(group.running()) >= group.slots()
 }
 
-/// The inputs of one batch that are lost, and not recomputed yet.
+/// The inputs of one batch that its readers cannot get yet.
 struct MissingInputs {
-    /// A missing fragment's whole task is here too.
-    tasks: BTreeSet<TaskId>,
     /// Their former holders.
     holders: Arc<[WorkerId]>,
     /// Whether the batch's whole tasks can end without them.
@@ -103,27 +144,25 @@ struct MissingInputs {
 }
 
 impl MissingInputs {
-    fn of(execution: &Execution, stage: usize, batch: u32) -> Self {
+    fn of(execution: &Execution, stage: usize, batch: u32) -> Option<Self> {
         let graph = &execution.graph;
-        let stale = execution.runs().stale().get(&(stage, batch));
-        let missing = Vec::from_iter(stale.into_iter().flat_map(|it| it.missing(graph)));
-        let holders = BTreeSet::from_iter(missing.iter().map(|it| execution.workers[it.holder].id));
-        let is_skippable = graph[stage].is_merge()
-            && graph[stage].shape().is_splittable
-            && 2 * missing.len() < graph[stage].batch(batch).inputs.len()
-            && missing.iter().all(|it| !it.task.is_fragment());
-        Self {
-            tasks: missing.iter().flat_map(|it| [it.task, it.task.parent()]).collect(),
-            holders: holders.into_iter().collect(),
-            is_skippable,
-        }
+        let stale = execution.runs().stale().get(&(stage, batch))?;
+        let id = |holder: WorkerIdx| execution.workers[holder].id;
+        let (mut holders, is_skippable) = if graph[stage].is_merge() {
+            let missing = Vec::from_iter(stale.missing(graph));
+            let is_skippable = graph[stage].shape().is_splittable
+                && 2 * missing.len() < graph[stage].batch(batch).inputs.len()
+                && missing.iter().all(|it| !it.task().is_fragment());
+            (Vec::from_iter(missing.iter().map(|it| id(it.holder))), is_skippable)
+        } else {
+            (stale.lost_holders().map(id).collect(), false)
+        };
+        holders.sort_unstable();
+        holders.dedup();
+        (!holders.is_empty()).then(|| Self { holders: holders.into(), is_skippable })
     }
 
     fn tell(&self, execution: &mut Execution, task: TaskId, worker: WorkerIdx, now: Duration) {
-        let reads_any = || execution.graph.direct_inputs(task).iter().any(|input| self.tasks.contains(input));
-        if self.tasks.is_empty() || (task.is_fragment() && !reads_any()) {
-            return;
-        }
         let attempt = execution.attempts.get(task, worker);
         if attempt.is_queued {
             // It would take the slot that the recomputation needs.

@@ -51,6 +51,12 @@ pub fn find_slow_attempts(
         if elapsed < MIN_TIME_TO_RACE || attempt.is_waiting() {
             continue;
         }
+        // Until a task has ended, the expected time takes a search of the input's files.
+        if graph[task.stage].metrics.mean_task_s().is_none()
+            && elapsed <= DEFAULT_TASK_TIME * STRAGGLER_FACTOR
+        {
+            continue;
+        }
         // A queued attempt must also wait for the one before it.
         let tasks = if attempt.is_queued { 2 } else { 1 };
         let expected = expected_time(job, graph, task) * tasks;

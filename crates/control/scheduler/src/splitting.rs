@@ -23,6 +23,7 @@ use crate::graph::{InputRun, SecondStep, SplitPlan, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::reduce_side;
 use crate::runs::coverage;
+use crate::work;
 
 /// A reduce task may exceed the usual size by this much of a slot's *share*: the bytes that each slot
 /// receives in the job's largest exchange.
@@ -52,6 +53,8 @@ const MIN_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 4;
 const MAX_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 16;
 /// A merge has no second step, in which each fragment would read from all the others.
 const MAX_MERGE_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 48;
+/// Each fragment costs the leader as much as a task. A stage that has split this many does not use more idle slots that way.
+const MAX_SPLIT_TASKS_PER_STAGE: usize = 1024;
 /// A task is split if each slot has less than this much of a task left to do in the stage.
 const MAX_WORK_LEFT_PER_SLOT: f64 = 0.7;
 const MIN_FRAGMENT_TIME: Duration = Duration::from_millis(100);
@@ -166,7 +169,7 @@ fn split_evenly(execution: &mut Execution, task: TaskId, count: u32, now: Durati
     let graph = &execution.graph;
     let inputs = ordered_inputs(execution, task);
     let bytes = graph.input_bytes(task);
-    let first_step = divide(&vec![bytes as f64 / inputs.len() as f64; inputs.len()], count);
+    let first_step = divide_evenly(inputs.len() as u32, bytes, count);
     let partitioning = partitioning(graph, task, count, false);
     let second_step = SecondStep { partitioning, fragment_bytes: 1, max_fragments: count };
     let second_step = (!graph[task.stage].is_merge()).then_some(second_step);
@@ -177,6 +180,9 @@ fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId, now: Durati
     let graph = &execution.graph;
     let stage = &graph[task.stage];
     if task.is_fragment() || !stage.shape().is_splittable || graph.state(task) != TaskState::Ready {
+        return None;
+    }
+    if graph.fragments().shares_left(task.stage).nth(MAX_SPLIT_TASKS_PER_STAGE).is_some() {
         return None;
     }
     // Any loss during two steps costs a fragment, whose inputs are then needed again. A whole task needs each input only once.
@@ -243,18 +249,17 @@ fn slots_about_to_be_idle(execution: &Execution, task: TaskId, now: Duration) ->
         - stage.tasks().end;
     let slots = execution.usable_slots();
     // Most of a stage's tasks are ruled out here, without a look at every attempt.
-    if wanted > 3 * slots {
+    if wanted > 3 * slots
+        || f64::from(min_unstarted(execution, task.stage)) >= MAX_WORK_LEFT_PER_SLOT * f64::from(slots)
+    {
         return None;
     }
-    let running = execution.attempts.iter().filter(|(other, _, attempt)| {
-        other.stage == task.stage && !other.is_fragment() && !attempt.is_queued
-    });
+    let running = execution.attempts.of_stage(task.stage);
+    let running = running.filter(|(other, _, attempt)| !other.is_fragment() && !attempt.is_queued);
     let running = running.map(|(.., it)| 1.0 - it.time_worked(now).div_duration_f64(mean).min(1.0));
-    let split = graph
-        .fragments()
-        .split_tasks()
-        .filter(|&it| it.stage == task.stage && graph.state(it) == TaskState::Split);
-    let started = Vec::from_iter(running.chain(split.map(|other| graph.fragments().share_left(other))));
+    let split =
+        graph.fragments().shares_left(task.stage).filter(|&(it, _)| graph.state(it) == TaskState::Split);
+    let started = Vec::from_iter(running.chain(split.map(|(_, share)| share)));
     let unstarted = wanted.saturating_sub(started.len() as u32).max(1);
     let work_left = f64::from(unstarted) + started.iter().sum::<f64>();
     (work_left < MAX_WORK_LEFT_PER_SLOT * f64::from(slots))
@@ -266,6 +271,9 @@ fn idle_slots(execution: &Execution, task: TaskId) -> Option<u32> {
     let graph = &execution.graph;
     let stage = &graph[task.stage];
     stage.metrics.mean_task_time().filter(|_| !stage.is_merge())?;
+    if min_unstarted(execution, task.stage) > execution.usable_slots() / MIN_FRAGMENTS_FOR_IDLE_SLOTS {
+        return None;
+    }
     // An attempt that waits for a lost input gives up its slot when that is needed.
     let busy = execution.working_attempts().count() + graph.fragments().ready().len();
     let idle = execution.usable_slots().saturating_sub(busy as u32);
@@ -279,6 +287,11 @@ fn idle_slots(execution: &Execution, task: TaskId) -> Option<u32> {
     let started = execution.working_attempts().chain(split).filter(is_whole_task_of_stage).count() as u32;
     let unstarted = stage.batches().iter().map(|batch| batch.wanted).sum::<u32>().saturating_sub(started);
     Some(idle / ready.max(unstarted))
+}
+
+/// Returns a lower bound on the number of a stage's tasks that have yet to start.
+fn min_unstarted(execution: &Execution, stage: usize) -> u32 {
+    execution.graph[stage].groups.iter().map(|group| group.ready()).sum()
 }
 
 fn bytes_per_slot(execution: &Execution) -> f64 {
@@ -305,7 +318,10 @@ fn ordered_inputs(execution: &Execution, task: TaskId) -> Arc<[InputRun]> {
     let graph = &execution.graph;
     graph.shared_inputs(task).unwrap_or_else(|| {
         let mut inputs: Vec<TaskId> = graph.input_runs(task).collect();
-        inputs.sort_by_key(|&input| (execution.runs().last_holder(input), splitmix64(input.index.into())));
+        work::count(inputs.len() * work::TREE_OPERATION);
+        inputs.sort_by_cached_key(|&input| {
+            (execution.runs().last_holder(input), splitmix64(input.index.into()))
+        });
         inputs.into_iter().map(InputRun::of).collect()
     })
 }
@@ -331,6 +347,7 @@ fn input_sizes(
 /// Cuts a list into at most `count` non-empty spans of about equal size, and returns each with its size. The
 /// spans are shuffled, or the fragments that run together would all read from the same few holders.
 fn divide(sizes: &[f64], count: u32) -> Vec<(Range<u32>, u64)> {
+    work::count(sizes.len() * 4);
     let span_size = (sizes.iter().sum::<f64>() / f64::from(count)).max(1.0);
     let mut spans = BTreeMap::<u32, (Range<u32>, u64)>::new();
     let mut before = 0.0;
@@ -342,6 +359,17 @@ fn divide(sizes: &[f64], count: u32) -> Vec<(Range<u32>, u64)> {
         before += size;
     }
     let mut spans: Vec<_> = spans.into_values().collect();
+    spans.sort_by_key(|(span, _)| splitmix64(span.start.into()));
+    spans
+}
+
+/// The same for a list of `len` entries of one size, without a look at each.
+fn divide_evenly(len: u32, bytes: u64, count: u32) -> Vec<(Range<u32>, u64)> {
+    let count = u64::from(count.min(len));
+    let start = |span: u64| ((2 * span * u64::from(len) + count - 1) / (2 * count)) as u32;
+    let spans = (0..count).map(|span| start(span)..start(span + 1));
+    let mut spans =
+        Vec::from_iter(spans.map(|span| (span.clone(), bytes / u64::from(len) * span.len() as u64)));
     spans.sort_by_key(|(span, _)| splitmix64(span.start.into()));
     spans
 }

@@ -8,6 +8,7 @@ use tidewater_types::{ByteCount, Member, TaskStats, WorkerId};
 
 use crate::backoff::backoff;
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
+use crate::work;
 
 /// What a job may use a worker for. Each state allows less than the one before it.
 ///
@@ -143,12 +144,6 @@ impl WorkerInfo {
         self.normal_state
     }
 
-    /// Only [`crate::execution::transitions`] calls this, because the worker's groups and attempts must follow the change.
-    pub fn set_state(&mut self, state: WorkerState, slots: u32) {
-        self.state = state;
-        self.slots = slots;
-    }
-
     pub fn mark_draining(&mut self) {
         self.normal_state = WorkerState::Draining;
     }
@@ -174,6 +169,11 @@ impl WorkerInfo {
     /// Returns its slots, or zero if it gets no tasks.
     pub fn usable_slots(&self) -> u32 {
         if self.is_usable() { self.slots } else { 0 }
+    }
+
+    /// What it adds to the usable slots, and to the idle workers.
+    fn totals(&self) -> (u32, u32) {
+        (self.usable_slots(), u32::from(self.is_usable() && self.is_idle()))
     }
 
     pub fn is_usable(&self) -> bool {
@@ -205,30 +205,8 @@ impl WorkerInfo {
         self.availability.is_idle
     }
 
-    pub fn mark_idle(&mut self) {
-        self.availability.is_idle = true;
-    }
-
     pub fn seen_at(&self) -> Duration {
         self.availability.seen_at
-    }
-
-    /// Records that it asked for a task, for a free slot or for its queue, and whether it got one.
-    pub fn record_request(&mut self, is_queued: bool, got_task: bool, now: Duration) {
-        if !is_queued || got_task {
-            self.availability.seen_at = now;
-        }
-        self.availability.is_idle = !is_queued && !got_task;
-    }
-
-    /// Ends its idleness if it may take a task, and returns whether it did.
-    pub fn wake(&mut self, now: Duration) -> bool {
-        let wakes = self.is_idle() && self.can_take_task(now);
-        if wakes {
-            self.availability.is_idle = false;
-            self.availability.seen_at = now;
-        }
-        wakes
     }
 
     pub fn spilled(&self) -> ByteCount {
@@ -287,6 +265,9 @@ pub struct Workers {
     suspects: Vec<WorkerId>,
     suspected_before: BTreeSet<WorkerIdx>,
     is_disrupted: bool,
+    /// The slots of the usable workers, and how many of those workers are idle.
+    usable_slots: u32,
+    idle: u32,
 }
 
 impl Workers {
@@ -306,12 +287,63 @@ impl Workers {
         Some(index)
     }
 
+    /// Changes a worker's state, slots or idleness, and keeps the totals.
+    fn update(&mut self, worker: WorkerIdx, change: impl FnOnce(&mut WorkerInfo)) {
+        let worker = &mut self.list[usize::from(worker)];
+        let (slots, idle) = worker.totals();
+        change(worker);
+        self.usable_slots = self.usable_slots + worker.totals().0 - slots;
+        self.idle = self.idle + worker.totals().1 - idle;
+    }
+
+    pub fn assert_totals(&self) {
+        let sum = self.iter().map(WorkerInfo::totals).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        assert_eq!((self.usable_slots, self.idle), sum, "the usable slots and the idle workers are counted");
+    }
+
+    pub fn usable_slots(&self) -> u32 {
+        self.usable_slots
+    }
+
+    /// Whether any usable worker is idle.
+    pub fn has_idle(&self) -> bool {
+        self.idle > 0
+    }
+
+    /// Only [`crate::execution::transitions`] calls this, because the worker's groups and attempts must follow the change.
+    pub fn set_state(&mut self, worker: WorkerIdx, state: WorkerState, slots: u32) {
+        self.update(worker, |it| (it.state, it.slots) = (state, slots));
+    }
+
+    pub fn mark_idle(&mut self, worker: WorkerIdx) {
+        self.update(worker, |it| it.availability.is_idle = true);
+    }
+
+    /// Records that a worker asked for a task, for a free slot or for its queue, and whether it got one.
+    pub fn record_request(&mut self, worker: WorkerIdx, is_queued: bool, got_task: bool, now: Duration) {
+        self.update(worker, |it| {
+            if !is_queued || got_task {
+                it.availability.seen_at = now;
+            }
+            it.availability.is_idle = !is_queued && !got_task;
+        });
+    }
+
+    /// Ends a worker's idleness if it may take a task, and returns whether it did.
+    pub fn wake(&mut self, worker: WorkerIdx, now: Duration) -> bool {
+        let wakes = self[worker].is_idle() && self[worker].can_take_task(now);
+        if wakes {
+            self.update(worker, |it| (it.availability.is_idle, it.availability.seen_at) = (false, now));
+        }
+        wakes
+    }
+
     pub fn all(&self) -> Range<WorkerIdx> {
         0..self.list.len() as WorkerIdx
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &WorkerInfo> {
-        self.list.iter()
+        self.list.iter().inspect(|_| work::count(1))
     }
 
     /// Returns the workers that may take tasks, in the order of their ids.
@@ -320,7 +352,7 @@ impl Workers {
     }
 
     pub fn any_usable_besides(&self, worker: WorkerIdx) -> bool {
-        self.usable().any(|other| other != worker)
+        self.usable_slots > self[worker].usable_slots()
     }
 
     /// Returns the workers that the job knows as part of the cluster: the members, whether or not they are alive, and
@@ -391,6 +423,7 @@ impl Index<WorkerIdx> for Workers {
     type Output = WorkerInfo;
 
     fn index(&self, worker: WorkerIdx) -> &WorkerInfo {
+        work::count(1);
         &self.list[usize::from(worker)]
     }
 }

@@ -36,6 +36,7 @@ use std::time::Duration;
 
 use tidewater_consensus::ReadId;
 
+use tidewater_scheduler::StepBudget;
 use tidewater_types::{MIN_WORKERS_FOR_DEDICATED_LEADER, Resource, TaskError, WorkerId};
 
 use self::departures::Departures;
@@ -159,14 +160,15 @@ impl Leader {
         self.waiting.add(cx, call_id, request);
     }
 
-    /// Whether requests wait for the next step.
+    /// Whether requests, or the schedulers' work, wait for the next step.
     pub fn has_requests_to_serve(&self) -> bool {
-        self.waiting.has_backlog()
+        self.waiting.has_backlog() || self.jobs.has_backlog()
     }
 
     /// Call this once the driver has taken all the actions of a step.
     pub fn end_step(&mut self) {
         self.waiting.end_step();
+        self.jobs.end_step();
     }
 
     /// Answers the requests that waited for the log entry at `version`.
@@ -254,6 +256,12 @@ impl Leader {
             self.repair.mark_dirty();
         }
         for (worker, session) in self.sessions.tick(cx, elapsed) {
+            self.handle_session_lost(cx, worker, &session);
+        }
+        let budget = StepBudget::begin();
+        while !budget.is_spent()
+            && let Some((worker, session)) = self.sessions.close_dead_elastic(cx)
+        {
             self.handle_session_lost(cx, worker, &session);
         }
         for worker in

@@ -129,7 +129,8 @@ impl Worker {
                 WorkerCommand::Cancel(job, attempt) => {
                     self.attempts.cancel(cx, &mut self.channel, job, attempt)
                 }
-                WorkerCommand::Redirect(job, attempt, redirect) => {
+                WorkerCommand::Redirect(job, attempt, mut redirect) => {
+                    self.sources.restore_moves(&mut redirect);
                     self.attempts.redirect(cx, job, attempt, redirect)
                 }
                 WorkerCommand::CopyRun { job, accepted, run, holder } => {

@@ -74,7 +74,7 @@ fn print(name: &str, night: &NightResult, clean_s: f64) {
     println!(
         "{name}: {outcome:?} after {seconds:.0} s, ratio {:.2}. {} maps, {} passes, {} exclusions, {} full disks. Of the slots' time, \
          {:.2} stalled and {:.2} cancelled. The leader worked for {:.1?}, was lost {} times, and sent {:.1} million moves. Its longest \
-         step took {:.1?}, at {:.0} s",
+         step took {:.1?}, at {:.0} s. It made {:.0} million operations, and at most {:.1} million in a step",
         seconds / clean_s,
         night.maps,
         night.passes,
@@ -87,5 +87,7 @@ fn print(name: &str, night: &NightResult, clean_s: f64) {
         leader.moves_sent as f64 / 1e6,
         leader.longest_step,
         leader.longest_step_at.as_secs_f64(),
+        leader.operations as f64 / 1e6,
+        leader.most_operations_in_step as f64 / 1e6,
     );
 }

@@ -62,10 +62,15 @@ pub fn leaves_to(
         let is_fast_enough = lacks_disk(worker) || !execution.speed(other).is_weak_at(true);
         is_fast_enough && !lacks_disk(other) && !workers[other].is_absent(now, timeout)
     };
-    let slots: u32 = members.filter(can_do_better).map(|other| workers[other].slots()).sum();
     // The others' running tasks are half done on average, and their last wave is half empty.
-    let ends_late = (f64::from(ready) / f64::from(slots) + 1.0) * speed.at(reads_runs) < 1.0;
-    slots > 0 && (holds_its_share || lacks_disk(worker) || ends_late)
+    let ends_late = |slots: u32| (f64::from(ready) / f64::from(slots) + 1.0) * speed.at(reads_runs) < 1.0;
+    let must_leave = holds_its_share || lacks_disk(worker);
+    let mut slots = 0;
+    (must_leave || ends_late(execution.usable_slots()))
+        && members.filter(can_do_better).any(|other| {
+            slots += workers[other].slots();
+            must_leave || ends_late(slots)
+        })
 }
 
 /// Whether the weak owner of a part would take so long for its `ready` tasks that an idle worker should take one, although the rows

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::graph::TaskGraph;
 use crate::ids::{TaskId, WorkerIdx};
+use crate::work;
 use crate::workers::Workers;
 
 /// Below this speed a worker is *weak*. Smaller differences even out by themselves, because a faster worker asks more often.
@@ -20,6 +21,7 @@ const MAX_RUN_OVER_MEAN: u64 = 2;
 const MIN_TIME_TO_BE_WEAK: Duration = Duration::from_secs(2);
 /// Reducing a byte takes about this many times as long as producing it.
 const REDUCE_OVER_MAP: f64 = 2.0;
+const PACE_OPERATIONS: usize = 4;
 
 /// What the leader knows of a worker that is slower than most.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -115,11 +117,12 @@ impl Speeds {
     fn pace(&self, graph: &TaskGraph, worker: WorkerIdx) -> Option<f64> {
         let timing = self.timings.get(usize::from(worker)).filter(|timing| timing.seconds > 0.0)?;
         let metrics = &graph[timing.stage as usize].metrics;
-        let time = Duration::from_secs_f32(timing.seconds);
-        let tasks_in_time = time.div_duration_f64(metrics.mean_task_time()?);
+        work::count(PACE_OPERATIONS);
+        let seconds = f64::from(timing.seconds);
+        let tasks_in_time = seconds / metrics.mean_task_s()?;
         let pace = f64::from(timing.run_bytes) / metrics.mean_run_bytes().max(1) as f64 / tasks_in_time;
         let is_enough = tasks_in_time.max(timing.tasks.into()) >= MIN_TIMED_TASKS.into();
-        is_enough.then(|| if time < MIN_TIME_TO_BE_WEAK { pace.max(WEAK) } else { pace })
+        is_enough.then(|| if seconds < MIN_TIME_TO_BE_WEAK.as_secs_f64() { pace.max(WEAK) } else { pace })
     }
 
     /// Returns the workers whose pace this job has found weak.

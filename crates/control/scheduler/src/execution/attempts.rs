@@ -8,6 +8,10 @@ use tidewater_types::{AttemptId, Redirect, WorkerId};
 
 use super::attempt_ids::AttemptIds;
 use crate::ids::{TaskId, WorkerIdx};
+use crate::work;
+
+/// Starting or ending an attempt changes several trees, and sends a message.
+const OPERATIONS_PER_ATTEMPT: usize = 256;
 
 #[derive(Debug)]
 pub struct RunningAttempt {
@@ -56,6 +60,13 @@ pub struct Attempts {
     ids: AttemptIds,
 }
 
+fn entry<'a>(
+    (&(task, worker), attempt): (&(TaskId, WorkerIdx), &'a RunningAttempt),
+) -> (TaskId, WorkerIdx, &'a RunningAttempt) {
+    work::count(2);
+    (task, worker, attempt)
+}
+
 impl Attempts {
     pub(super) fn new(term: u32) -> Self {
         Self { by_task: BTreeMap::new(), by_worker: Vec::new(), started: 0, ids: AttemptIds::new(term) }
@@ -68,10 +79,15 @@ impl Attempts {
 
     /// Returns the running attempts, sorted by task.
     pub fn iter(&self) -> impl Iterator<Item = (TaskId, WorkerIdx, &RunningAttempt)> {
-        self.by_task.iter().map(|(&(task, worker), attempt)| (task, worker, attempt))
+        self.by_task.iter().map(entry)
+    }
+
+    pub fn of_stage(&self, stage: usize) -> impl Iterator<Item = (TaskId, WorkerIdx, &RunningAttempt)> {
+        self.by_task.range((TaskId::whole(stage, 0), 0)..(TaskId::whole(stage + 1, 0), 0)).map(entry)
     }
 
     pub fn get(&self, task: TaskId, worker: WorkerIdx) -> &RunningAttempt {
+        work::count(work::TREE_OPERATION);
         &self.by_task[&(task, worker)]
     }
 
@@ -169,6 +185,7 @@ impl Attempts {
             is_waiting: false,
             stalled_since: None,
         };
+        work::count(OPERATIONS_PER_ATTEMPT);
         let earlier = self.by_task.insert((task, worker), attempt);
         assert!(earlier.is_none(), "a worker has at most one attempt at a task");
         self.by_worker.resize(self.by_worker.len().max(usize::from(worker) + 1), Vec::new());
@@ -177,6 +194,7 @@ impl Attempts {
 
     /// Removes an attempt. If it had a slot, the worker's oldest queued attempt starts now.
     pub(super) fn end(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) -> RunningAttempt {
+        work::count(OPERATIONS_PER_ATTEMPT);
         let attempt = self.by_task.remove(&(task, worker)).expect("only a running attempt is ended");
         let others = &mut self.by_worker[usize::from(worker)];
         others.retain(|&(id, _)| id != attempt.id);

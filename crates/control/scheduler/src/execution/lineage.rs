@@ -5,7 +5,6 @@
 //! that so. A run that has another [holder](crate::runs) is not lost. Accepted runs are kept until the job ends,
 //! because what was computed from them may be lost together with its copy.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_types::AttemptId;
@@ -16,14 +15,13 @@ use crate::ids::{TaskId, WorkerIdx};
 use crate::runs::Staleness;
 use crate::{preemption, redirects};
 
-/// Invalidates a worker that cannot be read for now. It becomes the spare holder of its runs, since it may return.
+/// Invalidates a worker that cannot be read. Its runs are remembered until it is dead, since it may return.
 pub fn suspend_worker(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
-    for (task, run) in invalidate_worker(execution, worker, now) {
-        execution.runs.copy(task, worker, run);
-    }
+    let runs = invalidate_worker(execution, worker, now);
+    execution.runs.suspend(worker, &runs);
 }
 
-/// Cancels a worker's attempts, replaces the runs that it held, and returns those runs.
+/// Cancels a worker's attempts, replaces the runs that it held, and returns those runs. The rest is left to [`settle`].
 pub fn invalidate_worker(
     execution: &mut Execution,
     worker: WorkerIdx,
@@ -32,10 +30,20 @@ pub fn invalidate_worker(
     let cancelled = execution.cancel_attempts_involving(worker, now);
     execution.runs.lose_stale(worker, now);
     let runs = execution.runs().held_by(worker);
-    invalidate(execution, runs.iter().map(|&(task, _)| task), now);
+    runs.iter().for_each(|&(task, _)| replace(execution, task, Staleness::Lost { at: now }, now));
     cancelled.into_iter().for_each(|task| execution.requeue_if_stopped(task, now));
-    preemption::preempt_waiting_readers(execution, now);
+    execution.unsettled_at = Some(now);
     runs
+}
+
+/// Does the part of a recovery that takes time for every reader or run, once for all the workers that were lost together. It must
+/// come before the next task is started, the next action is taken, or a worker returns.
+pub fn settle(execution: &mut Execution) {
+    if let Some(now) = execution.unsettled_at.take() {
+        execution.runs.release_spares_of_dead(&execution.state.workers);
+        redirects::update_all(execution, now);
+        preemption::preempt_waiting_readers(execution, now);
+    }
 }
 
 /// Takes back the runs of a worker that can be read again, unless they have been recomputed.
@@ -43,11 +51,6 @@ pub fn restore_worker(execution: &mut Execution, worker: WorkerIdx, now: Duratio
     for (task, run) in execution.runs.release_spares_on(worker) {
         add_holder(execution, task, worker, run, now);
     }
-}
-
-/// Gives up on the runs of a worker that has been invalidated, and is now dead.
-pub fn forget_worker(execution: &mut Execution, worker: WorkerIdx) {
-    execution.runs.release_spares_on(worker);
 }
 
 /// Deletes the `runs` that `writers` made for `reducer`, with all their copies. No attempt may be reading them.
@@ -76,12 +79,16 @@ pub fn take_replaced(
     stage: usize,
     batch: u32,
     now: Duration,
-) -> Option<BTreeSet<(TaskId, AttemptId)>> {
+) -> Option<Vec<(TaskId, AttemptId)>> {
     let attempts = &execution.state.attempts;
+    let readers = execution.attempts_of_batch(stage, batch);
     let oldest_reader = execution
-        .attempts_of_batch(stage, batch)
-        .map(|(task, worker)| attempts.get(task, worker).sequence)
-        .min();
+        .runs
+        .stale()
+        .get(&(stage, batch))?
+        .has_readable()
+        .then(|| readers.map(|(task, worker)| attempts.get(task, worker).sequence).min())
+        .flatten();
     execution.runs.release_replaced(
         &execution.state.graph,
         (stage, batch),
@@ -117,7 +124,7 @@ pub fn invalidate(execution: &mut Execution, tasks: impl IntoIterator<Item = Tas
 
 /// Replaces the run of a worker that is leaving. Tasks go on reading it until then, and those that have begun finish with it.
 pub fn retire(execution: &mut Execution, task: TaskId, now: Duration) {
-    replace(execution, task, Staleness::Readable { last_reader: None }, now);
+    replace(execution, task, Staleness::Readable, now);
 }
 
 /// Forgets a task's accepted output. Another holder takes over, or else the task is recomputed if it is needed.

@@ -34,12 +34,14 @@ use crate::ids::{TaskId, WorkerIdx};
 use crate::loss_series::LossSeries;
 use crate::reduce_side::PartSizer;
 use crate::runs::{BatchInputs, RunTable, Staleness};
-use crate::workers::{WorkerInfo, Workers};
+use crate::workers::Workers;
 
 /// A straggler has taken this many times the expected time. Machines differ twofold.
 pub const STRAGGLER_FACTOR: u32 = 3;
 /// This is longer than the leader takes to declare a silent worker dead, which is the better remedy.
 pub const MIN_ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each worker that is woken asks for a task, so waking a whole fleet for every fragment would saturate the leader.
+const MIN_WOKEN_FOR_FRAGMENTS: usize = 64;
 
 /// What every module may read. [`Execution`] lends it out, but never mutably.
 #[derive(Debug)]
@@ -65,6 +67,8 @@ pub struct Execution {
     held: BTreeSet<(Duration, TaskId)>,
     /// Only this module and [`lineage`] change it.
     runs: RunTable,
+    /// When workers were lost, if [`lineage::settle`] has not run since.
+    unsettled_at: Option<Duration>,
     actions: VecDeque<SchedulerAction>,
 }
 
@@ -77,7 +81,7 @@ impl Deref for Execution {
 }
 
 impl Execution {
-    pub fn new(plan: &JobPlan, graph: TaskGraph, term: u32) -> Self {
+    pub fn new(plan: &JobPlan, graph: TaskGraph, term: u32, max_cached_sources: usize) -> Self {
         let state = State {
             part_sizer: PartSizer::new(plan, &graph),
             graph,
@@ -89,16 +93,31 @@ impl Execution {
             worker_changes: 0,
             losses: LossSeries::default(),
         };
-        Self { state, held: BTreeSet::new(), runs: RunTable::new(term), actions: VecDeque::new() }
+        Self {
+            state,
+            held: BTreeSet::new(),
+            runs: RunTable::new(term, max_cached_sources),
+            unsettled_at: None,
+            actions: VecDeque::new(),
+        }
     }
 
     pub fn poll_action(&mut self) -> Option<SchedulerAction> {
+        lineage::settle(self);
         self.actions.pop_front()
     }
 
+    pub fn is_settled(&self) -> bool {
+        self.unsettled_at.is_none()
+    }
+
     /// See [`RunTable::inputs_of`].
-    pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
+    pub fn try_inputs_of(&mut self, task: TaskId) -> Option<Arc<BatchInputs>> {
         self.runs.inputs_of(&self.state.graph, &self.state.workers, task)
+    }
+
+    pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
+        self.try_inputs_of(task).expect("a task that can run has a run for each input")
     }
 
     pub fn state(&self) -> &State {
@@ -111,7 +130,7 @@ impl Execution {
 
     /// The task slots of the usable workers, and at least one.
     pub fn usable_slots(&self) -> u32 {
-        self.state.workers.iter().map(WorkerInfo::usable_slots).sum::<u32>().max(1)
+        self.state.workers.usable_slots().max(1)
     }
 
     pub fn start_attempt(
@@ -199,10 +218,11 @@ impl Execution {
     /// replicas, and is cancelled otherwise. The caller must requeue the tasks that are returned.
     pub fn cancel_attempts_involving(&mut self, worker: WorkerIdx, now: Duration) -> Vec<TaskId> {
         let id = self.state.workers[worker].id;
-        let involved =
-            self.state.attempts.iter().filter(|(_, owner, it)| *owner == worker || it.replicas.contains(&id));
+        let mut involved = Vec::from_iter(self.attempts.tasks_on(worker).map(|task| (task, worker)));
+        involved.extend(self.attempts_replicating_to(id).filter(|&(_, owner)| owner != worker));
+        involved.sort_unstable();
         let mut cancelled = Vec::new();
-        for (task, owner) in Vec::from_iter(involved.map(|(task, owner, _)| (task, owner))) {
+        for (task, owner) in involved {
             let targets = self
                 .state
                 .attempts
@@ -220,6 +240,16 @@ impl Execution {
             }
         }
         cancelled
+    }
+
+    /// Returns the attempts that send a replica to this worker.
+    pub fn attempts_replicating_to(&self, target: WorkerId) -> impl Iterator<Item = (TaskId, WorkerIdx)> {
+        let may_replicate =
+            move |&stage: &usize| !target.is_elastic() && self.graph[stage].node().consumer.is_none();
+        let attempts = (0..self.graph.stage_count())
+            .filter(may_replicate)
+            .flat_map(|stage| self.attempts.of_stage(stage));
+        attempts.filter(move |(.., it)| it.replicas.contains(&target)).map(|(task, owner, _)| (task, owner))
     }
 
     /// Queues a task again if its last attempt has ended through no fault of its own.
@@ -397,31 +427,47 @@ impl Execution {
         self.wake_for_fragments(now);
     }
 
-    /// Wakes the idle workers, any of which may run a fragment.
+    /// Wakes enough idle workers for the ready fragments, since any worker may run one. Those that refuse are made up for at the next tick.
     pub fn wake_for_fragments(&mut self, now: Duration) {
-        if !self.state.graph.fragments().ready().is_empty() {
-            self.wake_all(now);
+        let ready = self.graph.fragments().ready().len();
+        if ready > 0 {
+            self.wake_idle(ready.max(MIN_WOKEN_FOR_FRAGMENTS), now);
         }
     }
 
-    /// Wakes the idle workers. Those that have received the fewest bytes go first.
-    pub fn wake_all(&mut self, now: Duration) {
-        let mut idle: Vec<WorkerIdx> =
-            self.state.workers.usable().filter(|&it| self.state.workers[it].is_idle()).collect();
-        idle.sort_by_key(|&worker| self.state.workers[worker].received());
-        idle.into_iter().for_each(|worker| self.wake(worker, now));
+    /// Wakes up to `count` idle workers. Those that have received the fewest bytes go first.
+    pub fn wake_idle(&mut self, count: usize, now: Duration) {
+        if !self.workers.has_idle() {
+            return;
+        }
+        let idle = self.workers.usable().filter(|&it| self.workers[it].is_idle());
+        let mut idle = Vec::from_iter(idle.map(|it| (self.workers[it].received(), self.workers[it].id, it)));
+        if count < idle.len() {
+            idle.select_nth_unstable(count);
+            idle.truncate(count);
+        }
+        idle.sort_unstable();
+        idle.into_iter().for_each(|(.., worker)| self.wake(worker, now));
     }
 
     /// Takes the tasks of a batch that lacks an input out of their queues.
     pub fn block_batch(&mut self, stage: usize, batch: u32) {
         for index in self.state.graph[stage].shape().tasks_of(batch) {
-            for task in self.state.graph.fragments().first_step(TaskId::whole(stage, index)) {
-                if self.state.graph.state(task).is_runnable()
-                    && self.state.attempts.workers_running(task).next().is_none()
-                {
-                    self.state.graph.set_state(task, TaskState::Blocked);
+            let whole = TaskId::whole(stage, index);
+            match self.graph.state(whole) {
+                TaskState::Ready | TaskState::Held => self.state.graph.set_state(whole, TaskState::Blocked),
+                TaskState::Running => self.block_if_stopped(whole),
+                TaskState::Split => {
+                    self.graph.fragments().first_step(whole).for_each(|it| self.block_if_stopped(it))
                 }
+                _ => {}
             }
+        }
+    }
+
+    fn block_if_stopped(&mut self, task: TaskId) {
+        if self.graph.state(task).is_runnable() && self.attempts.workers_running(task).next().is_none() {
+            self.state.graph.set_state(task, TaskState::Blocked);
         }
     }
 
@@ -441,15 +487,6 @@ impl Execution {
         let attempts =
             self.state.attempts.at_tasks(TaskId::whole(stage, tasks.start)..TaskId::whole(stage, tasks.end));
         attempts.filter(|&(task, _)| !self.state.graph.fragments().is_second_step(task))
-    }
-
-    /// Returns the attempts that are waiting for lost input.
-    pub fn waiting_attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
-        self.state
-            .attempts
-            .iter()
-            .filter(|(.., attempt)| attempt.is_waiting())
-            .map(|(task, worker, _)| (task, worker))
     }
 
     pub fn has_waiting_attempt(&self, worker: WorkerIdx) -> bool {
@@ -486,13 +523,13 @@ impl Execution {
 
     /// Tells the caller to request a task for an idle worker again.
     pub fn wake(&mut self, worker: WorkerIdx, now: Duration) {
-        if self.state.workers[worker].wake(now) {
+        if self.state.workers.wake(worker, now) {
             self.actions.push_back(SchedulerAction::Wake(self.state.workers[worker].id));
         }
     }
 
     pub fn wake_group(&mut self, stage: usize, group: usize, now: Duration) {
-        if self.state.graph[stage].groups[group].ready() > 0 {
+        if self.workers.has_idle() && self.graph[stage].groups[group].ready() > 0 {
             for member in 0..self.state.graph[stage].groups[group].members().len() {
                 self.wake(self.state.graph[stage].groups[group].members()[member].worker, now);
             }

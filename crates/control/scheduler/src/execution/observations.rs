@@ -42,7 +42,7 @@ impl Execution {
     }
 
     pub fn record_request(&mut self, worker: WorkerIdx, is_queued: bool, got_task: bool, now: Duration) {
-        self.state.workers[worker].record_request(is_queued, got_task, now);
+        self.state.workers.record_request(worker, is_queued, got_task, now);
     }
 
     pub fn back_off(&mut self, worker: WorkerIdx, now: Duration) {

@@ -16,6 +16,9 @@ use crate::workers::WorkerState;
 /// failure domain has changed.
 pub fn add_member(execution: &mut Execution, member: &Member, now: Duration) -> bool {
     let Some(index) = execution.state.workers.find_or_add(member.id, now) else { return false };
+    if execution.workers[index].state() == WorkerState::Dead {
+        lineage::settle(execution);
+    }
     let worker = &mut execution.state.workers[index];
     let has_moved = worker.update_member(member);
     let was_away = matches!(worker.state(), WorkerState::Draining | WorkerState::Dead);
@@ -61,7 +64,6 @@ pub fn mark_dead(execution: &mut Execution, worker: WorkerIdx, now: Duration) ->
     if !restrict(execution, worker, WorkerState::Dead, now) {
         return false;
     }
-    lineage::forget_worker(execution, worker);
     execution.state.workers.clear_suspicion(worker);
     if has_left_cleanly {
         execution.state.workers.record_disruption();
@@ -100,11 +102,10 @@ pub fn reinstate(execution: &mut Execution, worker: WorkerIdx, is_excluded: bool
 fn set_state(execution: &mut Execution, index: WorkerIdx, state: WorkerState, slots: u32, now: Duration) {
     execution.clear_remote_group(index);
     execution.state.worker_changes += 1;
-    let worker = &mut execution.state.workers[index];
-    let before = worker.usable_slots();
-    worker.set_state(state, slots);
-    let after = worker.usable_slots();
-    for position in 0..worker.memberships().len() {
+    let before = execution.workers[index].usable_slots();
+    execution.state.workers.set_state(index, state, slots);
+    let after = execution.workers[index].usable_slots();
+    for position in 0..execution.workers[index].memberships().len() {
         let membership = execution.workers[index].memberships()[position];
         let stage = usize::from(membership.stage);
         let group = &mut execution.state.graph[stage].groups[membership.group as usize];
@@ -117,7 +118,7 @@ fn set_state(execution: &mut Execution, index: WorkerIdx, state: WorkerState, sl
         execution.unpin_all(index, now);
     } else if before == 0 && execution.has_started {
         layout::add_worker(execution, index);
-        execution.state.workers[index].mark_idle();
+        execution.state.workers.mark_idle(index);
         execution.wake(index, now);
     }
 }

@@ -17,6 +17,7 @@ use tidewater_types::{Fragment, Partitioning};
 
 use super::task::TaskState;
 use crate::ids::TaskId;
+use crate::work;
 
 /// The fragments of all of a job's split tasks.
 #[derive(Debug, Default)]
@@ -42,6 +43,14 @@ impl InputRun {
     pub fn task(&self) -> TaskId {
         TaskId { stage: self.stage.into(), index: self.index, fragment: self.fragment }
     }
+}
+
+/// Some positions in a list of inputs. The list is known by its address, and is never freed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct InputSpan {
+    list: usize,
+    start: u32,
+    end: u32,
 }
 
 /// How a task is to be split.
@@ -74,6 +83,9 @@ struct SplitTask {
     first_step_len: usize,
     /// For each step, the number of its fragments that are not done.
     missing: [usize; 2],
+    /// What the first step reads, and what those of its fragments read that are not done. Each counts at least a byte.
+    first_step_bytes: u128,
+    unread_bytes: u128,
 }
 
 #[derive(Debug)]
@@ -88,6 +100,10 @@ struct FragmentRecord {
 }
 
 impl FragmentRecord {
+    fn weight(&self) -> u128 {
+        self.input_bytes.max(1).into()
+    }
+
     fn new((span, input_bytes): (Range<u32>, u64)) -> Self {
         Self { state: TaskState::Blocked, span, input_bytes, was_started: false, run_bytes: None }
     }
@@ -126,8 +142,16 @@ impl FragmentTable {
     pub(super) fn split(&mut self, task: TaskId, SplitPlan { inputs, first_step, second_step }: SplitPlan) {
         let fragments: Vec<_> = first_step.into_iter().map(FragmentRecord::new).collect();
         let first_step_len = fragments.len();
-        let split =
-            SplitTask { inputs, second_step, fragments, first_step_len, missing: [first_step_len, 0] };
+        let first_step_bytes = fragments.iter().map(FragmentRecord::weight).sum();
+        let split = SplitTask {
+            first_step_bytes,
+            unread_bytes: first_step_bytes,
+            inputs,
+            second_step,
+            fragments,
+            first_step_len,
+            missing: [first_step_len, 0],
+        };
         assert!(self.tasks.insert(task, split).is_none(), "a task is split at most once");
     }
 
@@ -182,13 +206,10 @@ impl FragmentTable {
         self.split_of(task).missing[0] == 0
     }
 
-    /// Returns about what share of a split task's input has yet to be read by its first step.
-    pub fn share_left(&self, task: TaskId) -> f64 {
-        let split = self.split_of(task);
-        let first_step = split.fragments[..split.first_step_len].iter();
-        let bytes = |fragment: &FragmentRecord| fragment.input_bytes.max(1) as f64;
-        let left = first_step.clone().filter(|fragment| fragment.state != TaskState::Done);
-        left.map(bytes).sum::<f64>() / first_step.map(bytes).sum::<f64>()
+    /// Returns each split task of a stage, with about what share of its input its first step has yet to read.
+    pub fn shares_left(&self, stage: usize) -> impl Iterator<Item = (TaskId, f64)> {
+        let tasks = self.tasks.range(TaskId::whole(stage, 0)..TaskId::whole(stage + 1, 0));
+        tasks.map(|(&task, split)| (task, split.unread_bytes as f64 / split.first_step_bytes as f64))
     }
 
     /// The size of a split task's output, if all its output fragments are done.
@@ -250,13 +271,20 @@ impl FragmentTable {
     }
 
     /// Returns the tasks that a fragment reads. Some of them may have been split since it was created.
-    pub(super) fn inputs_of(&self, task: TaskId) -> Vec<TaskId> {
-        if self.is_second_step(task) {
-            return self.first_step(task.parent()).collect();
-        }
+    pub(super) fn inputs_of(&self, task: TaskId) -> impl Iterator<Item = TaskId> + '_ {
+        let split = self.split_of(task);
         let Range { start, end } = self.fragment(task).span;
-        let inputs = &self.split_of(task).inputs[start as usize..end as usize];
-        inputs.iter().map(InputRun::task).collect()
+        let (first_step, span) = match split.is_second_step(task) {
+            true => (0..split.first_step_len, 0..0),
+            false => (0..0, start as usize..end as usize),
+        };
+        ids(task, first_step).chain(split.inputs[span].iter().map(InputRun::task))
+    }
+
+    /// Identifies the inputs of a fragment of a first step. The tasks of a batch are mostly split alike.
+    pub fn input_span(&self, task: TaskId) -> InputSpan {
+        let Range { start, end } = self.fragment(task).span;
+        InputSpan { list: self.split_of(task).inputs.as_ptr().addr(), start, end }
     }
 
     fn fragment(&self, task: TaskId) -> &FragmentRecord {
@@ -269,7 +297,12 @@ impl FragmentTable {
 
     pub(super) fn set_state(&mut self, task: TaskId, new: TaskState) {
         let old = std::mem::replace(&mut self.fragment_mut(task).state, new);
+        let weight = self.fragment(task).weight();
         let split = self.split_mut(task);
+        if !split.is_second_step(task) {
+            split.unread_bytes += weight * u128::from(old == TaskState::Done);
+            split.unread_bytes -= weight * u128::from(new == TaskState::Done);
+        }
         let missing = &mut split.missing[usize::from(split.is_second_step(task))];
         *missing = *missing + usize::from(old == TaskState::Done) - usize::from(new == TaskState::Done);
         match new {
@@ -279,6 +312,7 @@ impl FragmentTable {
     }
 
     fn split_of(&self, task: TaskId) -> &SplitTask {
+        work::count(work::TREE_OPERATION);
         &self.tasks[&task.parent()]
     }
 

@@ -148,6 +148,11 @@ impl StageMetrics {
         self.total_time.checked_div(self.timed)
     }
 
+    /// The same without the cost of dividing a duration.
+    pub fn mean_task_s(&self) -> Option<f64> {
+        (self.timed > 0).then(|| self.total_time.as_secs_f64() / f64::from(self.timed))
+    }
+
     pub fn mean_run_bytes(&self) -> u64 {
         self.run_bytes / u64::from(self.accepted.max(1))
     }

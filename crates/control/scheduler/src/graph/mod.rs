@@ -21,10 +21,10 @@ use std::sync::Arc;
 
 use tidewater_types::{Fragment, Pass, StageId, TaskKey};
 
-pub use self::fragments::{FragmentTable, InputRun, SecondStep, SplitPlan};
+pub use self::fragments::{FragmentTable, InputRun, InputSpan, SecondStep, SplitPlan};
 pub use self::locality::{LocalityGroup, MemberQueue, QueueKind};
 pub use self::metrics::StageMetrics;
-pub use self::shape::StageShape;
+pub use self::shape::{MemoryLimits, StageShape};
 pub use self::stage::StageState;
 pub use self::task::TaskState;
 use crate::ids::{GroupMembership, TaskId};
@@ -189,12 +189,14 @@ impl TaskGraph {
 
     /// The tasks and fragments whose runs a task reads.
     pub fn input_runs(&self, task: TaskId) -> impl Iterator<Item = TaskId> + '_ {
-        self.direct_inputs(task).into_iter().flat_map(|input| self.fragments.outputs(input))
+        self.direct_inputs(task).flat_map(|input| self.fragments.outputs(input))
     }
 
     /// Like [`Self::input_runs`], but an input that has been split since it became one is not replaced by its fragments.
-    pub fn direct_inputs(&self, task: TaskId) -> Vec<TaskId> {
-        if task.is_fragment() { self.fragments.inputs_of(task) } else { self.inputs(task).collect() }
+    pub fn direct_inputs(&self, task: TaskId) -> impl Iterator<Item = TaskId> + '_ {
+        let of_fragment = task.is_fragment().then(|| self.fragments.inputs_of(task));
+        let of_whole = (!task.is_fragment()).then(|| self.inputs(task));
+        of_fragment.into_iter().flatten().chain(of_whole.into_iter().flatten())
     }
 
     /// Returns whether all the materialized files that a stage reads exist.

@@ -34,6 +34,22 @@ const FILES_SHARE_OF_CAP: u64 = 3;
 const MAX_NAME_BYTES: usize = 255;
 const MAX_SOURCE_SETS: u32 = 256;
 
+/// The limits on those parts of a scheduler that it can do without. They grow with the leader's cap.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryLimits {
+    /// The entries of the cached lists of sources.
+    pub cached_sources: usize,
+}
+
+impl MemoryLimits {
+    const AT_64_MIB: usize = 24 << 10;
+
+    pub fn of(members: &[&Member]) -> Self {
+        let scale = (cap_of_leader(members).0 / ByteCount::mib(64).0).max(1) as usize;
+        Self { cached_sources: Self::AT_64_MIB * scale.min(16) }
+    }
+}
+
 /// The geometry of a stage. It is fixed by the plan, except that the parts of a reduce-side merge are sized later.
 #[derive(Debug)]
 pub struct StageShape {

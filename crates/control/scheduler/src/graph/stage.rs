@@ -17,6 +17,7 @@ use super::locality::{LocalityGroup, QueueKind, SplitGroups};
 use super::metrics::StageMetrics;
 use super::shape::StageShape;
 use super::task::TaskState;
+use crate::work;
 
 const NO_BATCH: u32 = u32::MAX;
 
@@ -149,11 +150,28 @@ impl StageState {
     }
 
     pub fn state(&self, task: u32) -> TaskState {
+        work::count(1);
         self.states[task as usize]
+    }
+
+    /// Returns those of a batch's tasks that are blocked or split, and are not deferred.
+    pub fn blocked_or_split(&self, batch: u32) -> impl Iterator<Item = u32> {
+        /// So many states are compared at once.
+        const CHUNK: usize = 64;
+        let is_chosen = |state: TaskState| (state == TaskState::Blocked) | (state == TaskState::Split);
+        let tasks = self.shape.tasks_of(batch);
+        let chunks =
+            self.states[tasks.start as usize..tasks.end as usize].chunks(CHUNK).zip(tasks.step_by(CHUNK));
+        chunks
+            .inspect(|_| work::count(1))
+            .filter(move |(states, _)| states.iter().fold(false, |any, &state| any | is_chosen(state)))
+            .flat_map(|(states, first)| first..first + states.len() as u32)
+            .filter(move |&task| is_chosen(self.state(task)) && !self.is_deferred(task))
     }
 
     /// Changes a task's state. Nothing else does, so the counters always agree with the states.
     pub(super) fn set_state(&mut self, task: u32, new: TaskState) {
+        work::count(work::TREE_OPERATION);
         let old = std::mem::replace(&mut self.states[task as usize], new);
         let shift = |count: &mut u32, counts: fn(TaskState) -> bool| {
             *count = *count + u32::from(counts(new)) - u32::from(counts(old));

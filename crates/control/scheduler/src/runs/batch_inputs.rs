@@ -3,16 +3,17 @@
 //! Listing a batch's runs takes time in proportion to their number. Without the cache, the leader's work
 //! would grow with the product of the runs and the ranges.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_types::{AttemptId, Coverage, RunSource, SourceList, WorkerId};
 
 use crate::containers::BitSet;
+use crate::graph::InputSpan;
 use crate::ids::WorkerIdx;
+use crate::work;
 
-/// The cache holds about this many sources and spans of coverage, and always the latest batch.
-const MAX_CACHED_ENTRIES: usize = 24 << 10;
+const SORTING_OPERATIONS: usize = 6;
 
 #[derive(Debug)]
 pub struct BatchInputs {
@@ -28,7 +29,10 @@ impl BatchInputs {
         coverage: Coverage,
         id_of: impl Fn(WorkerIdx) -> WorkerId,
     ) -> Self {
-        runs.sort_unstable();
+        work::count(runs.len() * SORTING_OPERATIONS);
+        runs.sort_unstable_by_key(|&(holder, run)| {
+            u128::from(holder) << 64 | u128::from(run.term) << 32 | u128::from(run.serial)
+        });
         let by_holder = || runs.chunk_by(|a, b| a.0 == b.0);
         let source = |runs: &[(WorkerIdx, AttemptId)]| RunSource {
             holder: id_of(runs[0].0),
@@ -54,32 +58,45 @@ impl BatchInputs {
     }
 }
 
-/// A first-in, first-out cache, keyed by stage and batch.
+/// A stage, a batch, and the span of its inputs if a fragment reads only some.
+pub type InputsKey = (usize, u32, Option<InputSpan>);
+
+/// A first-in, first-out cache. It holds about `max_entries` sources and spans of coverage, and always the latest list.
 #[derive(Debug, Default)]
 pub struct BatchInputsCache {
-    batches: VecDeque<((usize, u32), Arc<BatchInputs>)>,
+    /// Each list, with its key in `order`.
+    lists: BTreeMap<InputsKey, (u64, Arc<BatchInputs>)>,
+    order: BTreeMap<u64, InputsKey>,
     entries: usize,
+    max_entries: usize,
 }
 
 impl BatchInputsCache {
-    pub fn get(&self, stage: usize, batch: u32) -> Option<&Arc<BatchInputs>> {
-        self.batches.iter().rev().find(|(key, _)| *key == (stage, batch)).map(|(_, inputs)| inputs)
+    pub fn new(max_entries: usize) -> Self {
+        Self { max_entries, ..Self::default() }
     }
 
-    pub fn insert(&mut self, stage: usize, batch: u32, inputs: Arc<BatchInputs>) {
+    pub fn get(&self, key: InputsKey) -> Option<&Arc<BatchInputs>> {
+        self.lists.get(&key).map(|(_, inputs)| inputs)
+    }
+
+    pub fn insert(&mut self, key: InputsKey, inputs: Arc<BatchInputs>) {
         self.entries += inputs.entries();
-        while self.entries > MAX_CACHED_ENTRIES
-            && let Some((_, oldest)) = self.batches.pop_front()
+        while self.entries > self.max_entries
+            && let Some((_, oldest)) = self.order.pop_first()
         {
-            self.entries -= oldest.entries();
+            self.entries -= self.lists.remove(&oldest).map_or(0, |(_, inputs)| inputs.entries());
         }
-        self.batches.push_back(((stage, batch), inputs));
+        let position = self.order.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.order.insert(position, key);
+        self.lists.insert(key, (position, inputs));
     }
 
-    /// Call this when one of the batch's inputs is lost, or when all its tasks are done.
+    /// Forgets all the lists of a batch.
     pub fn remove(&mut self, stage: usize, batch: u32) {
-        let position = self.batches.iter().position(|(key, _)| *key == (stage, batch));
-        if let Some((_, inputs)) = position.and_then(|position| self.batches.remove(position)) {
+        let keys = (stage, batch, None)..(stage, batch + 1, None);
+        for (_, (position, inputs)) in self.lists.extract_if(keys, |_, _| true) {
+            self.order.remove(&position);
             self.entries -= inputs.entries();
         }
     }

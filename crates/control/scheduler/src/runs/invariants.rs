@@ -2,7 +2,7 @@
 
 use super::RunTable;
 use crate::graph::{TaskGraph, TaskState};
-use crate::ids::TaskId;
+use crate::ids::{TaskId, WorkerIdx};
 use crate::workers::{WorkerState, Workers};
 
 /// The counters that move with everything that the invariants read. Most events, such as heartbeats, move none.
@@ -53,10 +53,13 @@ impl RunTable {
             assert!(count == 0 || workers[worker].state().serves_runs(), "holder {worker} can be read");
         }
         assert_eq!(self.spares.holders().count(), self.spares.len(), "the spare holders are counted");
-        assert!(
-            self.spares.holders().all(|it| workers[it].state() != WorkerState::Dead),
-            "no spare holder is dead"
-        );
+        let is_away = |&it: &WorkerIdx| !workers[it].state().serves_runs();
+        assert!(self.suspended.keys().all(is_away), "only a worker that cannot be read has suspended runs");
+    }
+
+    pub fn assert_no_spare_is_dead(&self, workers: &Workers) {
+        let mut holders = self.spares.holders().chain(self.suspended.keys().copied());
+        assert!(holders.all(|it| workers[it].state() != WorkerState::Dead), "no spare holder is dead");
     }
 }
 

@@ -19,7 +19,7 @@ mod sources;
 mod spares;
 mod stale;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_types::AttemptId;
@@ -29,11 +29,11 @@ use self::batch_inputs::BatchInputsCache;
 pub use self::invariants::StateVersion;
 use self::records::{Output, Record, Records};
 use self::spares::SpareHolders;
-pub use self::stale::Staleness;
+pub use self::stale::{StaleBatch, Staleness};
 use self::stale::{StaleRun, StaleRuns};
-use crate::graph::TaskGraph;
+use crate::graph::{InputRun, TaskGraph};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::workers::Workers;
+use crate::workers::{WorkerState, Workers};
 
 #[derive(Debug, Default)]
 pub struct RunTable {
@@ -43,6 +43,8 @@ pub struct RunTable {
     /// How many accepted runs each worker holds.
     counts: BTreeMap<WorkerIdx, u32>,
     spares: SpareHolders,
+    /// The runs that were taken from each worker which cannot be read for now.
+    suspended: BTreeMap<WorkerIdx, Vec<(InputRun, AttemptId)>>,
     stale: StaleRuns,
     batch_inputs: BatchInputsCache,
     /// How often a run has gained or lost a holder.
@@ -50,8 +52,8 @@ pub struct RunTable {
 }
 
 impl RunTable {
-    pub fn new(term: u32) -> Self {
-        Self { term, ..Self::default() }
+    pub fn new(term: u32, max_cached_entries: usize) -> Self {
+        Self { term, batch_inputs: BatchInputsCache::new(max_cached_entries), ..Self::default() }
     }
 
     /// Makes an attempt's output that of a task which has none. [`Self::age_of`] must know the attempt.
@@ -83,7 +85,7 @@ impl RunTable {
         if let Some(batch) = reader.filter(|_| !graph.fragments().is_repartition(task)) {
             let stage = graph.consumer(task.stage);
             self.batch_inputs.remove(stage, batch);
-            self.stale.entry((stage, batch)).or_default().insert(StaleRun { task, run, holder }, staleness);
+            self.stale.entry((stage, batch)).or_default().insert(StaleRun::new(task, run, holder), staleness);
         }
     }
 
@@ -97,17 +99,41 @@ impl RunTable {
         self.spares.take_readable(task, workers)
     }
 
+    /// Remembers the runs of a worker that cannot be read, since it may return.
+    pub fn suspend(&mut self, holder: WorkerIdx, runs: &[(TaskId, AttemptId)]) {
+        let runs = runs.iter().map(|&(task, run)| (InputRun::of(task), run));
+        self.suspended.entry(holder).or_default().extend(runs);
+    }
+
+    /// Removes and returns a worker's spare and suspended runs.
     pub fn release_spares_on(&mut self, holder: WorkerIdx) -> Vec<(TaskId, AttemptId)> {
-        self.spares.take_held_by(holder)
+        let suspended = self.suspended.remove(&holder).unwrap_or_default();
+        let mut runs = self.spares.take_held_by(holder);
+        runs.extend(suspended.into_iter().map(|(input, run)| (input.task(), run)));
+        runs.sort_unstable();
+        runs
+    }
+
+    pub fn release_spares_of_dead(&mut self, workers: &Workers) {
+        let is_alive = |holder: WorkerIdx| workers[holder].state() != WorkerState::Dead;
+        self.suspended.retain(|&holder, _| is_alive(holder));
+        self.spares.retain_holders(is_alive);
     }
 
     pub fn release_spares_of_stage(&mut self, stage: usize) -> Vec<(WorkerIdx, AttemptId)> {
-        self.spares.take_of_stage(stage)
+        let mut runs = self.spares.take_of_stage(stage);
+        for (&holder, suspended) in &mut self.suspended {
+            let of_stage = suspended.extract_if(.., |(input, _)| input.task().stage == stage);
+            runs.extend(of_stage.map(|(_, run)| (holder, run)));
+        }
+        runs
     }
 
     /// Forgets the stale inputs of the stages that have no reader left to be redirected.
     pub fn release_stale_inputs(&mut self, has_no_reader: impl Fn(usize) -> bool) {
-        self.stale.retain(|&(stage, _), _| !has_no_reader(stage));
+        for ((stage, batch), _) in self.stale.extract_if(.., |&(stage, _), _| has_no_reader(stage)) {
+            self.batch_inputs.remove(stage, batch);
+        }
     }
 
     /// Forgets the stale inputs of a batch that are unread or replaced, and returns those of which its readers must be told.
@@ -119,13 +145,17 @@ impl RunTable {
         oldest_reader: Option<u64>,
         latest_attempt: u64,
         now: Duration,
-    ) -> Option<BTreeSet<(TaskId, AttemptId)>> {
+    ) -> Option<Vec<(TaskId, AttemptId)>> {
         let stale = self.stale.get_mut(&(stage, batch))?;
-        stale.forget_unread(graph, oldest_reader, latest_attempt);
+        let has_closed_one = stale.forget_unread(graph, oldest_reader, latest_attempt);
         let replaced =
             (graph[stage].batch(batch).wanted > 0).then(|| stale.take_replaced(graph, now)).flatten();
         if stale.is_empty() {
             self.stale.remove(&(stage, batch));
+        }
+        // A cached list may name a stale run only while its readers would still be told of the replacement.
+        if has_closed_one || replaced.is_some() {
+            self.batch_inputs.remove(stage, batch);
         }
         replaced
     }
@@ -161,8 +191,11 @@ impl RunTable {
 
     /// The tasks and fragments whose accepted runs a worker holds, stage by stage.
     pub fn held_by(&self, worker: WorkerIdx) -> Vec<(TaskId, AttemptId)> {
-        let held = self.accepted_runs().filter(|&(_, holder, _)| holder == worker);
-        let mut held = Vec::from_iter(held.map(|(task, _, run)| (task, run)));
+        if self.count_on(worker) == 0 {
+            return Vec::new();
+        }
+        let held = self.records.naming(worker).filter(|(_, record)| record.output == Output::Run);
+        let mut held = Vec::from_iter(held.map(|(task, record)| (task, record.attempt(self.term))));
         held.sort_unstable();
         held
     }

@@ -1,10 +1,11 @@
-//! The *spare* holders of runs: workers that have a copy, or that are unreachable and may return.
+//! The *spare* holders of runs: workers that have a copy.
 
 use std::collections::BTreeMap;
 
 use tidewater_types::AttemptId;
 
 use crate::ids::{TaskId, WorkerIdx};
+use crate::work;
 use crate::workers::Workers;
 
 /// Neighbouring tasks share a list, which takes under half the memory of a map with an entry for each.
@@ -45,6 +46,7 @@ impl SpareHolders {
     }
 
     pub fn of(&self, task: TaskId) -> impl Iterator<Item = WorkerIdx> {
+        work::count(work::TREE_OPERATION);
         let list = self.lists.get(&list_of(task)).into_iter().flatten();
         list.filter(move |spare| spare.is_of(task)).map(|spare| spare.holder)
     }
@@ -84,9 +86,14 @@ impl SpareHolders {
             let own = list.extract_if(.., |spare| spare.holder == worker);
             own.map(move |Spare { index, fragment, run, .. }| (TaskId { stage, index, fragment }, run))
         });
-        let mut held = Vec::from_iter(held);
-        held.sort_unstable();
+        let held = Vec::from_iter(held);
+        work::count(self.len);
         self.len -= held.len();
         held
+    }
+
+    pub fn retain_holders(&mut self, is_kept: impl Fn(WorkerIdx) -> bool) {
+        self.lists.values_mut().for_each(|list| list.retain(|spare| is_kept(spare.holder)));
+        self.len = self.lists.values().map(Vec::len).sum();
     }
 }

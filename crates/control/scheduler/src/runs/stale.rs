@@ -5,15 +5,26 @@ use std::time::Duration;
 
 use tidewater_types::AttemptId;
 
-use crate::graph::{TaskGraph, TaskState};
+use crate::graph::{InputRun, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
+use crate::work;
 
 /// The stale runs of each batch that has some, by stage and batch number.
 pub type StaleRuns = BTreeMap<(usize, u32), StaleBatch>;
 
 #[derive(Debug, Default)]
 pub struct StaleBatch {
-    runs: BTreeMap<StaleRun, Staleness>,
+    /// Each lost run, with its position in `losses`. A job may lose all its runs at once, so these entries are small.
+    lost: BTreeMap<StaleRun, u32>,
+    /// When runs were lost, in order.
+    losses: Vec<Duration>,
+    /// How many of the lost runs each worker held.
+    lost_by_holder: BTreeMap<WorkerIdx, u32>,
+    /// The runs of workers that are leaving, by holder. Once a run's task has another, the value is the sequence number of the last
+    /// attempt that may have been given this one.
+    readable: BTreeMap<(WorkerIdx, StaleRun), Option<u64>>,
+    /// The same runs, by task.
+    readable_by_task: BTreeSet<StaleRun>,
     has_new_loss: bool,
     /// Since when some task of the batch has lacked a lost run, without a break.
     blocked_since: Option<Duration>,
@@ -23,7 +34,7 @@ pub struct StaleBatch {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StaleRun {
-    pub task: TaskId,
+    input: InputRun,
     pub run: AttemptId,
     pub holder: WorkerIdx,
 }
@@ -33,57 +44,96 @@ pub enum Staleness {
     Lost {
         at: Duration,
     },
-    /// Its holder is leaving, and serves it until its readers have ended. Once the task has another run, `last_reader` is
-    /// the sequence number of the last attempt that may have been given this one.
-    Readable {
-        last_reader: Option<u64>,
-    },
+    /// Its holder is leaving, and serves it until its readers have ended.
+    Readable,
 }
 
-fn is_done(graph: &TaskGraph, stale: &StaleRun) -> bool {
-    graph.state(stale.task) == TaskState::Done
+impl StaleRun {
+    pub fn new(task: TaskId, run: AttemptId, holder: WorkerIdx) -> Self {
+        Self { input: InputRun::of(task), run, holder }
+    }
+
+    /// It sorts before all the runs of a task.
+    fn first_of(task: TaskId) -> Self {
+        Self::new(task, AttemptId { term: 0, serial: 0 }, 0)
+    }
+
+    pub fn task(&self) -> TaskId {
+        self.input.task()
+    }
+
+    fn is_replaced(&self, graph: &TaskGraph) -> bool {
+        graph.state(self.task()) == TaskState::Done
+    }
 }
 
 impl StaleBatch {
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.lost.is_empty() && self.readable.is_empty()
     }
 
     pub fn insert(&mut self, run: StaleRun, staleness: Staleness) {
-        self.has_new_loss |= matches!(staleness, Staleness::Lost { .. });
-        self.runs.insert(run, staleness);
+        work::count(2 * work::TREE_OPERATION);
+        let Staleness::Lost { at } = staleness else {
+            // A run can come back to the holder that had lost it. Its readers are still owed the news of that.
+            if !self.lost.contains_key(&run) {
+                self.readable.insert((run.holder, run), None);
+                self.readable_by_task.insert(run);
+            }
+            return;
+        };
+        if self.readable_by_task.remove(&run) {
+            self.readable.remove(&(run.holder, run));
+        }
+        if self.losses.last() != Some(&at) {
+            self.losses.push(at);
+        }
+        if self.lost.insert(run, self.losses.len() as u32 - 1).is_none() {
+            *self.lost_by_holder.entry(run.holder).or_default() += 1;
+        }
+        self.has_new_loss = true;
+    }
+
+    fn readable_on(&self, holder: WorkerIdx) -> impl Iterator<Item = StaleRun> {
+        let first = (holder, StaleRun::first_of(TaskId::whole(0, 0)));
+        self.readable.range(first..).map(|(&(_, run), _)| run).take_while(move |run| run.holder == holder)
     }
 
     pub fn holder_lost(&mut self, holder: WorkerIdx, now: Duration) {
-        for (_, staleness) in self.runs.iter_mut().filter(|(stale, _)| stale.holder == holder) {
-            if matches!(staleness, Staleness::Readable { .. }) {
-                *staleness = Staleness::Lost { at: now };
-                self.has_new_loss = true;
-            }
+        for run in Vec::from_iter(self.readable_on(holder)) {
+            self.insert(run, Staleness::Lost { at: now });
         }
     }
 
+    pub fn has_readable(&self) -> bool {
+        !self.readable.is_empty()
+    }
+
     pub fn is_read_from(&self, holder: WorkerIdx) -> bool {
-        self.runs.iter().any(|(stale, it)| stale.holder == holder && matches!(it, Staleness::Readable { .. }))
+        self.readable_on(holder).next().is_some()
     }
 
     /// Returns a former run of a task. An attempt that is given it will be redirected, if that becomes necessary.
     pub fn run_of(&self, task: TaskId) -> Option<(WorkerIdx, AttemptId)> {
-        let first = StaleRun { task, run: AttemptId { term: 0, serial: 0 }, holder: 0 };
-        let (stale, _) = self.runs.range(first..).next()?;
-        (stale.task == task).then_some((stale.holder, stale.run))
+        let readable =
+            self.readable_by_task.range(StaleRun::first_of(task)..).next().filter(|it| it.task() == task);
+        let stale = self.lost_run_of(task).into_iter().chain(readable).min()?;
+        Some((stale.holder, stale.run))
     }
 
-    fn lost(&self) -> impl Iterator<Item = (&StaleRun, Duration)> {
-        self.runs.iter().filter_map(|(stale, staleness)| match *staleness {
-            Staleness::Lost { at } => Some((stale, at)),
-            Staleness::Readable { .. } => None,
-        })
+    pub fn lost_run_of(&self, task: TaskId) -> Option<&StaleRun> {
+        work::count(work::TREE_OPERATION);
+        self.lost.range(StaleRun::first_of(task)..).next().map(|(it, _)| it).filter(|it| it.task() == task)
+    }
+
+    /// The former holders of the lost runs of whose replacements the readers have not been told.
+    pub fn lost_holders(&self) -> impl Iterator<Item = WorkerIdx> {
+        self.lost_by_holder.keys().copied()
     }
 
     /// The lost runs that nothing replaces yet.
     pub fn missing(&self, graph: &TaskGraph) -> impl Iterator<Item = &StaleRun> {
-        self.lost().map(|(stale, _)| stale).filter(|stale| !is_done(graph, stale))
+        self.lost.keys().filter(|stale| !stale.is_replaced(graph))
     }
 
     /// Whether the batch's tasks may start although some inputs are not done.
@@ -92,31 +142,52 @@ impl StaleBatch {
     }
 
     /// Forgets the readable runs that no attempt reads. `oldest_reader` is the lowest sequence number of the batch's attempts.
-    pub fn forget_unread(&mut self, graph: &TaskGraph, oldest_reader: Option<u64>, latest_attempt: u64) {
-        self.runs.retain(|stale, staleness| {
-            let Staleness::Readable { last_reader } = staleness else { return true };
-            *last_reader = is_done(graph, stale).then(|| last_reader.unwrap_or(latest_attempt));
+    /// Returns whether some run must no longer be given to new attempts.
+    pub fn forget_unread(
+        &mut self,
+        graph: &TaskGraph,
+        oldest_reader: Option<u64>,
+        latest_attempt: u64,
+    ) -> bool {
+        let mut has_closed_one = false;
+        self.readable.retain(|(_, stale), last_reader| {
+            let is_replaced = stale.is_replaced(graph);
+            has_closed_one |= is_replaced && last_reader.is_none();
+            *last_reader = is_replaced.then(|| last_reader.unwrap_or(latest_attempt));
             last_reader.is_none_or(|last| oldest_reader.is_some_and(|oldest| oldest <= last))
+                || !self.readable_by_task.remove(stale)
         });
+        has_closed_one
     }
 
     /// Returns the lost runs that have been replaced, and forgets them, if it is time to tell the readers. That is at each
     /// loss, and when all the runs of one loss have been replaced.
-    pub fn take_replaced(
-        &mut self,
-        graph: &TaskGraph,
-        now: Duration,
-    ) -> Option<BTreeSet<(TaskId, AttemptId)>> {
-        let open_losses =
-            BTreeSet::from_iter(self.lost().filter(|(stale, _)| !is_done(graph, stale)).map(|(_, at)| at));
-        self.blocked_since = open_losses.first().map(|_| self.blocked_since.unwrap_or(now));
-        self.has_waited_enough = open_losses.first().is_none_or(|&oldest| Some(oldest) > self.blocked_since);
-        if !std::mem::take(&mut self.has_new_loss) && self.lost().all(|(_, at)| open_losses.contains(&at)) {
+    pub fn take_replaced(&mut self, graph: &TaskGraph, now: Duration) -> Option<Vec<(TaskId, AttemptId)>> {
+        // For each loss that has runs left, whether some are yet to be replaced.
+        let mut is_open = vec![None; self.losses.len()];
+        for (stale, &loss) in &self.lost {
+            let is_open = is_open[loss as usize].get_or_insert(false);
+            *is_open = *is_open || !stale.is_replaced(graph);
+        }
+        work::count(self.lost.len());
+        let oldest = is_open.iter().position(|&it| it == Some(true)).map(|loss| self.losses[loss]);
+        self.blocked_since = oldest.map(|_| self.blocked_since.unwrap_or(now));
+        self.has_waited_enough = oldest.is_none() || oldest > self.blocked_since;
+        if !std::mem::take(&mut self.has_new_loss) && !is_open.contains(&Some(false)) {
             return None;
         }
-        let replaced = self
-            .runs
-            .extract_if(.., |stale, it| matches!(it, Staleness::Lost { .. }) && is_done(graph, stale));
-        Some(replaced.map(|(stale, _)| (stale.task, stale.run)).collect())
+        let mut replaced = Vec::new();
+        for (stale, _) in self.lost.extract_if(.., |stale, _| stale.is_replaced(graph)) {
+            work::count(work::TREE_OPERATION);
+            self.lost_by_holder.entry(stale.holder).and_modify(|count| *count -= 1);
+            replaced.push((stale.task(), stale.run));
+        }
+        self.lost_by_holder.retain(|_, count| *count > 0);
+        if self.lost.is_empty() {
+            self.losses.clear();
+        }
+        // A run may have been lost with several holders.
+        replaced.dedup();
+        Some(replaced)
     }
 }

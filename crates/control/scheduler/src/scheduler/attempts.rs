@@ -14,7 +14,10 @@ use crate::execution::{batching, lineage};
 use crate::faults::FailedAttempt;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{preemption, redirects, speculation, splitting};
+use crate::{preemption, redirects, speculation, splitting, work};
+
+/// Even a refused request looks at a worker's groups in every stage.
+const OPERATIONS_PER_REQUEST: usize = 256;
 
 impl JobScheduler {
     /// Adopts output that a worker holds from before its present session, if it matches a task. A merged run of an
@@ -41,7 +44,9 @@ impl JobScheduler {
     ///
     /// After `None`, ask again when one of the worker's attempts ends, or on [`crate::SchedulerAction::Wake`].
     pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<TaskDescription> {
+        work::count(OPERATIONS_PER_REQUEST);
         self.start(now);
+        lineage::settle(&mut self.execution);
         let index = self.execution.workers.find(worker)?;
         // A job that has succeeded still records who is idle, because a loss before its commit makes it run again.
         let can_take_task = self.outcome.is_none() && self.execution.workers[index].can_take_task(now);
@@ -304,7 +309,12 @@ impl JobScheduler {
         if execution.has_started {
             batching::publish_run(execution, task, output.stats.run_bytes.0, now);
             self.adoption.resume_attempts(execution, now);
-            if is_recomputation {
+            // Until a batch has all its runs again, no further task is ready.
+            let graph = &execution.graph;
+            let batch = graph[task.stage].reader_of(task.index).filter(|_| !task.is_fragment());
+            if is_recomputation
+                && batch.is_none_or(|it| graph[graph.consumer(task.stage)].batch(it).missing == 0)
+            {
                 preemption::preempt_waiting_readers(execution, now);
             }
         }

@@ -21,9 +21,9 @@ use crate::copies::Copier;
 use crate::crashes::CrashRecord;
 use crate::execution::adoption::Adoption;
 use crate::execution::layout::GridLayout;
-use crate::execution::{Execution, batching, layout};
+use crate::execution::{Execution, batching, layout, lineage};
 use crate::faults::FaultTracker;
-use crate::graph::{StageShape, TaskGraph};
+use crate::graph::{MemoryLimits, StageShape, TaskGraph};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
 use crate::metrics::JobMetrics;
@@ -87,9 +87,10 @@ impl JobScheduler {
         let shapes = StageShape::from_plan(&job.plan, &job.splits, &members);
         let outcome = shapes.as_ref().err().cloned().map(Err);
         let graph = TaskGraph::new(shapes.unwrap_or_default());
+        let limits = MemoryLimits::of(&members);
         let last_stage = graph.stage_count().saturating_sub(1);
         let mut scheduler = Self {
-            execution: Execution::new(&job.plan, graph, term),
+            execution: Execution::new(&job.plan, graph, term, limits.cached_sources),
             layout: GridLayout::default(),
             adoption: Adoption::default(),
             balancer: LoadBalancer::default(),
@@ -226,6 +227,7 @@ impl JobScheduler {
         if self.outcome.is_some() {
             return;
         }
+        lineage::settle(&mut self.execution);
         if let Err(failure) = self.faults.tick(&mut self.execution, now) {
             return self.fail_after_faults(failure);
         }
@@ -240,9 +242,10 @@ impl JobScheduler {
         preemption::preempt_waiting_readers(&mut self.execution, now);
         let open_stages = self.open_stages();
         self.balancer.rebalance(&mut self.execution, open_stages, now);
-        self.execution.wake_for_fragments(now);
-        if redirects::startable_tasks(&self.execution, open_stages).flatten().next().is_some() {
-            self.execution.wake_all(now);
+        if !self.execution.graph.fragments().ready().is_empty()
+            || redirects::startable_tasks(&self.execution, open_stages).flatten().next().is_some()
+        {
+            self.execution.wake_idle(usize::MAX, now);
         }
         self.metrics.update_progress(&self.job, &self.execution, now);
         if let Err(failure) =
@@ -307,6 +310,10 @@ impl JobScheduler {
         let version = execution.runs().version(&execution.graph, execution.worker_changes);
         if version != self.checked {
             execution.runs().assert_invariants(&execution.graph, &execution.workers);
+            if execution.is_settled() {
+                execution.runs().assert_no_spare_is_dead(&execution.workers);
+            }
+            execution.workers.assert_totals();
             self.checked = version;
         }
     }

@@ -168,7 +168,7 @@ impl JobScheduler {
             return matches!(self.outcome, Some(Ok(_))) && holds_result();
         };
         self.execution.depends_on(worker)
-            || self.execution.attempts.iter().any(|(.., attempt)| attempt.replicas.contains(&id))
+            || self.execution.attempts_replicating_to(id).next().is_some()
             || holds_result()
     }
 

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
-use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
+use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction, StepBudget};
 use tidewater_types::{
     ByteCount, Failure, FileId, JobId, JobReport, JobState, Priority, RedoneReport, TaskOutput, WorkerId,
 };
@@ -60,6 +60,9 @@ pub(super) struct JobManager {
     offers: BTreeSet<WorkerId>,
     queue_has_changed: bool,
     has_synced: bool,
+    /// Whether actions or offers have been left for a later step, and whether that was in the present one.
+    has_backlog: bool,
+    is_step_spent: bool,
     /// The number of workers at the last review, and its outcome.
     coordinators: Option<(usize, Coordinators)>,
     pub worker_lists: WorkerLists,
@@ -76,6 +79,14 @@ pub(super) struct JobManager {
 impl JobManager {
     pub fn mark_queue_dirty(&mut self) {
         self.queue_has_changed = true;
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
+    pub fn end_step(&mut self) {
+        self.is_step_spent = false;
     }
 
     pub fn offer(&mut self, worker: WorkerId) {
@@ -173,11 +184,13 @@ impl JobManager {
 
     pub fn sync_suspects(&mut self, cx: &ControlContext, sessions: &mut Sessions) {
         let cleared = sessions.review_suspects(cx);
+        let budget = StepBudget::begin();
         for job in self.running.values_mut() {
             for &worker in &cleared {
                 job.update_schedule(|schedule| schedule.worker_cleared(worker, cx.uptime));
             }
-            for (worker, is_overdue) in sessions.suspects.iter() {
+            // Those for which there is no time are still suspects at the next tick.
+            for (worker, is_overdue) in sessions.suspects.iter().take_while(|_| !budget.is_spent()) {
                 if is_overdue || !job.schedule.can_wait_for_suspects() {
                     job.schedule.worker_suspected(worker, cx.uptime);
                 }
@@ -410,13 +423,8 @@ impl JobManager {
         if mem::take(&mut self.queue_has_changed) {
             self.admit(cx, sessions);
         }
-        self.apply_scheduler_actions(cx, sessions);
-        sharing::update_pools(&mut self.pools, &may_start_tasks(&mut self.running, &self.ending), cx.uptime);
-        while sessions.has_room_for_tasks()
-            && let Some(worker) = self.offers.pop_first()
-        {
-            self.fill(cx, sessions, worker);
-            self.apply_scheduler_actions(cx, sessions);
+        if !self.is_step_spent {
+            self.assign_tasks(cx, sessions);
         }
         let undecided = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
         let done: Vec<_> =
@@ -424,6 +432,22 @@ impl JobManager {
         for (id, outcome) in done {
             self.end(cx, sessions, id, outcome);
         }
+    }
+
+    /// No task is assigned while actions are left, because one of them may cancel what has its slot.
+    fn assign_tasks(&mut self, cx: &ControlContext, sessions: &mut Sessions) {
+        let budget = StepBudget::begin();
+        self.apply_scheduler_actions(cx, sessions, budget);
+        sharing::update_pools(&mut self.pools, &may_start_tasks(&mut self.running, &self.ending), cx.uptime);
+        while !budget.is_spent()
+            && sessions.has_room_for_tasks()
+            && let Some(worker) = self.offers.pop_first()
+        {
+            self.fill(cx, sessions, worker);
+            self.apply_scheduler_actions(cx, sessions, budget);
+        }
+        self.is_step_spent = budget.is_spent();
+        self.has_backlog = self.is_step_spent;
     }
 
     fn admit(&mut self, cx: &ControlContext, sessions: &Sessions) {
@@ -469,15 +493,21 @@ impl JobManager {
         self.running.values_mut().for_each(|job| job.schedule.assert_invariants());
     }
 
-    fn apply_scheduler_actions(&mut self, cx: &ControlContext, sessions: &mut Sessions) {
+    fn apply_scheduler_actions(&mut self, cx: &ControlContext, sessions: &mut Sessions, budget: StepBudget) {
         for (&id, job) in &mut self.running {
-            while let Some(action) = job.schedule.poll_action() {
+            while !budget.is_spent()
+                && let Some(action) = job.schedule.poll_action()
+            {
                 match action {
                     SchedulerAction::Wake(worker) => drop(self.offers.insert(worker)),
                     SchedulerAction::Cancel(worker, attempt) => {
                         sessions.send(worker, WorkerCommand::Cancel(id, attempt))
                     }
-                    SchedulerAction::Redirect(worker, attempt, redirect) => {
+                    SchedulerAction::Redirect(worker, attempt, mut redirect) => {
+                        let Some(session) = sessions.get_mut(worker) else { continue };
+                        budget.charge(
+                            session.sources.omit_moves(&mut redirect) * StepBudget::OPERATIONS_PER_ENTRY_SENT,
+                        );
                         sessions.send(worker, WorkerCommand::Redirect(id, attempt, redirect))
                     }
                     SchedulerAction::CopyRun { run, holder, target } => {

@@ -13,7 +13,7 @@ mod liveness;
 mod session;
 mod suspicion;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,6 +63,7 @@ pub(super) struct Sessions {
     /// The latest [`WorkerCommand::Silent`].
     silent: Arc<[WorkerId]>,
     false_deaths: FalseDeaths,
+    dead_elastic: VecDeque<WorkerId>,
     /// The workers to which a batch must be sent.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
@@ -270,7 +271,7 @@ impl Sessions {
         left.into_iter().filter_map(|worker| Some((worker, self.close(worker)?))).collect()
     }
 
-    /// Declares silent workers dead, and returning workers alive. Returns the sessions that have ended.
+    /// Declares silent members dead, and returning ones alive. Returns the sessions that have ended.
     pub fn tick(&mut self, cx: &mut ControlContext, elapsed: Duration) -> Vec<(WorkerId, Session)> {
         // This worker sends no heartbeats until its record has its present build and resources, but it is not dead.
         if cx.consensus.has_outdated_resources() {
@@ -300,12 +301,8 @@ impl Sessions {
                 }
             }
         }
-        let ended: Vec<_> = dead.iter().filter_map(|&worker| Some((worker, self.close(worker)?))).collect();
-        for (worker, session) in ended.iter().filter(|(worker, _)| worker.is_elastic()) {
-            tracing::warn!(%worker, "declared dead");
-            self.elastic.record_departure(cx, *worker, session.build);
-        }
-        dead.retain(|worker| !worker.is_elastic());
+        self.dead_elastic = dead.extract_if(.., |worker| worker.is_elastic()).collect();
+        let ended = dead.iter().filter_map(|&worker| Some((worker, self.close(worker)?))).collect();
         let returning = self.liveness.take_returning();
         let deaths = dead.into_iter().map(|worker| (worker, false));
         self.declare(cx, deaths.chain(returning.keys().map(|&worker| (worker, true))).collect());
@@ -314,6 +311,16 @@ impl Sessions {
             self.open(cx, worker, incarnation, None);
         }
         ended
+    }
+
+    /// Ends the session of an elastic worker that the last tick found dead. Thousands may die together, and those for which the caller
+    /// has no time are found again at the next tick.
+    pub fn close_dead_elastic(&mut self, cx: &mut ControlContext) -> Option<(WorkerId, Session)> {
+        let worker = self.dead_elastic.pop_front()?;
+        let session = self.close(worker)?;
+        tracing::warn!(%worker, "declared dead");
+        self.elastic.record_departure(cx, worker, session.build);
+        Some((worker, session))
     }
 
     /// Declares a stopping worker dead, and tells it that it may exit. Returns its session.

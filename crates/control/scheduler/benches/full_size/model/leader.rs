@@ -3,20 +3,20 @@
 //! As in a real leader, a *step* handles one message or one tick, and then assigns the tasks that this has made possible. Messages
 //! wait while the thread is busy, and a step that outlasts the election timeout loses the leader its office.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_scheduler::{JobScheduler, SchedulerAction};
-use tidewater_types::{AttemptId, ByteCount, JobId, JobPlan, Redirect, TaskError, TaskOutput};
+use tidewater_scheduler::{JobScheduler, SchedulerAction, StepBudget};
+use tidewater_types::{
+    AttemptId, ByteCount, JobId, JobPlan, Redirect, RunRedirect, TaskError, TaskOutput, WorkerId,
+};
 
 use super::fleet::Fleet;
 use super::{SLOTS, STEP_S, id_of, index_of, member};
 
 const ELECTION_TIME: Duration = Duration::from_secs(1);
-/// A real leader assigns no more tasks while a few megabytes of them are unacknowledged.
-const MAX_WORKERS_FILLED_IN_STEP: usize = 256;
 
 pub enum Message {
     Tick,
@@ -28,8 +28,6 @@ pub enum Message {
     /// These two take effect at the next tick, together with all others of their kind.
     Silent(usize),
     Dead(usize),
-    /// Some workers have yet to be offered tasks.
-    Acknowledged,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -38,6 +36,8 @@ pub struct LeaderStats {
     pub time: Duration,
     pub longest_step: Duration,
     pub longest_step_at: Duration,
+    pub operations: u64,
+    pub most_operations_in_step: u64,
     pub losses: u32,
     pub moves_sent: usize,
 }
@@ -56,6 +56,11 @@ pub struct Leader {
     is_charged: bool,
     busy_until: Duration,
     in_step: Duration,
+    operations: StepBudget,
+    /// Whether the last step left actions or offers.
+    has_backlog: bool,
+    /// The latest moves that each worker was sent.
+    latest_moves: HashMap<WorkerId, Arc<[RunRedirect]>>,
     /// While there is no leader, when the next is elected.
     elected_at: Option<Duration>,
 }
@@ -83,6 +88,9 @@ impl Leader {
             is_charged,
             busy_until: Duration::ZERO,
             in_step: Duration::ZERO,
+            operations: StepBudget::begin(),
+            has_backlog: false,
+            latest_moves: HashMap::new(),
             elected_at: None,
         }
     }
@@ -108,9 +116,9 @@ impl Leader {
         }
         while self.elected_at.is_none()
             && self.busy_until < now + Duration::from_secs_f64(STEP_S)
-            && let Some(message) = self.inbox.pop_front()
+            && (self.has_backlog || !self.inbox.is_empty())
         {
-            self.handle(fleet, message);
+            self.inbox.pop_front().into_iter().for_each(|message| self.handle(fleet, message));
             self.assign_tasks(fleet);
             self.end_step();
         }
@@ -128,6 +136,9 @@ impl Leader {
 
     fn end_step(&mut self) {
         let time = mem::take(&mut self.in_step);
+        let operations = mem::replace(&mut self.operations, StepBudget::begin()).used();
+        self.stats.operations += operations;
+        self.stats.most_operations_in_step = self.stats.most_operations_in_step.max(operations);
         self.stats.time += time;
         self.busy_until += time;
         if time > self.stats.longest_step {
@@ -185,18 +196,31 @@ impl Leader {
             Message::Leaving(worker) => self.call(|it, now| it.worker_leaving(id_of(worker), now)),
             Message::Silent(worker) => self.silent.push(worker),
             Message::Dead(worker) => self.dead.push(worker),
-            Message::Acknowledged => {}
         }
     }
 
     fn tick(&mut self, fleet: &Fleet) {
-        let (mut silent, dead) = (mem::take(&mut self.silent), mem::take(&mut self.dead));
         // With more than a third of the fleet silent, the leader suspects none, and waits for their deaths.
-        silent.truncate(if 3 * silent.len() > fleet.machines.len() { 0 } else { silent.len() });
+        if 3 * self.silent.len() > fleet.machines.len() {
+            self.silent.clear();
+        }
+        let budget = StepBudget::begin();
+        while !budget.is_spent()
+            && let Some(worker) = self.dead.pop()
+        {
+            self.call(|it, now| {
+                it.needs_worker(id_of(worker));
+                it.worker_lost(id_of(worker), now)
+            });
+        }
+        let budget = StepBudget::begin();
+        while !budget.is_spent()
+            && let Some(worker) = self.silent.pop()
+        {
+            self.call(|it, now| it.worker_suspected(id_of(worker), now));
+        }
         let free: f64 = fleet.machines.iter().filter(|it| !it.is_dead).map(|it| it.free_disk).sum();
         self.call(|it, now| {
-            dead.into_iter().for_each(|worker| it.worker_lost(id_of(worker), now));
-            silent.into_iter().for_each(|worker| it.worker_suspected(id_of(worker), now));
             it.set_slow_workers(&[], now);
             it.set_max_space(ByteCount(free as u64) + it.held_space(), ByteCount(0));
             it.offer_space(ByteCount(free as u64));
@@ -205,9 +229,11 @@ impl Leader {
     }
 
     fn assign_tasks(&mut self, fleet: &mut Fleet) {
-        self.apply_actions(fleet);
-        for _ in 0..MAX_WORKERS_FILLED_IN_STEP {
-            let Some(worker) = self.offers.pop_first() else { return };
+        let budget = StepBudget::begin();
+        self.apply_actions(fleet, budget);
+        while !budget.is_spent()
+            && let Some(worker) = self.offers.pop_first()
+        {
             // A job that runs alone queues a task behind each slot.
             while let count = fleet.machines[worker].attempts.len()
                 && count < 2 * SLOTS
@@ -219,13 +245,15 @@ impl Leader {
             {
                 fleet.start(worker, task);
             }
-            self.apply_actions(fleet);
+            self.apply_actions(fleet, budget);
         }
-        self.inbox.push_back(Message::Acknowledged);
+        self.has_backlog = budget.is_spent();
     }
 
-    fn apply_actions(&mut self, fleet: &mut Fleet) {
-        while let Some(action) = self.scheduler.poll_action() {
+    fn apply_actions(&mut self, fleet: &mut Fleet, budget: StepBudget) {
+        while !budget.is_spent()
+            && let Some(action) = self.call(|it, _| it.poll_action())
+        {
             match action {
                 SchedulerAction::Wake(worker) => _ = self.offers.insert(index_of(worker)),
                 SchedulerAction::Cancel(worker, attempt) => {
@@ -233,7 +261,13 @@ impl Leader {
                     self.send(Message::Ended(index_of(worker), attempt, Err(TaskError::Cancelled).into()));
                 }
                 SchedulerAction::Redirect(worker, attempt, redirect) => {
-                    if let Redirect::Moved(moves) = &redirect {
+                    if let Redirect::Moved(moves) = &redirect
+                        && !self
+                            .latest_moves
+                            .insert(worker, moves.clone())
+                            .is_some_and(|it| Arc::ptr_eq(&it, moves))
+                    {
+                        budget.charge(moves.len() * StepBudget::OPERATIONS_PER_ENTRY_SENT);
                         self.stats.moves_sent += moves.len();
                     }
                     fleet.redirect(index_of(worker), attempt, &redirect)

@@ -1,0 +1,72 @@
+//! Limits on the leader's work, and on the cost of losses, in the model of the `full_size` benchmark. Work is counted in operations and
+//! time is the model's, so nothing here depends on the machine.
+
+#[allow(dead_code)]
+mod common;
+#[allow(dead_code)]
+#[path = "../benches/full_size/model/mod.rs"]
+mod model;
+
+use std::time::Duration;
+
+use model::{Night, NightResult, Settings};
+use tidewater_scheduler::{JobScheduler, StepBudget};
+use tidewater_types::{
+    ByteCount, FileLocation, InputFile, InputFormat, JobId, JobInput, TaskStats, WorkerId,
+};
+
+/// A tick has four loops that the budget limits, and may list a batch's sources besides.
+const MAX_OPERATIONS_IN_STEP: u64 = 6 * StepBudget::OPERATIONS;
+
+fn run(settings: &Settings, night: Night, clean_s: f64) -> NightResult {
+    let result = model::run(settings, night, clean_s);
+    assert_eq!(result.outcome, Some(Ok(())), "{night:?}");
+    result
+}
+
+fn check_steps(settings: &Settings, night: Night, clean_s: f64) {
+    let most = run(settings, night, clean_s).leader.most_operations_in_step;
+    assert!(most < MAX_OPERATIONS_IN_STEP, "{night:?}: {most} operations in one step");
+}
+
+#[test]
+fn no_step_is_long_when_200_workers_are_lost_together() {
+    for share in [1.0 / 3.0, 1.0] {
+        check_steps(&Settings::default(), Night::Loss { share, at: 0.8 }, 2121.0);
+    }
+}
+
+#[test]
+fn no_step_is_long_when_4000_workers_are_lost_together() {
+    let settings = Settings { workers: 4000, ranges: 64_000, ..Settings::default() };
+    check_steps(&settings, Night::Loss { share: 1.0, at: 0.6 }, 131.0);
+}
+
+/// Returns the operations that it takes to start a reader while ten of a map's runs are being recomputed.
+fn cost_of_a_start(splits: u64) -> u64 {
+    const READERS: u64 = 100;
+    let now = Duration::ZERO;
+    let members = Vec::from_iter((0..40).map(|id| common::member(id, id, 4)));
+    let file =
+        InputFile::new(FileLocation::Path { path: "scans".into(), modified_ns: 0 }, ByteCount::mib(splits));
+    let input = JobInput::new(InputFormat::Parquet, [file].into_iter().collect(), ByteCount::mib(1));
+    let plan = common::plan(input, vec![common::exchange(1000, &[])]);
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, now);
+    for split in 0..splits {
+        let worker = WorkerId(if split < 10 { 0 } else { 1 + split % 39 });
+        let task = scheduler.next_task(worker, false, now).unwrap();
+        scheduler.attempt_succeeded(worker, common::succeed(worker, task, TaskStats::default()), now);
+    }
+    scheduler.worker_lost(WorkerId(0), now);
+    let mut start =
+        |turn: u64| scheduler.next_task(WorkerId(1 + turn % 39), false, now).unwrap().sources.len();
+    assert_eq!(Vec::from_iter((0..11).map(&mut start)), [[0; 10].as_slice(), &[40]].concat());
+    let budget = StepBudget::begin();
+    assert!((11..11 + READERS).all(|turn| start(turn) == 40));
+    budget.used() / READERS
+}
+
+#[test]
+fn a_reader_that_starts_during_a_recovery_costs_nothing_for_each_split() {
+    assert_eq!(cost_of_a_start(1000), cost_of_a_start(100_000));
+}
