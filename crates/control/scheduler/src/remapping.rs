@@ -21,7 +21,7 @@ const MIN_RELIEF: f64 = 0.2;
 /// A move gains nothing unless the holders are what limits the readers, which is not known. So the gain must be this many
 /// times the cost of mapping again.
 const MIN_GAIN_OVER_COST: f64 = 4.0;
-/// Until a reader has ended, each is expected to take this many times as long as the oldest has run.
+/// Until a reader has ended, each is expected to take this many times as long as the median one has run.
 const UNTIMED_READER_FACTOR: u32 = 3;
 /// A target may never run its tasks, and would then be chosen again and again.
 const MAX_MOVES_PER_JOB: u32 = 4;
@@ -86,12 +86,13 @@ fn worthwhile_move(
 /// Returns the slot time that a stage's unfinished tasks take in all, and how much of it has passed, in seconds.
 fn unfinished_reading(execution: &Execution, stage: usize, now: Duration) -> Option<(f64, f64)> {
     let readers = &execution.graph[stage];
-    let running =
-        execution.attempts.iter().filter(|(task, _, attempt)| task.stage == stage && !attempt.is_queued);
-    let elapsed = Vec::from_iter(running.map(|(.., attempt)| now.saturating_sub(attempt.started)));
-    let oldest = *elapsed.iter().max()?;
+    let running = execution.attempts.of_stage(stage).filter(|(.., attempt)| !attempt.is_queued);
+    let mut elapsed = Vec::from_iter(running.map(|(.., attempt)| now.saturating_sub(attempt.started)));
+    // The oldest may be on a slow worker, and says nothing about the holders.
+    let middle = elapsed.len() / 2;
+    let median = *(!elapsed.is_empty()).then(|| elapsed.select_nth_unstable(middle).1)?;
     let task_time =
-        readers.metrics.mean_task_time().map_or(oldest * UNTIMED_READER_FACTOR, |mean| mean.max(oldest));
+        readers.metrics.mean_task_time().map_or(median * UNTIMED_READER_FACTOR, |mean| mean.max(median));
     let unfinished = readers.expected_tasks().saturating_sub(readers.metrics.accepted());
     Some(((task_time * unfinished).as_secs_f64(), elapsed.iter().sum::<Duration>().as_secs_f64()))
 }

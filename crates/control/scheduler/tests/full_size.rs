@@ -70,3 +70,11 @@ fn cost_of_a_start(splits: u64) -> u64 {
 fn a_reader_that_starts_during_a_recovery_costs_nothing_for_each_split() {
     assert_eq!(cost_of_a_start(1000), cost_of_a_start(100_000));
 }
+
+#[test]
+fn slow_readers_make_no_good_run_be_mapped_again() {
+    let settings = Settings::default();
+    let night = run(&settings, Night::Spot { notice: 0.1 }, 2121.0);
+    // The lost machines hold 30% of the runs.
+    assert!(night.maps < u64::from(settings.splits) * 14 / 10, "{} maps", night.maps);
+}
