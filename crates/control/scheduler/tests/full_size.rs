@@ -78,3 +78,10 @@ fn slow_readers_make_no_good_run_be_mapped_again() {
     // The lost machines hold 30% of the runs.
     assert!(night.maps < u64::from(settings.splits) * 14 / 10, "{} maps", night.maps);
 }
+
+/// Without copies of the partials, a late loss needs the distinct tasks again, and so every lost run of the map.
+#[test]
+fn a_stage_of_25568_tasks_gets_copies_under_a_large_leader() {
+    let settings = Settings { splits: 30_000, ranges: 25_568, ..Settings::default() };
+    assert!(model::run_clean(&settings).copies >= 25_000);
+}

@@ -49,6 +49,7 @@ fn the_largest_job_fits_in_a_leader() {
     check_peak("a reduce-side merge", merge, ByteCount::mib(11));
     check_peak_with_many_sets_of_holders();
     check_estimates();
+    check_estimate_when_all_runs_are_lost();
     check_peak_with_too_many_files();
 }
 
@@ -75,6 +76,28 @@ fn check_estimates() {
             }
         }
     }
+}
+
+/// Many large jobs may run together, and one outage takes the runs of them all.
+fn check_estimate_when_all_runs_are_lost() {
+    let members: Vec<_> = (0..20).map(|id| member(id, id, 1)).collect();
+    let plan = plan(table(&members, 100, 500, ByteCount::mib(1)), vec![exchange(100, &[])]);
+    let (estimate, _) = JobScheduler::estimate_size(&plan, &members);
+    let before = IN_USE.load(Relaxed);
+    PEAK.store(0, Relaxed);
+    let now = Duration::ZERO;
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, now);
+    for worker in members.iter().map(|member| member.id).cycle().take(60_000) {
+        if let Some(task) = scheduler.next_task(worker, false, now).filter(|task| task.sources.is_empty()) {
+            scheduler.attempt_succeeded(worker, succeed(worker, task, TaskStats::default()), now);
+        }
+        while scheduler.poll_action().is_some() {}
+    }
+    members[1..].iter().for_each(|member| scheduler.worker_suspected(member.id, now));
+    scheduler.tick(now);
+    assert!(scheduler.ready_tasks() > 45_000);
+    let peak = (PEAK.load(Relaxed) - before) as u64;
+    assert!(peak <= estimate.0, "{peak} bytes against an estimate of {estimate}");
 }
 
 /// A client chooses the holders that its plan lists, and they need not be members.

@@ -72,11 +72,12 @@ fn set(settings: &mut Settings, name: &str, value: f64) {
 fn print(name: &str, night: &NightResult, clean_s: f64) {
     let NightResult { outcome, seconds, report, leader, .. } = night;
     println!(
-        "{name}: {outcome:?} after {seconds:.0} s, ratio {:.2}. {} maps, {} passes, {} exclusions, {} full disks. Of the slots' time, \
+        "{name}: {outcome:?} after {seconds:.0} s, ratio {:.2}. {} maps, {} copies, {} passes, {} exclusions, {} full disks. Of the slots' time, \
          {:.2} stalled and {:.2} cancelled. The leader worked for {:.1?}, was lost {} times, and sent {:.1} million moves. Its longest \
          step took {:.1?}, at {:.0} s. It made {:.0} million operations, and at most {:.1} million in a step",
         seconds / clean_s,
         night.maps,
+        night.copies,
         night.passes,
         report.excluded_workers.len(),
         night.full_disks,

@@ -22,8 +22,6 @@ use crate::redirects;
 const MAX_COPIES_PER_HOLDER: usize = 3;
 /// A run of this size fills a link by itself. Several at once would all end late, and all be lost if the holder is.
 const MIN_BYTES_TO_COPY_ALONE: f64 = 4e6;
-/// This bounds the leader's memory. Runs that are accepted after that many get no copy.
-const MAX_SPARE_HOLDERS: usize = 24 << 10;
 /// A run that could not be copied to this many workers is probably corrupt, which its readers will find.
 const MAX_FAILURES_PER_RUN: u8 = 3;
 /// A review reads every task's record.
@@ -33,6 +31,8 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Default)]
 pub struct Copier {
+    /// This bounds the leader's memory.
+    max_copies: usize,
     costs: StageCosts,
     /// For each stage, whether its runs are worth copying.
     is_worthwhile: Vec<bool>,
@@ -68,6 +68,10 @@ struct Transfer {
 }
 
 impl Copier {
+    pub fn new(max_copies: usize) -> Self {
+        Self { max_copies, ..Self::default() }
+    }
+
     /// Call this when a task has just been accepted.
     pub fn task_accepted(
         &mut self,
@@ -142,7 +146,8 @@ impl Copier {
     }
 
     fn weigh_stages(&mut self, execution: &Execution, now: Duration) {
-        let is_worthwhile = self.costs.worth_copying(execution, execution.losses.expected(now));
+        let is_worthwhile =
+            self.costs.worth_copying(execution, execution.losses.expected(now), self.max_copies);
         self.needs_review |= is_worthwhile != self.is_worthwhile;
         self.is_worthwhile = is_worthwhile;
         self.expects_losses = execution.losses.expected(now) > 1;
@@ -222,7 +227,7 @@ impl Copier {
         let graph = &execution.graph;
         let is_leaving = execution.workers[execution.runs().last_holder(task)].is_leaving();
         let is_worthwhile = self.is_worthwhile.get(task.stage) == Some(&true)
-            && execution.runs().spares().len() < MAX_SPARE_HOLDERS;
+            && execution.runs().spares().len() < self.max_copies;
         // A run that has been merged is needed again if the merged run is lost.
         let is_wanted = match is_worthwhile {
             true => graph.is_needed(task) || graph[graph.consumer(task.stage)].is_merge(),

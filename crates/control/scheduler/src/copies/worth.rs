@@ -43,7 +43,7 @@ impl StageCosts {
     }
 
     /// Returns for each stage whether its runs are worth copying.
-    pub fn worth_copying(&self, execution: &Execution, expected_losses: u32) -> Vec<bool> {
+    pub fn worth_copying(&self, execution: &Execution, expected_losses: u32, max_copies: usize) -> Vec<bool> {
         let graph = &execution.graph;
         let lost_share =
             (f64::from(expected_losses) / execution.workers.all().len() as f64).min(MAX_LOST_SHARE);
@@ -61,8 +61,7 @@ impl StageCosts {
             // Each loss also takes a worker's runs and its copies, and all of those are copied again.
             let times_copied = 1.0 + 2.0 * lost_share;
             let copying = (cost.run_bytes + cost.tasks * BYTES_PER_COPY) * scale * times_copied;
-            let fits =
-                graph[stage].expected_tasks() as usize <= super::MAX_SPARE_HOLDERS && !is_short_of_disk;
+            let fits = graph[stage].expected_tasks() as usize <= max_copies && !is_short_of_disk;
             let risk = MIN_RISK + lost_share;
             is_worthwhile[stage] = cost.tasks > 0.0 && fits && risk * work >= copying;
             at_risk.push(if is_worthwhile[stage] { 0.0 } else { work });

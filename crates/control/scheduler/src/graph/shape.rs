@@ -22,6 +22,8 @@ const BYTES_PER_GROUP: u64 = 512;
 const BYTES_PER_GROUP_MEMBER: u64 = 96;
 /// A task's records take about this much, and so does an input file, or a name in one of an input's lists.
 const BYTES_PER_ENTRY: u64 = 32;
+/// A run takes this much more while it is lost, or while it has two copies. All of a job's runs may be lost at once.
+const BYTES_PER_RUN: u64 = 64;
 /// Every scheduler has a record and the copysets of each worker, whether or not the job uses it.
 const BYTES_PER_WORKER: u64 = 512;
 const BYTES_PER_STAGE: u64 = 4096;
@@ -39,6 +41,8 @@ const MAX_SOURCE_SETS: u32 = 256;
 pub struct MemoryLimits {
     /// The entries of the cached lists of sources.
     pub cached_sources: usize,
+    /// The copies of runs. Runs that are accepted after that many get none.
+    pub copies: usize,
 }
 
 impl MemoryLimits {
@@ -46,7 +50,7 @@ impl MemoryLimits {
 
     pub fn of(members: &[&Member]) -> Self {
         let scale = (cap_of_leader(members).0 / ByteCount::mib(64).0).max(1) as usize;
-        Self { cached_sources: Self::AT_64_MIB * scale.min(16) }
+        Self { cached_sources: Self::AT_64_MIB * scale.min(16), copies: Self::AT_64_MIB * scale }
     }
 }
 
@@ -99,6 +103,7 @@ impl StageShape {
         Self::min_memory(workers)
             + ByteCount(
                 entries * BYTES_PER_ENTRY
+                    + tasks_of(|stage| stage.consumer.is_some()) * BYTES_PER_RUN
                     + groups
                     + shapes.len() as u64 * BYTES_PER_STAGE
                     + (files + attempts) * BYTES_PER_FILE_OR_ATTEMPT

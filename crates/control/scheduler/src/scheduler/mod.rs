@@ -95,7 +95,7 @@ impl JobScheduler {
             adoption: Adoption::default(),
             balancer: LoadBalancer::default(),
             remapper: Remapper::default(),
-            copier: Copier::default(),
+            copier: Copier::new(limits.copies),
             space: DiskSpace::new(term),
             faults: FaultTracker::new(job.clone()),
             slow: SlowExclusions::default(),

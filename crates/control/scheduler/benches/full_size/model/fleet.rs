@@ -60,6 +60,7 @@ pub struct Fleet {
     pub machines: Vec<Machine>,
     pub maps: u64,
     pub full_disks: u64,
+    pub copies_started: u64,
     /// In slot seconds.
     pub stalled_s: f64,
     pub cancelled_s: f64,
@@ -76,6 +77,7 @@ impl Fleet {
             machines,
             maps: 0,
             full_disks: 0,
+            copies_started: 0,
             stalled_s: 0.0,
             cancelled_s: 0.0,
             costs,
@@ -129,6 +131,7 @@ impl Fleet {
 
     pub fn copy(&mut self, run: AttemptId, holder: usize, target: usize) {
         let bytes_left = self.machines[holder].outputs.get(&run).map_or(0.0, |it| it.1);
+        self.copies_started += 1;
         self.copies.push(Copy { run, holder, target, bytes_left });
     }
 

@@ -80,6 +80,7 @@ pub struct NightResult {
     /// How many times over the input was mapped, to the nearest whole number.
     pub passes: u64,
     pub full_disks: u64,
+    pub copies: u64,
     /// The mean time that a slot has spent on a stalled reader, and on work that was thrown away.
     pub stalled_s: f64,
     pub cancelled_s: f64,
@@ -152,6 +153,7 @@ pub fn run(settings: &Settings, night: Night, clean_s: f64) -> NightResult {
         maps: fleet.maps,
         passes: (fleet.maps as f64 / f64::from(settings.splits)).round() as u64,
         full_disks: fleet.full_disks,
+        copies: fleet.copies_started,
         stalled_s: fleet.stalled_s / slots,
         cancelled_s: fleet.cancelled_s / slots,
         leader: leader.stats,
