@@ -171,6 +171,7 @@ impl Dispatcher<'_> {
             fragment.stage,
             ready.len() as u32,
             others,
+            slots,
             self.now,
         );
         (running < share.div_ceil(slots as usize) && !is_left).then_some(fragment)
@@ -242,7 +243,15 @@ impl Dispatcher<'_> {
         };
         let group = execution.graph.group(membership);
         if !has_room
-            || capacity::leaves_to(execution, self.worker, stage, group.ready(), group.workers(), self.now)
+            || capacity::leaves_to(
+                execution,
+                self.worker,
+                stage,
+                group.ready(),
+                group.workers(),
+                group.slots(),
+                self.now,
+            )
             || self.balancer.exceeds_receive_limit(execution, self.worker, membership)
             || balance::is_throttled(execution, stage, membership.group as usize)
         {

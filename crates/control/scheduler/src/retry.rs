@@ -12,7 +12,9 @@ use crate::backoff::MAX_BACKOFF;
 use crate::containers::splitmix64;
 use crate::crashes::CrashTracker;
 use crate::execution::Execution;
+use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
+use crate::work::StepBudget;
 use crate::workers::Workers;
 
 /// With the backoff between them, this many failures take about 20 s, which is enough for a restart or a
@@ -72,6 +74,8 @@ pub struct RetryTracker {
     short_of_disk: BTreeSet<TaskId>,
     /// When each task first failed in the present outage of its input.
     outages: BTreeMap<TaskId, Duration>,
+    /// The retries that have been taken from their workers' queues since their tasks last succeeded.
+    moved: BTreeSet<TaskId>,
 }
 
 impl RetryTracker {
@@ -206,10 +210,56 @@ impl RetryTracker {
         open_stages: usize,
         now: Duration,
     ) {
-        while let Some(task) = execution.pop_due(now) {
+        // Choosing a worker looks at them all, and an outage fails every task at once.
+        let budget = StepBudget::begin();
+        while !budget.is_spent()
+            && let Some(task) = execution.pop_due(now)
+        {
             match self.choose_worker(execution, crashes, task, now).filter(|_| task.stage < open_stages) {
                 Some(worker) => execution.pin_retry(task, worker),
                 None => execution.hold(task, now + MAX_BACKOFF),
+            }
+        }
+    }
+
+    /// Gives idle workers the retries that an outage has left waiting for a busy one. Each retry goes where it has failed least,
+    /// which may be the same worker for all. A task moves only once, since the idle worker may still be cut off from the input.
+    pub fn spread_after_outage(&mut self, execution: &mut Execution, crashes: &CrashTracker, now: Duration) {
+        let workers = &execution.workers;
+        if self.outages.is_empty() || !workers.has_idle() {
+            return;
+        }
+        let is_free = |&it: &WorkerIdx| {
+            workers[it].is_idle() && workers[it].can_take_task(now) && workers[it].pinned.is_empty()
+        };
+        let free_slots =
+            |it: WorkerIdx| (workers[it].slots() as usize).saturating_sub(execution.attempts.count_on(it));
+        let mut slots = Vec::from_iter(
+            workers.usable().filter(is_free).flat_map(|it| std::iter::repeat_n(it, free_slots(it))),
+        );
+        // A success since its last failure shows that the outage is over.
+        let is_busy = |&it: &WorkerIdx| workers[it].consecutive_failures() == 0 && free_slots(it) == 0;
+        let waiting = workers
+            .usable()
+            .filter(is_busy)
+            .flat_map(|it| workers[it].pinned.iter().map(move |pinned| (it, pinned.task)));
+        let has_met_only_outage = |task: TaskId| {
+            self.outages.contains_key(&task)
+                && !self.moved.contains(&task)
+                && execution.graph.state(task) == TaskState::Held
+                && self.failures(task).iter().all(|it| it.cause == FailureCause::InputUnavailable)
+        };
+        let waiting =
+            Vec::from_iter(waiting.filter(|&(_, task)| has_met_only_outage(task)).take(slots.len()));
+        for (owner, task) in waiting {
+            let (key, group) = (execution.graph.key_of(task), execution.graph.group_of(task));
+            let is_suitable = |&it: &WorkerIdx| {
+                execution.workers[it].is_in(task.stage, group)
+                    && !crashes.has_crashed(key, execution.workers[it].id)
+            };
+            if let Some(at) = slots.iter().rposition(is_suitable) {
+                self.moved.insert(task);
+                execution.move_pinned(task, owner, slots.swap_remove(at), now);
             }
         }
     }
@@ -251,6 +301,7 @@ impl RetryTracker {
     pub fn task_succeeded(&mut self, task: TaskId) {
         self.lost_inputs.remove(&task);
         self.outages.remove(&task);
+        self.moved.remove(&task);
         if let Some(failures) = self.failures.get_mut(&task) {
             failures.retain(|failure| {
                 !matches!(failure.cause, FailureCause::InputUnavailable | FailureCause::Unsuitable(_))

@@ -85,3 +85,20 @@ fn a_stage_of_25568_tasks_gets_copies_under_a_large_leader() {
     let settings = Settings { splits: 30_000, ranges: 25_568, ..Settings::default() };
     assert!(model::run_clean(&settings).copies >= 25_000);
 }
+
+/// Each small disk has no room for a whole run on every slot, but has room for those of a pass.
+#[test]
+fn one_roomy_newcomer_does_not_idle_the_others_during_passes() {
+    let settings = Settings {
+        workers: 20,
+        splits: 600,
+        ranges: 400,
+        disk_share: Some(0.4),
+        limit: 20.0,
+        ..Settings::default()
+    };
+    let clean_s = model::run_clean(&settings).seconds;
+    let alone = run(&settings, Night::Clean, clean_s).seconds;
+    let joined = run(&settings, Night::RoomyNewcomer { at: 0.5 }, clean_s).seconds;
+    assert!(joined < 1.1 * alone, "{joined} s against {alone}");
+}

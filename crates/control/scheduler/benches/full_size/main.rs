@@ -49,6 +49,7 @@ fn night(word: &str) -> Night {
         "third" => Night::Loss { share: 1.0 / 3.0, at: value },
         "all" => Night::Loss { share: 1.0, at: value },
         "leader" => Night::LostLeader { at: value },
+        "newcomer" => Night::RoomyNewcomer { at: value },
         "leaders" => Night::LostLeaders { every: value },
         _ => panic!("there is no night {name}"),
     }

@@ -6,14 +6,17 @@
 //! - It would end the task after the others had finished the stage.
 //! - It holds as many runs as its link can serve while the others serve theirs. A map uses no network, so a worker with a weak
 //!   link would otherwise take a full share, and every reader would wait for it.
-//! - Its disk has no room for the task.
+//! - Its disk has no room for the task's run. If only a margin is lacking, at least half of the group must have that.
 //!
 //! The same speeds size the [parts](crate::reduce_side) of a reduce-side merge, and decide when work leaves an owner, when
 //! splits are [mapped again](crate::remapping), and which attempts are [raced](crate::speculation) early.
 
 mod speeds;
 
+use std::sync::Arc;
 use std::time::Duration;
+
+use tidewater_types::Pass;
 
 pub use self::speeds::{Speed, Speeds, Weakness};
 use crate::execution::{Execution, State};
@@ -26,13 +29,14 @@ const MAX_TASKS_BEHIND: f64 = 4.0;
 /// A faster owner gains little by help, because serving its rows costs it nearly as much as reducing them.
 const MAX_SPEED_TO_BE_HELPED: f64 = 0.5;
 
-/// Returns whether a worker should leave the `ready` tasks of a stage to the other `members` of their group.
+/// Returns whether a worker should leave the `ready` tasks of a stage to the other `members` of their group, which has `group_slots`.
 pub fn leaves_to(
     execution: &Execution,
     worker: WorkerIdx,
     stage: usize,
     ready: u32,
     members: impl Iterator<Item = WorkerIdx>,
+    group_slots: u32,
     now: Duration,
 ) -> bool {
     let State { graph, workers, .. } = execution.state();
@@ -48,7 +52,13 @@ pub fn leaves_to(
             > share * f64::from(all)
     };
     // A reduce task may spill all of its input.
-    let task_bytes = tasks.metrics.mean_run_bytes().saturating_add(tasks.input_bytes(0));
+    // The sizes are those of whole runs, of which a pass has a share. A range is whole in its pass.
+    let in_pass = |bytes: u64, pass: Option<&Arc<Pass>>| {
+        pass.map_or(bytes, |pass| (bytes as f64 * pass.share()) as u64)
+    };
+    let read = in_pass(tasks.input_bytes(0), graph.input_pass(stage).filter(|_| tasks.is_merge()));
+    let written = in_pass(tasks.metrics.mean_run_bytes(), graph.output_pass(stage, &None));
+    let task_bytes = written.saturating_add(read);
     let lacks_disk = |it: WorkerIdx| {
         workers[it]
             .free_disk
@@ -64,12 +74,18 @@ pub fn leaves_to(
     };
     // The others' running tasks are half done on average, and their last wave is half empty.
     let ends_late = |slots: u32| (f64::from(ready) / f64::from(slots) + 1.0) * speed.at(reads_runs) < 1.0;
-    let must_leave = holds_its_share || lacks_disk(worker);
+    // A few roomy workers must not get all the tasks while the others' runs still fit.
+    let has_no_room =
+        workers[worker].free_disk.is_some_and(|free| free.0 / u64::from(workers[worker].slots()) <= written);
+    let are_many = |slots: u32| lacks_disk(worker) && 2 * slots >= group_slots;
+    let leaves = |slots: u32| {
+        holds_its_share || (lacks_disk(worker) && has_no_room) || are_many(slots) || ends_late(slots)
+    };
     let mut slots = 0;
-    (must_leave || ends_late(execution.usable_slots()))
+    leaves(group_slots)
         && members.filter(can_do_better).any(|other| {
             slots += workers[other].slots();
-            must_leave || ends_late(slots)
+            leaves(slots)
         })
 }
 

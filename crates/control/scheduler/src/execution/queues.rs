@@ -71,6 +71,12 @@ impl Execution {
         self.state.workers[worker].pinned.push_front(PinnedTask { task, is_speculative: false });
     }
 
+    pub fn move_pinned(&mut self, task: TaskId, from: WorkerIdx, to: WorkerIdx, now: Duration) {
+        self.state.workers[from].pinned.retain(|pinned| pinned.task != task);
+        self.pin_retry(task, to);
+        self.wake(to, now);
+    }
+
     /// Takes a ready task out of its queue, and leaves it to one worker.
     pub fn pin_ready(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) {
         self.state.graph.set_state(task, TaskState::Held);

@@ -247,9 +247,10 @@ impl FaultTracker {
     }
 
     /// Pins the retries that are due to workers. Tasks beyond the first `open_stages` stages wait.
-    pub fn assign_retries(&self, execution: &mut Execution, open_stages: usize, now: Duration) {
+    pub fn assign_retries(&mut self, execution: &mut Execution, open_stages: usize, now: Duration) {
         self.crashes.retry_first(execution, now);
         self.retries.assign_due(execution, &self.crashes, open_stages, now);
+        self.retries.spread_after_outage(execution, &self.crashes, now);
     }
 
     /// Deals with broken links, slow attempts, and workers that keep failing or do not ask for tasks.

@@ -10,6 +10,7 @@ mod copies;
 mod exclusions;
 mod graphs;
 mod losses;
+mod outages;
 mod passes;
 #[path = "../../../../../tools/sim/src/random_stages.rs"]
 mod random_stages;

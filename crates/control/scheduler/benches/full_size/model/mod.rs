@@ -128,7 +128,7 @@ pub fn run(settings: &Settings, night: Night, clean_s: f64) -> NightResult {
         events: BTreeMap::new(),
         messages: BTreeMap::new(),
     };
-    (0..settings.workers).for_each(|_| world.add_machine());
+    (0..settings.workers).for_each(|_| world.add_machine(1.0));
     events.into_iter().for_each(|(at, event)| world.events.entry(step_of(at)).or_default().push(event));
     let mut step = 0;
     while world.leader.scheduler.outcome().is_none() && step < step_of(settings.limit * clean_s) {
@@ -175,8 +175,12 @@ struct World {
 }
 
 impl World {
-    fn add_machine(&mut self) {
-        self.fleet.machines.push(Machine { speed: 1.0, free_disk: self.disk_bytes, ..Machine::default() });
+    fn add_machine(&mut self, disks: f64) {
+        self.fleet.machines.push(Machine {
+            speed: 1.0,
+            free_disk: disks * self.disk_bytes,
+            ..Machine::default()
+        });
     }
 
     fn advance(&mut self, step: u64) {
@@ -187,9 +191,9 @@ impl World {
                 Event::SlowDown(worker, speed) => self.fleet.machines[worker].speed = speed,
                 Event::Vanish { victim, replaced_after } => self.vanish(victim, replaced_after, step),
                 Event::LoseLeader => self.leader.lose(now),
-                Event::Join => {
+                Event::Join | Event::JoinWithRoom => {
                     self.leader.send(Message::Joined(self.fleet.machines.len()));
-                    self.add_machine();
+                    self.add_machine(if matches!(event, Event::Join) { 1.0 } else { 2.0 });
                 }
             }
         }

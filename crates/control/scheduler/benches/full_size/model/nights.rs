@@ -32,6 +32,10 @@ pub enum Night {
     LostLeader {
         at: f64,
     },
+    /// One more worker joins, whose disk is twice as large.
+    RoomyNewcomer {
+        at: f64,
+    },
     /// Leadership keeps moving, and no machine is lost.
     LostLeaders {
         every: f64,
@@ -48,6 +52,7 @@ pub enum Event {
     },
     SlowDown(usize, f64),
     Join,
+    JoinWithRoom,
     LoseLeader,
 }
 
@@ -84,6 +89,7 @@ impl Night {
                 events.extend(victims[..count].iter().map(|&it| (at, vanish(Some(it)))));
             }
             Self::LostLeader { at } => events.extend([(at, vanish(Some(0))), (at, Event::LoseLeader)]),
+            Self::RoomyNewcomer { at } => events.push((at, Event::JoinWithRoom)),
             Self::LostLeaders { every } => events
                 .extend((1..(limit / every) as u32).map(|it| (f64::from(it) * every, Event::LoseLeader))),
         }
