@@ -42,6 +42,7 @@
 //! | | `balance`, `dispatch` | Which workers help other groups, and which task a worker gets next |
 //! | | `copies` | Which runs are copied to a second worker |
 //! | | `passes` | Which runs are deleted, and which ranges wait, when the disks are too small |
+//! | | `result_room` | Which runs give way to the job's files |
 //! | | `remapping` | When splits are mapped again, to spread their runs over more workers |
 //! | | `splitting` | When a task is split into fragments |
 //! | | `placement`, `result`, `restoring` | The files that stages write, and their replicas |
@@ -73,6 +74,7 @@ mod reduce_side;
 mod remapping;
 mod restoring;
 mod result;
+mod result_room;
 mod retry;
 mod run_checks;
 mod runs;

@@ -65,6 +65,10 @@ impl ResultTracker {
         }
     }
 
+    pub fn replicas_wanted(&self) -> usize {
+        self.replicas_wanted
+    }
+
     /// The files of the result.
     pub fn iter(&self) -> impl Iterator<Item = &StoredFile> {
         self.files_of(self.last_stage, 0..u32::MAX)
@@ -174,6 +178,7 @@ impl ResultTracker {
         exclusions: &ExclusionTracker,
         writer: WorkerIdx,
         bytes: ByteCount,
+        now: Duration,
     ) -> Vec<WorkerId> {
         let workers = &execution.workers;
         // A worker takes its copysets in turn, so they hold equal shares and a retry gets another one.
@@ -187,10 +192,12 @@ impl ResultTracker {
             let usable = |id| workers.find(id).is_some_and(admits);
             holders.extend(placement.choose(&holders, replicas, serial, usable));
         };
-        let has_room = |it: &WorkerInfo| it.is_usable() && it.free_disk.is_none_or(|free| free > bytes);
+        let has_room = |it: &WorkerInfo| {
+            it.is_usable() && !it.is_disk_full(now) && it.free_disk.is_none_or(|free| free > bytes)
+        };
         add(self.replicas_wanted, &|it| has_room(&workers[it]) && !execution.speed(it).has_weak_link());
         add(self.replicas_wanted, &|it| has_room(&workers[it]));
-        add(self.replicas_wanted, &|it| workers[it].is_usable() && !workers[it].has_filled_disk);
+        add(self.replicas_wanted, &|it| workers[it].is_usable() && workers[it].filled_disk_at.is_none());
         add(self.replicas_wanted, &|worker| exclusions.may_have_recovered(workers, worker));
         add(self.replicas_wanted.min(2), &|worker| workers[worker].is_usable());
         add(self.replicas_wanted.min(2), &|worker| is_live_member(&workers[worker]));

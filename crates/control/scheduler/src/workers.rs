@@ -10,6 +10,9 @@ use crate::backoff::backoff;
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::work;
 
+/// A full disk may be a quota, which the figure of free space does not show. Each try at it wastes an attempt.
+const FULL_DISK_MEMORY: Duration = Duration::from_secs(60);
+
 /// What a job may use a worker for. Each state allows less than the one before it.
 ///
 /// | State | Gets tasks and replicas | Keeps its attempts | Its runs are read | Its replicas count |
@@ -63,8 +66,8 @@ pub struct WorkerInfo {
     pub pinned: VecDeque<PinnedTask>,
     /// As of its latest request for a task.
     pub free_disk: Option<ByteCount>,
-    /// Whether its disk has refused one of the job's writes.
-    pub has_filled_disk: bool,
+    /// When its disk last refused one of the job's writes.
+    pub filled_disk_at: Option<Duration>,
     /// This is `None` for a worker that the job knows only as a holder of input, and not as a member.
     failure_domain: Option<String>,
     /// The memory of one task, and then the whole cap.
@@ -102,7 +105,7 @@ impl WorkerInfo {
             id,
             pinned: VecDeque::new(),
             free_disk: None,
-            has_filled_disk: false,
+            filled_disk_at: None,
             failure_domain: None,
             memory: Default::default(),
             slots: 1,
@@ -178,6 +181,11 @@ impl WorkerInfo {
 
     pub fn is_usable(&self) -> bool {
         self.state.takes_tasks()
+    }
+
+    /// Whether its disk has refused a write so recently that its figure of free space is not believed.
+    pub fn is_disk_full(&self, now: Duration) -> bool {
+        self.filled_disk_at.is_some_and(|at| now < at + FULL_DISK_MEMORY)
     }
 
     pub fn can_take_task(&self, now: Duration) -> bool {

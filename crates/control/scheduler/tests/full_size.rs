@@ -102,3 +102,19 @@ fn one_roomy_newcomer_does_not_idle_the_others_during_passes() {
     let joined = run(&settings, Night::RoomyNewcomer { at: 0.5 }, clean_s).seconds;
     assert!(joined < 1.1 * alone, "{joined} s against {alone}");
 }
+
+/// The members go on alone for a while, which fills their disks with runs.
+#[test]
+fn runs_give_way_to_the_result_on_the_members() {
+    let settings = Settings {
+        workers: 20,
+        splits: 4000,
+        ranges: 600,
+        disk_share: Some(1.5),
+        result_share: 0.01,
+        ..Settings::default()
+    };
+    let night = run(&settings, Night::Loss { share: 1.0, at: 0.8 }, model::run_clean(&settings).seconds);
+    assert_eq!(night.report.excluded_workers, []);
+    assert!(night.full_disks < 20, "{} attempts met a full disk", night.full_disks);
+}

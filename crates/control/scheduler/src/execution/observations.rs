@@ -57,8 +57,8 @@ impl Execution {
         self.state.workers[worker].free_disk = Some(bytes);
     }
 
-    pub fn record_full_disk(&mut self, worker: WorkerIdx) {
-        self.state.workers[worker].has_filled_disk = true;
+    pub fn record_full_disk(&mut self, worker: WorkerIdx, now: Duration) {
+        self.state.workers[worker].filled_disk_at = Some(now);
     }
 
     pub fn record_repeated_losses(&mut self, worker: WorkerIdx) {

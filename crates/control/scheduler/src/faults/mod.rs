@@ -156,6 +156,10 @@ impl FaultTracker {
                 execution.requeue_if_stopped(task, now);
                 Ok(())
             }
+            // The link works, and so does the caller. The retry sends its replicas elsewhere.
+            TaskError::Peer { .. } if error.full_disk(execution.workers[worker].id).is_some() => {
+                self.retry(execution, task, worker, FailureCause::Other, &message, now)
+            }
             TaskError::Peer { peer, .. } => {
                 self.handle_link_error(execution, failed, peer, Symptom::Refusal, message, now)
             }

@@ -25,7 +25,7 @@ pub use self::fragments::{FragmentTable, InputRun, InputSpan, SecondStep, SplitP
 pub use self::locality::{LocalityGroup, MemberQueue, QueueKind};
 pub use self::metrics::StageMetrics;
 pub use self::shape::{MemoryLimits, StageShape};
-pub use self::stage::StageState;
+pub use self::stage::{RunBatch, StageState};
 pub use self::task::TaskState;
 use crate::ids::{GroupMembership, TaskId};
 

@@ -98,7 +98,7 @@ impl JobScheduler {
             error.full_disk(self.execution.workers[worker].id).and_then(|id| self.execution.workers.find(id))
         {
             self.space.disk_filled(task, full);
-            self.execution.record_full_disk(full);
+            self.execution.record_full_disk(full, now);
             self.faults.disk_filled(task);
         }
         let failed = FailedAttempt { task, worker, started };
@@ -172,7 +172,7 @@ impl JobScheduler {
         let mut replicas = Vec::new();
         if execution.graph.writes_files(task) {
             let bytes = ByteCount(execution.graph.input_bytes(task));
-            replicas = self.result.choose_replicas(execution, &self.faults.exclusions, worker, bytes);
+            replicas = self.result.choose_replicas(execution, &self.faults.exclusions, worker, bytes, now);
         }
         let inputs = execution.inputs_of(task);
         self.metrics.connections.add(worker, &inputs.holders);

@@ -31,6 +31,7 @@ use crate::passes::DiskSpace;
 use crate::remapping::Remapper;
 use crate::restoring::ReplicaRestorer;
 use crate::result::ResultTracker;
+use crate::result_room::ResultRoom;
 use crate::runs::StateVersion;
 use crate::slow::SlowExclusions;
 use crate::{preemption, redirects};
@@ -56,6 +57,7 @@ pub struct JobScheduler {
     remapper: Remapper,
     copier: Copier,
     space: DiskSpace,
+    result_room: ResultRoom,
     faults: FaultTracker,
     slow: SlowExclusions,
     result: ResultTracker,
@@ -97,6 +99,7 @@ impl JobScheduler {
             remapper: Remapper::default(),
             copier: Copier::new(limits.copies),
             space: DiskSpace::new(term),
+            result_room: ResultRoom::default(),
             faults: FaultTracker::new(job.clone()),
             slow: SlowExclusions::default(),
             result: ResultTracker::new(&job.plan.destination, last_stage, StageShape::max_files(&members)),
@@ -372,6 +375,7 @@ impl JobScheduler {
         {
             return self.fail(failure);
         }
+        self.result_room.review(&mut self.execution, self.result.replicas_wanted(), now);
         let was_full = self.space.is_full(&self.execution);
         let deleted = self.space.review(&mut self.execution, &self.result, now);
         if !deleted.is_empty() {
