@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_types::format::{self, Build, FormatError, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
-    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, OngoingAttempt, Redirect,
-    ResourceProbe, Slowdown, StoredFile, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId,
+    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, OngoingAttempt, Pass, Redirect,
+    ResourceProbe, Slowdown, StageId, StoredFile, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId,
     WorkerLoad,
 };
 
@@ -413,6 +413,9 @@ pub(crate) enum WorkerEvent {
     Continues(Box<(JobId, CatalogVersion, OngoingAttempt)>),
     #[serde(serialize_with = "Since::<13>::variant")]
     Verification(Verification),
+    /// The worker holds runs that this stage has written for this pass. It precedes their [`WorkerEvent::ExistingOutput`].
+    #[serde(serialize_with = "Since::<14>::variant")]
+    ExistingPass(Box<(JobId, CatalogVersion, StageId, Pass)>),
 }
 
 /// A worker's disk and memory, as last measured.

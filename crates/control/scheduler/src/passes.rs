@@ -8,6 +8,8 @@
 //! Those sizes are sums over all disks, and come only from accepted runs. A single task may still need more than any one disk
 //! has. If one keeps meeting full disks, the pass that it writes or reads is halved.
 //!
+//! A new leader learns each exchange's pass from the workers, and continues it.
+//!
 //! The sizes in the graph's metrics are always those of whole runs, as if there were no passes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -115,6 +117,19 @@ impl DiskSpace {
     pub fn is_full(&self, execution: &Execution) -> bool {
         let full = self.full.iter().filter(|&&worker| execution.holds_runs(worker)).count();
         full > 0 && 2 * full >= execution.workers.iter().filter(|it| it.state().serves_runs()).count()
+    }
+
+    /// Continues the pass that a reduce stage's exchange was in under an earlier leader. Workers may hold runs of different passes, and
+    /// the first that is reported stands. The runs of any other are dropped, as are whole ones.
+    pub fn adopt_pass(&mut self, execution: &mut Execution, reducer: usize, pass: &Pass) {
+        let graph = &execution.graph;
+        if graph[reducer].pass.is_none()
+            && pass.all_ranges == graph[reducer].shape().ranges
+            && pass.share() > 0.0
+        {
+            self.pass_shares.insert(reducer, pass.share());
+            execution.begin_pass(reducer, pass.clone());
+        }
     }
 
     /// Starts the next pass or makes room, if either is due. Returns the stages whose runs it has deleted.

@@ -404,6 +404,10 @@ impl Leader {
                     self.jobs.adopt(cx, &self.sessions, worker, job, Arc::unwrap_or_clone(output));
                 }
             }
+            WorkerEvent::ExistingPass(report) => {
+                let (job, accepted, writer, pass) = *report;
+                self.jobs.adopt_pass(cx, &self.sessions, worker, (job, accepted), writer, &pass);
+            }
             WorkerEvent::History { job, counts, timeline } => {
                 if worker.is_elastic() {
                     self.sessions.record_kept_job(cx, worker, job);

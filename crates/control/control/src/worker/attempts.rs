@@ -6,9 +6,10 @@ use std::mem;
 use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    AttemptId, JobId, JobPlan, Member, OngoingAttempt, Redirect, TaskDescription, TaskError, TaskKey,
-    TaskOutput, WorkerId,
+    AttemptId, JobId, JobPlan, Member, OngoingAttempt, Pass, Redirect, StageId, TaskDescription, TaskError,
+    TaskKey, TaskOutput, WorkerId,
 };
 
 use crate::channel::Channel;
@@ -83,6 +84,8 @@ struct LocalJob {
     /// The successful attempts. They are kept until the job ends, because a new leader rebuilds the job from
     /// them.
     outputs: BTreeMap<AttemptId, Arc<TaskOutput>>,
+    /// The latest pass that each stage has written for here.
+    passes: BTreeMap<StageId, Arc<Pass>>,
 }
 
 impl LocalAttempts {
@@ -107,7 +110,19 @@ impl LocalAttempts {
         cx.job_copies.retain(|job| cx.me.is_elastic() && self.jobs.contains_key(&job));
         self.drop_ended_jobs(cx);
         self.resume_found_jobs(cx);
-        for (&job, LocalJob { accepted, outputs, counts, timeline, .. }) in &self.jobs {
+        for (&job, LocalJob { accepted, outputs, passes, counts, timeline, .. }) in &self.jobs {
+            for (&stage, pass) in passes {
+                if cx.catalog.members.cluster_version() >= FormatVersion::V14
+                    && outputs.values().any(|it| it.pass == Some(pass.id))
+                {
+                    events.push(WorkerEvent::ExistingPass(Box::new((
+                        job,
+                        *accepted,
+                        stage,
+                        Pass::clone(pass),
+                    ))));
+                }
+            }
             for output in outputs.values().cloned() {
                 events.push(WorkerEvent::ExistingOutput { job, accepted: *accepted, output });
             }
@@ -202,9 +217,10 @@ impl LocalAttempts {
                     };
                     redirects.iter().for_each(|redirect| attempt.follow(redirect));
                     self.running.insert((task.job, task.attempt), attempt);
-                    self.jobs
-                        .entry(task.job)
-                        .and_modify(|job| job.timeline.record_activity(task.stage, cx.age(task.job)));
+                    self.jobs.entry(task.job).and_modify(|job| {
+                        job.timeline.record_activity(task.stage, cx.age(task.job));
+                        job.passes.extend(task.output_pass.clone().map(|pass| (task.stage, pass)));
+                    });
                     let plans = cx.known_jobs().plan_bytes()
                         + WorkerBudget::replicas_as_plans(replicas)
                         + WorkerBudget::finished_tasks_as_plans(finished);
@@ -410,6 +426,7 @@ impl LocalAttempts {
                 counts: AttemptCounts::default(),
                 timeline: Timeline::default(),
                 outputs: BTreeMap::new(),
+                passes: BTreeMap::new(),
             },
         );
         Ok(plan)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, OngoingAttempt, RunConsumer, StageId, TaskDescription, TaskError,
+    AttemptId, ByteCount, Failure, OngoingAttempt, Pass, RunConsumer, StageId, TaskDescription, TaskError,
     TaskOutput, TaskStats, WorkerId,
 };
 
@@ -26,6 +26,22 @@ impl JobScheduler {
     pub fn adopt(&mut self, worker: WorkerId, output: TaskOutput, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         self.consider_output(worker, output, true, now);
+    }
+
+    /// Says that a worker holds runs which `writer` wrote for this pass of an earlier leader. It must precede their [`Self::adopt`].
+    pub fn adopt_pass(&mut self, writer: StageId, pass: &Pass) {
+        let (graph, writer) = (&self.execution.graph, usize::from(writer.0));
+        if self.execution.has_started || self.outcome.is_some() || writer >= graph.stage_count() {
+            return;
+        }
+        // The runs of an exchange must all be of one pass, or all be whole.
+        let reducer = graph.reducer_after(writer);
+        let mut writers = (0..graph.stage_count()).filter(|&stage| graph.reducer_after(stage) == reducer);
+        let has_runs = writers
+            .any(|it| graph[it].metrics.accepted() > 0 || self.adoption.merged_runs(it).next().is_some());
+        if let Some(reducer) = reducer.filter(|_| !has_runs) {
+            self.space.adopt_pass(&mut self.execution, reducer, pass);
+        }
     }
 
     /// Continues an attempt that an earlier leader has started, or cancels it. Either way, report its end as usual.

@@ -433,7 +433,11 @@ impl SimCluster {
         for (worker, is_late, output) in work {
             match is_late {
                 true => self.after(2_000, Event::Report(worker, output.attempt, Ok(output))),
-                false => self.scheduler.adopt(WorkerId(worker as u64), output, now),
+                false => {
+                    let pass = self.passes.iter().find(|pass| Some(pass.id) == output.pass);
+                    pass.into_iter().for_each(|pass| self.scheduler.adopt_pass(output.stage, pass));
+                    self.scheduler.adopt(WorkerId(worker as u64), output, now)
+                }
             }
         }
         (0..self.machines.len()).for_each(|worker| self.request_tasks(worker));

@@ -75,10 +75,9 @@ fn a_reduce_task_goes_on_although_the_old_leader_held_an_input_and_a_replica() {
     }
 }
 
-/// This is what remains of bug 833. A new leader drops the runs of an earlier leader's pass.
+/// Bug 833: a new leader dropped the runs of an earlier leader's pass.
 #[test]
-#[should_panic(expected = "only when the leaders stopped changing")]
-fn expected_failure_a_pass_that_outlasts_each_leader_ends() {
+fn a_pass_that_outlasts_each_leader_ends() {
     let members = Vec::from_iter((0..8).map(|id| member(id, id, 1)));
     let mut cluster =
         SimCluster::new(1, &members, plan(external_table(&members, 400), vec![exchange(64, &[])]));

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, FileId, JobId, OngoingAttempt, TaskError, TaskOutput, WorkerId};
+use tidewater_types::{
+    AttemptId, FileId, JobId, OngoingAttempt, Pass, StageId, TaskError, TaskOutput, WorkerId,
+};
 
 use super::running::RunningJob;
 use super::{JobManager, crowding};
@@ -35,6 +37,22 @@ fn is_holder_expected(
 }
 
 impl JobManager {
+    /// Continues a pass that an earlier leader began.
+    pub fn adopt_pass(
+        &mut self,
+        cx: &ControlContext,
+        sessions: &Sessions,
+        worker: WorkerId,
+        (id, accepted): (JobId, CatalogVersion),
+        writer: StageId,
+        pass: &Pass,
+    ) {
+        let open = cx.catalog.jobs.open(id).filter(|open| open.accepted == accepted);
+        if let Some(open) = open.filter(|_| sessions.shares_build(worker)) {
+            self.start(cx, sessions, open).schedule.adopt_pass(writer, pass);
+        }
+    }
+
     /// Takes over an attempt that an earlier leader started, or has it cancelled.
     pub fn resume(
         &mut self,

@@ -4,12 +4,13 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::rngs::StdRng;
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, OngoingAttempt, Redirect, StoredFile, TaskDescription, TaskError,
-    TaskOutput, TaskStats,
+    AttemptId, ByteCount, FileId, OngoingAttempt, Pass, Redirect, StageId, StoredFile, TaskDescription,
+    TaskError, TaskOutput, TaskStats,
 };
 
 use super::costs::{Cost, Costs, Sources};
@@ -47,6 +48,8 @@ pub struct Machine {
     /// What it holds, and the bytes of each run.
     pub outputs: BTreeMap<AttemptId, (TaskOutput, f64)>,
     pub free_disk: f64,
+    /// The latest pass that each stage has written for here.
+    pub passes: BTreeMap<StageId, Arc<Pass>>,
 }
 
 struct Copy {
@@ -245,6 +248,7 @@ impl Fleet {
             });
         }
         holders.iter().for_each(|&it| self.machines[index_of(it)].free_disk -= bytes);
+        self.machines[worker].passes.extend(task.output_pass.clone().map(|pass| (task.stage, pass)));
         self.maps += u64::from(self.costs.is_map(&task));
         let stats = TaskStats {
             run_bytes: if writes_file { ByteCount(0) } else { size },

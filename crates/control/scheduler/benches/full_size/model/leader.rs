@@ -163,7 +163,11 @@ impl Leader {
         for &worker in &live {
             let outputs = Vec::from_iter(fleet.machines[worker].outputs.values().map(|it| it.0.clone()));
             let ongoing = fleet.begin_session(worker);
+            let passes = fleet.machines[worker].passes.iter();
+            let passes =
+                Vec::from_iter(passes.filter(|(_, pass)| outputs.iter().any(|it| it.pass == Some(pass.id))));
             self.call(|it, now| {
+                passes.into_iter().for_each(|(&stage, pass)| it.adopt_pass(stage, pass));
                 outputs.into_iter().for_each(|output| it.adopt(id_of(worker), output, now));
                 ongoing.into_iter().for_each(|attempt| it.resume(id_of(worker), attempt, now));
             });
