@@ -5,9 +5,43 @@ use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::workers::{WorkerState, Workers};
 
+/// A check reads the record of every task and worker. A job with more than this is not checked at every change, but at regular ones.
+const RECORDS_READ_PER_CHANGE: usize = 256;
+
+/// Decides when to check, so that a simulation's time does not grow with the square of its jobs' sizes.
+#[derive(Debug, Default)]
+pub struct InvariantChecks {
+    latest: StateVersion,
+    unchecked_changes: usize,
+}
+
+impl InvariantChecks {
+    pub fn is_due(
+        &mut self,
+        runs: &RunTable,
+        graph: &TaskGraph,
+        workers: &Workers,
+        worker_changes: u64,
+    ) -> bool {
+        let version = runs.version(graph, worker_changes);
+        if version == self.latest {
+            return false;
+        }
+        self.latest = version;
+        self.unchecked_changes += 1;
+        let records =
+            workers.all().len() + graph.stages().iter().map(|stage| stage.tasks().len()).sum::<usize>();
+        let is_due = self.unchecked_changes * RECORDS_READ_PER_CHANGE >= records;
+        if is_due {
+            self.unchecked_changes = 0;
+        }
+        is_due
+    }
+}
+
 /// The counters that move with everything that the invariants read. Most events, such as heartbeats, move none.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub struct StateVersion {
+struct StateVersion {
     run_changes: u64,
     spares: usize,
     worker_changes: u64,
@@ -16,7 +50,7 @@ pub struct StateVersion {
 }
 
 impl RunTable {
-    pub fn version(&self, graph: &TaskGraph, worker_changes: u64) -> StateVersion {
+    fn version(&self, graph: &TaskGraph, worker_changes: u64) -> StateVersion {
         StateVersion {
             run_changes: self.changes,
             spares: self.spares.len(),

@@ -26,7 +26,7 @@ use tidewater_types::AttemptId;
 
 pub use self::batch_inputs::BatchInputs;
 use self::batch_inputs::BatchInputsCache;
-pub use self::invariants::StateVersion;
+pub use self::invariants::InvariantChecks;
 use self::records::{Output, Record, Records};
 use self::spares::SpareHolders;
 pub use self::stale::{StaleBatch, Staleness};

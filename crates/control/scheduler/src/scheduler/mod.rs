@@ -32,7 +32,7 @@ use crate::remapping::Remapper;
 use crate::restoring::ReplicaRestorer;
 use crate::result::ResultTracker;
 use crate::result_room::ResultRoom;
-use crate::runs::StateVersion;
+use crate::runs::InvariantChecks;
 use crate::slow::SlowExclusions;
 use crate::{preemption, redirects};
 
@@ -67,8 +67,7 @@ pub struct JobScheduler {
     yielded: BTreeSet<TaskId>,
     /// The time that does not count towards the bound.
     extension: Duration,
-    /// The state whose invariants were last asserted.
-    checked: StateVersion,
+    checks: InvariantChecks,
     outcome: Option<Result<CompletedJob, Failure>>,
 }
 
@@ -107,7 +106,7 @@ impl JobScheduler {
             metrics: JobMetrics::new(&job.plan.inputs),
             yielded: BTreeSet::new(),
             extension: Duration::ZERO,
-            checked: StateVersion::default(),
+            checks: InvariantChecks::default(),
             job,
             outcome,
         };
@@ -306,18 +305,20 @@ impl JobScheduler {
         self.execution.poll_action()
     }
 
-    /// Panics if the record of the job's runs is inconsistent. It is meant for simulations, and takes time for each task
-    /// if anything has changed since the last call.
+    /// Panics if the record of the job's runs is inconsistent. It is meant for simulations, which call it after every event.
     pub fn assert_invariants(&mut self) {
         let execution = &self.execution;
-        let version = execution.runs().version(&execution.graph, execution.worker_changes);
-        if version != self.checked {
+        if self.checks.is_due(
+            execution.runs(),
+            &execution.graph,
+            &execution.workers,
+            execution.worker_changes,
+        ) {
             execution.runs().assert_invariants(&execution.graph, &execution.workers);
             if execution.is_settled() {
                 execution.runs().assert_no_spare_is_dead(&execution.workers);
             }
             execution.workers.assert_totals();
-            self.checked = version;
         }
     }
 
