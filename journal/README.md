@@ -212,6 +212,8 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Never running a job twice](running-once.md) | Remember a fixed number of request ids, and refuse what may have been forgotten | `8d7be58` |
 | [A request id that is reused for another request](reused-request-ids.md) | Keep digests of the request, and not of the plan | `d1022ef` |
 | [What SIGTERM should do](stopping.md) | Keep serving until no job needs the worker, within a grace period | `4bf19e2` |
+| [Short steps during a recovery](leader-steps.md) | Keep the list of sources cached, settle losses together, and stop each loop at a count of operations | |
+| [Space, copies and retries at full size](space-at-full-size.md) | Spent runs give way to the result, a new leader continues a pass, and five smaller repairs | |
 
 ## Consensus and storage
 

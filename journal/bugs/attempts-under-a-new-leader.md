@@ -12,4 +12,4 @@ Bug 833, found by an independent model tester of the known issues.
 
 **Cost.** One more event in format 13.
 
-**Still open.** Fragments, waves and passes start again. `expected_failure_a_pass_that_outlasts_each_leader_ends` shows it.
+**Since then.** A new leader [continues a pass](../space-at-full-size.md), which `a_pass_that_outlasts_each_leader_ends` tests. Fragments, and the attempts that are running in a pass, still start again.

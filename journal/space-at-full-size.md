@@ -1,0 +1,35 @@
+# Space, copies and retries at full size
+
+Trials of the 100 TB night found these. Figures are from [the model](leader-steps.md), unless they say otherwise.
+
+| Problem | Change | Its own gain |
+|---|---|---|
+| `remapping` timed all readers by the oldest, which ran on a slow worker, and discarded 34,000 good runs | It takes the median | The spot night went from 1.44 to 1.25 (three seeds), and from 182,828 maps to 148,688 |
+| A stage of over 24,576 tasks got no copies, and a fleet's suspended runs used up that number too | The limit grows with the leader's cap. Suspended runs are kept apart | A stage of 25,568 tasks gets its copies |
+| The estimate by which jobs are admitted left out copies and lost runs, so many large jobs could take a leader over its cap in one outage | Each run counts 64 bytes more, and a lost run's entry has half its former size | `scale` loses 95% of a job's runs, and stays within the estimate |
+| After an outage, each retry went to the worker that had failed it least, which was the same for all | Idle workers take those retries, once that worker has had a success | See `outages.rs` |
+| A task's need of disk ignored its pass, so one roomy newcomer got every task | The need is scaled. And a worker that lacks only the margin leaves tasks to others only if half of them have it | **Scaling alone was the wrong guess:** the newcomer still made the night 681 s against 306. With the second rule it costs under 10% |
+| Runs filled the members, which refused the result's replicas, and were excluded for their links | See below | |
+| A new leader dropped the runs of a pass (833) | See below | A job whose leader changes every 8 s ends. It used to end only when that stopped |
+
+## Room for the result
+
+**Reserving** the result's space on the members was the first plan. But a plan does not give the result's size, and members that refuse
+runs stand idle for ever if the elastic workers never return. Instead, runs **give way**. When files are written, nearly all runs have been
+read and are kept only for lineage. A member that lacks room for its share of the files deletes those. A peer's full disk no longer counts
+against either end's links, and replicas avoid that peer for a minute.
+
+This is not the ledger that bugs 846, 1279 and 1505 need, and those stay open.
+
+## Continuing a pass
+
+A run names its pass only by an id. The options were to log each pass, to encode its ranges in the id, or to have workers report it. The log
+would make every pass wait for a commit, and the ranges of lost output fit no id. So a worker remembers the pass of its latest tasks, and
+reports it before its runs. The first report stands, and runs of any other pass are dropped, so a stale report costs only time. This needs
+format 14. Attempts that are running in a pass still start again.
+
+## A seed that changed
+
+With only the changes to the leader's steps, seed 395 of `faults_during_passes_never_change_the_answer_of_a_graph` outlasted its bound. Seven
+workers were excluded at once, among full disks, and three exchanges then ran in nested passes. With all the changes above it ends within a
+quarter of the bound. We did not isolate which of them does that, and any change to the order of events moves such seeds.
