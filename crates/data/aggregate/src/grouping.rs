@@ -13,6 +13,7 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Field, Int32Type};
 use tidewater_types::{ByteCount, Failure};
 
+use crate::forms::split_by_form;
 use crate::key::{DictionaryRemap, KeyCodec, KeyDictionary, KeyShape};
 use crate::merge::MergeOp;
 use crate::neighbours::Runs;
@@ -146,6 +147,12 @@ impl Grouping {
             RecordKind::Partials { set } => subtract_predictions(&self.schemas[set], records),
             _ => Cow::Borrowed(records),
         }
+    }
+
+    /// Divides partials into parts that are smaller in a run, if it can.
+    pub fn split_by_form(&self, id: RecordKindId, records: &ColumnarBatch) -> Option<Vec<ColumnarBatch>> {
+        let RecordKind::Partials { set } = self.kind(id) else { return None };
+        split_by_form(&self.schemas[set], records)
     }
 
     /// The vectors whose hash decides where a record goes.

@@ -16,6 +16,7 @@ mod cascade;
 mod combiner;
 mod distinct;
 mod extremes;
+mod forms;
 mod function;
 mod grouping;
 mod hot_keys;

@@ -11,6 +11,7 @@ use hashbrown::HashMap;
 use tidewater_sys::{PageBuffer, prefetch_to_l2};
 use tidewater_types::{ByteCount, Failure, TaskError};
 
+use crate::layout::Family;
 use crate::{Buckets, CorruptBlock, RecordKindId, RowBlock, RowLayout, SpillFn};
 
 const EXTENT_BYTES: RangeInclusive<usize> = 128..=32 << 10;
@@ -22,9 +23,8 @@ const EXTENTS_PER_CHAIN: usize = 12;
 const SHORT_EXTENT_BYTES: usize = 2 << 10;
 /// Layouts other than each kind's first may take this many bytes, or an eighth of the arena if that is more.
 const MIN_LAYOUT_BYTES: usize = 256 << 10;
-/// In each bucket, a record kind has one chain for rows in its preset's layout, one for other rows without
-/// strings, and one for rows with strings.
-const CHAINS_PER_KIND: usize = 3;
+/// In each bucket, a record kind has one chain for each family of layouts.
+const CHAINS_PER_KIND: usize = Family::COUNT;
 /// This many bytes of an extent are prefetched while the previous extent is read.
 const PREFETCH_BYTES: usize = 2 << 10;
 const NO_EXTENT: u32 = u32::MAX;
@@ -95,7 +95,7 @@ pub struct BucketBuffer {
 }
 
 fn chains_of(kind: RecordKindId, layout: &RowLayout) -> usize {
-    CHAINS_PER_KIND * kind.index() + usize::from(layout.preset.is_none()) + usize::from(layout.has_strings())
+    CHAINS_PER_KIND * kind.index() + layout.family as usize
 }
 
 impl BucketBuffer {

@@ -13,7 +13,7 @@ use tidewater_types::TaskError;
 
 use crate::chunk::RowChunk;
 use crate::fit::{LayoutFitter, MIN_ROWS_FOR_CLASSES, inlier_bounds};
-use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, Window, mask};
+use crate::layout::{Family, FieldEncoding, HASH_HALF_BITS, RowLayout, Window, mask};
 use crate::{Codebook, ColumnVector, ColumnarBatch, Preset, RecordKindId, RowBlock, rows_where};
 
 /// A window should not move for this many rows in each bucket, because each move starts a new block in every
@@ -53,7 +53,7 @@ pub struct RowEncoder {
     /// The number of buckets in the whole hash space, and in the writer's part of it.
     all_buckets: u32,
     own_buckets: usize,
-    /// Two for each kind: for batches without strings, and for those with.
+    /// One for each kind and family.
     fitted: Vec<Option<Box<Adaptive>>>,
     /// In the order of the codebook's presets.
     presets: Vec<PresetState>,
@@ -70,9 +70,9 @@ struct Adaptive {
 }
 
 impl Adaptive {
-    fn new(fitter: LayoutFitter) -> Self {
+    fn new(fitter: LayoutFitter, family: Family) -> Self {
         Self {
-            layout: layout_of(&fitter),
+            layout: layout_of(&fitter, family),
             fitter,
             rows_since_change: 0,
             reevaluate_at: REEVALUATION_ROWS.start,
@@ -90,7 +90,7 @@ impl Adaptive {
             Some(LayoutFitter::new(batch, true)).filter(|fresh| fresh.row_bits(&sample) + cost < bits)
         };
         match (bits > cost).then(|| is_better(&sample).and_then(|_| is_better(batch))).flatten() {
-            Some(fresh) => *self = Self::new(fresh),
+            Some(fresh) => *self = Self::new(fresh, self.layout.family),
             None => self.reevaluate_at = rows + rows.min(REEVALUATION_ROWS.end),
         }
     }
@@ -229,11 +229,12 @@ impl RowEncoder {
         sink: RowSink,
     ) -> Result<(), TaskError> {
         let strings: Vec<_> = batch.vectors.iter().filter_map(ColumnVector::as_strings).collect();
-        let index = 2 * kind.index() + usize::from(!strings.is_empty());
+        let family = if strings.is_empty() { self.family_of(kind, batch) } else { Family::WithStrings };
+        let index = Family::COUNT * kind.index() + family as usize;
         let uses_classes = self.codebook.uses_classes;
         self.fitted.resize_with(self.fitted.len().max(index + 1), || None);
         let state = self.fitted[index]
-            .get_or_insert_with(|| Adaptive::new(LayoutFitter::new(batch, uses_classes)).into());
+            .get_or_insert_with(|| Adaptive::new(LayoutFitter::new(batch, uses_classes), family).into());
         assert_eq!(
             state.fitter.fields.len(),
             batch.vectors.len(),
@@ -255,7 +256,7 @@ impl RowEncoder {
             scratch.fill(&state.layout, batch, rows.clone(), hashes);
             if !scratch.exception_vectors.is_empty() {
                 state.fitter.refit(batch, scratch.exception_vectors.iter().copied(), uses_classes);
-                state.layout = layout_of(&state.fitter);
+                state.layout = layout_of(&state.fitter, family);
                 scratch.find_active_vectors(&state.layout, batch);
                 continue;
             }
@@ -267,6 +268,20 @@ impl RowEncoder {
             start = rows.end;
         }
         Ok(())
+    }
+
+    /// Each family costs a block in every bucket, so only a writer that compresses has them all.
+    fn family_of(&self, kind: RecordKindId, batch: &ColumnarBatch) -> Family {
+        let vectors = &batch.vectors;
+        if !self.codebook.uses_classes || self.preset_of(kind).is_some() {
+            Family::Plain
+        } else if vectors.windows(2).any(|pair| pair[0].shares_buffer(&pair[1])) {
+            Family::Aliased
+        } else if vectors.iter().any(|it| matches!(it, ColumnVector::Constant(i64::MIN | i64::MAX))) {
+            Family::Special
+        } else {
+            Family::Plain
+        }
     }
 
     /// Returns the layout to which a block's rows can be moved without decoding, or `None` unless they are in a
@@ -291,8 +306,10 @@ impl RowEncoder {
     }
 }
 
-fn layout_of(fitter: &LayoutFitter) -> Rc<RowLayout> {
-    RowLayout::fitted(&fitter.fields).expect("fitted fields are valid").into()
+fn layout_of(fitter: &LayoutFitter, family: Family) -> Rc<RowLayout> {
+    let mut layout = RowLayout::fitted(&fitter.fields).expect("fitted fields are valid");
+    layout.family = family;
+    layout.into()
 }
 
 impl PresetState {

@@ -205,7 +205,23 @@ pub struct RowLayout {
     pub(crate) windows: Vec<Window>,
     /// The first bit of the body.
     pub(crate) body_start: usize,
+    pub(crate) family: Family,
     serialized: Box<[u8]>,
+}
+
+/// A writer keeps a kind's rows of each family apart, with a layout for each. A reader does not know the families.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Family {
+    /// Rows in a preset's layout. For a kind without a preset, those with a constant at either end of the words' range.
+    Special,
+    /// Rows in which a vector repeats the one before it.
+    Aliased,
+    Plain,
+    WithStrings,
+}
+
+impl Family {
+    pub const COUNT: usize = 4;
 }
 
 impl RowLayout {
@@ -215,6 +231,10 @@ impl RowLayout {
         let used = fields.iter().copied().enumerate().filter(|(_, field)| *field != FieldEncoding::ZERO);
         Some(Self {
             body_start: body.class_bits,
+            family: match fields.iter().any(|field| matches!(field, FieldEncoding::Length(_))) {
+                true => Family::WithStrings,
+                false => Family::Plain,
+            },
             body: body.into(),
             preset: None,
             buckets: 1,
@@ -231,6 +251,7 @@ impl RowLayout {
         Self {
             body: preset.body.clone(),
             preset: Some(preset.clone()),
+            family: Family::Special,
             buckets,
             hash_bits,
             body_start: preset.body.class_bits + hash_bits + window_bits,

@@ -127,13 +127,21 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
 impl<S: SpillSink> PartitionWriter<'_, S> {
     pub fn push(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
         let Some(preset) = self.partitioner.codebook().preset(kind) else {
-            return self.push_by(self.routing_vectors(kind, batch), kind, batch);
+            return self.push_by_form(kind, batch);
         };
         assert_eq!(self.depth, 0, "a kind with a preset has only the exchange's own hash");
         self.attempt.report_progress();
         preset.hash(batch, &mut self.hashes);
         let batch = &self.writer.select(batch, &mut self.hashes);
         self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
+    }
+
+    fn push_by_form(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
+        let grouping = &self.attempt.aggregation.grouping;
+        let parts =
+            self.partitioner.codebook().uses_classes.then(|| grouping.split_by_form(kind, batch)).flatten();
+        let parts = parts.as_deref().unwrap_or(std::slice::from_ref(batch));
+        parts.iter().try_for_each(|part| self.push_by(self.routing_vectors(kind, part), kind, part))
     }
 
     /// Returns whether [`Self::push`] would keep each record, if the run has a pass and the kind has a preset.
