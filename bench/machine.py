@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tools/launcher"))
 from launcher import CLIENTS_HOST, LocalCluster, Machines, sh, start_worker  # noqa: F401 (The benchmarks take them from here.)
+from loopback import MEMBERS, Fleet  # noqa: F401
 from resident import mapped_kib
 
 CORES = sorted(os.sched_getaffinity(0))

@@ -12,6 +12,7 @@ import contextlib
 import fcntl
 import os
 import random
+import re
 import shutil
 import socket
 import ssl
@@ -88,6 +89,8 @@ class Store:
                     return self.list_objects(path, request.query)
                 case (("GET" | "HEAD"), _, _):
                     return self.get(path, request.headers.get("range"))
+                case "POST", _, _ if "delete" in request.query:
+                    return self.delete_objects(path, re.findall("<Key>(.*?)</Key>", request.body.decode()))
                 case "POST", True, _:
                     return Response(text=xml("InitiateMultipartUploadResult", UploadId=self.start(request.key).name))
                 case "PUT", _, True:
@@ -136,6 +139,11 @@ class Store:
         more = {"NextContinuationToken": keys[PAGE_KEYS - 1]} if len(keys) > PAGE_KEYS else {}
         page = (entries[key] for key in keys[:PAGE_KEYS])
         return Response(text=xml("ListBucketResult", *page, IsTruncated=str(bool(more)).lower(), **more))
+
+    def delete_objects(self, bucket: Path, keys: list[str]) -> Response:
+        for key in (key for key in keys if (bucket / key).resolve().is_relative_to(bucket.resolve())):
+            (bucket / key).unlink(missing_ok=True)
+        return Response(text=xml("DeleteResult", *(xml("Deleted", Key=key) for key in keys)))
 
     def list_uploads(self, prefix: str) -> Response:
         keys = {file.parent.name: file.read_text() for file in self.uploads.glob("*/key")}

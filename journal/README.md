@@ -207,6 +207,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [How the leader and its workers communicate](sessions.md) | Each direction is one channel of numbered messages | `8d7be58` |
 | [The leader at a thousand workers](a-thousand-workers.md) | Keep log entries small, and lengthen timeouts while the leader is behind | `bc223c1` |
 | [Elastic workers](elastic-workers.md) | They have only a session, under an id that is a hash of their address | |
+| [The spill store](spill-store.md) | Readers never go to the store. A worker serves what is there, and reads ahead for them | |
 | [What grew with the square of the fleet](four-thousand-workers.md) | Workers ask about peers instead of being told, and the leader takes heartbeats in batches | |
 | [Long lists of files](long-lists.md) | Pack them, and send them in paced chunks. **Partly superseded** by [a-million-files.md](a-million-files.md) | `8412629` |
 | [Never running a job twice](running-once.md) | Remember a fixed number of request ids, and refuse what may have been forgotten | `8d7be58` |

@@ -70,6 +70,9 @@ def record(args):
     if args.tls:
         os.environ["TIDEWATER_CREDENTIALS"] = str(args.keep / "keys")
     flags = ["--grace", f"{GRACE_S}s", "--allow-path", args.keep, "--allow-path", "s3://out"]
+    if args.spill_store:
+        (args.keep / "spill-store").mkdir()
+        flags += ["--spill-store", args.keep / "spill-store", "--write-through"]
     domains = [f"machine{n % args.machines}" for n in range(args.workers)]
     # The machines end with this process's namespaces.
     cluster = Machines(args.binary, args.keep, domains, flags + ["--open"] * (not args.tls)).__enter__()
@@ -227,6 +230,7 @@ def main():
     parser.add_argument("--memory-mib", type=int, default=64, help="each worker's cap")
     parser.add_argument("--cores", type=int, default=1, help="each worker's cores")
     parser.add_argument("--tls", action="store_true", help="use credentials in place of --open")
+    parser.add_argument("--spill-store", action="store_true", help="save every run in a shared folder. It needs --memory-mib 128 or more")
     parser.add_argument("--spark-jar", help="the plug-in for this Python's Spark. Without it, the episode spark does nothing")
     parser.add_argument("--rows", type=int, default=1_000_000, help="the number of scans")
     parser.add_argument("--crowd", type=int, default=120, help="the number of jobs that a crowd submits")

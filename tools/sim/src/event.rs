@@ -42,6 +42,8 @@ pub enum Operation {
     Fetch(StoredFile),
     CheckRuns(JobId, Vec<AttemptId>),
     CopyRun(JobId, AttemptId, WorkerId),
+    SaveRun(tidewater_control::SavedRun),
+    OpenRun(tidewater_control::SavedRun),
     VerifyReplica(FileId),
     Rebuild(StoredFile),
     Delete(Vec<FileId>),

@@ -46,6 +46,7 @@ mod random_stages;
 mod recorder;
 mod scenario;
 mod slow;
+mod spill_store;
 mod workload;
 mod world;
 

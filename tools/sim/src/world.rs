@@ -43,6 +43,7 @@ pub struct World {
     pub now: Duration,
     pub random: SmallRng,
     pub machines: Machines,
+    pub spill_store: crate::spill_store::SpillStore,
     /// The machine of every worker id that was ever assigned.
     pub machine_of: BTreeMap<WorkerId, usize>,
     pub network: Network,
@@ -69,6 +70,7 @@ impl World {
             scenario,
             now: Duration::ZERO,
             random: SmallRng::seed_from_u64(!scenario.seed),
+            spill_store: Default::default(),
             machines: Machines::default(),
             machine_of: BTreeMap::new(),
             network: Network::default(),
@@ -407,6 +409,7 @@ impl World {
                 device: at as u64,
                 free_disk,
                 peak_rss: ByteCount::mib(40),
+                store: self.spill_store.current_use(self.scenario.spill_store),
                 ..WorkerResources::default()
             }),
         );
@@ -500,6 +503,12 @@ impl World {
                 self.machines[pid.at].accepted.insert((job, run), accepted);
                 self.operations.push((pid, Operation::CopyRun(job, run, holder)))
             }
+            ControlAction::SaveRun(run) => self.operations.push((pid, Operation::SaveRun(run))),
+            ControlAction::OpenRun(saved) => {
+                self.machines[pid.at].accepted.insert((saved.job, saved.run), saved.accepted);
+                self.operations.push((pid, Operation::OpenRun(saved)))
+            }
+            ControlAction::SweepStore { version, open } => self.spill_store.sweep(version, &open),
             ControlAction::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),
             ControlAction::DropJob(job) => {
                 process.runs.retain(|(of, _), _| *of != job || keeps_runs);

@@ -303,6 +303,13 @@ impl WorkerBudget {
         self.task < ByteCount::mib(100)
     }
 
+    /// Takes up to half of the runs' memory, and the rest from the tasks.
+    pub(crate) fn take_from_runs(self, bytes: u64) -> Self {
+        let taken = bytes.min(self.runs.0 / 2);
+        Self { process: ByteCount(self.process.0 + taken), runs: ByteCount(self.runs.0 - taken), ..self }
+            .take_from_tasks(bytes - taken)
+    }
+
     fn take_from_tasks(self, bytes: u64) -> Self {
         let taken = (bytes / u64::from(self.slots)).min(self.task.0 / 3 * 2);
         let process = ByteCount(self.process.0 + taken * u64::from(self.slots));

@@ -13,6 +13,7 @@ use tidewater_types::{
 };
 
 use crate::crash::CrashCause;
+use crate::message::SavedRun;
 use crate::message::{ControlMessage, WorkerResources};
 use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 
@@ -67,11 +68,18 @@ pub enum ControlEvent {
         job: JobId,
         lost: Vec<AttemptId>,
     },
-    /// The driver must send this once for each [`ControlAction::CopyRun`]. On success it has the output of the run's attempt.
+    /// The driver must send this once for each [`ControlAction::CopyRun`] and [`ControlAction::OpenRun`]. On success it has
+    /// the output of the run's attempt.
     CopyEnded {
         job: JobId,
         run: AttemptId,
         output: Option<TaskOutput>,
+    },
+    /// The driver must send this once for each [`ControlAction::SaveRun`].
+    SaveEnded {
+        job: JobId,
+        run: AttemptId,
+        has_succeeded: bool,
     },
     /// A file is fsynced on this disk. It was found at startup, written, received or fetched. `owner` is the
     /// job or upload that created it.
@@ -179,6 +187,15 @@ pub enum ControlAction {
         accepted: CatalogVersion,
         run: AttemptId,
         holder: WorkerId,
+    },
+    /// Copy a run to the spill store, and deliver [`ControlEvent::SaveEnded`].
+    SaveRun(SavedRun),
+    /// Serve a run from the spill store, and deliver [`ControlEvent::CopyEnded`].
+    OpenRun(SavedRun),
+    /// Delete from the spill store the jobs that were accepted before `version`, but for those that are `open`.
+    SweepStore {
+        version: CatalogVersion,
+        open: Vec<(JobId, CatalogVersion)>,
     },
     DropRun {
         job: JobId,

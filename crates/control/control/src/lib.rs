@@ -32,6 +32,7 @@ pub mod protocol;
 mod recent_joins;
 mod repeated_sources;
 mod replay;
+mod store_sweeps;
 mod version;
 mod worker;
 
@@ -49,7 +50,7 @@ use crate::context::ControlContext;
 pub use crate::crash::CrashCause;
 pub use crate::event::{CallId, ControlAction, ControlEvent, LINK_CHECK_TIMEOUT};
 use crate::leader::Leader;
-pub use crate::message::{ControlMessage, WorkerResources};
+pub use crate::message::{ControlMessage, SavedRun, WorkerResources};
 use crate::message::{ElasticMessage, Envelope, MessageKind, SessionMessage};
 use crate::protocol::{Affiliation, AffiliationState, CatalogVersion, ClientReply, ClientRequest};
 pub use crate::replay::ReplayedCatalog;
@@ -70,6 +71,7 @@ pub struct ControlPlane {
     draining: bool,
     /// The size of the plans in the log's latest snapshot.
     plans_in_snapshot: ByteCount,
+    store_sweeps: store_sweeps::StoreSweeps,
 }
 
 impl ControlPlane {
@@ -85,6 +87,7 @@ impl ControlPlane {
             next_tick: now + TICK,
             last_tick_uptime: Duration::ZERO,
             draining: false,
+            store_sweeps: Default::default(),
             plans_in_snapshot: ByteCount(0),
         }
     }
@@ -177,6 +180,9 @@ impl ControlPlane {
                 self.worker.recover_crash_note(&note, cause, in_data_thread)
             }
             ControlEvent::CopyEnded { job, run, output } => self.worker.copy_ended(cx, job, run, output),
+            ControlEvent::SaveEnded { job, run, has_succeeded } => {
+                self.worker.save_ended(job, run, has_succeeded)
+            }
             ControlEvent::Resources(resources) => self.worker.resources = resources,
             ControlEvent::Load(load) => self.worker.record_load(load),
             ControlEvent::ProbeEnded { rate } => self.worker.record_probe(rate),
@@ -262,6 +268,9 @@ impl ControlPlane {
         if let Some(leader) = &mut self.leader {
             self.cx.consensus.set_catalog_size(self.cx.catalog.footprint());
             leader.tick(&mut self.cx, elapsed);
+            if self.worker.resources.store.is_usable() {
+                self.store_sweeps.tick(&mut self.cx);
+            }
         }
     }
 

@@ -272,6 +272,20 @@ pub(crate) enum WorkerCommand {
     CheckFiles(OwnedFiles),
     #[serde(serialize_with = "Since::<13>::variant")]
     Verification(Verification),
+    /// Copy a run that is held here to the spill store. [`WorkerEvent::CopyEnded`] answers this and the next.
+    #[serde(serialize_with = "Since::<14>::variant")]
+    SaveRun(SavedRun),
+    /// Serve a run from the spill store. The worker then reports it to later leaders as it does its own.
+    #[serde(serialize_with = "Since::<14>::variant")]
+    OpenRun(SavedRun),
+}
+
+/// Names a run in the spill store.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SavedRun {
+    pub job: JobId,
+    pub accepted: CatalogVersion,
+    pub run: AttemptId,
 }
 
 /// A message about a replica from one member to another. The leader passes it on, so it needs no link between the two.
@@ -429,4 +443,6 @@ pub struct WorkerResources {
     pub rss: ByteCount,
     pub peak_rss: ByteCount,
     pub io_limits: IoLimits,
+    #[serde(with = "tidewater_types::format::OptionalSince::<14>")]
+    pub store: tidewater_types::SpillStoreUse,
 }

@@ -371,6 +371,8 @@ pub struct WorkerStatus {
     pub exclusion: Option<ExclusionStatus>,
     /// How long ago this leader declared the worker dead.
     pub down_for: Option<Duration>,
+    #[serde(with = "tidewater_types::format::OptionalSince::<14>")]
+    pub spill_store: tidewater_types::SpillStoreUse,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

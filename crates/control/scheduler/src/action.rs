@@ -13,6 +13,10 @@ pub enum SchedulerAction {
     Redirect(WorkerId, AttemptId, Redirect),
     /// Have `target` copy a run from `holder`, and then call [`crate::JobScheduler::copy_ended`].
     CopyRun { run: AttemptId, holder: WorkerId, target: WorkerId },
+    /// Have a holder save its run in the spill store, and then call [`crate::JobScheduler::copy_ended`].
+    SaveRun(WorkerId, AttemptId),
+    /// Have the worker serve a saved run, and then call [`crate::JobScheduler::copy_ended`].
+    OpenRun(WorkerId, AttemptId),
     /// Have the worker fetch a replica of this file, and then call [`crate::JobScheduler::fetch_ended`].
     FetchFile(WorkerId, Box<StoredFile>),
     /// Delete this attempt's run and the record of it. This action never names a file of the result.

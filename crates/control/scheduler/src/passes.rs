@@ -66,6 +66,12 @@ pub struct DiskSpace {
     pass_shares: BTreeMap<usize, f64>,
 }
 
+/// Whether most workers put the runs that do not fit in a spill store. Those that cannot then get no tasks while they are full.
+fn overflows_to_store(execution: &Execution) -> bool {
+    let usable = || execution.workers.iter().filter(|it| it.is_usable());
+    2 * usable().filter(|it| it.store.is_usable()).count() > usable().count()
+}
+
 /// The bytes of the runs that lead to one reduce stage.
 #[derive(Default)]
 struct ExchangeSize {
@@ -296,7 +302,9 @@ impl DiskSpace {
             self.trust = self.trust.min(held / offered);
         }
         let space = offered * self.trust;
-        let is_short = expected > MAX_FILL * space && held >= MIN_FILL_TO_PROJECT * space;
+        let is_short = expected > MAX_FILL * space
+            && held >= MIN_FILL_TO_PROJECT * space
+            && (is_full || !overflows_to_store(execution));
         let ended = sizes.iter().find(|it| has_pass_ended(graph, it.reducer));
         if let Some((reducer, began)) = ended.and_then(|it| self.pass_starts.remove_entry(&it.reducer)) {
             let times = self.pass_times.entry(reducer).or_default();

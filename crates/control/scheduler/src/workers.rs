@@ -68,6 +68,7 @@ pub struct WorkerInfo {
     pub free_disk: Option<ByteCount>,
     /// When its disk last refused one of the job's writes.
     pub filled_disk_at: Option<Duration>,
+    pub store: tidewater_types::SpillStoreUse,
     /// This is `None` for a worker that the job knows only as a holder of input, and not as a member.
     failure_domain: Option<String>,
     /// The memory of one task, and then the whole cap.
@@ -106,6 +107,7 @@ impl WorkerInfo {
             pinned: VecDeque::new(),
             free_disk: None,
             filled_disk_at: None,
+            store: Default::default(),
             failure_domain: None,
             memory: Default::default(),
             slots: 1,

@@ -299,6 +299,7 @@ impl AllowedPaths {
             real.ancestors().any(|folder| folder.ends_with(name) && folder.with_file_name(marker).exists())
         };
         !is_denied
+            && !self.is_in_spill_store(&real.to_string_lossy())
             && !self.denied_beside_marker.iter().any(is_marked)
             && self.has_folder(named, |folder| real.starts_with(folder))
     }
@@ -320,7 +321,20 @@ impl AllowedPaths {
         })
     }
 
+    /// A spill store holds the rows of other jobs. It is known by its names, so a process need not use it to deny it.
+    fn is_in_spill_store(&self, location: &str) -> bool {
+        let names = || location.split(['/', '\\']);
+        let is_cluster = |name: &str| name.len() == 16 && name.bytes().all(|it| it.is_ascii_hexdigit());
+        !self.is_unrestricted()
+            && names()
+                .zip(names().skip(1))
+                .any(|(root, below)| root == tidewater_types::SPILL_STORE_ROOT && is_cluster(below))
+    }
+
     pub fn allows_object(&self, url: &str) -> bool {
+        if self.is_in_spill_store(url) {
+            return false;
+        }
         let Some(prefixes) = &self.prefixes else { return true };
         let key = url.strip_prefix(S3_SCHEME).unwrap_or_default();
         let contains =

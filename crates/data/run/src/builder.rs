@@ -2,13 +2,15 @@
 //!
 //! The writer and the builder may be in different processes, since the worker serves the run and outlives the task.
 //! A spill goes to the worker's [`RunMemory`] if that admits it. If not, the task writes it to the run's file itself,
-//! and tells the worker where it is.
+//! and tells the worker where it is. If the disk is short of room too, the worker passes the spill on to the spill store.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_record::Buckets;
+use tidewater_spill_store::{BlobWriter, JobFolder};
 use tidewater_sys::ALIGN;
 use tidewater_types::{Failure, JobId, PassId, StageId, TaskError};
 
@@ -63,6 +65,9 @@ pub struct RunBuilder {
     memory: RunMemory,
     owner: Option<RunOwner>,
     incoming: Option<IncomingSpill>,
+    store: Option<Arc<JobFolder>>,
+    /// A spill that is being sent to the store.
+    overflowing: Option<BlobWriter>,
 }
 
 /// A spill that is being appended to the logs of the run's group.
@@ -87,7 +92,12 @@ impl RunBuilder {
             file_spills: Vec::new(),
             group: None,
         };
-        Self { run, memory, owner: None, incoming: None }
+        Self { run, memory, owner: None, incoming: None, store: None, overflowing: None }
+    }
+
+    /// Lets the run overflow to the spill store.
+    pub fn with_store(self, store: Option<Arc<JobFolder>>) -> Self {
+        Self { store, ..self }
     }
 
     /// Lets the run share bucket logs with the stage's other runs, which will be read together with it.
@@ -102,12 +112,20 @@ impl RunBuilder {
 
     fn add_file_spill(&mut self, offset: u64, size: u64, bucket_ends: Vec<u32>) -> Result<(), TaskError> {
         self.run.file.open().map_err(|error| TaskError::Local(format!("could not open a run: {error}")))?;
-        let reservation = self.memory.reserve_index(size_of_val(&bucket_ends[..]) + size_of::<FileSpill>());
-        let index = reservation.map(|reservation| (bucket_ends.into(), reservation));
         let end = offset.checked_add(size).ok_or_else(inconsistent)?;
-        self.run.file_spills.push(FileSpill { bytes: offset..end, index });
+        self.add_spill(self.run.file.clone(), offset..end, bucket_ends);
         Ok(())
     }
+
+    pub(crate) fn add_spill(&mut self, file: Arc<RunFile>, bytes: Range<u64>, bucket_ends: Vec<u32>) {
+        let reservation = self.memory.reserve_index(size_of_val(&bucket_ends[..]) + size_of::<FileSpill>());
+        let index = reservation.map(|reservation| (bucket_ends.into(), reservation));
+        self.run.file_spills.push(FileSpill { file, bytes, index });
+    }
+}
+
+fn not_stored(error: std::io::Error) -> TaskError {
+    TaskError::ObjectStoreOutage(format!("could not write to the spill store: {error}"))
 }
 
 fn inconsistent() -> TaskError {
@@ -116,14 +134,16 @@ fn inconsistent() -> TaskError {
 
 impl SpillSink for RunBuilder {
     fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError> {
-        if self.incoming.is_some() {
+        if self.incoming.is_some() || self.overflowing.is_some() {
             return Err(inconsistent());
         }
         let Run { buckets, file, group, .. } = &mut self.run;
         let current = group.as_ref().map(|(group, _)| group);
         let Some(admitted) = self.memory.admit(bytes, current, self.owner, &buckets.span, &file.path) else {
-            return Ok(false);
+            self.overflowing = self.store.as_ref().and_then(|store| store.overflow(&file.path, bytes as u64));
+            return Ok(self.overflowing.is_some());
         };
+        self.store.iter().for_each(|store| admitted.set_store(store));
         group.get_or_insert_with(|| (admitted.clone(), admitted.add_run()));
         self.incoming = Some(IncomingSpill {
             max_bytes: bytes.next_multiple_of(ALIGN) as u64,
@@ -135,6 +155,9 @@ impl SpillSink for RunBuilder {
     }
 
     fn append(&mut self, mut blocks: &[u8], bucket_ends: &[u32]) -> Result<(), TaskError> {
+        if let Some(writer) = &mut self.overflowing {
+            return writer.append(blocks).map_err(not_stored);
+        }
         let (Some(spill), Some((group, number))) = (&mut self.incoming, &self.run.group) else {
             return Err(inconsistent());
         };
@@ -154,7 +177,10 @@ impl SpillSink for RunBuilder {
             let bytes = bytes.ok_or_else(inconsistent)?;
             self.memory
                 .append((group, *number), spill.bucket, bytes, spill.received > spill.bucket_start)
-                .map_err(|error| TaskError::Local(error.to_string()))?;
+                .map_err(|error| match error.kind() {
+                    std::io::ErrorKind::ResourceBusy => not_stored(error),
+                    _ => TaskError::Local(error.to_string()),
+                })?;
             spill.received += bytes.len() as u64;
             if end.is_some() {
                 spill.bucket += 1;
@@ -172,9 +198,13 @@ impl SpillSink for RunBuilder {
             return Err(inconsistent());
         }
         let size = bucket_ends.last().map_or(0, |&end| u64::from(end));
-        match (file_offset, self.incoming.take()) {
-            (Some(offset), None) => self.add_file_spill(offset, size, bucket_ends)?,
-            (None, Some(incoming)) if (incoming.bucket, incoming.received) == (buckets.end, size) => {
+        match (file_offset, self.incoming.take(), self.overflowing.take()) {
+            (Some(offset), None, None) => self.add_file_spill(offset, size, bucket_ends)?,
+            (None, None, Some(writer)) if writer.bytes() > size => {
+                let file = RunFile::in_store(writer.finish(size).map_err(not_stored)?);
+                self.add_spill(Arc::new(file), 0..size, bucket_ends)
+            }
+            (None, Some(incoming), None) if (incoming.bucket, incoming.received) == (buckets.end, size) => {
                 self.memory.record_spill(size as usize)
             }
             _ => return Err(inconsistent()),

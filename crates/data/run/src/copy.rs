@@ -36,7 +36,7 @@ impl Run {
     pub fn spill(&self, number: usize) -> io::Result<(Vec<u32>, Vec<RunSlice>)> {
         if let Some(spill) = self.file_spills.get(number) {
             let slice =
-                RunSlice { location: SliceLocation::File(self.file.clone()), bytes: spill.bytes.clone() };
+                RunSlice { location: SliceLocation::File(spill.file.clone()), bytes: spill.bytes.clone() };
             return Ok((self.index(spill)?.into_owned(), vec![slice]));
         }
         let span = &self.buckets.span;

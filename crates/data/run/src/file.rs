@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, OnceLock};
 
+use tidewater_spill_store::Blob;
 use tidewater_sys::DirectFile;
 
 /// A worker may hold any number of runs, so their files may take only a quarter of its descriptors.
@@ -18,11 +19,21 @@ pub(crate) struct RunFile {
     pub path: PathBuf,
     /// While this is empty, the file is opened for each read.
     opened: OnceLock<Arc<DirectFile>>,
+    /// If it has one, its bytes are in the spill store and not at the path.
+    blob: Option<Box<Blob>>,
 }
 
 impl RunFile {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, opened: OnceLock::new() }
+        Self { path, opened: OnceLock::new(), blob: None }
+    }
+
+    pub fn in_store(blob: Blob) -> Self {
+        Self { path: PathBuf::new(), opened: OnceLock::new(), blob: Some(blob.into()) }
+    }
+
+    pub fn blob(&self) -> Option<&Blob> {
+        self.blob.as_deref()
     }
 
     /// Call this once the writer has created the file. It stays open if the process has descriptors to spare.

@@ -13,7 +13,8 @@
 //!
 //! [`RunWriter`] writes the spills of a buffer, [`RunBuilder`] collects them into a [`Run`], which finds a
 //! range's bytes, and [`BlockReader`] finds and checks the blocks in those. A worker keeps its runs in [`RunMemory`],
-//! which merges their spills bucket by bucket and evicts what does not fit.
+//! which merges their spills bucket by bucket and evicts what does not fit. If the disk is short of room and the worker
+//! has a spill store, each eviction and each spill becomes a blob there, in place of a file.
 
 mod block;
 mod builder;
@@ -21,6 +22,7 @@ mod copy;
 mod file;
 mod memory;
 mod run;
+mod saved;
 mod slice;
 mod trailer;
 mod writer;

@@ -25,7 +25,7 @@ pub struct Run {
     pub packed_bytes: u64,
     pub(crate) bytes: u64,
     pub(crate) file: Arc<RunFile>,
-    /// The spills that its task wrote to that file.
+    /// The spills that its task wrote to that file, or that are in the spill store.
     pub(crate) file_spills: Vec<FileSpill>,
     /// The group whose logs hold its other spills, and its number there.
     pub(crate) group: Option<(Arc<RunGroup>, u32)>,
@@ -33,6 +33,7 @@ pub struct Run {
 
 #[derive(Debug)]
 pub(crate) struct FileSpill {
+    pub file: Arc<RunFile>,
     /// Where its blocks are in the file.
     pub bytes: Range<u64>,
     /// The offset at which each bucket ends. If there was no memory for this index, the copy that follows the
@@ -65,7 +66,7 @@ impl Run {
             sizes.by_bucket[(bucket - buckets.start) as usize] += bytes.end - bytes.start;
             sizes.by_run[position] += bytes.end - bytes.start;
         };
-        Self::visit_files(runs, buckets, |position, bounds| {
+        Self::visit_files(runs, buckets, |position, _, bounds| {
             buckets
                 .clone()
                 .zip(bounds.windows(2))
@@ -80,13 +81,10 @@ impl Run {
     /// come between the parts of a block.
     pub fn slices(runs: &[&Self], buckets: &Range<u32>) -> Result<Vec<(usize, RunSlice)>, RunReadError> {
         let mut slices = Vec::new();
-        Self::visit_files(runs, buckets, |position, bounds| {
+        Self::visit_files(runs, buckets, |position, file, bounds| {
             let bytes = bounds[0]..bounds[bounds.len() - 1];
             if !bytes.is_empty() {
-                slices.push((
-                    position,
-                    RunSlice { location: SliceLocation::File(runs[position].file.clone()), bytes },
-                ));
+                slices.push((position, RunSlice { location: SliceLocation::File(file.clone()), bytes }));
             }
         })?;
         Self::visit_logs(runs, buckets, |position, group, bucket, bytes| {
@@ -100,7 +98,7 @@ impl Run {
     fn visit_files(
         runs: &[&Self],
         buckets: &Range<u32>,
-        mut visit: impl FnMut(usize, &[u64]),
+        mut visit: impl FnMut(usize, &Arc<RunFile>, &[u64]),
     ) -> Result<(), RunReadError> {
         for (position, run) in runs.iter().enumerate() {
             let span = &run.buckets.span;
@@ -109,7 +107,11 @@ impl Run {
             for spill in &run.file_spills {
                 let ends = run.index(spill).map_err(|error| (position, error))?;
                 let offset = |at: usize| at.checked_sub(1).map_or(0, |before| u64::from(ends[before]));
-                visit(position, &Vec::from_iter(wanted.clone().map(|at| spill.bytes.start + offset(at))));
+                visit(
+                    position,
+                    &spill.file,
+                    &Vec::from_iter(wanted.clone().map(|at| spill.bytes.start + offset(at))),
+                );
             }
         }
         Ok(())
@@ -144,7 +146,10 @@ impl Run {
         let length = 4 * self.buckets.span.len() + CHECKSUM_BYTES;
         let stored = spill.bytes.end..spill.bytes.end + length as u64;
         let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&stored));
-        let at = self.file.reader()?.read(stored, &mut buffer)?;
+        let at = match spill.file.blob() {
+            Some(blob) => blob.read(stored.start, &mut buffer[..length]).map(|()| 0..length)?,
+            None => spill.file.reader()?.read(stored, &mut buffer)?,
+        };
         let (ends, checksum) = buffer[at].split_at(length - CHECKSUM_BYTES);
         if self.checksum_seed.checksum(ends) != checksum {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an index fails its checksum"));

@@ -91,6 +91,7 @@ impl RunSlice {
 }
 
 const MAX_FILES_OPENED_AT_ONCE: usize = 8;
+const MAX_REQUESTS_AT_ONCE: usize = 8;
 
 /// Fills one buffer: from memory at once, and from the disk with reads that are submitted together.
 #[derive(Default)]
@@ -134,7 +135,9 @@ impl ReadBatch {
         slice.bytes() == 0
     }
 
-    fn finish(self, mut buffer: &mut [u8]) -> Result<Vec<Range<usize>>, (usize, io::Error)> {
+    fn finish(mut self, mut buffer: &mut [u8]) -> Result<Vec<Range<usize>>, (usize, io::Error)> {
+        let stored = Vec::from_iter(self.reads.extract_if(.., |read| read.file.blob().is_some()));
+        read_from_store(&stored, buffer)?;
         let are_all_open = self.reads.iter().all(|read| read.file.is_open());
         for planned in self.reads.rchunks(if are_all_open { usize::MAX } else { MAX_FILES_OPENED_AT_ONCE }) {
             let open = |read: &PlannedRead| read.file.reader().map_err(|error| (read.slice, error));
@@ -151,4 +154,28 @@ impl ReadBatch {
         }
         Ok(self.filled)
     }
+}
+
+/// Makes the reads that need a request at the same time, because each takes tens of milliseconds.
+fn read_from_store(reads: &[PlannedRead], mut buffer: &mut [u8]) -> Result<(), (usize, io::Error)> {
+    let mut requests = Vec::new();
+    for read in reads.iter().rev() {
+        let room = buffer.split_off_mut(read.buffer_start..).expect("the reads are in order");
+        let room = &mut room[DirectFile::position_in_buffer(&read.bytes)];
+        let blob = read.file.blob().expect("it is in the store");
+        let mut fill = move || blob.read(read.bytes.start, room).map_err(|error| (read.slice, error));
+        match blob.has_read_ahead(&read.bytes) {
+            true => fill()?,
+            false => requests.push(fill),
+        }
+    }
+    let helpers = requests.len().min(MAX_REQUESTS_AT_ONCE).saturating_sub(1);
+    let requests = parking_lot::Mutex::new(requests);
+    let work = || std::iter::from_fn(|| requests.lock().pop()).try_for_each(|mut fill| fill());
+    std::thread::scope(|scope| {
+        let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
+        let helpers = Vec::from_iter((0..helpers).filter_map(spawn));
+        let own = work();
+        helpers.into_iter().try_for_each(|it| it.join().expect("a panic ends the process")).and(own)
+    })
 }

@@ -38,9 +38,10 @@ struct Description<L> {
 }
 
 impl Run {
-    /// Appends the trailer, unless part of the run is in the worker's logs. [`Run::reopen`] returns the `label`.
+    /// Appends the trailer, unless part of the run is in the worker's logs or in the spill store. [`Run::reopen`] returns the `label`.
     pub fn write_trailer(&self, stamp: u64, label: impl Serialize) -> io::Result<()> {
-        if self.group.is_some() || self.file_spills.is_empty() {
+        let is_in_store = self.file_spills.iter().any(|spill| spill.file.blob().is_some());
+        if self.group.is_some() || self.file_spills.is_empty() || is_in_store {
             return Ok(());
         }
         let Self { checksum_seed, rows, packed_bytes, .. } = *self;
@@ -61,7 +62,8 @@ impl Run {
         let mut builder = RunBuilder::new(path, checksum_seed, buckets, memory);
         for bytes in spills {
             let file_offset = Some(bytes.start);
-            let bucket_ends = builder.run.index(&FileSpill { bytes, index: None }).ok()?.into_owned();
+            let file = builder.run.file.clone();
+            let bucket_ends = builder.run.index(&FileSpill { file, bytes, index: None }).ok()?.into_owned();
             builder.finish_spill(SpillSummary { file_offset, bucket_ends, rows: 0, packed_bytes: 0 }).ok()?;
         }
         Some((Self { rows, packed_bytes, ..builder.finish() }, label))

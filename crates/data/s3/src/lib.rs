@@ -19,6 +19,7 @@ mod redact;
 mod renewal;
 mod retry;
 mod role;
+mod scratch;
 mod settings;
 mod uploads;
 mod url;

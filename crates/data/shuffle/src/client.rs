@@ -14,12 +14,13 @@ use crate::protocol::{
     MAX_MESSAGE_BYTES, RunSelection, SelectionStats, ServeError, ShuffleRequest, TransferExtent,
     TransferHeader,
 };
+use crate::saved::PendingWait;
 use crate::store::RunStore;
 
 /// How often a waiting task checks whether it has been cancelled.
 const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The client side of the shuffle protocol. It never retries a request.
+/// The client side of the shuffle protocol. It repeats a request only while its runs are pending.
 pub(crate) struct ShuffleClient {
     pub local_runs: Arc<RunStore>,
     pub dialer: Dialer,
@@ -51,6 +52,20 @@ impl ShuffleClient {
         holder: WorkerId,
         selection: RunSelection,
     ) -> Result<SelectionStats, TaskError> {
+        let mut wait = PendingWait::default();
+        loop {
+            let answer = self.describe_once(holder, selection.clone()).await?;
+            if !wait.should_repeat(answer.as_ref().err()).await {
+                return answer.map_err(|error| error.into_task_error(holder));
+            }
+        }
+    }
+
+    async fn describe_once(
+        &self,
+        holder: WorkerId,
+        selection: RunSelection,
+    ) -> Result<Result<SelectionStats, ServeError>, TaskError> {
         let answer = if holder == self.dialer.worker_id() {
             self.local_runs.clone().describe(selection).await
         } else {
@@ -62,7 +77,7 @@ impl ShuffleClient {
             self.dialer.release(connection);
             answer
         };
-        answer.map_err(|error: ServeError| error.into_task_error(holder))
+        Ok(answer)
     }
 
     /// Fills the start of `buffer` with the segments that the header lists.
@@ -73,10 +88,16 @@ impl ShuffleClient {
         extent: &TransferExtent,
         buffer: &mut [u8],
     ) -> Result<TransferHeader, TaskError> {
-        let header = if holder == self.dialer.worker_id() {
-            self.read_local(selection, extent, buffer).await
-        } else {
-            self.read_remote(holder, selection, extent, buffer).await?
+        let mut wait = PendingWait::default();
+        let header = loop {
+            let header = if holder == self.dialer.worker_id() {
+                self.read_local(selection.clone(), extent, buffer).await
+            } else {
+                self.read_remote(holder, selection.clone(), extent, buffer).await?
+            };
+            if !wait.should_repeat(header.as_ref().err()).await {
+                break header;
+            }
         };
         let header = header.map_err(|error| error.into_task_error(holder))?;
         if header.body_bytes() != extent.body_bytes(header.selection_bytes) {

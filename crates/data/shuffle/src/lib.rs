@@ -17,6 +17,7 @@
 //! | `client`, `protocol` | One request to one source |
 //! | `store`, `serve` | Holding runs, and answering requests for them |
 //! | `copy` | Copying a whole run from another worker |
+//! | `saved` | Saving runs in the spill store, and serving them from it |
 //! | `restart` | Serving the runs that an earlier process has left |
 //! | `link_meter`, `probe` | The measurements for detecting a slow link |
 
@@ -30,6 +31,7 @@ mod reader;
 mod redirect;
 mod restart;
 mod retry;
+mod saved;
 mod serve;
 mod service;
 mod stats;

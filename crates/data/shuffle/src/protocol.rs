@@ -1,6 +1,7 @@
 //! The messages between a reader and the worker that holds the runs.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{AttemptId, Coverage, JobId, RunSet, RunTag, TaskError, WorkerId};
@@ -95,8 +96,17 @@ pub struct RunSegment {
 /// The reason why a holder cannot serve a request.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ServeError {
-    Run { run: AttemptId, detail: String },
+    Run {
+        run: AttemptId,
+        detail: String,
+    },
     DiskHung,
+    /// The run may yet come from the spill store. It is lost once the reader has asked for this long.
+    Pending {
+        run: AttemptId,
+        detail: String,
+        patience: Duration,
+    },
 }
 
 impl ServeError {
@@ -104,9 +114,20 @@ impl ServeError {
         Self::Run { run, detail: detail.to_string() }
     }
 
+    pub fn unreadable(run: AttemptId, error: std::io::Error) -> Self {
+        match crate::saved::is_outage(&error) {
+            true => {
+                Self::Pending { run, detail: error.to_string(), patience: crate::saved::MAX_WAIT_FOR_STORE }
+            }
+            false => Self::new(run, error),
+        }
+    }
+
     pub fn into_task_error(self, holder: WorkerId) -> TaskError {
         match self {
-            Self::Run { run, detail } => TaskError::RunLost { holder, run, detail },
+            Self::Run { run, detail } | Self::Pending { run, detail, .. } => {
+                TaskError::RunLost { holder, run, detail }
+            }
             Self::DiskHung => TaskError::Unresponsive { peer: holder, detail: "its disk hangs".into() },
         }
     }

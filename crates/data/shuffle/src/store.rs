@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use crate::protocol::{
     MAX_MESSAGE_BYTES, RunSegment, RunSelection, SelectionStats, ServeError, TransferExtent, TransferHeader,
 };
+use crate::saved::SavedRuns;
 
 /// A chunk is the largest disk read. It is made as large as possible while there are still enough buffers to
 /// keep the disk busy.
@@ -43,6 +44,7 @@ pub struct RunStore {
     pub(crate) request_byte_permits: Semaphore,
     /// Incoming copies borrow at most half of the buffers, or two workers could wait for each other to serve.
     pub(crate) copy_permits: Semaphore,
+    pub(crate) saved: SavedRuns,
 }
 
 /// The slices of a transfer that have not been read yet.
@@ -123,7 +125,7 @@ impl Chunk {
     fn fill(&mut self, PendingSlices(slices): &PendingSlices) -> Result<(), ServeError> {
         let buffer = self.buffer.as_mut().expect("held until dropped");
         self.filled = RunSlice::read_front(slices.iter().map(|(_, slice)| slice), buffer)
-            .map_err(|(at, error)| ServeError::new(slices[at].0, error))?;
+            .map_err(|(at, error)| ServeError::unreadable(slices[at].0, error))?;
         Ok(())
     }
 }
@@ -142,6 +144,7 @@ impl RunStore {
         let buffer_permits = Arc::new(Semaphore::new((memory / chunk_bytes).max(2)));
         Arc::new(Self {
             runs: Mutex::default(),
+            saved: SavedRuns::new(),
             copy_permits: Semaphore::new(buffer_permits.available_permits() / 2),
             buffer_permits,
             chunk_bytes,
@@ -164,6 +167,7 @@ impl RunStore {
     pub fn remove(&self, job: JobId, is_dropped: impl Fn(AttemptId) -> bool) {
         let dropped: Vec<_> =
             self.runs.lock().extract_if(.., |key, _| key.0 == job && is_dropped(key.1)).collect();
+        self.saved.forget(job, is_dropped);
         // The runs are dropped outside the lock, because removing a file may wait for the disk.
         drop(dropped);
     }
@@ -175,7 +179,7 @@ impl RunStore {
             match self.check(job, run).await {
                 Ok(()) => {}
                 Err(ServeError::Run { .. }) => lost.push(run),
-                Err(ServeError::DiskHung) => break,
+                Err(ServeError::DiskHung | ServeError::Pending { .. }) => break,
             }
         }
         lost
@@ -202,7 +206,7 @@ impl RunStore {
         let find = |(position, attempt): (usize, AttemptId)| {
             let stored = runs
                 .get(&(selection.job, attempt))
-                .ok_or_else(|| ServeError::new(attempt, "it is not held here"))?;
+                .ok_or_else(|| self.saved.not_held(selection.job, attempt))?;
             // A short request can repeat long spans of runs, and the answer's memory grows with each.
             if position >= runs.len() {
                 return Err(ServeError::new(attempt, "the request names some runs more than once"));
@@ -328,7 +332,7 @@ fn look_up<T>(
     lookup: impl FnOnce(&[&Run]) -> Result<T, (usize, io::Error)>,
 ) -> Result<T, ServeError> {
     lookup(&Vec::from_iter(runs.iter().map(|(_, stored)| &stored.run)))
-        .map_err(|(at, error)| ServeError::new(runs[at].0, error))
+        .map_err(|(at, error)| ServeError::unreadable(runs[at].0, error))
 }
 
 pub(crate) async fn on_disk_thread<T: Send + 'static>(

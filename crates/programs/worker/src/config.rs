@@ -47,6 +47,9 @@ pub struct WorkerConfig {
     pub credentials: Option<Credentials>,
     /// The paths that jobs may read here.
     pub allowed_paths: AllowedPaths,
+    /// An S3 prefix or a shared folder that may hold runs too, and whether every run is saved there.
+    pub spill_store: Option<String>,
+    pub writes_through: bool,
     /// A hash of the sources from which this program was built.
     pub source_hash: u64,
 }

@@ -191,6 +191,9 @@ impl Driver {
             ControlAction::CopyRun { job, accepted, run, holder } => {
                 self.blocking.copy_run(job, accepted, run, holder)
             }
+            ControlAction::SaveRun(run) => self.blocking.save_run(run),
+            ControlAction::OpenRun(run) => self.blocking.open_run(run),
+            ControlAction::SweepStore { version, open } => self.blocking.spill_store()?.sweep(version, open),
             ControlAction::PeersFound(peers) => {
                 peers.iter().for_each(|(peer, address)| self.dialer.record_lookup(*peer, address.as_deref()))
             }

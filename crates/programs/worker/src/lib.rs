@@ -13,6 +13,7 @@
 //! | `load`       | measuring how busy and how fast each resource is          | nothing          |
 //! | `probe`      | saturating a resource while the leader probes it          | disk and network |
 //! | `crash-note` | recording the running tasks for the next process          | the disk         |
+//! | `spill-store`| deleting objects, and checking a store that has failed    | the store        |
 //! | `stderr`     | writing log lines                                         | their reader     |
 //!
 //! The main thread, also called the *control thread*, never blocks. So a worker that is busy, or whose disk is
@@ -31,6 +32,7 @@ mod health;
 mod load;
 mod outbox;
 mod server;
+mod spill_store;
 mod stderr;
 mod threads;
 
@@ -59,6 +61,7 @@ use crate::crash_note::CrashNoteWriter;
 pub use crate::crash_note::{CRASH_MESSAGE, was_killed_for_memory};
 use crate::driver::{Driver, ExitReason};
 use crate::server::Server;
+use crate::spill_store::StoreAccess;
 pub use crate::stderr::QueuedStderr;
 use crate::threads::{EventSender, WorkerThreads, send_event};
 
@@ -109,6 +112,9 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     tracing::info!(address = me.address, tls, failure_domain = me.failure_domain, memory = %me.memory, slots = memory.slots, "starting");
     tidewater_sys::check_io_uring();
 
+    let memory = memory.reserve_for_tls(tls).reserve_for_relocations(process::relocated_bytes());
+    let (spill_store, memory) = spill_store::connect(&config, memory)?;
+
     let data = data_runtime(memory.slots)?;
     let control = build_with_blocking_thread(
         runtime::Builder::new_current_thread()
@@ -117,7 +123,8 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
             .max_blocking_threads(DNS_THREADS),
     )?;
     process::raise_thread_priority();
-    let exit_reason = control.block_on(serve(&config, me, &folder, listener, data.handle()));
+    let exit_reason =
+        control.block_on(serve(&config, me, memory, spill_store, &folder, listener, data.handle()));
     // The runtimes are not shut down, because a thread may be blocked on a hung disk or may still be using them.
     std::mem::forget((data, control));
     let outcome = exit_reason.and_then(|exit_reason| shut_down(exit_reason, &config, folder, &program));
@@ -162,13 +169,12 @@ fn build_with_blocking_thread(builder: &mut runtime::Builder) -> io::Result<Runt
 async fn serve(
     config: &WorkerConfig,
     me: Member,
+    memory: WorkerBudget,
+    spill_store: Option<Arc<tidewater_spill_store::SpillStore>>,
     folder: &DataFolder,
     listener: RpcListener,
     data: &Handle,
 ) -> Result<ExitReason, WorkerError> {
-    let memory = WorkerBudget::new(me.memory, me.cores)
-        .reserve_for_tls(config.is_encrypted())
-        .reserve_for_relocations(process::relocated_bytes());
     let max_sessions = memory.tls_buffers.as_usize() / MAX_STANDARD_SESSION_BYTES;
     let credentials = config.credentials.clone().map(|it| it.with_max_standard_sessions(max_sessions));
     let dialer = Dialer::with_credentials(PeerIdentity::UNKNOWN, config.network_rate, credentials);
@@ -183,13 +189,14 @@ async fn serve(
     let runs = folder.runs();
     let runtime = data.clone();
     // Other workers may have their data folders on this machine too.
-    let allowed = config.allowed_paths.clone();
+    let allowed = spill_store::deny(config, config.allowed_paths.clone())?;
     allowed.resolve_in_background();
     let executors = ExecutorPoolConfig {
         folder: runs,
         run_stamp: threads::run_stamp(config.source_hash),
         memory,
         store: store.clone(),
+        spill_store: spill_store.clone(),
         allowed,
         dialer: dialer.clone(),
         runtime,
@@ -232,6 +239,7 @@ async fn serve(
         data.clone(),
         events.clone(),
         io_limits,
+        spill_store.map(|store| StoreAccess::new(config, store, dialer.clone())),
     )?;
     let probe_file = folder.runs().join("probe");
     let prober =

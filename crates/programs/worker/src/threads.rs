@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_consensus::LogWrite;
 use tidewater_control::protocol::CatalogVersion;
-use tidewater_control::{ControlEvent, WorkerResources};
+use tidewater_control::{ControlEvent, SavedRun, WorkerResources};
 use tidewater_data_folder::MarkedLog;
 use tidewater_executor::{AttemptHandle, ExecutorPool, TaskSlot};
 use tidewater_storage::ReplicaStore;
@@ -27,6 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::export::{ExportService, QueuedExport};
+use crate::spill_store::StoreAccess;
 
 const VITALS_INTERVAL: Duration = Duration::from_secs(1);
 const LOG_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -64,6 +65,7 @@ struct ThreadContext {
     store: Arc<ReplicaStore>,
     events: EventSender,
     io_limits: IoLimits,
+    spill_store: Option<StoreAccess>,
     running: Mutex<HashMap<(JobId, AttemptId), AttemptHandle>>,
 }
 
@@ -76,6 +78,7 @@ pub(crate) struct WorkerThreads {
 }
 
 impl WorkerThreads {
+    #[expect(clippy::too_many_arguments, reason = "each is a resource that some thread needs")]
     pub fn start(
         slots: u32,
         executors: Arc<ExecutorPool>,
@@ -84,9 +87,16 @@ impl WorkerThreads {
         data_runtime: Handle,
         events: EventSender,
         io_limits: IoLimits,
+        spill_store: Option<StoreAccess>,
     ) -> io::Result<Self> {
-        let shared =
-            Arc::new(ThreadContext { executors, store, events, io_limits, running: Mutex::default() });
+        let shared = Arc::new(ThreadContext {
+            executors,
+            store,
+            events,
+            io_limits,
+            spill_store,
+            running: Mutex::default(),
+        });
         shared.report_vitals();
         let named = |name: &str| thread::Builder::new().name(name.into());
 
@@ -189,6 +199,34 @@ impl WorkerThreads {
         });
     }
 
+    pub fn save_run(&self, saved: SavedRun) {
+        let shared = self.shared.clone();
+        let SavedRun { job, run, .. } = saved;
+        self.data_runtime.spawn(async move {
+            let saving =
+                async { shared.executors.shuffle().runs().save(shared.job_folder(saved)?, job, run).await };
+            let outcome =
+                saving.await.inspect_err(|error| tracing::debug!(%job, %run, %error, "could not save a run"));
+            send_event(&shared.events, ControlEvent::SaveEnded { job, run, has_succeeded: outcome.is_ok() });
+        });
+    }
+
+    pub fn open_run(&self, saved: SavedRun) {
+        let shared = self.shared.clone();
+        let SavedRun { job, run, .. } = saved;
+        self.data_runtime.spawn(async move {
+            let opening = async { shared.executors.open_run(shared.job_folder(saved)?, job, run).await };
+            let outcome = opening
+                .await
+                .inspect_err(|error| tracing::warn!(%job, %run, %error, "could not open a saved run"));
+            send_event(&shared.events, ControlEvent::CopyEnded { job, run, output: outcome.ok() });
+        });
+    }
+
+    pub fn spill_store(&self) -> Option<&StoreAccess> {
+        self.shared.spill_store.as_ref()
+    }
+
     pub fn fetch(&self, file: StoredFile) {
         let shared = self.shared.clone();
         self.data_runtime.spawn(async move {
@@ -231,6 +269,12 @@ impl WorkerThreads {
 }
 
 impl ThreadContext {
+    fn job_folder(&self, run: SavedRun) -> io::Result<Arc<tidewater_spill_store::JobFolder>> {
+        let store =
+            self.spill_store.as_ref().ok_or_else(|| io::Error::other("this worker has no spill store"))?;
+        Ok(store.job_folder(run))
+    }
+
     fn run_attempts(&self, mut slot: TaskSlot, waiting: &crossbeam_channel::Receiver<SlotWork>) {
         // The executor inherits this priority.
         process::lower_thread_priority();
@@ -251,6 +295,9 @@ impl ThreadContext {
             let job = task.job;
             let attempt = task.attempt;
             let started = Instant::now();
+            // The attempt finds its job's folder in the spill store for as long as this is held.
+            let _folder =
+                self.spill_store.as_ref().map(|it| it.job_folder(SavedRun { job, accepted, run: attempt }));
             let result = slot.run(&plan, plans, tables, &task, &handle);
             match &result {
                 Ok(_) => {
@@ -313,6 +360,7 @@ impl ThreadContext {
             rss: memory.now,
             peak_rss: memory.peak,
             io_limits: self.io_limits,
+            store: self.spill_store.as_ref().map(StoreAccess::current_use).unwrap_or_default(),
         };
         send_event(&self.events, ControlEvent::Resources(vitals));
     }

@@ -89,6 +89,7 @@ fn plan_over(
         workers: &Vec::from_iter((1..=WORKERS).map(member)),
         io_limits: Default::default(),
         free_disk: None,
+        spill_store: Default::default(),
         is_encrypted: false,
         destination: OutputDestination::new(None, 1),
         overrides,

@@ -140,12 +140,36 @@ pub struct ClusterModel {
     pub run_memory: ByteCount,
     pub io_limits: IoLimits,
     pub free_disk: Option<ByteCount>,
+    /// How most workers use a spill store.
+    pub spill_store: tidewater_types::SpillStoreUse,
     pub shares_one_host: bool,
     /// Merge tasks are made this many times larger than is fastest, so that the job does not have too many.
     pub merge_scale: f64,
 }
 
 impl ClusterModel {
+    /// Limits the size of a range, if an exchange of this size will probably be read from a spill store. Requests are large only
+    /// while a worker's share of all the ranges that are being read fits in its memory for reading ahead.
+    pub fn max_range_from_store(self, bytes: f64) -> Option<f64> {
+        /// Smaller ranges would cost more in tasks than they save in requests.
+        const MIN_RANGE_BYTES: f64 = (8 << 20) as f64;
+        /// The workers keep the rest for the tasks' own spills, and later exchanges need room too.
+        const USABLE_DISK_SHARE: f64 = 0.6;
+        const MAX_RANGES_PER_SLOT: f64 = 128.0;
+        let workers = f64::from(self.workers);
+        let room = self.free_disk.map_or(0.0, |free| free.0 as f64) * USABLE_DISK_SHARE * workers;
+        let is_read_from_store = match self.spill_store {
+            tidewater_types::SpillStoreUse::None => false,
+            tidewater_types::SpillStoreUse::WhenNeeded => bytes > room,
+            tidewater_types::SpillStoreUse::WriteThrough => true,
+        };
+        // Half of the runs' memory can read ahead, and the readers do not keep in step.
+        let in_progress = self.run_memory.0 as f64 / 4.0 * workers;
+        let slots = f64::from(self.slots);
+        is_read_from_store
+            .then(|| (in_progress.max(bytes / MAX_RANGES_PER_SLOT) / slots).max(MIN_RANGE_BYTES))
+    }
+
     /// The load of fetching bytes that are spread evenly over the workers, so that a few of them are local.
     pub fn fetch(self, bytes: f64, requests: f64) -> Load {
         let NetworkCost { byte_s, request_s } = if self.shares_one_host { LOOPBACK } else { BETWEEN_HOSTS };

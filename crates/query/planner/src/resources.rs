@@ -94,7 +94,12 @@ impl<'a> Resources<'a> {
         self.overhead.task_budget(task, self.reads_object_store).available
     }
 
-    pub fn cluster(&self, io_limits: IoLimits, free_disk: Option<ByteCount>) -> ClusterModel {
+    pub fn cluster(
+        &self,
+        io_limits: IoLimits,
+        free_disk: Option<ByteCount>,
+        spill_store: tidewater_types::SpillStoreUse,
+    ) -> ClusterModel {
         let working = &self.workers[usize::from(self.workers.len() >= MIN_WORKERS_FOR_DEDICATED_LEADER)..];
         let hosts =
             || self.workers.iter().map(|worker| worker.address.rsplit_once(':').map(|(host, _)| host));
@@ -105,6 +110,7 @@ impl<'a> Resources<'a> {
             run_memory: self.memory_with(self.typical.memory).runs,
             io_limits,
             free_disk,
+            spill_store,
             merge_scale: 1.0,
             shares_one_host: hosts().zip(hosts().skip(1)).all(|(one, next)| one == next),
         }

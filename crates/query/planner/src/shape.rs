@@ -556,6 +556,10 @@ impl<'a> ExchangePlanner<'a> {
     fn ranges_for(self, bytes: f64, sources: f64) -> u32 {
         const RANGES_PER_DISK: f64 = 4.0;
         const MIN_RANGE_BYTES: f64 = (2 << 20) as f64;
+        if let Some(largest) = self.cluster.max_range_from_store(bytes) {
+            let for_store = ((bytes / largest) as u32).min(self.flow.max_ranges);
+            return self.fastest_ranges_for(bytes, sources).max(for_store);
+        }
         let largest = self.cluster.free_disk.map_or(f64::MAX, |free| free.0 as f64 / RANGES_PER_DISK);
         let for_disk = (bytes / largest.max(MIN_RANGE_BYTES)) as u32;
         // Even that many passes could not fit more ranges of this size.

@@ -187,6 +187,7 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
             state,
             draining,
             free_disk: resources.free_disk,
+            spill_store: resources.store,
             peak_rss: resources.peak_rss,
             rss: resources.rss,
             disk_size: resources.disk_size,

@@ -17,7 +17,7 @@ use crate::context::ControlContext;
 use crate::crash::Suspect;
 use crate::event::ControlAction;
 use crate::history::{AttemptCounts, Timeline};
-use crate::message::WorkerEvent;
+use crate::message::{SavedRun, WorkerEvent};
 use crate::protocol::CatalogVersion;
 
 pub(super) struct LocalAttempts {
@@ -34,6 +34,8 @@ pub(super) struct LocalAttempts {
     found: BTreeMap<JobId, Vec<(CatalogVersion, TaskOutput)>>,
     /// The runs that are being copied to this worker, each with the version at which its job was accepted.
     copying: BTreeMap<(JobId, AttemptId), CatalogVersion>,
+    /// The runs that were opened before this worker had their job's plan.
+    opened_early: Vec<(JobId, TaskOutput)>,
     relocations_are_stale: bool,
     has_relocations: bool,
 }
@@ -98,6 +100,7 @@ impl LocalAttempts {
             jobs: BTreeMap::new(),
             found: BTreeMap::new(),
             copying: BTreeMap::new(),
+            opened_early: Vec::new(),
             relocations_are_stale: false,
             has_relocations: false,
         }
@@ -192,6 +195,9 @@ impl LocalAttempts {
         events: &mut Channel<WorkerEvent>,
         replicas: usize,
     ) -> Vec<ControlAction> {
+        for (job, output) in mem::take(&mut self.opened_early) {
+            self.copy_ended(cx, events, job, output.attempt, Some(output));
+        }
         let mut starting = Vec::new();
         while self.running.len() < self.slots
             && !self.is_isolating(cx)
@@ -337,6 +343,17 @@ impl LocalAttempts {
         }
     }
 
+    /// Readers are on their way, so this does not wait for the job's plan. The leader needs no word of a run that is here.
+    pub fn open_run(&mut self, cx: &mut ControlContext, saved: SavedRun) {
+        let SavedRun { job, accepted, run } = saved;
+        let is_held =
+            self.jobs.get(&job).is_some_and(|it| it.accepted == accepted && it.outputs.contains_key(&run));
+        if !is_held && let Entry::Vacant(entry) = self.copying.entry((job, run)) {
+            entry.insert(accepted);
+            cx.act(ControlAction::OpenRun(saved));
+        }
+    }
+
     pub fn copy_ended(
         &mut self,
         cx: &mut ControlContext,
@@ -345,7 +362,14 @@ impl LocalAttempts {
         run: AttemptId,
         output: Option<TaskOutput>,
     ) {
-        let Some(accepted) = self.copying.remove(&(job, run)) else { return };
+        let Some(&accepted) = self.copying.get(&(job, run)) else { return };
+        if output.is_some() && !self.jobs.contains_key(&job) {
+            if !cx.known_jobs().has_caught_up_with(job, accepted) {
+                return self.opened_early.extend(output.map(|output| (job, output)));
+            }
+            let _ = self.plan(cx, job, accepted);
+        }
+        self.copying.remove(&(job, run));
         let mut has_succeeded = false;
         match self.jobs.get_mut(&job) {
             Some(open) if open.accepted == accepted => {

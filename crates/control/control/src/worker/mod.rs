@@ -136,6 +136,8 @@ impl Worker {
                 WorkerCommand::CopyRun { job, accepted, run, holder } => {
                     self.attempts.copy_run(cx, &mut self.channel, (job, accepted), run, holder)
                 }
+                WorkerCommand::SaveRun(run) => cx.act(ControlAction::SaveRun(run)),
+                WorkerCommand::OpenRun(run) => self.attempts.open_run(cx, run),
                 WorkerCommand::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
                 WorkerCommand::CheckRuns(job) => {
                     cx.act(ControlAction::CheckRuns { job, runs: self.attempts.runs_of(job) })
@@ -239,6 +241,10 @@ impl Worker {
         output: Option<TaskOutput>,
     ) {
         self.attempts.copy_ended(cx, &mut self.channel, job, run, output);
+    }
+
+    pub fn save_ended(&mut self, job: JobId, run: AttemptId, has_succeeded: bool) {
+        self.channel.push(WorkerEvent::CopyEnded { job, run, has_succeeded });
     }
 
     pub fn report_lost_input(&mut self, job: JobId, attempt: AttemptId, error: TaskError) {

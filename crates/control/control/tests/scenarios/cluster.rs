@@ -477,6 +477,9 @@ impl TestCluster {
                 }
             }
             ControlAction::Redirect { .. } => {}
+            ControlAction::SaveRun(_) | ControlAction::OpenRun(_) | ControlAction::SweepStore { .. } => {
+                panic!("no worker has a store")
+            }
             ControlAction::CopyRun { job, accepted, run, holder } => {
                 machine.accepted.insert(job, accepted);
                 self.copy_run(index, job, run, holder)

@@ -7,6 +7,7 @@
 //! - It holds as many runs as its link can serve while the others serve theirs. A map uses no network, so a worker with a weak
 //!   link would otherwise take a full share, and every reader would wait for it.
 //! - Its disk has no room for the task's run. If only a margin is lacking, at least half of the group must have that.
+//!   A worker with a spill store always has room for a run.
 //!
 //! The same speeds size the [parts](crate::reduce_side) of a reduce-side merge, and decide when work leaves an owner, when
 //! splits are [mapped again](crate::remapping), and which attempts are [raced](crate::speculation) early.
@@ -62,6 +63,7 @@ pub fn leaves_to(
     let lacks_disk = |it: WorkerIdx| {
         workers[it]
             .free_disk
+            .filter(|_| !workers[it].store.is_usable() || tasks.node().consumer.is_none())
             .is_some_and(|free| free.0 / DISK_MARGIN / u64::from(workers[it].slots()) < task_bytes)
     };
     if ready == 0 || !(holds_its_share || lacks_disk(worker) || speed.is_weak_at(reads_runs)) {

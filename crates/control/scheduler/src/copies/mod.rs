@@ -1,12 +1,13 @@
 //! Giving runs further [holders](crate::runs). A worker pulls each copy in the background, and no task waits for one.
 //!
 //! A run is copied to another failure domain for either of two reasons. It is small and would be costly to recompute
-//! ([`worth`]), or its holder is leaving ([`departure`]).
+//! ([`worth`]), or its holder is leaving ([`departure`]). If its holder has a spill [`store`], it is saved there instead.
 
 mod departure;
+mod store;
 mod worth;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_types::{AttemptId, TaskStats};
@@ -38,11 +39,14 @@ pub struct Copier {
     is_worthwhile: Vec<bool>,
     /// Whether losses follow each other. The next may then come before a lost copy has been replaced, so a run gets two.
     expects_losses: bool,
+    has_lost_many: bool,
     /// By holder.
     outgoing: BTreeMap<WorkerIdx, Outgoing>,
     /// By run.
     in_flight: BTreeMap<AttemptId, Transfer>,
     failures: BTreeMap<AttemptId, u8>,
+    /// The runs that workers have failed to open since the last tick.
+    unopened: BTreeSet<(WorkerIdx, AttemptId)>,
     departures: BTreeMap<WorkerIdx, Departure>,
     /// The workers take turns as targets.
     last_target: WorkerIdx,
@@ -63,6 +67,7 @@ struct Outgoing {
 struct Transfer {
     task: TaskId,
     holder: WorkerIdx,
+    /// It is the holder if the run is being saved.
     target: WorkerIdx,
     started: Duration,
 }
@@ -105,10 +110,13 @@ impl Copier {
         let Some((_, Transfer { task, holder, .. })) =
             self.in_flight.extract_if(run..=run, |_, transfer| transfer.target == target).next()
         else {
-            return;
+            return self.unopened.extend((!has_succeeded).then_some((target, run)));
         };
         self.outgoing.entry(holder).or_default().in_flight -= 1;
-        if has_succeeded && execution.workers[target].state().serves_runs() {
+        if has_succeeded && target == holder {
+            execution.run_saved(task, run);
+            self.departures.entry(holder).and_modify(|it| it.record_move(&execution.graph, task));
+        } else if has_succeeded && execution.workers[target].state().serves_runs() {
             lineage::add_holder(execution, task, target, run, now);
             self.outgoing
                 .entry(holder)
@@ -136,11 +144,15 @@ impl Copier {
     }
 
     pub fn tick(&mut self, execution: &mut Execution, now: Duration) {
+        if !self.unopened.is_empty() {
+            store::recompute_unopened(execution, &std::mem::take(&mut self.unopened), now);
+        }
         let is_wanted = self.needs_review || self.worker_changes != execution.worker_changes;
         if is_wanted && now >= self.next_review {
             self.next_review = now + REVIEW_INTERVAL;
             self.worker_changes = execution.worker_changes;
             self.weigh_stages(execution, now);
+            store::spread_opened_runs(execution, now);
             self.review(execution, now);
         }
     }
@@ -150,6 +162,7 @@ impl Copier {
             self.costs.worth_copying(execution, execution.losses.expected(now), self.max_copies);
         self.needs_review |= is_worthwhile != self.is_worthwhile;
         self.is_worthwhile = is_worthwhile;
+        self.has_lost_many = self.has_lost_many || store::has_lost_many(execution);
         self.expects_losses = execution.losses.expected(now) > 1;
     }
 
@@ -162,7 +175,9 @@ impl Copier {
     /// Finds every run that lacks a copy, and takes the next step for each worker that is leaving.
     fn review(&mut self, execution: &mut Execution, now: Duration) {
         let workers = &execution.workers;
-        self.give_up(|it| !workers[it.target].is_usable() || now > it.started + COPY_TIMEOUT);
+        self.give_up(|it| {
+            (it.target != it.holder && !workers[it.target].is_usable()) || now > it.started + COPY_TIMEOUT
+        });
         self.outgoing.values_mut().for_each(|outgoing| outgoing.waiting.clear());
         let mut leaving = BTreeMap::<WorkerIdx, Vec<TaskId>>::new();
         let can_move = workers.usable().next().is_some();
@@ -225,13 +240,17 @@ impl Copier {
 
     fn wants_copy(&self, execution: &Execution, task: TaskId) -> bool {
         let graph = &execution.graph;
-        let is_leaving = execution.workers[execution.runs().last_holder(task)].is_leaving();
+        let holder = execution.runs().last_holder(task);
+        let is_leaving = execution.workers[holder].is_leaving();
         let is_worthwhile = self.is_worthwhile.get(task.stage) == Some(&true)
             && execution.runs().spares().len() < self.max_copies;
         // A run that has been merged is needed again if the merged run is lost.
         let is_wanted = match is_worthwhile {
             true => graph.is_needed(task) || graph[graph.consumer(task.stage)].is_merge(),
-            false => is_leaving && graph.is_needed(task),
+            false => {
+                (is_leaving || store::writes_through(execution, holder, self.has_lost_many))
+                    && graph.is_needed(task)
+            }
         };
         let wanted = 1 + usize::from(self.expects_losses && is_worthwhile && !is_leaving);
         is_wanted && !graph.fragments().is_repartition(task) && count_copies(execution, task) < wanted
@@ -247,17 +266,37 @@ impl Copier {
             outgoing.waiting.pop();
             if let Some((_, run)) = execution.runs().accepted(task).filter(|&(current, _)| current == holder)
                 && !self.in_flight.contains_key(&run)
-                && self.failures.get(&run).is_none_or(|&failures| failures < MAX_FAILURES_PER_RUN)
+                && let failures = self.failures.get(&run).copied().unwrap_or(0)
+                && failures < MAX_FAILURES_PER_RUN
                 && self.wants_copy(execution, task)
-                && let Some(target) = self.next_target(execution, task, holder)
+                && let Some(target) = self.choose_target(execution, task, holder, failures)
             {
                 outgoing.in_flight += 1;
                 self.in_flight.insert(run, Transfer { task, holder, target, started: now });
-                execution.copy_run(run, holder, target);
+                match target == holder {
+                    true => execution.save_run(holder, run),
+                    false => execution.copy_run(run, holder, target),
+                }
             }
         }
         if outgoing.in_flight > 0 {
             self.outgoing.insert(holder, outgoing);
+        }
+    }
+
+    /// Returns the holder itself if it is to save the run. Once that has failed, a run that needs a copy gets one on a worker.
+    fn choose_target(
+        &mut self,
+        execution: &Execution,
+        task: TaskId,
+        holder: WorkerIdx,
+        failures: u8,
+    ) -> Option<WorkerIdx> {
+        let info = &execution.workers[holder];
+        let needs_copy = info.is_leaving() || self.is_worthwhile.get(task.stage) == Some(&true);
+        match info.store.is_usable() && (failures == 0 || !needs_copy) {
+            true => Some(holder),
+            false => self.next_target(execution, task, holder),
         }
     }
 
@@ -282,5 +321,8 @@ impl Copier {
 }
 
 fn count_copies(execution: &Execution, task: TaskId) -> usize {
+    if execution.runs().saved.is_saved(task) {
+        return usize::MAX;
+    }
     execution.runs().spares().of(task).filter(|&holder| execution.workers[holder].is_usable()).count()
 }

@@ -2,7 +2,7 @@
 //!
 //! A task is needed while the batch that reads its run has a task that is needed and not done. A lost run
 //! is therefore recomputed only if something still has to read it, or at the moment when a later loss makes
-//! that so. A run that has another [holder](crate::runs) is not lost. Accepted runs are kept until the job ends,
+//! that so. A run that has another [holder](crate::runs), or is in the spill store, is not lost. Accepted runs are kept until the job ends,
 //! because what was computed from them may be lost together with its copy.
 
 use std::time::Duration;
@@ -106,6 +106,7 @@ pub fn invalidate_inputs(execution: &mut Execution, reader: TaskId, now: Duratio
 /// Deletes the accepted runs of these tasks from their holders, and replaces them.
 pub fn delete(execution: &mut Execution, tasks: Vec<TaskId>, now: Duration) {
     for &task in &tasks {
+        execution.runs.saved.forget(task);
         if let Some((holder, run)) = execution.runs().accepted(task) {
             execution.drop_run(holder, run);
         }
@@ -139,6 +140,9 @@ fn replace(execution: &mut Execution, task: TaskId, staleness: Staleness, now: D
     execution.mark_stale(task, staleness);
     if let Some((holder, run)) = execution.runs.release_best_spare(task, &execution.state.workers) {
         return execution.mark_done(task, holder, run);
+    }
+    if execution.open_if_saved(task) {
+        return;
     }
     if was_readable {
         materialized::block_readers(execution, task.stage, now);

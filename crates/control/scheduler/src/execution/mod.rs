@@ -17,6 +17,7 @@ pub mod lineage;
 pub mod materialized;
 mod observations;
 mod queues;
+mod saving;
 pub mod transitions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -69,6 +70,7 @@ pub struct Execution {
     runs: RunTable,
     /// When workers were lost, if [`lineage::settle`] has not run since.
     unsettled_at: Option<Duration>,
+    openers: saving::Openers,
     actions: VecDeque<SchedulerAction>,
 }
 
@@ -98,6 +100,7 @@ impl Execution {
             held: BTreeSet::new(),
             runs: RunTable::new(term, max_cached_sources),
             unsettled_at: None,
+            openers: Default::default(),
             actions: VecDeque::new(),
         }
     }

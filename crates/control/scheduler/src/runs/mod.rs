@@ -15,6 +15,7 @@ mod batch_inputs;
 pub mod coverage;
 mod invariants;
 mod records;
+mod saved;
 mod sources;
 mod spares;
 mod stale;
@@ -28,6 +29,7 @@ pub use self::batch_inputs::BatchInputs;
 use self::batch_inputs::BatchInputsCache;
 pub use self::invariants::InvariantChecks;
 use self::records::{Output, Record, Records};
+pub use self::saved::SavedRuns;
 use self::spares::SpareHolders;
 pub use self::stale::{StaleBatch, Staleness};
 use self::stale::{StaleRun, StaleRuns};
@@ -45,6 +47,7 @@ pub struct RunTable {
     spares: SpareHolders,
     /// The runs that were taken from each worker which cannot be read for now.
     suspended: BTreeMap<WorkerIdx, Vec<(InputRun, AttemptId)>>,
+    pub saved: SavedRuns,
     stale: StaleRuns,
     batch_inputs: BatchInputsCache,
     /// How often a run has gained or lost a holder.
@@ -62,11 +65,13 @@ impl RunTable {
         let output = if graph.writes_files(task) { Output::Files } else { Output::Run };
         self.changes += 1;
         *self.counts.entry(holder).or_default() += u32::from(output == Output::Run);
+        self.saved.accepted(task, self.last_accepted(task) == run);
         self.records.set(graph, task, Record { serial: run.serial, age, holder, output });
     }
 
     /// Places a split task with its last fragment's holder, which decides which row of a grid reads all the fragments.
     pub fn accept_split(&mut self, graph: &TaskGraph, last: TaskId) {
+        self.saved.forget(last.parent());
         self.records.set(graph, last.parent(), Record { output: Output::None, ..self.records.get(last) });
     }
 

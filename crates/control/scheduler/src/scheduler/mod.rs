@@ -155,7 +155,7 @@ impl JobScheduler {
         self.extension = total;
     }
 
-    /// Records the end of a [`SchedulerAction::CopyRun`].
+    /// Records the end of a [`SchedulerAction::CopyRun`], or of saving or opening a run.
     pub fn copy_ended(&mut self, target: WorkerId, run: AttemptId, has_succeeded: bool, now: Duration) {
         let Some(target) = self.find_if_running(target) else { return };
         self.copier.copy_ended(&mut self.execution, target, run, has_succeeded, now);

@@ -142,6 +142,13 @@ impl JobScheduler {
         speeds.weak_paces(graph).map(|(worker, pace)| (workers[worker].id, pace))
     }
 
+    /// Says whether a worker has a spill store. Call it before the scheduler starts, and with every tick.
+    pub fn set_store_use(&mut self, worker: WorkerId, store: tidewater_types::SpillStoreUse) {
+        if let Some(worker) = self.execution.workers.find(worker) {
+            self.execution.set_store_use(worker, store);
+        }
+    }
+
     /// Call this before [`Self::next_task`].
     pub fn set_free_disk(&mut self, worker: WorkerId, bytes: ByteCount) {
         if let Some(worker) = self.execution.workers.find(worker) {

@@ -463,6 +463,9 @@ impl SimCluster {
                 SchedulerAction::Redirect(worker, attempt, redirect) => {
                     self.redirect(worker.0 as usize, attempt, redirect)
                 }
+                SchedulerAction::SaveRun(..) | SchedulerAction::OpenRun(..) => {
+                    panic!("no worker has a store")
+                }
                 SchedulerAction::CopyRun { run, holder, target } => {
                     let copied = Event::Copied { run, holder: holder.0 as usize, target: target.0 as usize };
                     self.after(self.copy_ms + hash(run) % 50, copied);

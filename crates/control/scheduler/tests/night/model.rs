@@ -299,6 +299,9 @@ impl Cluster {
                 SchedulerAction::Redirect(worker, id, redirect) => {
                     self.redirect(worker.0 as usize, id, &redirect)
                 }
+                SchedulerAction::SaveRun(..) | SchedulerAction::OpenRun(..) => {
+                    panic!("no worker has a store")
+                }
                 SchedulerAction::CopyRun { run, target, .. } if !self.night.can_copy => {
                     self.scheduler.copy_ended(target, run, false, self.now)
                 }

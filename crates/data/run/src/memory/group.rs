@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_memory::MemoryReservation;
+use tidewater_spill_store::{BlobWriter, JobFolder};
 use tidewater_sys::{DirectFile, PagePool, PagePoolReservation, align_up};
 use tidewater_types::{JobId, PassId, StageId};
 
@@ -46,6 +47,9 @@ pub(crate) struct RunGroup {
     index_memory: Mutex<Vec<IndexReservation>>,
     /// The path from which the names of the eviction files are derived.
     path: PathBuf,
+    store: OnceLock<Arc<JobFolder>>,
+    /// The bucket at which the next eviction to the store starts.
+    next_to_store: AtomicU32,
     runs: AtomicU32,
     files: AtomicU32,
     unreported_bytes: AtomicU64,
@@ -85,10 +89,16 @@ impl RunGroup {
             pool,
             index_memory: Mutex::new(vec![reservation]),
             path,
+            store: OnceLock::new(),
+            next_to_store: AtomicU32::new(0),
             runs: AtomicU32::new(0),
             files: AtomicU32::new(0),
             unreported_bytes: AtomicU64::new(0),
         }
+    }
+
+    pub fn set_store(&self, store: &Arc<JobFolder>) {
+        self.store.get_or_init(|| store.clone());
     }
 
     pub fn is_shared(&self) -> bool {
@@ -134,7 +144,13 @@ impl RunGroup {
     ) -> io::Result<()> {
         let turn =
             |victim: &Victim| if victim.size() >= MIN_EARLY_EVICTION_BYTES { victim.last_turn } else { 0 };
-        victims.sort_unstable_by_key(|victim| Reverse((turn(victim), victim.size())));
+        let overflow = self.store.get().and_then(|store| store.overflow(&self.path, 2 * max_bytes));
+        let next = self.next_to_store.load(Relaxed);
+        match overflow {
+            // A request to the store must serve many buckets, so they are taken in turn. Those are also the longest logs.
+            Some(_) => victims.sort_unstable_by_key(|victim| victim.bucket.wrapping_sub(next)),
+            None => victims.sort_unstable_by_key(|victim| Reverse((turn(victim), victim.size()))),
+        }
         let mut total = 0;
         victims.retain_mut(|victim| {
             let is_taken = total < max_bytes;
@@ -142,14 +158,14 @@ impl RunGroup {
             total += victim.size();
             is_taken
         });
+        if let Some(last) = victims.last().filter(|_| overflow.is_some()) {
+            self.next_to_store.store(last.bucket + 1, Relaxed);
+        }
         victims.sort_unstable_by_key(|victim| victim.bucket);
-
-        let path = self.path.with_extension(format!("evicted-{}.run", self.files.fetch_add(1, Relaxed)));
-        let file = Arc::new(RunFile::new(path.clone()));
-        let written = DirectFile::create(&path).and_then(|writer| self.write(&victims, &writer, buffer));
-        written
-            .and_then(|()| file.open())
-            .map_err(|error| io::Error::other(format!("could not write {}: {error}", path.display())))?;
+        let file = Arc::new(match overflow {
+            Some(writer) => self.write_blob(&victims, writer, buffer)?,
+            None => self.write_file(&victims, buffer)?,
+        });
 
         let mut file_offset = 0;
         for victim in victims {
@@ -158,6 +174,34 @@ impl RunGroup {
         }
         self.unreported_bytes.fetch_add(align_up(file_offset), Relaxed);
         Ok(())
+    }
+
+    fn write_file(&self, victims: &[Victim], buffer: &mut [u8]) -> io::Result<RunFile> {
+        let path = self.path.with_extension(format!("evicted-{}.run", self.files.fetch_add(1, Relaxed)));
+        let file = RunFile::new(path.clone());
+        let written = DirectFile::create(&path).and_then(|writer| self.write(victims, &writer, buffer));
+        written
+            .and_then(|()| file.open())
+            .map_err(|error| io::Error::other(format!("could not write {}: {error}", path.display())))?;
+        Ok(file)
+    }
+
+    /// Any error is that of an outage, so that the writers wait for the store or turn to the disk.
+    fn write_blob(
+        &self,
+        victims: &[Victim],
+        mut writer: BlobWriter,
+        buffer: &mut [u8],
+    ) -> io::Result<RunFile> {
+        let outage = |error| io::Error::new(io::ErrorKind::ResourceBusy, error);
+        for Victim { bucket, bytes, .. } in victims {
+            for position in bytes.clone().step_by(buffer.len()) {
+                let count = buffer.len().min((bytes.end - position) as usize);
+                self.log(*bucket).copy(&self.pool, position, &mut buffer[..count]);
+                writer.append(&buffer[..count]).map_err(outage)?;
+            }
+        }
+        writer.finish(total_size(victims)).map(RunFile::in_store).map_err(outage)
     }
 
     fn write(&self, victims: &[Victim], file: &DirectFile, buffer: &mut [u8]) -> io::Result<()> {

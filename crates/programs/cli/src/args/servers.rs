@@ -111,6 +111,18 @@ pub struct NodeArgs {
     pub network_rate: Option<ByteCount>,
     #[command(flatten)]
     pub limits: super::HardwareArgs,
+    // With this, a job needs no passes on small disks, and keeps its work through the loss of any number of workers. It is off
+    // by default because it needs a store, whose requests cost more than recomputation does on an ordinary night. Turn it on
+    // for machines with little disk, or for a fleet that turns over during a job. See journal/spill-store.md.
+    /// An s3://bucket/prefix or a shared folder for the runs that do not fit the disk, or that must outlast their worker.
+    /// Give every worker the same
+    #[arg(long, value_name = "LOCATION", env = "TIDEWATER_SPILL_STORE")]
+    pub spill_store: Option<String>,
+    // With this, even the first loss costs only the running tasks. It is off by default because it uploads the whole shuffle.
+    // Turn it on if the whole fleet may vanish at once. See journal/spill-store.md.
+    /// Save every run in the --spill-store, without waiting for the job to lose workers
+    #[arg(long, env = "TIDEWATER_WRITE_THROUGH", requires = "spill_store")]
+    pub write_through: bool,
     /// How long to keep serving the jobs that need this worker after SIGTERM. Their work here is then
     /// recomputed
     #[arg(long, value_name = "TIME", env = "TIDEWATER_GRACE", default_value = "25s")]

@@ -42,6 +42,8 @@ pub fn serve(node: NodeArgs) -> Result<()> {
         trust_disk: node.trust_disk,
         replaces_lost_disk: node.replace_lost_disk,
         grace: node.grace,
+        spill_store: node.spill_store,
+        writes_through: node.write_through,
     };
     tidewater_worker::run(config).map_err(|error| Failure::new(FailureKind::Faults, error.to_string()).into())
 }

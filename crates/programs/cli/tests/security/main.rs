@@ -112,6 +112,7 @@ impl RawClient {
         let (destination, open) = (OutputDestination::new(None, 2), std::sync::Arc::new(PathOpener));
         let request = tidewater_planner::PlanRequest {
             free_disk: None,
+            spill_store: Default::default(),
             sql,
             query: &query,
             tables: &[source],

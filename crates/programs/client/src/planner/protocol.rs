@@ -149,6 +149,8 @@ pub struct JobRequest {
     pub workers: Vec<Member>,
     pub io_limits: IoLimits,
     pub free_disk: Option<ByteCount>,
+    /// How most workers use a spill store.
+    pub spill_store: tidewater_types::SpillStoreUse,
     pub is_encrypted: bool,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,

@@ -397,6 +397,7 @@ impl PlannerSession {
             workers: &request.workers,
             io_limits: request.io_limits,
             free_disk: request.free_disk,
+            spill_store: request.spill_store,
             is_encrypted: request.is_encrypted,
             destination: request.destination.clone(),
             overrides: request.overrides,

@@ -89,6 +89,7 @@ pub fn request(original: &JobRequest, memory: ByteCount) -> JobRequest {
         workers: vec![worker],
         io_limits: Default::default(),
         free_disk: None,
+        spill_store: Default::default(),
         is_encrypted: false,
         destination: original.destination.clone(),
         overrides: PlanOverrides { split_size: Some(MAX_FILE_SIZE), ..PlanOverrides::default() },

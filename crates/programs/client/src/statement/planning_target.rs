@@ -13,6 +13,7 @@ pub struct PlanningTarget {
     pub io_limits: IoLimits,
     /// That of the median worker, among those that have measured theirs.
     pub free_disk: Option<ByteCount>,
+    pub spill_store: tidewater_types::SpillStoreUse,
     pub is_encrypted: bool,
     /// Whether the leader, and so every worker that runs a job's tasks, has the client's build, and no older one can
     /// take over.
@@ -34,6 +35,9 @@ impl PlanningTarget {
         let mut usable = if fast.is_empty() { slow } else { fast };
         usable.sort_by_key(|worker| worker.member.id != cluster.leader);
         let io_limits = IoLimits::median(&usable.iter().map(|worker| worker.io_limits).collect::<Vec<_>>());
+        let mut stores = Vec::from_iter(usable.iter().map(|worker| worker.spill_store));
+        stores.sort_unstable();
+        let spill_store = stores.get(stores.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let mut disks =
             Vec::from_iter(usable.iter().map(|worker| worker.free_disk).filter(|free| free.0 > 0));
         disks.sort_unstable();
@@ -43,6 +47,14 @@ impl PlanningTarget {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let is_encrypted = client.leader.dialer.credentials().is_some_and(|it| it.encrypts());
-        Ok(Self { workers, io_limits, free_disk, is_encrypted, has_own_build, as_of: cluster.as_of })
+        Ok(Self {
+            workers,
+            io_limits,
+            free_disk,
+            spill_store,
+            is_encrypted,
+            has_own_build,
+            as_of: cluster.as_of,
+        })
     }
 }

@@ -230,11 +230,12 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget { workers, io_limits, free_disk, is_encrypted, .. } = target;
+        let PlanningTarget { workers, io_limits, free_disk, spill_store, is_encrypted, .. } = target;
         Ok(JobRequest {
             workers,
             io_limits,
             free_disk,
+            spill_store,
             is_encrypted,
             destination: self.destination(options),
             overrides: options.overrides,

@@ -11,6 +11,7 @@ use tidewater_memory::WorkerBudget;
 use tidewater_rpc::{Connection, Dialer};
 use tidewater_run::RunMemory;
 use tidewater_shuffle::{KeptRun, RunStore, ShuffleService};
+use tidewater_spill_store::{JobFolder, SpillStore};
 use tidewater_storage::ReplicaStore;
 use tidewater_types::{AttemptId, ByteCount, JobId, TaskError, TaskOutput, WorkerId, format};
 use tokio::runtime::Handle;
@@ -31,6 +32,7 @@ pub struct ExecutorPoolConfig {
     pub run_stamp: u64,
     pub memory: WorkerBudget,
     pub store: Arc<ReplicaStore>,
+    pub spill_store: Option<Arc<SpillStore>>,
     /// The paths that plans may read, besides cluster tables.
     pub allowed: AllowedPaths,
     pub dialer: Dialer,
@@ -46,6 +48,7 @@ pub struct ExecutorPool {
     pub(super) slot_memory: SlotMemory,
     pub(super) run_memory: RunMemory,
     pub(super) store: Arc<ReplicaStore>,
+    pub(super) spill_store: Option<Arc<SpillStore>>,
     pub(super) allowed: AllowedPaths,
     pub(super) shuffle: ShuffleService,
     pub(super) runtime: Handle,
@@ -60,17 +63,26 @@ pub struct ExecutorPool {
 
 impl ExecutorPool {
     pub fn new(config: ExecutorPoolConfig) -> io::Result<Arc<Self>> {
-        let ExecutorPoolConfig { folder, run_stamp, memory, store, allowed, dialer, runtime } = config;
+        let ExecutorPoolConfig { folder, run_stamp, memory, store, spill_store, allowed, dialer, runtime } =
+            config;
         // Executors inherit this. If they set it themselves, the runtime would not recognise a stack overflow.
         tidewater_sys::process::limit_main_stack(MAX_STACK_BYTES)?;
         std::fs::create_dir_all(&folder)?;
+        let run_memory = RunMemory::with_background_eviction(memory.runs.as_usize())?;
+        let runs = RunStore::new(memory.serving.as_usize());
+        if let Some(spill_store) = &spill_store {
+            let lender = run_memory.clone();
+            spill_store.borrow_from(move |bytes| lender.reclaim(bytes));
+            runs.expect_saved_runs();
+        }
         Ok(Arc::new(Self {
             memory,
             slot_memory: SlotMemory::new(memory.slots),
-            run_memory: RunMemory::with_background_eviction(memory.runs.as_usize())?,
+            run_memory,
+            spill_store,
             store,
             allowed: allowed.deny(&folder),
-            shuffle: ShuffleService::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
+            shuffle: ShuffleService::new(runs, dialer, runtime.clone()),
             runtime,
             folder,
             run_stamp,
@@ -114,6 +126,17 @@ impl ExecutorPool {
             self.folder.join(format!("{job}-{run}-copy-{}.run", COPIES.fetch_add(1, Ordering::Relaxed)));
         let output = self.shuffle.copy_run(job, run, holder, path, self.run_memory.clone()).await?;
         format::decode(&output).map_err(|error| TaskError::Peer { peer: holder, detail: error.to_string() })
+    }
+
+    /// Serves a run from the spill store until it is dropped, and returns the output of its attempt.
+    pub async fn open_run(
+        &self,
+        folder: Arc<JobFolder>,
+        job: JobId,
+        run: AttemptId,
+    ) -> io::Result<TaskOutput> {
+        let output = self.shuffle.runs().open_saved(folder, job, run, self.run_memory.clone()).await?;
+        format::decode(&output).map_err(|error| io::Error::other(error.to_string()))
     }
 
     /// Deletes one attempt's run. This method blocks.

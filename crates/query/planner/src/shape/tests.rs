@@ -17,6 +17,7 @@ fn cluster_of(workers: u32, cores: u32, memory: ByteCount, io_limits: IoLimits) 
         run_memory: plan.runs,
         io_limits,
         free_disk: None,
+        spill_store: Default::default(),
         shares_one_host: false,
     }
 }
@@ -99,4 +100,26 @@ fn a_bucket_of_groups_leaves_its_tables_room_to_double() {
         &exchanges(&flows, cluster, Phase { load: Load::default(), tasks: 20 }, PlanOverrides::default())[0];
     let buckets = planned.exchange.ranges * planned.spec.buckets_per_range;
     assert!(flows[0].memory_fills() / f64::from(buckets) < 0.5, "{buckets} buckets");
+}
+
+#[test]
+fn ranges_that_are_read_from_a_spill_store_fit_the_memory_for_reading_ahead() {
+    use tidewater_types::SpillStoreUse;
+    let memory = ByteCount(16_000_000_000);
+    let run_memory = tidewater_memory::WorkerBudget::new(memory, 4).runs;
+    let largest = |spill_store, free_disk| {
+        let cluster = ClusterModel {
+            free_disk: Some(ByteCount(free_disk)),
+            spill_store,
+            ..cluster_of(200, 4, memory, IoLimits::default())
+        };
+        cluster.max_range_from_store(62.5e12)
+    };
+    assert_eq!(largest(SpillStoreUse::None, 237_000_000_000), None);
+    assert_eq!(largest(SpillStoreUse::WhenNeeded, 1_000_000_000_000), None);
+    for range in
+        [largest(SpillStoreUse::WhenNeeded, 237_000_000_000), largest(SpillStoreUse::WriteThrough, 1 << 40)]
+    {
+        assert!(range.unwrap() * 800.0 / 200.0 < run_memory.0 as f64 / 2.0);
+    }
 }

@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction, StepBudget};
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     ByteCount, Failure, FileId, JobId, JobReport, JobState, Priority, RedoneReport, TaskOutput, WorkerId,
 };
@@ -46,7 +47,7 @@ use super::sessions::{Session, Sessions, busy_heartbeat_interval};
 use crate::catalog::{CatalogCommand, OpenJob, PlanSize};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
-use crate::message::WorkerCommand;
+use crate::message::{SavedRun, WorkerCommand};
 
 /// A log entry costs an fsync on every worker, so a job's redone work is recorded at most this often.
 const REDONE_RECORD_INTERVAL: Duration = Duration::from_secs(2);
@@ -360,6 +361,7 @@ impl JobManager {
         self.admission.log_starts(cx, &self.running);
         self.weak_workers.review(cx, sessions, &mut self.running);
         admission::offer_space(cx, sessions, &mut self.running, self.admission.track_retired_space(cx));
+        self.running.iter_mut().for_each(|(&id, job)| set_store_uses(cx, sessions, id, &mut job.schedule));
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
         self.running.iter_mut().for_each(|(&id, job)| sharing::choose_lane(job, cx.age(id)));
         sharing::rebalance(&mut self.pools, &mut may_start_tasks(&mut self.running, &self.ending), cx.uptime);
@@ -484,6 +486,7 @@ impl JobManager {
             }
             self.losses.apply(&mut schedule, cx.worker_count(), cx.uptime);
             schedule.set_weak_workers(self.weak_workers.find(cx, sessions));
+            set_store_uses(cx, sessions, id, &mut schedule);
             crashes::replay(cx, open, &mut schedule);
             RunningJob::new(cx, sessions, open, &plan, schedule, awaited)
         })
@@ -515,6 +518,17 @@ impl JobManager {
                         sessions.send(
                             target,
                             WorkerCommand::CopyRun { job: id, accepted: job.accepted, run, holder },
+                        )
+                    }
+                    SchedulerAction::SaveRun(holder, run) => sessions.send(
+                        holder,
+                        WorkerCommand::SaveRun(SavedRun { job: id, accepted: job.accepted, run }),
+                    ),
+                    SchedulerAction::OpenRun(worker, run) => {
+                        sessions.brief(cx, worker, id);
+                        sessions.send(
+                            worker,
+                            WorkerCommand::OpenRun(SavedRun { job: id, accepted: job.accepted, run }),
                         )
                     }
                     SchedulerAction::FetchFile(worker, file) => {
@@ -569,6 +583,16 @@ impl JobManager {
                     heartbeat_interval: busy_heartbeat_interval(cx.worker_count()),
                 },
             );
+        }
+    }
+}
+
+/// An unlogged job saves no run, because a version of the catalog does not tell it from the next of its id.
+fn set_store_uses(cx: &ControlContext, sessions: &Sessions, id: JobId, schedule: &mut JobScheduler) {
+    if cx.consensus.cluster_version() >= FormatVersion::V14 && !cx.unlogged.jobs.is_open(id) {
+        for worker in cx.workers().map(|member| member.id) {
+            schedule
+                .set_store_use(worker, sessions.get(worker).map(|it| it.resources.store).unwrap_or_default());
         }
     }
 }

@@ -199,7 +199,10 @@ impl Sessions {
 
     /// Tells a worker what it cannot read in its log of an open job. This must precede each of its tasks.
     pub fn brief(&mut self, cx: &ControlContext, worker: WorkerId, job: JobId) {
-        if let Some(open) = cx.open_job(job).filter(|_| worker.is_elastic() || cx.unlogged.jobs.is_open(job))
+        // A command may have been meant for a worker that is lost by now. Its next session must not count as told.
+        let has_session = self.sessions.contains_key(&worker);
+        if let Some(open) =
+            cx.open_job(job).filter(|_| has_session && (worker.is_elastic() || cx.unlogged.jobs.is_open(job)))
         {
             for command in self.briefings.catch_up(cx, worker, open) {
                 self.send(worker, command);

@@ -276,6 +276,9 @@ impl Leader {
                     }
                     fleet.redirect(index_of(worker), attempt, &redirect)
                 }
+                SchedulerAction::SaveRun(..) | SchedulerAction::OpenRun(..) => {
+                    panic!("no worker has a store")
+                }
                 SchedulerAction::CopyRun { run, holder, target } => {
                     fleet.copy(run, index_of(holder), index_of(target))
                 }

@@ -1,0 +1,262 @@
+//! A *blob*: an immutable sequence of bytes, stored as parts of one size that are sent at the same time.
+//!
+//! Each part is masked with a key that only it has. The seed of a run's checksums is not unique across jobs and clusters, but
+//! an object that was written under any other name unmasks to noise, which fails them. The mask keeps no secret.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
+use tidewater_sys::PageBuffer;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::job::JobFolder;
+use crate::read_ahead::{CHUNK_BYTES, ChunkId};
+use crate::store::MAX_OUTAGE;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// All that another worker needs to read a blob.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BlobId {
+    /// It is random and starts the name, which spreads the requests over the store's partitions.
+    nonce: u64,
+    term: u32,
+    part_bytes: u64,
+    /// The bytes that readers will each take once. What follows them, such as an index, is never read ahead.
+    pub data_bytes: u64,
+}
+
+impl BlobId {
+    fn part_name(&self, part: u64) -> String {
+        format!("{:016x}-{}.{part}", self.nonce, self.term)
+    }
+
+    /// Masks or unmasks the bytes that start at this offset of a part.
+    fn mask(&self, part: u64, offset: u64, bytes: &mut [u8]) {
+        let key = xxh3_64_with_seed(&part.to_le_bytes(), self.nonce).rotate_right(8 * (offset % 8) as u32);
+        let (words, rest) = bytes.as_chunks_mut();
+        words.iter_mut().for_each(|word| *word = (u64::from_le_bytes(*word) ^ key).to_le_bytes());
+        rest.iter_mut().zip(key.to_le_bytes()).for_each(|(byte, key)| *byte ^= key);
+    }
+}
+
+#[derive(Debug)]
+pub struct Blob {
+    folder: Arc<JobFolder>,
+    id: BlobId,
+    /// How many parts this worker has written. They are deleted with the blob, unless it is kept.
+    written_parts: u64,
+    is_kept: AtomicBool,
+}
+
+impl Blob {
+    /// Refers to a blob that some worker has kept.
+    pub fn open(folder: Arc<JobFolder>, id: BlobId) -> Self {
+        Self { folder, id, written_parts: 0, is_kept: AtomicBool::new(true) }
+    }
+
+    /// Leaves the blob in the store until its job ends.
+    pub fn keep(&self) -> BlobId {
+        self.is_kept.store(true, Relaxed);
+        self.id
+    }
+
+    /// Whether [`Self::read`] would probably need no request for these bytes.
+    pub fn has_read_ahead(&self, bytes: &Range<u64>) -> bool {
+        let mut chunks = bytes.start / CHUNK_BYTES..bytes.end.div_ceil(CHUNK_BYTES);
+        chunks.all(|chunk| self.folder.store.read_ahead.has(ChunkId { blob: self.id.nonce, chunk }))
+    }
+
+    /// Fills `buffer` with the bytes from `offset` on. They are not checked.
+    pub fn read(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        while !buffer.is_empty() {
+            let chunk = offset / CHUNK_BYTES;
+            let start = chunk * CHUNK_BYTES;
+            let count = buffer.len().min((start + CHUNK_BYTES - offset) as usize);
+            let piece = buffer.split_off_mut(..count).expect("within the buffer");
+            let end = self.id.data_bytes.min(start + CHUNK_BYTES);
+            if offset + count as u64 <= end {
+                let id = ChunkId { blob: self.id.nonce, chunk };
+                let fetch = |offset, buffer: &mut [u8]| self.fetch(offset, buffer);
+                self.folder.store.read_ahead.read(id, start..end, offset, piece, fetch)?;
+            } else {
+                self.fetch(offset, piece)?;
+            }
+            offset += count as u64;
+        }
+        Ok(())
+    }
+
+    /// Reads bytes of one chunk. A part is a whole number of those.
+    fn fetch(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let part = offset / self.id.part_bytes;
+        let offset = offset % self.id.part_bytes;
+        if self.folder.read(&self.id.part_name(part), offset, buffer)? < buffer.len() {
+            return Err(io::Error::new(
+                ErrorKind::UnexpectedEof,
+                "an object of the spill store is too short",
+            ));
+        }
+        self.id.mask(part, offset, buffer);
+        Ok(())
+    }
+}
+
+impl Drop for Blob {
+    fn drop(&mut self) {
+        let store = &self.folder.store;
+        store.read_ahead.forget(self.id.nonce);
+        if !self.is_kept.load(Relaxed) {
+            let names = (0..self.written_parts).map(|part| self.id.part_name(part));
+            store.cleanup.delete(&self.folder.location, names);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WritePolicy {
+    WaitForStore,
+    FailFast,
+}
+
+impl WritePolicy {
+    /// A store that passes its check may still fail every large request, so the wait has a bound of its own.
+    fn waits_after(self, error: &io::Error, since: Instant) -> bool {
+        self == Self::WaitForStore
+            && error.kind() == ErrorKind::ResourceBusy
+            && since.elapsed() < 2 * MAX_OUTAGE
+    }
+}
+
+/// Writes a blob. If it is dropped unfinished, its parts are deleted.
+pub struct BlobWriter {
+    blob: Blob,
+    policy: WritePolicy,
+    filling: Option<PartBuffer>,
+    sending: Vec<JoinHandle<io::Result<()>>>,
+    bytes: u64,
+}
+
+impl BlobWriter {
+    pub(crate) fn new(folder: Arc<JobFolder>, policy: WritePolicy) -> Self {
+        let part_bytes = (folder.store.budget.part_bytes as u64).next_multiple_of(CHUNK_BYTES);
+        let id = BlobId { nonce: rand::random(), term: folder.term(), part_bytes, data_bytes: 0 };
+        let blob = Blob { folder, id, written_parts: 0, is_kept: AtomicBool::new(false) };
+        Self { blob, policy, filling: None, sending: Vec::new(), bytes: 0 }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// This blocks while all of the worker's buffers for parts are in use.
+    pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let mut part = self.filling.take().map_or_else(|| self.new_part(), Ok)?;
+            let count = bytes.len().min(part.pages.len() - part.filled);
+            part.pages[part.filled..][..count].copy_from_slice(&bytes[..count]);
+            part.filled += count;
+            self.bytes += count as u64;
+            bytes = &bytes[count..];
+            match part.filled == part.pages.len() {
+                true => self.send(part)?,
+                false => self.filling = Some(part),
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until the store has all the bytes. See [`BlobId::data_bytes`].
+    pub fn finish(mut self, data_bytes: u64) -> io::Result<Blob> {
+        self.filling.take().map_or(Ok(()), |part| self.send(part))?;
+        self.sending.drain(..).try_for_each(|part| part.join().expect("a panic ends the process"))?;
+        self.blob.id.data_bytes = data_bytes;
+        Ok(self.blob)
+    }
+
+    fn new_part(&self) -> io::Result<PartBuffer> {
+        let store = &self.blob.folder.store;
+        let since = Instant::now();
+        loop {
+            store
+                .check_outage()
+                .or_else(|it| if self.policy.waits_after(&it, since) { Ok(()) } else { Err(it) })?;
+            if let Some(part) = store.uploads.take(self.blob.id.part_bytes as usize) {
+                return Ok(part);
+            }
+        }
+    }
+
+    fn send(&mut self, mut part: PartBuffer) -> io::Result<()> {
+        let mut sent = self.sending.extract_if(.., |part| part.is_finished());
+        sent.try_for_each(|part| part.join().expect("a panic ends the process"))?;
+        drop(sent);
+        let Blob { id, written_parts: number, .. } = self.blob;
+        let folder = self.blob.folder.clone();
+        let policy = self.policy;
+        let put = move || {
+            id.mask(number, 0, &mut part.pages[..part.filled]);
+            let content = Bytes::from_owner(part);
+            let since = Instant::now();
+            loop {
+                match folder.put(&id.part_name(number), content.clone()) {
+                    Err(error) if policy.waits_after(&error, since) => std::thread::sleep(RETRY_DELAY),
+                    outcome => return outcome,
+                }
+            }
+        };
+        self.blob.written_parts += 1;
+        self.sending.push(std::thread::Builder::new().name("upload".into()).spawn(put)?);
+        Ok(())
+    }
+}
+
+/// Limits the parts that a worker is filling or sending.
+#[derive(Debug)]
+pub(crate) struct UploadBuffers {
+    free: Mutex<usize>,
+    released: Condvar,
+}
+
+/// It counts against the limit until the last request that refers to it has ended, even one that timed out.
+struct PartBuffer {
+    pages: PageBuffer,
+    filled: usize,
+    limit: Arc<UploadBuffers>,
+}
+
+impl UploadBuffers {
+    pub fn new(count: usize) -> Arc<Self> {
+        Arc::new(Self { free: Mutex::new(count), released: Condvar::new() })
+    }
+
+    /// Waits only a short while.
+    fn take(self: &Arc<Self>, bytes: usize) -> Option<PartBuffer> {
+        let mut free = self.free.lock();
+        self.released.wait_while_for(&mut free, |free| *free == 0, RETRY_DELAY);
+        *free = free.checked_sub(1)?;
+        Some(PartBuffer { pages: PageBuffer::huge(bytes), filled: 0, limit: self.clone() })
+    }
+}
+
+impl AsRef<[u8]> for PartBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.pages[..self.filled]
+    }
+}
+
+impl Drop for PartBuffer {
+    fn drop(&mut self) {
+        self.pages = PageBuffer::empty();
+        *self.limit.free.lock() += 1;
+        self.limit.released.notify_one();
+    }
+}

@@ -1,0 +1,73 @@
+//! Deleting objects in the background.
+//!
+//! A worker deletes the blobs that only it knows of when it drops them. All others go in the leader's *sweep*, which lists the
+//! cluster's folder, and so also finds what dead workers and killed clusters have left.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use tidewater_types::{ClusterId, JobId};
+
+use crate::job::folder_name;
+use crate::location::{RequestError, StoreLocation};
+
+const NAMES_PER_REQUEST: usize = 1000;
+/// Any more are left to the sweep.
+const MAX_WAITING_REQUESTS: usize = 16;
+
+#[derive(Debug, Default)]
+pub(crate) struct Cleanup {
+    dropped: Mutex<VecDeque<(StoreLocation, Vec<String>)>>,
+    sweep: Mutex<Option<Sweep>>,
+}
+
+/// The jobs that were open at one version of the catalog, each with the version at which it was accepted.
+#[derive(Debug)]
+pub(crate) struct Sweep {
+    pub cluster: ClusterId,
+    pub version: u64,
+    pub open: Vec<(JobId, u64)>,
+}
+
+impl Cleanup {
+    pub fn delete(&self, folder: &StoreLocation, names: impl Iterator<Item = String>) {
+        let mut dropped = self.dropped.lock();
+        let has_room = dropped.len() < MAX_WAITING_REQUESTS;
+        match dropped.back_mut().filter(|(last, batch)| last == folder && batch.len() < NAMES_PER_REQUEST) {
+            Some((_, batch)) => batch.extend(names),
+            None => dropped.extend(has_room.then(|| (folder.clone(), names.collect()))),
+        }
+    }
+
+    pub fn request(&self, sweep: Sweep) {
+        *self.sweep.lock() = Some(sweep);
+    }
+
+    /// What cannot be deleted now is left to the next sweep.
+    pub fn run(&self, root: &StoreLocation) {
+        let dropped = std::mem::take(&mut *self.dropped.lock());
+        let sweep = self.sweep.lock().take();
+        let deleting = dropped.into_iter().try_for_each(|(folder, names)| folder.delete(names));
+        if let Err(error) = deleting.and(sweep.map_or(Ok(()), |sweep| sweep.run(root))) {
+            tracing::warn!(%error, "could not delete objects of the spill store, and will try again");
+        }
+    }
+}
+
+impl Sweep {
+    fn run(&self, root: &StoreLocation) -> Result<(), RequestError> {
+        let cluster = root.join(&self.cluster.to_string());
+        let ended = cluster.children()?.0.into_iter().filter(|name| self.has_ended(name));
+        ended.map(|name| cluster.join(&name).delete_folder()).fold(Ok(()), Result::and)
+    }
+
+    /// A job that was accepted later is not known to have ended, so even a deposed leader deletes nothing that is in use.
+    fn has_ended(&self, name: &str) -> bool {
+        let parse = || name.split_once('-').and_then(|(job, at)| job.parse().ok().zip(at.parse().ok()));
+        parse().is_some_and(|(job, submission)| {
+            folder_name(job, submission) == name
+                && submission < self.version
+                && !self.open.contains(&(job, submission))
+        })
+    }
+}

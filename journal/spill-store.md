@@ -1,0 +1,69 @@
+# An object store as one more place for runs
+
+**The problem.** A rented machine of four cores has a disk of about 237 GB, or none, and its share of the 100 TB night's shuffle is 313 GB.
+Such a job read its input again in passes, workers without disks got no tasks, and a fleet that turned over once a night never ended.
+Recomputation is still the cheapest on an ordinary night, so the store is off by default, and disks come first when it is on.
+
+## The design
+
+**Readers never go to the store.** Three designs were weighed, and only the last was built.
+
+| Design | For | Against |
+|---|---|---|
+| The store is a holder, and each task reads it | Each byte crosses the network twice: up and down | A task wants about 3 KB of each map run for each bucket. No layout that one writer can make alone gives it 1 MB. Every task needs every run's index |
+| The same, with slabs that a reader's slots share | Two crossings, and large requests | A worker's slots must take adjacent ranges together, so placement, splitting, speculation and the fetcher all change |
+| A worker serves what is in the store | The fetcher, redirects, coverage and lineage are unchanged. One worker sees all the reads of an object, so it can read ahead for every task | Four crossings. Where the link is the limit, a night without disks takes longer |
+
+- **Overflow** is below the run. `RunFile` may be a *blob*, and so an eviction or a spill goes to the store when the disk is short. That serves
+  joins, windows and sorts with no code of their own. The scheduler only stops planning passes, and stops steering tasks away from full disks.
+- **Saving** copies a whole run, and then a manifest. The leader keeps two bits for each task. When a run loses its holder and has no spare, a
+  live worker *opens* it, and is its holder at once. A reader that arrives first is told to ask again, which avoids a new task state.
+- **What is saved** follows the rule for copies, with the store in place of a second worker. A leaving worker saves its runs. A job writes through
+  after it has lost two workers and an eighth of its fleet. That threshold is a guess, and no other was measured.
+- **Opened runs are spread** when workers arrive. Otherwise the three members that survive a mass loss would carry the rest of the shuffle.
+
+**Large requests.** Eviction to disk takes the longest logs, wherever their buckets are. Eviction to the store takes the buckets in turn, so an object holds
+neighbours. The first read of each MiB fetches all of it, and it stays until each byte has been read once. An LRU cache would fetch ten times the data
+as soon as it was too small. This falls back to exact reads.
+
+That works only while a worker's share of the ranges in progress fits in the memory for reading ahead. At the target that share was 800 × 3.5 GB ÷ 200 =
+14 GB, against 5.4. So the planner makes ranges smaller if it expects to read from the store: about 0.7 GB, and 90,000 of them. **By arithmetic only,** a night without disks then
+takes 60 million reads of 1 MiB ($24 at recalled list prices) and 7.5 million writes of 8 MiB ($37). The earlier estimate for slabs was $21. Larger parts would save most of the second sum.
+A job that begins to write through only after its losses has the usual large ranges, and smaller reads.
+
+**Nothing in the store is trusted.** Blocks have checksums, but their seed is the job's id XOR the attempt's, which repeats across clusters. So each part is
+masked with a key from its random name, and any other object unmasks to noise. A manifest's checksum is seeded with its cluster, job, submission and attempt.
+
+**Deleting.** A worker must not delete its saved runs, since it may be leaving. The leader lists the cluster's folder after each job and at growing intervals, and deletes the jobs that
+were accepted before its catalog's version and are not open. That is safe even for a deposed leader, and needs no record of what was written.
+
+**Outages.** For 30 s readers and writers wait. After that the worker reports that it has no store, its runs there count as lost, and the job goes on in passes.
+
+## Measurements
+
+`bench/spill_store.py`: the rollup on 192 million rows, with 3.7 GB of runs. Three members and five elastic workers each have 256 MiB and 0.3 cores, and the store has 30 ms of latency.
+**Each figure is one run of a lightly optimised build, on a machine whose load was two to four times its cores.** So trust the requests and the bytes, and not the times. Every answer was exact, and no worker passed 184 MiB.
+
+| Night | Time over a clean one (35.8 s) | Target | Writes | Reads | Median read |
+|---|---|---|---|---|---|
+| No disks | 1.50 | 1.3 | 2,890, 3.9 GB | 4,190, 3.6 GB | 1.05 MB |
+| The elastic workers replaced once a night | 1.71 | 1.6 | 2,320, 3.9 GB | 6,795, 1.3 GB | 0.19 MB |
+| All of them lost at 80%, writing through | 1.57 | 1.35 | 2,530, 4.0 GB | 12,283, 1.6 GB | 0.11 MB |
+
+No target for time is shown to be met.
+
+## What went wrong
+
+| Symptom | Wrong guess | Cause, and the remedy |
+|---|---|---|
+| Three of 2,500 simulations never ended. The first 400 had passed | A reader that waits for a redirect | The leader had started 160,000 attempts of one task. In a mass loss a run was given to a worker that was lost in the same step. The command briefed that worker on the job although it had no session, so when it returned it was never told, and refused each task at once. A copy could have done the same. Only a session is briefed now |
+| Without disks, a job of 48 million rows had 450 ranges in place of 48 | | The planner fits a range in a quarter of a disk, for passes. It now sees the store |
+| A store that failed for good held up a job for 127 s | | Each worker found the outage only when it next needed the store, and then waited its own 30 s. During a job each now makes one request every 10 s, and the wait counts from the start of the request that failed |
+| With SeaweedFS, small objects outlasted their job | The sweep | A new server held the first writes for over 15 s. Each check had a new name, and its write arrived after it was given up. A process now has one name for its checks, and deletes it again 30 s after an outage |
+
+## Not done
+
+- A task's own spills, and the drafts of result files, still need a local disk.
+- The counts of requests are in the workers' logs, and not in the job's report.
+- A run that overflowed through eviction is read back and written again if it is saved.
+- A new leader does not list the store, so the runs of workers that were lost together with the old one are recomputed.

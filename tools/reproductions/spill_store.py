@@ -1,0 +1,362 @@
+"""Jobs whose runs go to a spill store.
+
+The store is the mock S3, or SeaweedFS if the variable WEED has the path of its program.
+"""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import duckdb
+from fixtures.services import Proxy, free_port, s3
+from harness import case, expect, main, ok, options, tidewater, wait
+from loopback import MEMBERS, Fleet
+from pyarrow import fs
+
+ROWS = ("--rows=6000000", "--rows-per-file=500000")
+NO_DISK, SMALL_DISK = "2m", "90m"
+# With this the distinct stage takes several seconds, so that a fault can be placed in it.
+SLOW_LINKS = "--network-rate=3MiB"
+
+
+class Store:
+    """The objects below `prefix`, as another program sees them."""
+
+    def __init__(self, files: fs.FileSystem, prefix: str, proxy: Proxy | None = None) -> None:
+        self.files, self.prefix, self.proxy = files, prefix, proxy
+        self.flag = f"--spill-store={'s3://' if proxy else ''}{prefix}"
+
+    def names(self) -> list[str]:
+        found = self.files.get_file_info(fs.FileSelector(self.prefix, allow_not_found=True, recursive=True))
+        return sorted(it.path for it in found if it.is_file)
+
+    def manifests(self) -> list[str]:
+        return [name for name in self.names() if "/run-" in name]
+
+    def read(self, name: str) -> bytes:
+        with self.files.open_input_file(name) as file:
+            return file.read()
+
+    def write(self, name: str, content: bytes) -> None:
+        with self.files.open_output_stream(name) as file:
+            file.write(content)
+
+    def set_down(self, is_down: bool) -> None:
+        def refuse(*_: object) -> None:
+            raise ConnectionError
+
+        self.proxy.before = refuse if is_down else lambda *_: None
+
+
+def takes_writes(files: fs.FileSystem) -> bool:
+    with contextlib.suppress(OSError):
+        files.create_dir("lake")
+        Store(files, "lake").write("lake/ready", b"ready")
+        return True
+    return False
+
+
+@contextlib.contextmanager
+def seaweed(folder: Path) -> Iterator[tuple[Proxy, fs.FileSystem]]:
+    keys = {"name": "test", "credentials": [{"accessKey": "key", "secretKey": "secret"}], "actions": ["Admin"]}
+    (folder / "weed").mkdir()
+    (folder / "weed/s3.json").write_text(json.dumps({"identities": [keys]}))
+    words = ["server", "-s3", "-ip=127.0.0.1", "-dir=.", "-s3.config=s3.json", "-master.telemetry=false", "-master.volumeSizeLimitMB=256"]
+    # It names sockets in /tmp after its ports, so those must differ between cases that run at once.
+    port = 10_000 + os.getpid() % 2000 * 4
+    words += [f"-{part}.port={port + n}" for n, part in enumerate(["s3", "master", "volume", "filer"])]
+    with subprocess.Popen([os.environ["WEED"], *words, "-volume.max=20"], cwd=folder / "weed", stderr=subprocess.DEVNULL) as server:
+        try:
+            with Proxy(port) as proxy:
+                os.environ.update(AWS_ENDPOINT_URL=proxy.url, AWS_ACCESS_KEY_ID="key", AWS_SECRET_ACCESS_KEY="secret")
+                access = {"access_key": "key", "secret_key": "secret", "region": "us-east-1", "allow_bucket_creation": True}
+                files = fs.S3FileSystem(endpoint_override=f"http://127.0.0.1:{port}", **access)
+                wait(lambda: takes_writes(files), "SeaweedFS", 180)
+                yield proxy, files
+        finally:
+            server.kill()
+
+
+@contextlib.contextmanager
+def bucket(folder: Path) -> Iterator[Store]:
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+    if "WEED" in os.environ:
+        with seaweed(folder) as (proxy, files):
+            yield Store(files, "lake/spill", proxy)
+    else:
+        with s3(folder) as proxy:
+            yield Store(fs.SubTreeFileSystem(str(folder / "s3"), fs.LocalFileSystem()), "lake/spill", proxy)
+
+
+def shared_folder(folder: Path) -> Store:
+    (folder / "shared").mkdir()
+    return Store(fs.LocalFileSystem(), str(folder / "shared"))
+
+
+@contextlib.contextmanager
+def workers(folder: Path, *flags: str, elastic: int = 3, disk: str | None = None, memory_mib: int = 192) -> Iterator[Fleet]:
+    with Fleet(options.binary, folder, [f"--memory={memory_mib}MiB", "--cores=1", *flags], disk and SMALL_DISK) as fleet:
+        fleet.add(elastic, disk)
+        fleet.wait_until_up()
+        yield fleet
+
+
+class Rollup:
+    """The rollup, from its start."""
+
+    def __init__(self, fleet: Fleet, memory_mib: int = 192) -> None:
+        self.fleet, self.memory_mib, table = fleet, memory_mib, fleet.folder / "scans"
+        if not table.exists():
+            ok(tidewater("scans", "write", table, *ROWS))
+        words = ["run", ok(tidewater("scans", "sql")).stdout, f"--table=scans={table}", "--split-size=4MiB", "--save=totals"]
+        self.id = fleet.call(*words, "--detach", "--time-limit=10m")
+
+    def stage(self, name: str) -> dict[str, Any]:
+        stages = self.fleet.ask("job", "show", self.id)["stages"]
+        return next((stage for stage in stages if stage["name"] == name), {"done": 0, "tasks": 1})
+
+    def reach(self, name: str, share: float) -> None:
+        wait(lambda: (stage := self.stage(name))["done"] >= share * stage["tasks"], f"{share:.0%} of {name}", 180)
+
+    def finish(self) -> dict[str, Any]:
+        done = subprocess.run(self.fleet.command("job", "wait", self.id), capture_output=True, text=True)
+        expect(done.returncode == 0, f"the job failed: {done.stderr[-600:]}")
+        is_exact = self.fleet.call("scans", "digest", "totals") == ok(tidewater("scans", "expect", *ROWS)).stdout.strip()
+        expect(is_exact, "the result is wrong")
+        report = self.fleet.ask("job", "show", self.id)
+        peak_mib = max(worker["peak_rss_bytes"] for worker in report["workers"]) >> 20
+        expect(peak_mib < self.memory_mib, f"a worker took {peak_mib} MiB")
+        return report
+
+
+def eventually(condition: Callable[[], object], message: str) -> None:
+    with contextlib.suppress(TimeoutError):
+        wait(condition, message)
+    expect(condition(), message)
+
+
+def lose_saved_runs(fleet: Fleet, store: Store, job: Rollup, stage: str, share: float) -> tuple[int, int]:
+    """Replaces every elastic worker once that share of a stage is saved. Returns how many of its tasks were saved and done."""
+    job.reach(stage, share)
+    saved = job.stage(stage)["done"]
+    eventually(lambda: len(store.manifests()) >= saved, "the runs were not saved")
+    time.sleep(1)
+    fleet.kill(lost := fleet.elastic())
+    done = job.stage(stage)["done"]
+    fleet.add(len(lost))
+    return saved, done
+
+
+@case
+def finished_ranges_outlast_every_elastic_worker(folder: Path) -> None:
+    """The distinct stage's runs are saved, and no others. None of them is recomputed when all elastic workers are lost."""
+    with bucket(folder) as store, workers(folder, store.flag, SLOW_LINKS, elastic=6) as fleet:
+        job = Rollup(fleet)
+        job.reach("map", 1)
+        expect(len(store.manifests()) <= job.stage("distinct")["done"] + 9, "the map's runs were saved on a clean night")
+        saved, done = lose_saved_runs(fleet, store, job, "distinct", 0.4)
+        job.finish()
+        expect(fleet.store_usage()["reads"] > 0, "no saved run was read")
+        redone = job.stage("distinct")["redone"]
+        expect(redone <= done - saved + 2 * 9, f"{redone} ranges were redone, although {saved} of {done} were saved")
+        eventually(lambda: not store.names(), "objects outlast their job")
+
+
+@case
+def a_job_that_writes_through_maps_nothing_twice(folder: Path) -> None:
+    """With --write-through, the loss of all elastic workers after the map stage costs none of its tasks."""
+    with bucket(folder) as store, workers(folder, store.flag, "--write-through", SLOW_LINKS) as fleet:
+        job = Rollup(fleet)
+        job.reach("map", 1)
+        before = job.stage("map")["redone"]
+        lose_saved_runs(fleet, store, job, "map", 1)
+        job.finish()
+        expect(job.stage("map")["redone"] == before, f"{job.stage('map')['redone'] - before} splits were mapped again")
+
+
+@case
+def notice_and_losses_make_a_job_save_its_runs(folder: Path) -> None:
+    """A worker saves its runs after SIGTERM. After two losses, all workers do."""
+    store = shared_folder(folder)
+    with workers(folder, store.flag, "--network-rate=2MiB", "--grace=5m", elastic=4) as fleet:
+        job = Rollup(fleet)
+        job.reach("map", 1)
+        leaving, *others = fleet.elastic()
+        fleet.processes[leaving].send_signal(signal.SIGTERM)
+        eventually(lambda: fleet.processes[leaving].poll() is not None, "the worker has not left")
+        expect(len(store.manifests()) > job.stage("distinct")["done"], "it saved none of the map's runs")
+        fleet.kill(others[:2])
+        eventually(lambda: len(store.manifests()) >= job.stage("map")["tasks"], "the job does not write through")
+        job.finish()
+
+
+@case
+def workers_without_disks_take_a_share_and_need_no_pass(folder: Path) -> None:
+    """Runs overflow to a bucket or a folder, whether the worker merges spills in memory (192 MiB) or not (128 MiB)."""
+    with bucket(folder) as in_bucket:
+        for memory_mib, store in [(192, in_bucket), (128, in_bucket), (128, shared_folder(folder))]:
+            (own := folder / f"{memory_mib}-{bool(store.proxy)}").mkdir()
+            with workers(own, store.flag, SLOW_LINKS, disk=NO_DISK, memory_mib=memory_mib) as fleet:
+                report = Rollup(fleet, memory_mib).finish()
+                expect(all(stage["passes"] <= 1 for stage in report["stages"]), "the job ran in passes")
+                expect(not report["excluded_workers"], f"workers were excluded: {report['excluded_workers']}")
+                received = [worker["received_bytes"] for worker in report["workers"] if worker["id"].startswith("e")]
+                share = sum(received) / sum(worker["received_bytes"] for worker in report["workers"])
+                expect(share > 0.25, f"the half of the workers that have no disk reduced {share:.0%} of the rows")
+                eventually(lambda: fleet.store_usage()["reads"], "nothing was read from the store")
+                eventually(lambda: not store.names(), "objects outlast their job")  # noqa: B023
+
+
+@case
+def joins_windows_and_sorts_overflow_too(folder: Path) -> None:
+    """Their exchanges need no disk either."""
+    path = folder / "t.parquet"
+    duckdb.sql(f"COPY (SELECT i, (hash(i) >> 2)::BIGINT h, md5(i::TEXT) s FROM range(3000000) r(i)) TO '{path}' (ROW_GROUP_SIZE 50000)")
+    queries = [
+        "SELECT count(*), min(a.s || b.s), sum(b.i) FROM t a JOIN t b ON a.h = b.h",
+        "SELECT sum(n * (i % 7)), max(p) FROM (SELECT i, row_number() OVER w n, lag(s) OVER w p FROM t WINDOW w AS (PARTITION BY h % 50000 ORDER BY s))",
+        "SELECT sum(n * (i % 7)) FROM (SELECT i, row_number() OVER (ORDER BY s) n FROM t)",
+    ]
+    with bucket(folder) as store, workers(folder, store.flag, disk=NO_DISK, memory_mib=128) as fleet:
+        for sql in queries:
+            before = fleet.store_usage()["read_bytes"]
+            answer = fleet.call("run", sql, f"--table=t={path}", "--format=csv", "--split-size=4MiB").splitlines()[1]
+            expected = ",".join(map(str, duckdb.sql(f"WITH t AS (FROM '{path}') {sql}").fetchall()[0]))
+            expect(answer == expected, f"{sql} gave {answer}, and not {expected}")
+            eventually(lambda: fleet.store_usage()["read_bytes"] > before + 20e6, f"{sql} did not overflow")  # noqa: B023
+
+
+def damage(store: Store) -> None:
+    """Deletes, cuts, changes or swaps four in seven of the objects."""
+    names = store.names()
+
+    def strike(number: int, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            content, twins = store.read(name), [it for it in names if it != name and ("/run-" in it) == ("/run-" in name)]
+            match number % 7:
+                case 0:
+                    store.files.delete_file(name)
+                case 1:
+                    store.write(name, content[: len(content) // 2])
+                case 2:
+                    changed = bytearray(content)
+                    changed[20::4096] = bytes(byte ^ 1 for byte in changed[20::4096])
+                    store.write(name, changed)
+                case 3:
+                    store.write(name, store.read(twins[number % len(twins)]))
+
+    # It must be over before the job has read them all.
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(strike, range(len(names)), names))
+
+
+@case
+def damaged_objects_of_runs_that_overflowed_are_recomputed(folder: Path) -> None:
+    """Objects that are missing, short, corrupt or another's cost only time."""
+    with bucket(folder) as store, workers(folder, store.flag, SLOW_LINKS, disk=NO_DISK) as fleet:
+        job = Rollup(fleet)
+        job.reach("map", 1)
+        damage(store)
+        job.finish()
+        expect(job.stage("map")["redone"] > 0, "no damage was found")
+
+
+@case
+def damaged_objects_of_saved_runs_are_recomputed(folder: Path) -> None:
+    """The same holds for the manifests and the parts of saved runs, once their workers are lost."""
+    with bucket(folder) as store, workers(folder, store.flag, "--write-through", SLOW_LINKS) as fleet:
+        job = Rollup(fleet)
+        job.reach("map", 1)
+        eventually(lambda: len(store.manifests()) >= job.stage("map")["tasks"], "the runs were not saved")
+        damage(store)
+        fleet.kill(fleet.elastic())
+        fleet.add(3)
+        job.finish()
+        expect(job.stage("map")["redone"] > 0, "no damage was found")
+
+
+@case
+def short_outages_of_the_store_only_pause_the_job(folder: Path) -> None:
+    """Workers without disks wait for a store that is down for 10 s, while they write to it and while they read."""
+    with bucket(folder) as store, workers(folder, store.flag, SLOW_LINKS, disk=NO_DISK) as fleet:
+        job = Rollup(fleet)
+        for stage, share in [("map", 0), ("distinct", 0.01)]:
+            job.reach(stage, share)
+            store.set_down(True)
+            time.sleep(10)
+            store.set_down(False)
+        job.finish()
+        expect("the spill store answers again" in fleet.logs(), "no worker met an outage")
+        expect("is lost" not in fleet.logs(), "runs were given up")
+
+
+@case
+def a_job_ends_in_passes_if_the_store_never_returns(folder: Path) -> None:
+    """Small disks suffice without the store, so they do when it fails for good after the map stage."""
+    with bucket(folder) as store, workers(folder, store.flag, SLOW_LINKS, disk="12m", memory_mib=128) as fleet:
+        job = Rollup(fleet, 128)
+        job.reach("map", 1)
+        expect(store.names(), "nothing overflowed")
+        store.set_down(True)
+        job.finish()
+        store.set_down(False)
+        eventually(lambda: not store.names(), "objects outlast the outage")
+
+
+@case
+def a_killed_cluster_cleans_up_only_its_own_objects(folder: Path) -> None:
+    """What a job had saved when every worker was killed is deleted after it has ended. All else in the prefix stays."""
+    with bucket(folder) as store, workers(folder, store.flag, "--write-through", SLOW_LINKS) as fleet:
+        job = Rollup(fleet)
+        job.reach("map", 1)
+        own = Path(wait(store.manifests, "a saved run")[0])
+        fleet.kill(fleet.live())
+        expect(own.parent.name.startswith(job.id), f"an object is named {own}")
+        strangers = [Path(store.prefix, "input"), own.parents[2] / ("0" * 16) / own.parent.name / own.name, own.parents[1] / "notes/a"]
+        for path in strangers:
+            store.files.create_dir(str(path.parent))
+            store.write(str(path), b"kept")
+        fleet.processes[:MEMBERS] = [fleet.start(n) for n in range(MEMBERS)]
+        fleet.call("job", "cancel", job.id)
+        eventually(lambda: set(store.names()) == set(map(str, strangers)), f"the store has {store.names()[:5]}")
+
+
+@case
+def jobs_cannot_read_the_store(folder: Path) -> None:
+    """A path in the store is refused, although --allow-path covers it. Its neighbours can be read."""
+    with bucket(folder) as in_bucket:
+        for store, scheme in [(in_bucket, "s3://"), (shared_folder(folder), "")]:
+            (own := folder / f"cluster-{bool(scheme)}").mkdir()
+            with workers(own, store.flag, f"--allow-path={scheme}{store.prefix}", elastic=0) as fleet:
+                for name, is_allowed in [("input", True), (f"tidewater-runs/{'0' * 16}/job", False)]:
+                    store.files.create_dir(f"{store.prefix}/{name}")
+                    store.write(path := f"{store.prefix}/{name}/t.csv", b"k\n" + b"1\n" * 9)
+                    words = ["run", "SELECT k, count(*) n FROM t GROUP BY k", f"--table=t={scheme}{path}", "--save=t"]
+                    done = subprocess.run(fleet.command(*words), capture_output=True, text=True)
+                    expect(done.returncode == 0 if is_allowed else "may not be read" in done.stderr, f"{path}: {done.stderr[-300:]}")
+
+
+@case
+def a_store_that_cannot_be_written_is_reported_at_the_start(folder: Path) -> None:
+    """A missing folder or wrong keys stop the worker. A store that only does not answer is logged, and the worker runs."""
+    def start(flag: str, **environment: str) -> "subprocess.CompletedProcess[str]":
+        words = ["node", "--open", f"--data={folder}/n", f"--listen=127.0.0.1:{free_port()}", "--memory=128MiB", flag]
+        return tidewater(*words, f"--runtime-dir={folder}", env=os.environ | environment, timeout=25)
+
+    with bucket(folder) as store:
+        for done in [start(f"--spill-store={folder}/missing"), start(store.flag, AWS_SECRET_ACCESS_KEY="wrong")]:
+            expect(done.returncode and "cannot be written" in done.stderr, f"exit {done.returncode}: {done.stderr[-300:]}")
+        store.set_down(True)
+        done = start(store.flag)
+        expect(done.returncode is None and "cannot be written" in done.stderr, f"exit {done.returncode}: {done.stderr[-300:]}")
+
+
+if __name__ == "__main__":
+    main()
