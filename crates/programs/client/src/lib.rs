@@ -63,7 +63,7 @@ pub use tidewater_control::protocol::{
     ClusterStatus, FirstTry, InputFingerprint, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,
     RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, listed, lost_query,
 };
-pub use tidewater_planner::{CostEstimate, PlanOverrides};
+pub use tidewater_planner::{CostEstimate, PlanOverrides, Prices};
 pub use tidewater_sql::{
     ExplainMode, ScalarFunction, StatementKind, creates_temporary, defines_names, is_complete_script,
     is_in_transaction_after, is_plainly_a_query, split_script, sql_type_name, statements_of,

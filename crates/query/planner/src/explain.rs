@@ -32,11 +32,16 @@ pub struct PlanDescription<'a> {
     /// The worker with the median amount of memory, which the plan was made for.
     pub worker: &'a Member,
     pub estimate: CostEstimate,
+    pub prices: Option<crate::Prices>,
 }
 
 impl PlanDescription<'_> {
     pub fn text(&self) -> String {
         let mut lines = self.summary();
+        let input = self.job.scans().map(DraftScan::size).sum();
+        lines.extend(
+            self.prices.into_iter().flat_map(|it| it.describe(self.job.cluster, self.estimate, input)),
+        );
         // The limit follows the real files, so it says nothing about an input of a stated size.
         if self.job.scans().all(|scan| scan.scale == 1.0) {
             let seconds = self.plan.time_limit_s.unwrap_or_default();

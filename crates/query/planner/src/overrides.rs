@@ -22,6 +22,8 @@ pub struct PlanOverrides {
     pub io_limits: IoLimits,
     /// Plans as if the input were this large. Such a plan can be explained, and must not be run.
     pub input_size: Option<ByteCount>,
+    /// With these, the plan's description says what the job costs. They change nothing else.
+    pub prices: Option<crate::Prices>,
 }
 
 impl PlanOverrides {

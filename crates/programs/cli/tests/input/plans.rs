@@ -189,6 +189,12 @@ fn a_cluster_that_does_not_exist_can_be_sized_and_always_gets_the_same_plan() {
         assert!(seconds(&limited) > 2.0 * seconds(&plan), "{limit:?}: {limited}");
     }
 
+    let priced =
+        |prices| explain_as_json(&table, &[&cluster[..], &["--prices", prices]].concat())["plan"].to_string();
+    assert!(priced("million-reads=0.4,input-read-mb=16").contains("about 1.00: 0.00 for "));
+    let between_zones = plan["estimate"]["network_bytes"].as_f64().unwrap() / 1e9 * 0.5 * 0.02;
+    assert!(priced("zones=2,gb-between-zones=0.02").contains(&format!("about {between_zones:.2}: ")));
+
     let refused = tidewater(&["run", "SELECT count(*) FROM scans", "--table", &table, "--input-size", "1TB"]);
     assert!(refused.stderr.contains("only for EXPLAIN"), "{}", refused.stderr);
 }

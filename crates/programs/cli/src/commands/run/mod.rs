@@ -448,6 +448,7 @@ impl QueryRun<'_> {
                 time_limit_s: time_limit.map(|time| time.as_secs().try_into().unwrap_or(u32::MAX)),
                 io_limits: self.args.limits.into(),
                 input_size: self.args.input_size,
+                prices: self.args.prices,
             },
         }
     }
