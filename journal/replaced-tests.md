@@ -476,3 +476,8 @@ An independent model reader judged every test, checker, fixture and simulator th
 | The other tests of old formats | The old release still writes the state. The golden files still check the layouts of 12 |
 | Wide decimals and statistics | Only rows that Spark rounds have another reference. Statistics are checked both by default and with `trust` |
 | `twins.py` | The sleeps served a rule of clocks that is gone. A closed id now also refuses later attempts, and the case of bug 1425 requires exact codes and rows |
+
+## A job that fails in either of two ways
+
+This awaits a second reader. `a_client_whose_earlier_job_fails_does_not_deny…` deletes the input of a running job, which then meets a missing file or a changed one. Both gave exit code 4 in 0.3.1.
+A changed file now starts the statement again. Requiring that in every run was wrong, and failed in most. Each way now has its own exact code and message, and the check of the rows follows both.
