@@ -21,6 +21,21 @@ against either end's links, and replicas avoid that peer for a minute.
 
 This is not the ledger that bugs 846, 1279 and 1505 need, and those stay open.
 
+## Disks for a tenth of the shuffle
+
+The partials are 6.5% of the first shuffle, and their merged runs 1.2%. Both were kept for lineage. On disks for 10% they did not fit beside a
+pass, so the second exchange ran in passes too, and each of those repeated all the passes of the first. At full size that had not ended after 31
+passes. Now, if the second exchange would need passes, its first runs are deleted as soon as they have been merged.
+
+| A tenth of the fleet and of the input | Before | After |
+|---|---|---|
+| Disks for 10% | Not finished | 16 passes, 7.8 clean nights. **The target was 15** |
+| The same, with one worker lost | Not run | 21 passes |
+| Disks for 13%, where the partials fit | 18 passes | 18 passes |
+
+The last row shows that deleting would also pay a little earlier. We did not lower the threshold, because a loss then costs far more: a lost
+merged run needs all its inputs again, and each worker has a share of many batches.
+
 ## Continuing a pass
 
 A run names its pass only by an id. The options were to log each pass, to encode its ranges in the id, or to have workers report it. The log

@@ -8,6 +8,8 @@
 //! Those sizes are sums over all disks, and come only from accepted runs. A single task may still need more than any one disk
 //! has. If one keeps meeting full disks, the pass that it writes or reads is halved.
 //!
+//! If a later exchange would then need passes too, its first runs are deleted once they have been merged.
+//!
 //! A new leader learns each exchange's pass from the workers, and continues it.
 //!
 //! The sizes in the graph's metrics are always those of whole runs, as if there were no passes.
@@ -64,6 +66,8 @@ pub struct DiskSpace {
     pass_times: BTreeMap<usize, Vec<Duration>>,
     /// The share of its ranges that the present pass had room for. The last pass of a round may hold fewer.
     pass_shares: BTreeMap<usize, f64>,
+    /// The stages whose runs are deleted as soon as they have been merged.
+    transient: BTreeSet<usize>,
 }
 
 /// Whether most workers put the runs that do not fit in a spill store. Those that cannot then get no tasks while they are full.
@@ -98,6 +102,7 @@ impl DiskSpace {
             pass_starts: BTreeMap::new(),
             pass_times: BTreeMap::new(),
             pass_shares: BTreeMap::new(),
+            transient: BTreeSet::new(),
         }
     }
 
@@ -168,8 +173,9 @@ impl DiskSpace {
             let passes = share_left / chain.iter().map(|it| self.pass_shares[it]).product::<f64>();
             let seconds = passes * times[(times.len() - 1) / 2].as_secs_f64();
             if seconds > bound.as_secs_f64() {
-                let needed =
-                    ByteCount(ExchangeSize::all(graph).iter().map(|it| it.whole).sum::<f64>() as u64);
+                let needed = ByteCount(
+                    ExchangeSize::all(graph, &BTreeSet::new()).iter().map(|it| it.whole).sum::<f64>() as u64,
+                );
                 let message = format!(
                     "the job cannot end within its bound of {} s: its shuffles take at least {needed}, and the workers have \
                      room for {}, so it needs about {passes:.0} more passes and {seconds:.0} s. Add disk space or workers, or \
@@ -274,15 +280,44 @@ impl DiskSpace {
         reducers.map(with_ranges).filter(|&(_, ranges)| ranges > 1).max_by_key(|&(_, ranges)| ranges)
     }
 
+    /// A stage in passes feeds the next exchange a little at a time. If that exchange would need passes of its own, the numbers would
+    /// multiply. So its first runs are deleted once they have been merged, although a loss then costs more.
+    fn delete_merged_runs(&mut self, execution: &mut Execution, now: Duration) {
+        let Some(offered) = self.offered else { return };
+        let graph = &execution.graph;
+        let max_whole = MAX_WHOLE_SHARE * TARGET_FILL * offered.0 as f64;
+        let mut merged = Vec::new();
+        for stage in graph.stages_with_runs().filter(|&it| graph[it].pass.is_some()) {
+            let merge = &graph[graph.consumer(stage)];
+            if !merge.is_merge() || graph.output_pass(stage, &None).is_some() {
+                self.transient.remove(&stage);
+                continue;
+            }
+            let (unmerged_bytes, merged_bytes) =
+                (graph[stage].projected_run_bytes(), merge.projected_run_bytes());
+            if unmerged_bytes + merged_bytes > max_whole && merged_bytes <= max_whole {
+                self.transient.insert(stage);
+            }
+            if self.transient.contains(&stage) {
+                let tasks = graph[stage].tasks().map(|index| TaskId::whole(stage, index));
+                let spent =
+                    tasks.filter(|&task| graph.state(task) == TaskState::Done && !graph.is_needed(task));
+                merged.extend(spent.flat_map(|task| graph.fragments().outputs(task)));
+            }
+        }
+        lineage::delete(execution, merged, now);
+    }
+
     fn review_sizes(
         &mut self,
         execution: &mut Execution,
         files: &ResultTracker,
         now: Duration,
     ) -> Vec<usize> {
+        self.delete_merged_runs(execution, now);
         let Some(offered) = &mut self.offered else { return Vec::new() };
         let graph = &execution.graph;
-        let sizes = ExchangeSize::all(graph);
+        let sizes = ExchangeSize::all(graph, &self.transient);
         let file_bytes = files.stored_bytes(0..graph.stage_count()).0 as f64;
         let held = file_bytes + sizes.iter().map(|it| it.held).sum::<f64>();
         self.held = ByteCount(held as u64);
@@ -393,15 +428,20 @@ impl DiskSpace {
 }
 
 impl ExchangeSize {
-    fn all(graph: &TaskGraph) -> Vec<Self> {
+    fn all(graph: &TaskGraph, transient: &BTreeSet<usize>) -> Vec<Self> {
         let mut sizes =
             Vec::from_iter((0..graph.stage_count()).map(|reducer| Self { reducer, ..Self::default() }));
-        for (writer, reducer) in
-            (0..graph.stage_count()).filter_map(|it| Some((&graph[it], graph.reducer_after(it)?)))
+        for (stage, reducer) in (0..graph.stage_count()).filter_map(|it| Some((it, graph.reducer_after(it)?)))
         {
-            let whole = writer.projected_run_bytes();
+            let writer = &graph[stage];
+            let whole = writer.projected_run_bytes()
+                * if transient.contains(&stage) { writer.pass_share() } else { 1.0 };
             let run_bytes = writer.metrics.mean_run_bytes() as f64;
-            let is_coming = |&task: &u32| writer.state(task) == TaskState::Done || !writer.is_deferred(task);
+            let is_coming = |&task: &u32| match writer.state(task) {
+                TaskState::Done => true,
+                TaskState::Unneeded if transient.contains(&stage) => false,
+                _ => !writer.is_deferred(task),
+            };
             let expected = match writer.pass {
                 _ if !is_wanted(graph, reducer) => run_bytes * f64::from(writer.done()),
                 Some(_) => run_bytes * writer.tasks().filter(is_coming).count() as f64,

@@ -118,3 +118,23 @@ fn runs_give_way_to_the_result_on_the_members() {
     assert_eq!(night.report.excluded_workers, []);
     assert!(night.full_disks < 20, "{} attempts met a full disk", night.full_disks);
 }
+
+/// The partials alone would fill three quarters of the disks, and so they are kept only until they have been merged.
+#[test]
+fn disks_for_a_tenth_of_the_shuffle_need_no_nested_passes() {
+    let settings = Settings {
+        workers: 20,
+        splits: 5000,
+        ranges: 1751,
+        disk_share: Some(0.1),
+        limit: 12.0,
+        ..Settings::default()
+    };
+    let night = run(&settings, Night::Clean, model::run_clean(&settings).seconds);
+    assert!(
+        night.passes <= 16 && night.full_disks == 0,
+        "{} passes, {} full disks",
+        night.passes,
+        night.full_disks
+    );
+}
