@@ -15,10 +15,10 @@ All figures below are single runs of it, in processor time, on a machine that wa
 | The spot night | 1.45, 29 s, **14.8 s**, deposed | 1.44, 14 s, 41 ms. With [the median](space-at-full-size.md): 1.25, 12 s, 15 to 23 ms |
 | Churn of 30% | 2.05, 283 s, 4.7 s, deposed 25 times | 1.79, 13 s, 31 ms |
 | The leader's machine lost at 80% | 1.04, 7 s, 24 ms | 1.03, 8 s, 27 ms. Another worker costs 1.01 |
-| 4,000 workers and 64,000 ranges, a third lost | 3.01, 350 s, **79 s** | See below |
-| The same, all elastic workers lost | Not finished in 10 minutes | 1.81, 32 s, **65 ms** |
+| 4,000 workers and 64,000 ranges, a third lost | 3.01, 350 s, **79 s** | 1.36, 35 s, **74 ms** |
+| The same, all elastic workers lost | Not finished in 10 minutes | 1.81, 32 s, **65 ms**. Under more load: 1.85, 55 s, 68 ms |
 
-So the target of 50 ms is met with 200 workers, and missed by a little with 4,000. What remains there is each tick's pass over 32,000
+So the target of 50 ms is met with 200 workers, and missed with 4,000. What remains there is each tick's pass over 32,000
 attempts and 113,000 lost runs.
 
 ## The changes, in the order in which the profile showed them

@@ -4,7 +4,7 @@ Trials of the 100 TB night found these. Figures are from [the model](leader-step
 
 | Problem | Change | Its own gain |
 |---|---|---|
-| `remapping` timed all readers by the oldest, which ran on a slow worker, and discarded 34,000 good runs | It takes the median | The spot night went from 1.44 to 1.25 (three seeds), and from 182,828 maps to 148,688 |
+| `remapping` timed all readers by the oldest, which ran on a slow worker, and discarded 34,000 good runs | It takes the median | The spot night went from 1.44 to 1.25 (the worst of five seeds), and from 182,828 maps to 148,688 |
 | A stage of over 24,576 tasks got no copies, and a fleet's suspended runs used up that number too | The limit grows with the leader's cap. Suspended runs are kept apart | A stage of 25,568 tasks gets its copies |
 | The estimate by which jobs are admitted left out copies and lost runs, so many large jobs could take a leader over its cap in one outage | Each run counts 64 bytes more, and a lost run's entry has half its former size | `scale` loses 95% of a job's runs, and stays within the estimate |
 | After an outage, each retry went to the worker that had failed it least, which was the same for all | Idle workers take those retries, once that worker has had a success | See `outages.rs` |
@@ -29,7 +29,7 @@ passes. Now, if the second exchange would need passes, its first runs are delete
 
 | A tenth of the fleet and of the input | Before | After |
 |---|---|---|
-| Disks for 10% | Not finished | 16 passes, 7.8 clean nights. **The target was 15** |
+| Disks for 10% | Stopped after 100 s of real time | 16 passes, 7.8 clean nights. **The target was 15** |
 | The same, with one worker lost | Not run | 21 passes |
 | Disks for 13%, where the partials fit | 18 passes | 18 passes |
 
