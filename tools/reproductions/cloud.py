@@ -369,4 +369,19 @@ def empty_variables_count_as_unset(folder: Path) -> None:
     expect(got == expected, f"expected DuckDB's answer, got {got}")
 
 
+@case
+def a_slow_link_to_s3_is_not_wasted(folder: Path) -> None:
+    """One task downloads for longer than a request or an attempt used to be given, and nothing is done twice.
+
+    Bug: 1565
+    """
+    expected = scans(folder / "lake/t", files=1, rows=3_000_000)
+    with s3(folder, **KEYS) as store:
+        store.bytes_per_second = (folder / "lake/t/000.parquet").stat().st_size / 75
+        got = answer(SHIPMENTS, "s3://lake/t", "--workers", 1, "--cores", 1, "--memory", "2GiB", "--split-size", "1GiB",
+                     "--report", folder / "report", timeout=600)
+    expect(got == expected, f"expected DuckDB's answer, got {got}")
+    expect((redone := json.loads((folder / "report").read_text())["redone"]["tasks"]) == 0, f"{redone} tasks were run again")
+
+
 main()

@@ -1,5 +1,6 @@
 //! What the kernel knows about the health of a TCP connection.
 
+use std::collections::HashMap;
 use std::os::fd::RawFd;
 use std::time::Duration;
 
@@ -9,9 +10,22 @@ const MIN_UNANSWERED: u8 = 2;
 /// How long ago the peer's kernel last acknowledged anything, if it is leaving packets unanswered. A peer that only reads
 /// slowly answers them.
 pub fn unanswered_for(socket: RawFd) -> Option<Duration> {
+    let info = info_of(socket)?;
+    (info.tcpi_retransmits.max(info.tcpi_probes) >= MIN_UNANSWERED)
+        .then(|| Duration::from_millis(info.tcpi_last_ack_recv.into()))
+}
+
+/// How many bytes the peer has acknowledged, for each TCP connection of this process.
+pub fn acknowledged_bytes() -> HashMap<RawFd, u64> {
+    let entries = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let descriptors = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    descriptors.filter_map(|socket| Some((socket, info_of(socket)?.tcpi_bytes_acked))).collect()
+}
+
+fn info_of(socket: RawFd) -> Option<libc::tcp_info> {
     let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: an all-zero `tcp_info` is valid, and the kernel writes at most `size` bytes to it.
-    let info = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         let status = libc::getsockopt(
             socket,
@@ -21,7 +35,5 @@ pub fn unanswered_for(socket: RawFd) -> Option<Duration> {
             &raw mut size,
         );
         (status == 0).then_some(info)
-    }?;
-    (info.tcpi_retransmits.max(info.tcpi_probes) >= MIN_UNANSWERED)
-        .then(|| Duration::from_millis(info.tcpi_last_ack_recv.into()))
+    }
 }

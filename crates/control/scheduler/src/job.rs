@@ -38,6 +38,14 @@ impl JobInfo {
         }
     }
 
+    /// The leader does not know where the files of a stored list are.
+    pub fn may_read_objects(&self, graph: &TaskGraph, task: TaskId) -> bool {
+        self.split(graph, task).is_some_and(|(input, slices)| {
+            input.stored_list.is_some()
+                || input.first_file(&slices).is_some_and(|file| file.is_object_store())
+        })
+    }
+
     fn split(&self, graph: &TaskGraph, task: TaskId) -> Option<(&JobInput, Split)> {
         let (input, slices) =
             self.splits.get(&self.plan.inputs, graph[task.stage].node().first_split? + task.index);

@@ -30,6 +30,8 @@ const FRAGMENT_SLOWDOWN: u64 = 3;
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_FACTOR: u32 = 20;
 const MIN_BYTES_PER_SECOND: u64 = 4 << 20;
+/// The link to an object store may be far slower than that, and the worker itself ends a download that is silent.
+const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 16 << 10;
 
 #[derive(Default)]
 pub struct SlowAttempts {
@@ -169,8 +171,11 @@ fn timeout(job: &JobInfo, graph: &TaskGraph, retries: &RetryTracker, task: TaskI
     let (stage, node) = (&graph[task.stage], graph[task.stage].node());
     let may_join = !stage.is_merge() && (node.producers.len() > 1 || !node.broadcasts.is_empty());
     let factor = if stage.is_map() || may_join { job.plan.work_factor.max(1) } else { 1 };
-    let reading =
-        time_for(max_input_bytes(job, graph, task).saturating_mul(factor.into()), MIN_BYTES_PER_SECOND);
+    let bytes = max_input_bytes(job, graph, task);
+    let mut reading = time_for(bytes.saturating_mul(factor.into()), MIN_BYTES_PER_SECOND);
+    if job.may_read_objects(graph, task) {
+        reading += time_for(bytes, MIN_DOWNLOAD_BYTES_PER_SECOND);
+    }
     (MIN_ATTEMPT_TIMEOUT * job.timeout_factor + mean * TIMEOUT_FACTOR + reading)
         * (1 << retries.timeouts(task).min(8))
 }

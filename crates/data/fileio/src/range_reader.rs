@@ -33,7 +33,7 @@ const CACHED_READ_BYTES: u64 = 128 << 10;
 /// A file that reads ahead by itself is copied in the same way, and needs no larger blocks than this.
 const COPIED_BLOCK_BYTES: usize = 64 << 10;
 /// This is long enough for a read to fail over from one replica of a file to the others.
-pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(60);
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// This covers most Parquet footers, and the whole of a tiny file.
 pub const TAIL_BYTES: u64 = 64 << 10;
 /// In the page cache a second read costs little, and copying bytes that are not needed costs more.
@@ -222,7 +222,7 @@ impl PendingTail {
     }
 }
 
-pub(crate) fn timed_out() -> TaskError {
+fn timed_out() -> TaskError {
     TaskError::Local(format!("a read of input took over {} s", READ_TIMEOUT.as_secs()))
 }
 

@@ -24,6 +24,8 @@ const CORES_PER_THREAD: usize = 4;
 static MAX_THREADS: AtomicUsize = AtomicUsize::new(8);
 /// An idle connection keeps its buffers, and the stages after the map stage need that memory.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// This only ends a transfer that trickles for ever. A silent one ends far sooner.
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(3600);
 
 /// Uploads and downloads have different timeouts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,8 +35,8 @@ pub(crate) enum TransferDirection {
 }
 
 impl TransferDirection {
-    /// How long the store may send nothing before the request is retried. The first timeout gets past a dead connection
-    /// soon, and the later ones wait for a store that is slow. A store sends nothing during an upload.
+    /// How long a transfer may be silent before the request is retried. The first timeout gets past a dead connection
+    /// soon, and the later ones wait for a store that is slow.
     pub fn read_timeouts(self) -> &'static [Duration] {
         match self {
             Self::Download => {
@@ -44,9 +46,9 @@ impl TransferDirection {
         }
     }
 
-    /// The timeout for a call with all its retries. It is shorter than the timeout of the scan that waits for a read.
+    /// The timeout for a call with all its retries. A download of a range has this long for each of its chunks.
     fn deadline(self) -> Duration {
-        Duration::from_secs(if self == Self::Download { 50 } else { 180 })
+        if self == Self::Download { Duration::from_secs(50) } else { MAX_TRANSFER_TIME }
     }
 }
 
@@ -141,7 +143,7 @@ fn connect(
         return Err(object_store::Error::Generic { store: "S3", source });
     }
     let timeouts =
-        [(ClientConfigKey::Timeout, direction.deadline()), (ClientConfigKey::PoolIdleTimeout, IDLE_TIMEOUT)];
+        [(ClientConfigKey::Timeout, MAX_TRANSFER_TIME), (ClientConfigKey::PoolIdleTimeout, IDLE_TIMEOUT)];
     let timed = timeouts.into_iter().fold(builder, |builder, (key, time)| {
         builder.with_config(AmazonS3ConfigKey::Client(key), format!("{}s", time.as_secs()))
     });

@@ -21,6 +21,7 @@ use crate::bucket::TransferDirection;
 use crate::listing_page;
 use crate::renewal::RenewingClient;
 use crate::role::Role;
+use crate::sending::unless_silent;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Connector {
@@ -80,8 +81,11 @@ impl Client {
         let is_listing =
             request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
         let notes = request.extensions().get().cloned();
-        let response = timeout(max_silence, self.inner.execute(request)).await;
-        let (mut head, body) = response.map_err(|_| silent_for(max_silence))??.into_parts();
+        let response = match request.body().content_length() {
+            0 => timeout(max_silence, self.inner.execute(request)).await.ok(),
+            bytes => unless_silent(self.inner.execute(request), bytes, max_silence).await,
+        };
+        let (mut head, body) = response.ok_or_else(|| silent_for(max_silence))??.into_parts();
         let mut body = HttpResponseBody::new(TimedBody { body, max_silence, timer: None });
 
         // The library fails at a header that is not ASCII, such as a file name in `Content-Disposition`.

@@ -5,7 +5,7 @@
 //! worker at another server. The `object_store` crate signs and retries the requests.
 //!
 //! - Every call but [`S3Object::download`] blocks, so none may be made on a thread of an asynchronous runtime.
-//! - Every call has a timeout. It returns its result, or an [`S3Error`] once its retries have run out.
+//! - Every call times out if the store is silent, but no transfer does for being slow. It returns its result, or an [`S3Error`] once its retries have run out.
 //! - A read returns bytes of the version that was listed, or fails.
 //! - A process that never uses S3 starts no thread, and loads none of this code's pages.
 
@@ -20,6 +20,7 @@ mod renewal;
 mod retry;
 mod role;
 mod scratch;
+mod sending;
 mod settings;
 mod uploads;
 mod url;

@@ -2,17 +2,18 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::TryStreamExt;
 use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
 use crate::bucket::TransferDirection;
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::hedge::hedged;
 use crate::listing_page::{LACKS_TOKEN, PageNotes};
-use crate::retry::retry_unavailable;
+use crate::retry::{RETRY_WINDOW, retry_unavailable};
 use crate::url::S3Url;
 
 /// The limit on one listing, which bounds the client's memory.
@@ -221,44 +222,58 @@ impl S3Object {
         }
     }
 
-    /// Passes exactly these bytes to `consume` as they arrive. It takes one request, unless the response is
-    /// interrupted.
+    /// Passes exactly these bytes to `consume` as they arrive, however slowly. It takes one request, unless the response
+    /// is interrupted.
     async fn stream<E: From<S3Error>>(
         &self,
-        bytes: Range<u64>,
+        mut bytes: Range<u64>,
         mut consume: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        if bytes.is_empty() {
-            return Ok(());
+        let unavailable = |detail| S3Error::new(S3ErrorKind::Unavailable, &self.url, detail);
+        while !bytes.is_empty() {
+            let requested = Instant::now();
+            let mut last_arrival = requested;
+            let mut body = self.request(bytes.clone()).await?.into_stream();
+            let outcome = loop {
+                match self.url.with_deadline(TransferDirection::Download, body.try_next()).await {
+                    Ok(Some(chunk)) if chunk.len() as u64 > bytes.end - bytes.start => {
+                        return Err(unavailable("the answer is too long").into());
+                    }
+                    Ok(Some(chunk)) => {
+                        (bytes.start, last_arrival) = (bytes.start + chunk.len() as u64, Instant::now());
+                        consume(&chunk)?;
+                    }
+                    Ok(None) if bytes.is_empty() => break Ok(()),
+                    Ok(None) => break Err(unavailable("the answer is too short")),
+                    Err(error) => break Err(error),
+                }
+            };
+            // The library resumes a response only within its retry window, which a slow transfer uses up.
+            let was_slow = last_arrival > requested + RETRY_WINDOW / 4;
+            match outcome {
+                Err(error) if error.kind == S3ErrorKind::Unavailable && was_slow => {}
+                outcome => outcome?,
+            }
         }
-        let mut left = bytes.end - bytes.start;
+        Ok(())
+    }
+
+    /// Returns once the response has begun.
+    async fn request(&self, bytes: Range<u64>) -> Result<GetResult> {
         let options = GetOptions {
             if_match: Some(self.etag.clone()).filter(|etag| !etag.is_empty()),
             range: Some(bytes.into()),
             ..GetOptions::default()
         };
-        let fail = |kind, detail| Ok(Err(S3Error::new(kind, &self.url, detail).into()));
         let store = self.url.client(TransferDirection::Download)?;
-        let reading = async {
-            let response = hedged(|| store.get_opts(&self.url.key, options.clone())).await?;
-            // Not every store honours `If-Match`.
-            let etag = response.meta.e_tag.as_deref().map(|etag| etag.trim_matches('"'));
-            let has_same_etag = self.etag.is_empty() || etag == Some(self.etag.trim_matches('"'));
-            if response.meta.size != self.size || !has_same_etag {
-                return fail(S3ErrorKind::Changed, "it has another size or ETag");
-            }
-            let mut body = response.into_stream();
-            while let Some(chunk) = body.try_next().await? {
-                if chunk.len() as u64 > left {
-                    return fail(S3ErrorKind::Unavailable, "the answer is too long");
-                }
-                left -= chunk.len() as u64;
-                if let Err(error) = consume(&chunk) {
-                    return Ok(Err(error));
-                }
-            }
-            if left == 0 { Ok(Ok(())) } else { fail(S3ErrorKind::Unavailable, "the answer is too short") }
-        };
-        self.url.with_deadline(TransferDirection::Download, reading).await?
+        let response = hedged(|| store.get_opts(&self.url.key, options.clone()));
+        let response = self.url.with_deadline(TransferDirection::Download, response).await?;
+        // Not every store honours `If-Match`.
+        let etag = response.meta.e_tag.as_deref().map(|etag| etag.trim_matches('"'));
+        let has_same_etag = self.etag.is_empty() || etag == Some(self.etag.trim_matches('"'));
+        if response.meta.size != self.size || !has_same_etag {
+            return Err(S3Error::new(S3ErrorKind::Changed, &self.url, "it has another size or ETag"));
+        }
+        Ok(response)
     }
 }

@@ -31,6 +31,9 @@ const RANGES_PER_SLOT: f64 = 20.0;
 /// slot.
 const RESULT_RANGES_PER_SLOT: f64 = 3.0;
 const FEW_RESULT_RANGES: f64 = 128.0;
+/// However few workers a job is planned for, its ranges are small enough to occupy those that join later.
+const MAX_RANGE_BYTES: f64 = (4u64 << 30) as f64;
+const MAX_RANGES_FOR_SIZE: u32 = 16_384;
 /// Finishing this many groups pays for a task, however small their partials are.
 const GROUPS_PER_TASK: f64 = 100_000.0;
 /// A request costs about as much as fetching and reducing this many bytes.
@@ -564,7 +567,9 @@ impl<'a> ExchangePlanner<'a> {
         let for_disk = (bytes / largest.max(MIN_RANGE_BYTES)) as u32;
         // Even that many passes could not fit more ranges of this size.
         let most = Exchange::MAX_PASSES * self.cluster.workers * RANGES_PER_DISK as u32;
-        self.fastest_ranges_for(bytes, sources).max(for_disk.min(most).min(self.flow.max_ranges))
+        let for_size = ((bytes / MAX_RANGE_BYTES) as u32).min(MAX_RANGES_FOR_SIZE);
+        self.fastest_ranges_for(bytes, sources)
+            .max(for_disk.min(most).max(for_size).min(self.flow.max_ranges))
     }
 
     fn fastest_ranges_for(self, bytes: f64, sources: f64) -> u32 {

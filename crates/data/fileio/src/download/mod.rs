@@ -11,6 +11,7 @@
 //!
 //! Bytes that the window does not have are read directly from the object, so it never changes what is read.
 
+mod concurrency;
 mod plan;
 mod spill;
 #[cfg(test)]

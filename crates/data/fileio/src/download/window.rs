@@ -10,9 +10,9 @@ use tidewater_memory::{DownloadBudget, MemoryPool, MemoryReservation};
 use tidewater_sys::{PageBuffer, align_up};
 use tidewater_types::TaskError;
 
+use super::concurrency::Concurrency;
 use super::plan::PlannedSegment;
 use super::spill::{SpillFile, SpilledBlock};
-use crate::range_reader::{READ_TIMEOUT, timed_out};
 use crate::{DownloadSink, RemoteFile};
 
 pub(super) const BLOCK_BYTES: u64 = 128 << 10;
@@ -40,6 +40,7 @@ struct Queue {
     /// The segments that are requested even if they will have to be spilled.
     urgent: Range<SegmentId>,
     requests: usize,
+    concurrency: Concurrency,
     /// The size of the blocks that have been requested and not yet read.
     outstanding_bytes: u64,
     turnover: Turnover,
@@ -143,9 +144,8 @@ impl DownloadWindow {
             }
             segment.failure.clone().map_or(Ok(()), Err)?;
             queue.awaited.push((id, offset));
-            if self.0.arrived.wait_for(&mut queue, READ_TIMEOUT).timed_out() {
-                return Err(timed_out());
-            }
+            // A download that falls silent fails by itself.
+            self.0.arrived.wait(&mut queue);
         }
     }
 
@@ -192,6 +192,7 @@ impl DownloadWindow {
             id,
             spill: source.spill.clone(),
             sent: Some(Instant::now()),
+            block_began: Instant::now(),
             rest: bytes.clone(),
             pages: PageBuffer::empty(),
             filled: 0,
@@ -202,7 +203,8 @@ impl DownloadWindow {
 
 impl Queue {
     fn next_to_request(&self, budget: DownloadBudget) -> Option<SegmentId> {
-        let first = *self.unrequested.first().filter(|_| self.requests < budget.requests)?;
+        let first =
+            *self.unrequested.first().filter(|_| self.requests < self.concurrency.limit(budget.requests))?;
         // A request needs no memory until its response begins, and by then the readers will have freed some.
         let room = (budget.ahead_bytes as u64 + self.turnover.bytes().min(budget.ahead_bytes as u64))
             .saturating_sub(self.outstanding_bytes);
@@ -272,6 +274,7 @@ struct SegmentSink {
     spill: Arc<SpillFile>,
     /// When the request was sent, until its response begins.
     sent: Option<Instant>,
+    block_began: Instant,
     /// The bytes from the start of the current block to the end of the segment.
     rest: Range<u64>,
     pages: PageBuffer,
@@ -280,7 +283,7 @@ struct SegmentSink {
 
 impl SegmentSink {
     fn store(&self, bytes: Range<u64>, pages: PageBuffer) -> Result<(), TaskError> {
-        let Window { memory, queue, arrived, .. } = &*self.window.0;
+        let Window { memory, queue, arrived, budget } = &*self.window.0;
         let data = match memory.try_reserve(pages.len()) {
             Some(reserved) => BlockData::Memory(pages, reserved),
             None => BlockData::Spilled(self.spill.write(&pages)?),
@@ -294,6 +297,9 @@ impl SegmentSink {
         if overlaps(&segment.unread, &bytes) {
             segment.blocks.push(Arc::new(Block { bytes, data }));
         }
+        if queue.concurrency.observe_block(self.block_began.elapsed(), budget.requests) {
+            self.window.request_more(&mut queue);
+        }
         Ok(())
     }
 }
@@ -302,6 +308,7 @@ impl DownloadSink for SegmentSink {
     fn receive(&mut self, mut bytes: &[u8]) -> Result<(), TaskError> {
         if let Some(sent) = self.sent.take() {
             self.window.0.queue.lock().turnover.observe_latency(sent.elapsed());
+            self.block_began = Instant::now();
         }
         while !bytes.is_empty() {
             let block = first_block(self.rest.clone());
@@ -317,6 +324,7 @@ impl DownloadSink for SegmentSink {
                 (self.filled, self.rest.start) = (0, block.end);
                 let pages = std::mem::replace(&mut self.pages, PageBuffer::empty());
                 self.store(block, pages)?;
+                self.block_began = Instant::now();
             }
         }
         Ok(())

@@ -24,6 +24,17 @@ fn cluster_of(workers: u32, cores: u32, memory: ByteCount, io_limits: IoLimits) 
 
 /// The first exchange's topology.
 fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits: IoLimits) -> Topology {
+    first_exchange(workers, cores, memory, rows_each, io_limits).0
+}
+
+/// Its topology and its number of ranges.
+fn first_exchange(
+    workers: u32,
+    cores: u32,
+    memory: ByteCount,
+    rows_each: f64,
+    io_limits: IoLimits,
+) -> (Topology, u32) {
     let plan = WorkerBudget::new(memory, cores);
     let share = |percent| plan.task.as_usize() * percent / 100;
     let rows = rows_each * f64::from(workers);
@@ -46,7 +57,8 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits
     let bytes = ByteCount((rows * 28.0) as u64);
     let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
     let map = Phase { load: Load::scan(6.0 * rows, bytes.0 as f64), tasks: splits };
-    exchanges(&flows, cluster, map, PlanOverrides::default())[0].topology
+    let planned = exchanges(&flows, cluster, map, PlanOverrides::default());
+    (planned[0].topology, planned[0].exchange.ranges)
 }
 
 fn io_limits(link_mb: u64, disk_mb: u64, reads: u64) -> IoLimits {
@@ -122,4 +134,13 @@ fn ranges_that_are_read_from_a_spill_store_fit_the_memory_for_reading_ahead() {
     {
         assert!(range.unwrap() * 800.0 / 200.0 < run_memory.0 as f64 / 2.0);
     }
+}
+
+#[test]
+fn a_job_that_is_planned_on_five_workers_has_ranges_for_two_hundred() {
+    let ranges = |workers: u32| {
+        let rows_each = 3.5e12 / f64::from(workers);
+        first_exchange(workers, 4, ByteCount::mib(16 << 10), rows_each, io_limits(1000, 1000, 50_000)).1
+    };
+    assert!(ranges(5) >= ranges(200) / 2, "{} and {}", ranges(5), ranges(200));
 }
