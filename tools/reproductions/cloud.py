@@ -1,6 +1,8 @@
 """Names, addresses and temporary keys, as in a cloud. The name server, the store and the metadata service are mocks on loopback."""
 
+import bisect
 import contextlib
+import hashlib
 import http.server
 import json
 import os
@@ -382,6 +384,39 @@ def a_slow_link_to_s3_is_not_wasted(folder: Path) -> None:
                      "--report", folder / "report", timeout=600)
     expect(got == expected, f"expected DuckDB's answer, got {got}")
     expect((redone := json.loads((folder / "report").read_text())["redone"]["tasks"]) == 0, f"{redone} tasks were run again")
+
+
+@case
+def a_long_listing_is_whole_and_takes_little_memory(folder: Path) -> None:
+    """300,000 objects are planned in 160 MiB, in ranges of keys if the store honours `start-after`, and otherwise in sequence."""
+    scans(folder / "lake/one", files=1, rows=10)
+    size, starts = (folder / "lake/one/000.parquet").stat().st_size, set()
+    keys = sorted(f"t/day={n // 100}/{hashlib.md5(b'%d' % n).hexdigest()}.parquet" for n in range(300_000))
+    entry = f'</Key><Size>{size}</Size><ETag>"1"</ETag><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>'
+
+    def fault(request: Any) -> Reply | None:
+        query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(request.path).query))
+        if query.get("prefix") == "t/":
+            starts.add(query.get("start-after"))
+            first = bisect.bisect(keys, query.get("continuation-token") or (query.get("start-after", "") if honours_start else ""))
+            page = "".join(f"<Contents><Key>{key}{entry}" for key in keys[first:first + 1000])
+            if first + 1000 < len(keys):
+                page += f"<IsTruncated>true</IsTruncated><NextContinuationToken>{keys[first + 999]}</NextContinuationToken>"
+            return 200, {}, f"<ListBucketResult>{page}</ListBucketResult>"
+        if request.path.startswith("/lake/t/"):
+            request.path = "/lake/one/000.parquet"
+            return store(request)
+        return None
+
+    with s3(folder, **KEYS) as store, local_cluster(folder) as cluster:
+        store.fault = fault
+        for honours_start in True, False:
+            flags = "--table", "t=s3://lake/t", "--planning-memory", "160MiB", *cluster
+            done = tidewater("run", f"EXPLAIN {SHIPMENTS}", *flags)
+            expect(re.search("300,?000 files", done.stdout), f"expected 300,000 files, got {done.stdout[:300]} {done.stderr[-300:]}")
+            expect(len(starts) > 8, "the keys were not listed in ranges")
+            got = answer("SELECT count(*), count(DISTINCT day) FROM t WHERE day IN (0, 2, 1500, 2999, 999)", "s3://lake/t", *cluster)
+            expect(got == ["5000,5"], f"expected the rows of five days, got {got}")
 
 
 main()

@@ -126,6 +126,14 @@ pub fn send<T: Serialize + ?Sized>(socket: &mut impl Write, message: &T) -> io::
     socket.write_all(&encode(message)?)
 }
 
+/// Like [`send`], but makes no copy of a large message.
+pub fn send_unbuffered<T: Serialize + ?Sized>(socket: &mut impl Write, message: &T) -> io::Result<()> {
+    let length = postcard::experimental::serialized_size(message).map_err(io::Error::other)?;
+    let mut socket = io::BufWriter::new(socket);
+    socket.write_all(&u32::try_from(length).map_err(io::Error::other)?.to_le_bytes())?;
+    postcard::to_io(message, socket).map_err(io::Error::other)?.flush()
+}
+
 pub fn receive<T: DeserializeOwned>(socket: &mut impl Read, max_bytes: usize) -> io::Result<T> {
     let mut length = [0; LENGTH_BYTES];
     socket.read_exact(&mut length)?;
@@ -134,14 +142,19 @@ pub fn receive<T: DeserializeOwned>(socket: &mut impl Read, max_bytes: usize) ->
     decode(&body)
 }
 
+/// Like [`receive_async`], but does not decode the message.
+pub async fn receive_encoded(socket: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<Vec<u8>> {
+    let mut body = allocate_body(socket.read_u32_le().await?, max_bytes)?;
+    socket.read_exact(&mut body).await?;
+    Ok(body)
+}
+
 /// Like [`receive`]. It is not cancellation safe.
 pub async fn receive_async<T: DeserializeOwned>(
     socket: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
 ) -> io::Result<T> {
-    let mut body = allocate_body(socket.read_u32_le().await?, max_bytes)?;
-    socket.read_exact(&mut body).await?;
-    decode(&body)
+    decode(&receive_encoded(socket, max_bytes).await?)
 }
 
 fn allocate_body(length: u32, max_bytes: usize) -> io::Result<Vec<u8>> {

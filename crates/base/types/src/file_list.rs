@@ -4,6 +4,9 @@
 //! entries differ in few bytes, so each is stored as its differences from the previous one. As in a LevelDB block,
 //! *restart points* let a lookup begin near its target, so it takes about a microsecond.
 
+use std::cell::RefCell;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -14,18 +17,28 @@ use crate::{ByteCount, InputFile};
 const MIN_SKIP_BYTES: usize = 3;
 /// The packed bytes between two restart points take at least this many times the size of a restart point.
 const RESTART_SPACING: usize = 4;
+/// Only a client has a list that is long enough for this to matter, and it reads that in order.
+const MAX_RESTART_POINTS: usize = 8192;
 /// A few packed bytes can expand to a long entry, so this limit bounds the work of reading a hostile list.
 const MAX_EXPANSION: usize = 64;
 /// A list may always unpack to this size.
 const MIN_UNPACKED_LIMIT: usize = 256 << 20;
 
+thread_local! {
+    /// The message that [`FileList::sharing`] is decoding.
+    static MESSAGE: RefCell<Option<Bytes>> = const { RefCell::new(None) };
+}
+
+/// Clones share their memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FileList {
     /// Each entry is its length, followed by pairs of a number of bytes to keep and a string of bytes to replace.
     packed: Bytes,
-    restart_points: Vec<ListCursor>,
+    restart_points: Arc<Vec<ListCursor>>,
     len: usize,
     size: ByteCount,
+    has_objects: bool,
+    has_holders: bool,
     /// The newest version of any entry. Each has the oldest version that can hold it.
     version: FormatVersion,
 }
@@ -74,6 +87,39 @@ impl FileList {
         self.size
     }
 
+    /// Whether any of the files is in an object store.
+    pub fn has_objects(&self) -> bool {
+        self.has_objects
+    }
+
+    /// Whether any of the files is on workers' own disks.
+    pub fn has_holders(&self) -> bool {
+        self.has_holders
+    }
+
+    pub fn to_vec(&self) -> Vec<InputFile> {
+        self.iter().collect()
+    }
+
+    pub fn retain(&mut self, is_kept: impl FnMut(&InputFile) -> bool) {
+        *self = self.iter().filter(is_kept).collect();
+    }
+
+    /// Decodes a message whose lists then share its memory, where they would otherwise be copies.
+    pub fn sharing<T: serde::de::DeserializeOwned>(message: &Bytes) -> postcard::Result<T> {
+        MESSAGE.set(Some(message.clone()));
+        let decoded = postcard::from_bytes(message);
+        MESSAGE.set(None);
+        decoded
+    }
+
+    /// Joins lists without packing them again. A list's first entry is stored whole, so it can follow any other.
+    pub fn concat(lists: Vec<Self>) -> Self {
+        let mut packed = Vec::with_capacity(lists.iter().map(|list| list.packed.len()).sum());
+        lists.into_iter().for_each(|list| packed.extend_from_slice(&list.packed));
+        Self::index(packed.into(), usize::MAX).expect("each part is valid")
+    }
+
     /// Returns the size of the encoded list.
     pub fn packed_size(&self) -> ByteCount {
         ByteCount(self.packed.len() as u64)
@@ -87,7 +133,7 @@ impl FileList {
         self.starting_at(0)
     }
 
-    pub(crate) fn starting_at(&self, file: u32) -> impl Iterator<Item = InputFile> + '_ {
+    pub fn starting_at(&self, file: u32) -> impl Iterator<Item = InputFile> + '_ {
         let before =
             &self.restart_points[..self.restart_points.partition_point(|point| point.file <= file as usize)];
         let mut cursor = before.last().cloned().unwrap_or_default();
@@ -119,19 +165,30 @@ impl FileList {
     fn index(packed: Bytes, max_unpacked_bytes: usize) -> Option<Self> {
         let mut list = Self::default();
         let mut cursor = ListCursor::default();
+        let mut restart_points = Vec::<ListCursor>::new();
         let mut unpacked = 0;
         while cursor.offset < packed.len() {
             cursor.advance(&packed)?;
             unpacked = Some(unpacked + cursor.entry.len()).filter(|&bytes| bytes <= max_unpacked_bytes)?;
-            list.size.0 = list.size.0.checked_add(cursor.decode()?.size.0)?;
+            let file = cursor.decode()?;
+            list.size.0 = list.size.0.checked_add(file.size.0)?;
+            list.has_objects |= file.is_object_store();
+            list.has_holders |= !file.holders().is_empty();
             list.version = list.version.max(format::version_of(&cursor.entry).ok()?);
-            let since = cursor.offset - list.restart_points.last().map_or(0, |point| point.offset);
-            if since >= RESTART_SPACING * (size_of::<ListCursor>() + cursor.entry.len()) {
-                list.restart_points.push(cursor.clone());
+            let since = cursor.offset - restart_points.last().map_or(0, |point| point.offset);
+            let spacing = RESTART_SPACING * (size_of::<ListCursor>() + cursor.entry.len());
+            if since >= spacing.max(packed.len() / MAX_RESTART_POINTS) {
+                restart_points.push(cursor.clone());
             }
         }
-        list.restart_points.shrink_to_fit();
-        Some(Self { packed, len: cursor.file, ..list })
+        restart_points.shrink_to_fit();
+        Some(Self { packed, len: cursor.file, restart_points: restart_points.into(), ..list })
+    }
+}
+
+impl From<Vec<InputFile>> for FileList {
+    fn from(files: Vec<InputFile>) -> Self {
+        files.into_iter().collect()
     }
 }
 
@@ -155,7 +212,15 @@ impl Serialize for FileList {
 
 impl<'de> Deserialize<'de> for FileList {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let packed = Bytes::deserialize(deserializer)?;
+        let packed = match MESSAGE.with_borrow(Clone::clone) {
+            Some(message) => {
+                // A list may be in a nested value, which is decoded from a copy.
+                let packed = <&[u8]>::deserialize(deserializer)?;
+                let is_inside = message.as_ptr_range().contains(&packed.as_ptr());
+                if is_inside { message.slice_ref(packed) } else { Bytes::copy_from_slice(packed) }
+            }
+            None => Bytes::deserialize(deserializer)?,
+        };
         let limit = MIN_UNPACKED_LIMIT.max(MAX_EXPANSION * packed.len());
         Self::index(packed, limit).ok_or_else(|| serde::de::Error::custom("a list of files is malformed"))
     }
@@ -180,6 +245,8 @@ mod tests {
             let sent = append(Vec::new(), &files.iter().cloned().collect::<FileList>());
             let list: FileList = postcard::from_bytes(&sent).unwrap();
             prop_assert_eq!(list.iter().collect::<Vec<_>>(), files.clone());
+            let parts = files.chunks(70).map(|part| part.to_vec().into()).collect();
+            prop_assert_eq!(FileList::concat(parts).to_vec(), files.clone());
             prop_assert_eq!((0..list.len() as u32).map(|at| list.get(at)).collect::<Vec<_>>(), files);
         }
 

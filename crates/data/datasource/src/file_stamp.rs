@@ -99,7 +99,7 @@ pub(crate) fn changed_ns(metadata: &Metadata) -> i64 {
 pub fn add_digests(tables: &mut [InputTable], open: &dyn FileOpener) -> Result<(), Failure> {
     let is_stamped = |file: &InputFile| file.stamp != FileStamp::default();
     let mut distinct = HashMap::new();
-    for file in tables.iter().flat_map(|table| &table.files).filter(|file| is_stamped(file)) {
+    for file in tables.iter().flat_map(|table| table.files.iter()).filter(is_stamped) {
         distinct.insert((file.name(), file.stamp.changed_ns), file.clone());
         if distinct.len() > MAX_DIGESTED_FILES {
             return Ok(());
@@ -114,8 +114,14 @@ pub fn add_digests(tables: &mut [InputTable], open: &dyn FileOpener) -> Result<(
         retry_local(attempt).map_err(TaskError::into_client_failure)
     };
     let digests: HashMap<_, _> = keys.into_iter().zip(parallel_map_with(&files, || (), digest_of)?).collect();
-    for file in tables.iter_mut().flat_map(|table| &mut table.files).filter(|file| is_stamped(file)) {
-        file.stamp.digest = digests[&(file.name(), file.stamp.changed_ns)];
+    let with_digest = |mut file: InputFile| {
+        if is_stamped(&file) {
+            file.stamp.digest = digests[&(file.name(), file.stamp.changed_ns)];
+        }
+        file
+    };
+    for table in tables.iter_mut().filter(|_| !digests.is_empty()) {
+        table.files = table.files.iter().map(with_digest).collect();
     }
     Ok(())
 }

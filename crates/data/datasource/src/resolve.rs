@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::parts::{inner_parts, is_within, parts, replace_parts};
 use tidewater_parquet::{Annotations, DECLARED_TYPE_KEY, Footer, StoredAs, ambiguous_name, digits_of};
-use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
+use tidewater_types::{Failure, FailureKind, FileList, InputFile, InputFormat, ReadOptions};
 
 use crate::listing::{self, Listing, SCHEMA_PART};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger, name_matching};
@@ -50,9 +50,11 @@ pub fn open_files(
         declared,
         declaration_digest,
     } = listing::list(&mut spec, allowed)?;
-    let finished =
-        files.iter().filter(|file| unfinished.is_empty() || !unfinished.contains_key(&file.name()));
-    let mut sampled = sample_files(&Vec::from_iter(finished), &mut spec)?;
+    let mut finished = files.clone();
+    if !unfinished.is_empty() {
+        finished.retain(|file| !unfinished.contains_key(&file.name()));
+    }
+    let mut sampled = sample_files(&finished, &mut spec)?;
     if format != InputFormat::Parquet && !(partition_fields.is_empty() && folder_columns.is_empty()) {
         sampled = without_refused_objects(sampled, open)?;
     }
@@ -149,20 +151,16 @@ fn is_same_name(one: &str, other: &str) -> bool {
     one.to_lowercase() == other.to_lowercase()
 }
 
-fn sample_files(files: &[&InputFile], spec: &mut TableSpec) -> Result<Vec<InputFile>, Failure> {
+fn sample_files(files: &FileList, spec: &mut TableSpec) -> Result<Vec<InputFile>, Failure> {
     let parse =
         |value: &str| if value == "all" { Some(usize::MAX) } else { value.parse().ok().filter(|&n| n > 0) };
     let limit = match spec.take_parsed("schema_files", "a number of files, or all", parse)? {
         Some(limit) => limit,
-        None if files.iter().any(|file| file.is_object_store()) => MAX_SCHEMA_OBJECTS,
+        None if files.has_objects() => MAX_SCHEMA_OBJECTS,
         None => MAX_SCHEMA_FILES,
     };
-    Ok(even_sample(files, limit).into_iter().cloned().collect())
-}
-
-fn even_sample<T: Clone>(files: &[T], limit: usize) -> Vec<T> {
     let count = limit.min(files.len());
-    (0..count).map(|index| files[index * (files.len() - 1) / (count - 1).max(1)].clone()).collect()
+    Ok((0..count).map(|index| files.get((index * (files.len() - 1) / (count - 1).max(1)) as u32)).collect())
 }
 
 fn stated_types(spec: &mut TableSpec) -> Result<Vec<Field>, Failure> {
@@ -187,18 +185,13 @@ struct InferredSchema {
 impl InferredSchema {
     /// A partition column that only some files declare as a `CHAR` is one if padding changes no value, and is plain text if no
     /// value has padding. Otherwise either reading would hide some partitions from a comparison.
-    fn declare_partitions(
-        &mut self,
-        files: &[InputFile],
-        is_stated: impl Fn(&str) -> bool,
-        spec: &TableSpec,
-    ) {
+    fn declare_partitions(&mut self, files: &FileList, is_stated: impl Fn(&str) -> bool, spec: &TableSpec) {
         for column in self.partition_types.counts.keys().filter(|it| !is_stated(it)) {
             if let Some(declared) = self.partition_types.common(column) {
                 self.spark_types.push((column.clone(), declared));
                 continue;
             }
-            let value = |file: &InputFile| {
+            let value = |file: InputFile| {
                 let name = file.name();
                 let folders = crate::partition_columns::partition_values(&name);
                 folders.filter(|(name, _)| is_same_name(name, column)).last()?.1

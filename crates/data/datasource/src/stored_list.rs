@@ -1,5 +1,6 @@
 //! Writes and reads a [`StoredList`], which is how a job of a million files keeps them out of its plan.
 
+use std::io::{self, Write};
 use std::ops::Range;
 
 use tidewater_fileio::{ByteStream, FileOpener, OpenFile, ReadPool, Result, ScanMemory, corrupt};
@@ -12,22 +13,22 @@ pub(crate) type SplitEntry = (FileList, Vec<Range<u64>>);
 
 const READ_BYTES: usize = 128 << 10;
 
-/// Returns the description and the content of the file that stores an input's list.
-pub fn encode_list(input: &JobInput) -> (StoredList, Vec<u8>) {
+/// Writes the entries of the file that stores an input's list. Returns its description, and the index that precedes them.
+pub fn encode_list(input: &JobInput, entries: &mut impl Write) -> io::Result<(StoredList, Vec<u8>)> {
     let splits = InputSplits::new(input);
-    let mut bytes = vec![0; StoredList::index_bytes(splits.count() - 1).end as usize];
+    let mut end = StoredList::index_bytes(splits.count() - 1).end;
+    let mut index = end.to_le_bytes().to_vec();
     for split in 0..splits.count() {
         let slices = splits.get(input, split);
-        let files =
-            slices.iter().map(|slice| InputFile { split_offsets: Vec::new(), ..input.files.get(slice.file) });
+        let files = input.files.starting_at(slices.first().map_or(0, |slice| slice.file)).take(slices.len());
+        let files = files.map(|file| InputFile { split_offsets: Vec::new(), ..file });
         let entry: SplitEntry = (files.collect(), slices.iter().map(|slice| slice.bytes.clone()).collect());
-        let start = bytes.len() as u64;
-        bytes.extend(format::encode_oldest(&entry));
-        let offsets = [start, bytes.len() as u64].map(u64::to_le_bytes);
-        bytes[StoredList::index_bytes(split).start as usize..][..size_of_val(&offsets)]
-            .copy_from_slice(offsets.as_flattened());
+        let encoded = format::encode_oldest(&entry);
+        entries.write_all(&encoded)?;
+        end += encoded.len() as u64;
+        index.extend(end.to_le_bytes());
     }
-    (StoredList { splits: splits.count(), size: input.size() }, bytes)
+    Ok((StoredList { splits: splits.count(), size: input.size() }, index))
 }
 
 /// The slices of one split of a stored list.

@@ -11,8 +11,8 @@ use tidewater_nested::{canonical, is_field, top_level};
 use tidewater_parquet::StoredAs;
 use tidewater_parquet::parts::{inner_parts, is_within};
 use tidewater_types::{
-    Assumption, ByteCount, CharColumn, ColumnUse, ColumnUses, Failure, InputFile, InputFormat, JobInput,
-    PartitionColumns, ReadOptions, Spelling,
+    Assumption, ByteCount, CharColumn, ColumnUse, ColumnUses, Failure, FileList, InputFile, InputFormat,
+    JobInput, PartitionColumns, ReadOptions, Spelling,
 };
 
 use crate::read_files::{find_in_footers, read_all};
@@ -23,7 +23,7 @@ use crate::{partition_columns, text};
 #[derive(Clone, Debug)]
 pub struct InputTable {
     pub format: InputFormat,
-    pub files: Vec<InputFile>,
+    pub files: FileList,
     /// Each field of a struct follows the struct, under a name like `address.city`.
     pub schema: SchemaRef,
     pub partition_columns: PartitionColumns,
@@ -98,7 +98,7 @@ pub fn is_utc(zone: &str) -> bool {
 }
 
 impl InputTable {
-    pub fn new(format: InputFormat, files: Vec<InputFile>, schema: SchemaRef) -> Self {
+    pub fn new(format: InputFormat, files: impl Into<FileList>, schema: SchemaRef) -> Self {
         let canonical = |field: &FieldRef| {
             if !field.data_type().is_nested() {
                 return field.as_ref().clone();
@@ -111,7 +111,7 @@ impl InputTable {
         let schema = Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()));
         Self {
             format,
-            files,
+            files: files.into(),
             schema,
             partition_columns: PartitionColumns::default(),
             options: ReadOptions::default(),
@@ -153,9 +153,11 @@ impl InputTable {
 
     /// Adds a column that has one of these values, given as text, for each file. No other partition column may come from folders.
     pub fn add_partition_column(&mut self, column: FieldRef, values: impl Iterator<Item = String>) {
-        for (file, value) in self.files.iter_mut().zip(values) {
-            partition_columns::add_value(file, column.name(), value);
-        }
+        let with_value = |(mut file, value)| {
+            partition_columns::add_value(&mut file, column.name(), value);
+            file
+        };
+        self.files = self.files.iter().zip(values).map(with_value).collect();
         self.partition_columns.names.push(column.name().clone());
         self.partition_columns.are_listed = true;
         self.schema =
@@ -255,13 +257,13 @@ impl InputTable {
         let absent = Vec::from_iter(names.iter().filter(is_absent).cloned());
         let found = match self.format {
             _ if absent.is_empty() => None,
-            InputFormat::Parquet => find_in_footers(&self.files, &absent, open)?,
+            InputFormat::Parquet => find_in_footers(&self.files.to_vec(), &absent, open)?,
             InputFormat::Csv if !self.options.csv.has_header => None,
             _ => {
                 let find = |are_pruned| {
                     let files = self.files.iter().filter(|file| scanned.contains(&file.name()) != are_pruned);
                     text::find_key(
-                        &Vec::from_iter(files.cloned()),
+                        &Vec::from_iter(files),
                         self.format,
                         &self.options,
                         &absent,
@@ -315,7 +317,7 @@ impl InputTable {
     }
 
     pub fn size(&self) -> ByteCount {
-        self.files.iter().map(|file| file.size).sum()
+        self.files.size()
     }
 
     /// Whether each file is a Parquet file that holds its rows of the table as they are, so that it can be copied.
@@ -351,7 +353,7 @@ impl InputTable {
         // The files of a partition are usually adjacent, so the filter runs once for all of them.
         let mut last = None;
         let may_match = |file| {
-            let Ok(texts) = partition_columns::texts(file, wanted, &self.partition_columns) else {
+            let Ok(texts) = partition_columns::texts(&file, wanted, &self.partition_columns) else {
                 return true;
             };
             if last.as_ref().is_none_or(|(last_texts, _)| *last_texts != texts) {
@@ -370,12 +372,13 @@ impl InputTable {
         wanted: &Schema,
         pruning: &PruningFn,
     ) -> Vec<bool> {
-        let positions: HashMap<String, usize> = self.files.iter().map(InputFile::name).zip(0..).collect();
+        let positions: HashMap<String, usize> = self.files.iter().map(|file| file.name()).zip(0..).collect();
         let mut may_match = vec![true; self.files.len()];
         // If the metadata cannot be read again, the remaining files are kept, which costs only time.
         let _ = statistics.visit(wanted, &|name| positions.contains_key(name), &mut |name, bounds| {
             let position = positions[name];
-            let texts = partition_columns::texts(&self.files[position], wanted, &self.partition_columns);
+            let texts =
+                partition_columns::texts(&self.files.get(position as u32), wanted, &self.partition_columns);
             let Ok(values) = texts.and_then(|texts| partition_columns::parse(&texts, wanted)) else { return };
             let bounds = values.into_iter().zip(bounds).map(|(value, bounds)| value.or(bounds));
             may_match[position] = pruning(&Vec::from_iter(bounds));
@@ -384,10 +387,12 @@ impl InputTable {
     }
 
     fn retain(&mut self, is_kept: Vec<bool>) {
-        let mut is_kept = is_kept.into_iter();
-        for pruned in self.files.extract_if(.., |_| is_kept.next() == Some(false)) {
-            self.partition_columns.pruned_files += 1;
-            self.partition_columns.pruned_bytes += pruned.size;
+        if is_kept.contains(&false) {
+            let (files, size) = (self.files.len(), self.files.size());
+            let mut is_kept = is_kept.into_iter();
+            self.files.retain(|_| is_kept.next() != Some(false));
+            self.partition_columns.pruned_files += (files - self.files.len()) as u64;
+            self.partition_columns.pruned_bytes += ByteCount(size.0 - self.files.size().0);
         }
     }
 
@@ -423,7 +428,7 @@ impl InputTable {
         let conflict =
             self.checks.conflicts.iter().find(|(name, _)| is_used(name)).map(|(_, failure)| failure);
         let mut unreadable =
-            self.checks.unreadable_files.iter().filter(|(file, _)| self.files.contains(file));
+            self.checks.unreadable_files.iter().filter(|(file, _)| self.files.iter().any(|it| it == *file));
         if let Some(failure) = unreadable.next().map(|(_, failure)| failure).or(conflict) {
             return Err(failure.clone());
         }
@@ -432,7 +437,10 @@ impl InputTable {
             .text
             .check_columns(|name| is_used(name) && !self.partition_columns.names.contains(name))?;
         let untyped = Vec::from_iter(self.checks.untyped_columns.iter().filter(|name| is_used(name)));
-        text::check_untyped(&self.files, self.format, &self.options, used, &untyped, open)
+        if untyped.is_empty() {
+            return Ok(());
+        }
+        text::check_untyped(&self.files.to_vec(), self.format, &self.options, used, &untyped, open)
     }
 
     /// Returns a job's input with these of the table's files.
@@ -454,14 +462,18 @@ pub fn build_input(
     table.check_finished()?;
     let spacing = split_size.0.max(1);
     let is_large = |file: &InputFile| table.format != InputFormat::Parquet && file.size.0 / 3 * 2 > spacing;
-    let large = Vec::from_iter(table.files.iter().filter(|file| is_large(file)).cloned());
+    let text_files = table.files.iter().take_while(|_| table.format != InputFormat::Parquet);
+    let large = Vec::from_iter(text_files.filter(is_large));
+    if large.is_empty() {
+        return Ok(JobInput { files: table.files.clone(), ..table.input_of([], split_size) });
+    }
     let offsets = read_all(&large, open, |file, budget| {
         text::find_split_points(&file, table.format, &table.options.csv, spacing, budget)
     });
     let mut offsets = offsets?.into_iter();
-    let files = table.files.iter().map(|file| match is_large(file) {
-        true => InputFile { split_offsets: offsets.next().expect("offsets for each"), ..file.clone() },
-        false => file.clone(),
+    let files = table.files.iter().map(|file| match is_large(&file) {
+        true => InputFile { split_offsets: offsets.next().expect("offsets for each"), ..file },
+        false => file,
     });
     Ok(table.input_of(files, split_size))
 }

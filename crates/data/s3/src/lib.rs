@@ -13,6 +13,7 @@ mod bucket;
 mod error;
 mod hedge;
 mod http;
+mod listing;
 mod listing_page;
 mod read;
 mod redact;
@@ -28,6 +29,7 @@ mod write;
 
 pub use bucket::{close_idle_connections, use_one_thread};
 pub use error::{Result, S3Error, S3ErrorKind};
+pub use listing::Pages;
 pub use read::{FolderListing, ListedObject, S3Object};
 pub use redact::{without_passwords, without_secrets};
 pub use retry::{RETRY_WINDOW, retry_while};

@@ -12,11 +12,12 @@ use parking_lot::Mutex;
 use crate::bucket::TransferDirection;
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::hedge::hedged;
-use crate::listing_page::{LACKS_TOKEN, PageNotes};
+use crate::listing::Cursor;
+use crate::listing_page::PageNotes;
 use crate::retry::{RETRY_WINDOW, retry_unavailable};
 use crate::url::S3Url;
 
-/// The limit on one listing, which bounds the client's memory.
+/// The limit on a listing that is not packed, which bounds the client's memory.
 const MAX_LISTED_OBJECTS: usize = 2_000_000;
 /// A look at a folder ends with this many names, which is one full page.
 const MAX_CHILDREN: usize = 1000;
@@ -60,35 +61,17 @@ impl S3Url {
     /// Like [`Self::list_prefix`], but an object that cannot be read because its key is like `a//b` fails the listing
     /// only if that key `is_needed`.
     pub fn list_needed(&self, prefix: &str, is_needed: impl Fn(&str) -> bool) -> Result<Vec<ListedObject>> {
-        let unsupported = |detail: &str| Err(S3Error::new(S3ErrorKind::Unsupported, self, detail));
         let mut listed = Vec::new();
-        let mut page_token = None;
-        for _ in 0..MAX_LISTED_OBJECTS {
-            let (page, notes) =
-                self.list_page(prefix, PaginatedListOptions { page_token, ..Default::default() })?;
-            if notes.lacks_token {
-                return Err(S3Error::new(S3ErrorKind::Unavailable, self, LACKS_TOKEN));
+        let mut cursor = Cursor::default();
+        while !cursor.has_ended {
+            if cursor.keys > MAX_LISTED_OBJECTS {
+                return Err(self.too_many_objects());
             }
-            if let Some(key) = notes.unreadable_keys.iter().find(|key| is_needed(key)) {
-                return unsupported(&format!(
-                    "the key {key} has two slashes in a row, a folder named . or .., or a control character. Rename it"
-                ));
-            }
-            listed.extend(page.result.objects.into_iter().map(|object| ListedObject {
-                url: self.at(object.location),
-                size: object.size,
-                etag: object.e_tag,
-            }));
-            page_token = page.page_token;
-            if page_token.is_none() {
-                // Not every store lists in this order.
-                listed.sort_by(|a, b| a.url.key().cmp(b.url.key()));
-                return Ok(listed);
-            } else if listed.len() > MAX_LISTED_OBJECTS {
-                break;
-            }
+            listed.extend(self.next_page(prefix, &mut cursor, &is_needed)?);
         }
-        Err(S3Error::new(S3ErrorKind::Unavailable, self, "it has too many objects to list: name fewer"))
+        // Not every store lists in this order.
+        listed.sort_by(|a, b| a.url.key().cmp(b.url.key()));
+        Ok(listed)
     }
 
     /// Lists the first children of a folder of this bucket. `folder` is empty, or ends in a slash.
@@ -113,7 +96,7 @@ impl S3Url {
         Err(S3Error::new(S3ErrorKind::Unavailable, self, "its listing does not end"))
     }
 
-    fn list_page(
+    pub(crate) fn list_page(
         &self,
         prefix: &str,
         mut options: PaginatedListOptions,

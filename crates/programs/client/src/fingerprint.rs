@@ -13,7 +13,7 @@ use tidewater_datasource::{RECEIPT_PREFIX, TableSpec};
 use tidewater_planner::PlanOverrides;
 use tidewater_s3::S3Url;
 use tidewater_types::format::encode_oldest;
-use tidewater_types::{InputFile, ReadOptions, TableState};
+use tidewater_types::{FileList, InputFile, ReadOptions, TableState};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::JobOptions;
@@ -184,10 +184,10 @@ pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [u64; 2] {
 
 /// Hashes each file's name, size, and modification time or ETag. A stamp is left out, since it differs between two
 /// listings of the same file.
-pub(crate) fn digest_files<'a>(files: impl IntoIterator<Item = &'a InputFile>) -> u64 {
+pub(crate) fn digest_files(files: impl IntoIterator<Item = InputFile>) -> u64 {
     let mut hasher = Xxh3::new();
     for file in files {
-        hasher.update(&encode_oldest(&InputFile { stamp: Default::default(), ..file.clone() }));
+        hasher.update(&encode_oldest(&InputFile { stamp: Default::default(), ..file }));
     }
     hasher.digest()
 }
@@ -216,11 +216,7 @@ pub(crate) fn follows_commits_to(table: &str, target: &str) -> bool {
 }
 
 /// If the table at a path reads an output, or will once that is written, fingerprints its other files. This blocks.
-pub(crate) fn fingerprint_outside(
-    table: &str,
-    files: &[InputFile],
-    output: &str,
-) -> Option<InputFingerprint> {
+pub(crate) fn fingerprint_outside(table: &str, files: &FileList, output: &str) -> Option<InputFingerprint> {
     let output = resolved(output);
     let table = resolved(&TableSpec::parse(table).ok()?.path);
     let is_inside = |path: &Path| enclosing_tables(path).any(|it| it == output);
@@ -228,7 +224,7 @@ pub(crate) fn fingerprint_outside(
         return Some(NO_FILES);
     }
     let mut is_in_output = HashMap::new();
-    let is_outside = |file: &&InputFile| {
+    let is_outside = |file: &InputFile| {
         let name = file.name();
         let folder = name.rsplit_once('/').map_or(".", |(folder, _)| folder);
         !*is_in_output.entry(folder.to_owned()).or_insert_with(|| is_inside(&resolved(folder)))
@@ -276,7 +272,7 @@ pub(crate) fn is_known_empty(path: &str) -> bool {
 fn the_formats_match_the_golden_files() {
     tidewater_golden::check_stored("fingerprints", |formats| {
         let location = tidewater_types::FileLocation::Path { path: "/scans/1".into(), modified_ns: 5 };
-        let listed = digest_files(&[InputFile::new(location, tidewater_types::ByteCount(9))]);
+        let listed = digest_files([InputFile::new(location, tidewater_types::ByteCount(9))]);
         let input = combine_inputs(
             [InputFingerprint::Files { listed, read: 1 }, InputFingerprint::Table(Default::default())]
                 .into_iter(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use tidewater_datasource::parallel_map_with;
-use tidewater_types::{Failure, FileStamp, InputFile};
+use tidewater_types::{Failure, FileList, FileStamp};
 
 use crate::fingerprint::{normalized, resolved};
 
@@ -25,12 +25,13 @@ pub(crate) fn enclosing_tables(path: &Path) -> impl Iterator<Item = &Path> {
 }
 
 /// Returns the folders that hold a link on the way to one of the files, or the target of a file that is a link. This blocks.
-pub(crate) fn linked_folders(files: &[InputFile]) -> BTreeSet<PathBuf> {
-    let of_batch = |batch: &&[InputFile], (): &mut ()| {
+pub(crate) fn linked_folders(files: &FileList) -> BTreeSet<PathBuf> {
+    let of_batch = |&first: &u32, (): &mut ()| {
+        let batch = files.starting_at(first).take(FILES_PER_BATCH);
         let mut folders = BTreeSet::new();
         let mut last_folder = None;
         // Objects and the files of lake tables have no stamp.
-        for name in batch.iter().filter(|file| file.stamp != FileStamp::default()).map(InputFile::name) {
+        for name in batch.filter(|file| file.stamp != FileStamp::default()).map(|file| file.name()) {
             let path = normalized(&name);
             if path.is_symlink() {
                 folders.extend(resolved(&name).parent().map(PathBuf::from));
@@ -42,7 +43,7 @@ pub(crate) fn linked_folders(files: &[InputFile]) -> BTreeSet<PathBuf> {
         }
         Ok::<_, Failure>(folders)
     };
-    let batches = Vec::from_iter(files.chunks(FILES_PER_BATCH));
+    let batches = Vec::from_iter((0..files.len() as u32).step_by(FILES_PER_BATCH));
     parallel_map_with(&batches, || (), of_batch).expect("no batch fails").into_iter().flatten().collect()
 }
 

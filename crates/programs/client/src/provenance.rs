@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{AllowedPaths, FileOpener, PathOpener, TableSpec};
-use tidewater_types::{Cause, Failure, FileLocation, InputFile};
+use tidewater_types::{Cause, Failure, FileList, FileLocation};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::{digest_files, is_known_empty, resolved};
@@ -38,14 +38,14 @@ pub struct PathInput {
 
 impl PathInput {
     /// This blocks.
-    pub(crate) fn new(table: &str, files: &[InputFile]) -> Self {
+    pub(crate) fn new(table: &str, files: &FileList) -> Self {
         let path = TableSpec::parse(table).map_or_else(|_| table.into(), |spec| spec.path);
         let root = resolved(&path);
         let mut seen = HashSet::new();
         // Folders outside the root, with at most `depth` components. Each says whether it stands for deeper ones.
         let mut others = BTreeMap::new();
         let mut depth = usize::MAX;
-        let own_folders = files.iter().map(InputFile::name).filter_map(|name| {
+        let own_folders = files.iter().map(|file| file.name()).filter_map(|name| {
             let folder = name.rsplit_once('/').map_or(".", |(folder, _)| folder);
             let is_new = seen.insert(xxh3_64(folder.as_bytes()));
             is_new.then(|| if folder.contains("://") { folder.into() } else { resolved(folder) })
@@ -78,10 +78,9 @@ impl PathInput {
 }
 
 /// Like [`digest_files`], but the same whatever links lead to the files' folders. This blocks.
-fn digest_resolved(files: &[InputFile]) -> u64 {
+fn digest_resolved(files: &FileList) -> u64 {
     let mut last_folder = (String::new(), PathBuf::new());
-    files.iter().fold(0, |all, file| {
-        let mut file = file.clone();
+    files.iter().fold(0, |all, mut file| {
         if let FileLocation::Path { path, .. } = &mut file.location
             && let Some((folder, name)) = path.rsplit_once('/')
         {
@@ -90,7 +89,7 @@ fn digest_resolved(files: &[InputFile]) -> u64 {
             }
             *path = last_folder.1.join(name).to_string_lossy().into();
         }
-        xxh3_64([all, digest_files([&file])].map(u64::to_le_bytes).as_flattened())
+        xxh3_64([all, digest_files([file])].map(u64::to_le_bytes).as_flattened())
     })
 }
 
@@ -173,14 +172,14 @@ pub(crate) fn check_unchanged(output: &str, inputs: &[PathInput]) -> Result<(), 
 mod tests {
     use arrow::datatypes::{DataType, Field, Schema};
     use tidewater_datasource::{decode_schema, encode_schema};
-    use tidewater_types::{ByteCount, FileLocation};
+    use tidewater_types::{ByteCount, FileLocation, InputFile};
 
     use super::*;
 
     fn input(table: &str, folders: impl IntoIterator<Item = String>) -> PathInput {
         let file = |folder| FileLocation::Path { path: format!("{folder}/part"), modified_ns: 0 };
         let files = folders.into_iter().map(|folder| InputFile::new(file(folder), ByteCount(1)));
-        PathInput::new(table, &Vec::from_iter(files))
+        PathInput::new(table, &files.collect())
     }
 
     fn overlaps<const N: usize>(input: PathInput, outputs: [&str; N]) -> [bool; N] {

@@ -161,7 +161,7 @@ impl TableSnapshot {
 
     pub(crate) fn source(&self) -> InputTable {
         let files = self.manifest.files.iter().map(StoredFile::as_input);
-        InputTable::new(InputFormat::Parquet, files.collect(), self.schema())
+        InputTable::new(InputFormat::Parquet, Vec::from_iter(files), self.schema())
     }
 }
 
@@ -171,7 +171,7 @@ pub(crate) fn read(
     pruning: Option<PruningPredicate>,
     open: Arc<dyn FileOpener>,
 ) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send {
-    let files = std::mem::take(&mut source.files);
+    let files = std::mem::take(&mut source.files).to_vec();
     let pruning = pruning.map(Arc::new);
     let open = prefetch_files(&files, open);
     files.into_iter().flat_map(move |file| {

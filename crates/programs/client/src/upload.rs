@@ -116,7 +116,7 @@ async fn upload_declared(
             tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
         table.char_columns.retain(|column| !column.is_field);
         let mut columns = tidewater_nested::top_level(&table.schema).fields().to_vec();
-        if is_backup(&TableSpec::parse(&path)?.path, &table.files) {
+        if is_backup(&TableSpec::parse(&path)?.path, &table.files.to_vec()) {
             columns.retain(|column| !table.partition_columns.names.contains(column.name()));
         }
         let schema = with_chars(

@@ -68,7 +68,7 @@ fn plan_over(
         spellings: Default::default(),
         name: name.clone(),
         schema: open(name).schema,
-        size: open(name).files[0].size,
+        size: open(name).files.get(0).size,
     };
     let catalog = PlanningCatalog { tables: names.iter().map(info).collect(), ..PlanningCatalog::default() };
     let statement = StatementPlan::new(sql, catalog).unwrap();
@@ -104,8 +104,8 @@ fn start(plan: JobPlan, folder: &Path) -> Result<LocalJob, TaskError> {
 fn run(job: &mut LocalJob, schema: &[u8]) -> Vec<Row> {
     let result = InputTable::new(InputFormat::Parquet, job.run().unwrap(), decode_schema(schema).unwrap());
     let mut rows = Vec::new();
-    for file in &result.files {
-        for batch in scan_file(&result, file.clone(), 16 << 20, job.file_opener()) {
+    for file in result.files.iter() {
+        for batch in scan_file(&result, file, 16 << 20, job.file_opener()) {
             let batch = batch.unwrap();
             let columns =
                 Vec::from_iter(batch.columns().iter().map(|it| cast(it, &DataType::Int64).unwrap()));

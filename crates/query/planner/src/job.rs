@@ -127,7 +127,7 @@ impl StagedJob {
         });
         let growth = if self.draft.stages[stage].sink == StageSink::Files { FILE_SPLIT_GROWTH } else { 1 };
         let bytes: ByteCount = own.clone().map(DraftScan::size).sum();
-        let reads_objects = own.clone().any(|scan| scan.table.files.iter().any(|it| it.is_object_store()));
+        let reads_objects = own.clone().any(|scan| scan.table.files.has_objects());
         let read_bytes: f64 = own.clone().map(|scan| scan.estimate.column_bytes).sum();
         let rows: f64 = own.map(|scan| scan.estimate.rows).sum();
         let usual = self.cluster.split_size(ByteCount(bytes.0 * growth), rows * growth as f64, task_memory);
@@ -388,7 +388,11 @@ fn group_files_by_holders(draft: &mut DraftJob) {
         }
     }
     for (scan, _) in draft.scans.iter_mut().zip(keeps_order).filter(|(_, keeps_order)| !keeps_order) {
-        scan.table.files.sort_by(|one, other| one.holders().cmp(other.holders()));
+        if scan.table.files.has_holders() {
+            let mut files = scan.table.files.to_vec();
+            files.sort_by(|one, other| one.holders().cmp(other.holders()));
+            scan.table.files = files.into();
+        }
     }
 }
 

@@ -36,17 +36,16 @@ impl<'a> Resources<'a> {
         by_memory.sort_by_key(|worker| tidewater_memory::memory_rank(worker));
         let median = by_memory.get(workers.len() / 2);
         let typical = *median.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
-        let files = || tables.iter().flat_map(|table| &table.files);
+        let lists = || tables.iter().map(|table| &table.files);
         let resources = Self {
             workers,
             typical,
             is_encrypted,
-            list_bytes: files()
-                .cloned()
-                .collect::<FileList>()
-                .packed_size()
+            list_bytes: lists()
+                .map(FileList::packed_size)
+                .sum::<ByteCount>()
                 .min(StoredList::MAX_INLINE_BYTES),
-            reads_object_store: files().any(|file| file.is_object_store()),
+            reads_object_store: lists().any(FileList::has_objects),
             overhead,
         };
         overhead.check(typical.memory, |cap| resources.memory_with(cap).task)?;

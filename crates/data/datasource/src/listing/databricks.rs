@@ -13,7 +13,7 @@ use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
 use super::folder::{entries, unreadable};
-use super::names::ListedFile;
+use super::found::FoundFiles;
 use crate::AllowedPaths;
 use crate::parallel::parallel_map_with;
 
@@ -33,23 +33,25 @@ struct Commits {
 
 /// `path` is what was listed. A file that it names directly is read as it is.
 pub(super) fn retain_committed(
-    found: &mut Vec<ListedFile>,
+    found: &mut FoundFiles,
     path: &str,
     allowed: &AllowedPaths,
 ) -> Result<(), Failure> {
-    let may_have_markers =
-        |file: &&ListedFile| file.may_be_beside_commits || write_of(split(&file.path).1).is_some();
-    let files = found.iter().filter(|file| file.path != path).filter(may_have_markers);
+    let files = found.representatives().filter(|file| file.path != path && file.may_be_beside_commits);
     let folders = Vec::from_iter(BTreeSet::from_iter(files.map(|file| split(&file.path).0.to_owned())));
     if folders.is_empty() {
         return Ok(());
     }
     let commits = parallel_map_with(&folders, || (), |folder, ()| Commits::read(folder, allowed))?;
     let commits: HashMap<String, Commits> = folders.into_iter().zip(commits).collect();
-    found.retain(|file| {
-        let (folder, name) = split(&file.path);
+    if commits.values().all(|commits| commits.writes.is_empty()) {
+        return Ok(());
+    }
+    let is_committed = |path: &str| {
+        let (folder, name) = split(path);
         commits.get(folder).is_none_or(|commits| commits.include(name))
-    });
+    };
+    *found = found.iter().filter(|file| is_committed(&file.path)).collect();
     match found.is_empty() {
         true => {
             Err(Failure::invalid(format!("{path} has no file that Databricks has committed and not removed")))
@@ -71,7 +73,7 @@ pub(super) fn split(path: &str) -> (&str, &str) {
     path.split_at(path.rfind('/').map_or(0, |slash| slash + 1))
 }
 
-fn write_of(name: &str) -> Option<&str> {
+pub(super) fn write_of(name: &str) -> Option<&str> {
     Some(name.split_once("-tid-")?.1.split_once('-')?.0)
 }
 

@@ -59,6 +59,7 @@ impl ExportRoots {
         url: &S3Url,
         prefix: &str,
         listed: &HashSet<String>,
+        is_sequential: bool,
         matched: &[ListedObject],
     ) -> Result<(), Failure> {
         let refuse = |part: &S3Url| {
@@ -73,8 +74,8 @@ impl ExportRoots {
             if !is_finished {
                 return Err(refuse(part));
             }
-            // Keys are listed in order, so only those that follow `_SUCCESS` were surely listed after it appeared.
-            if root.len() < prefix.len() || &part.key()[root.len()..] < SUCCESS_MARKER {
+            // If keys are listed in sequence, only those that follow `_SUCCESS` were surely listed after it appeared.
+            if !is_sequential || root.len() < prefix.len() || &part.key()[root.len()..] < SUCCESS_MARKER {
                 unconfirmed.insert(root);
             }
             if is_exported_path(&part.key()[root.len()..]) {

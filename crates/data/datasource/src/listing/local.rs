@@ -7,9 +7,11 @@ use std::path::{Path, PathBuf};
 
 use tidewater_parquet::MAGIC;
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::databricks::COMMITTED;
 use super::folder::{check_depth, unreadable};
+use super::found::FoundFiles;
 use super::names::{ListedFile, WILDCARDS, format_of, format_of_upload, is_hidden, is_hidden_file};
 use super::table_format::{self, MARKERS, TableMarker};
 use super::wildcards;
@@ -22,7 +24,7 @@ pub(super) fn list(
     given: &str,
     stated: Option<InputFormat>,
     allowed: &AllowedPaths,
-) -> Result<Vec<ListedFile>, Failure> {
+) -> Result<FoundFiles, Failure> {
     let path = Path::new(given);
     let is_glob = given.contains(WILDCARDS) && !path.exists();
     if !is_glob {
@@ -30,12 +32,12 @@ pub(super) fn list(
     }
     if path.is_file() {
         let metadata = metadata(path)?;
-        return Ok(vec![listed_file(
+        return Ok(FoundFiles::from_iter([listed_file(
             path,
             &metadata,
             format_of_file(path, &metadata, stated)?.or(stated).unwrap_or(InputFormat::Csv),
             ListingTime::default(),
-        )?]);
+        )?]));
     }
     let mut walker = Walker { stated, allowed: allowed.clone(), ..Walker::default() };
     if !is_glob {
@@ -60,9 +62,9 @@ struct Walker {
     stated: Option<InputFormat>,
     allowed: AllowedPaths,
     started: ListingTime,
-    found: Vec<ListedFile>,
-    /// The position in `found` of each file, by its canonical path.
-    positions: HashMap<PathBuf, usize>,
+    found: FoundFiles,
+    /// The position in `found` of each file, by a hash of its canonical path.
+    positions: HashMap<[u64; 2], usize>,
     /// The canonical paths of folders that are known not to be in a table format, nor below one.
     plain_folders: HashSet<PathBuf>,
     has_skipped_files: bool,
@@ -78,7 +80,7 @@ impl Walker {
         depth: u32,
     ) -> Result<(), Failure> {
         if !metadata.is_dir() {
-            return self.visit_file(path, canonical_path, metadata);
+            return self.visit_file(path, canonical_path, metadata, true);
         }
         check_depth(path, depth)?;
         let mut entries = super::folder::entries(path)?;
@@ -102,16 +104,21 @@ impl Walker {
             let is_link = entry.file_type().map_err(|error| unreadable(&child, &error))?.is_symlink();
             let canonical_child =
                 if is_link { canonical(&child)? } else { canonical_path.join(entry.file_name()) };
-            let earlier = self.found.len();
-            self.visit(&child, &canonical_child, &metadata, depth + 1)?;
-            if let Some(file) = self.found.get_mut(earlier).filter(|_| metadata.is_file()) {
-                file.may_be_beside_commits = has_commits;
+            match metadata.is_dir() {
+                true => self.visit(&child, &canonical_child, &metadata, depth + 1)?,
+                false => self.visit_file(&child, &canonical_child, &metadata, has_commits)?,
             }
         }
         Ok(())
     }
 
-    fn visit_file(&mut self, path: &Path, canonical_path: &Path, metadata: &Metadata) -> Result<(), Failure> {
+    fn visit_file(
+        &mut self,
+        path: &Path,
+        canonical_path: &Path,
+        metadata: &Metadata,
+        may_be_beside_commits: bool,
+    ) -> Result<(), Failure> {
         if !metadata.is_file() {
             return Err(Failure::invalid(format!("{} is not a regular file", path.display())));
         }
@@ -125,16 +132,23 @@ impl Walker {
             self.has_skipped_files = true;
             return Ok(());
         };
-        let found = ListedFile { refusal, ..listed_file(path, metadata, format, self.started)? };
-        match self.positions.get(canonical_path).map(|&position| &self.found[position]) {
+        let found = ListedFile {
+            refusal,
+            may_be_beside_commits,
+            ..listed_file(path, metadata, format, self.started)?
+        };
+        let hash = xxh3_128(canonical_path.as_os_str().as_encoded_bytes());
+        let identity = [hash as u64, (hash >> 64) as u64];
+        match self.positions.get(&identity) {
             // A glob such as `**/*` matches a file both by itself and through its folder.
-            Some(earlier) if earlier.file.name() == found.file.name() => Ok(()),
-            Some(earlier) => Err(Failure::invalid(format!(
+            Some(&earlier) if self.found.file(earlier).name() == found.file.name() => Ok(()),
+            Some(&earlier) => Err(Failure::invalid(format!(
                 "{} and {} are the same file, whose rows would count twice: leave one out with a glob",
-                earlier.path, found.path
+                self.found.iter().nth(earlier).expect("it was found").path,
+                found.path
             ))),
             None => {
-                self.positions.insert(canonical_path.into(), self.found.len());
+                self.positions.insert(identity, self.found.len());
                 self.found.push(found);
                 Ok(())
             }

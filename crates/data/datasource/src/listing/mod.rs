@@ -9,6 +9,7 @@ mod databricks;
 mod explicit;
 mod exports;
 mod folder;
+mod found;
 mod local;
 mod names;
 mod objects;
@@ -21,7 +22,7 @@ use std::path::Path;
 
 use arrow::datatypes::Field;
 use tidewater_s3::S3Url;
-use tidewater_types::{Failure, InputFile, InputFormat};
+use tidewater_types::{ByteCount, Failure, FileList, InputFormat};
 
 pub use self::databricks::retain_committed_in;
 use self::names::ListedFile;
@@ -36,7 +37,7 @@ use crate::spec::TableSpec;
 
 pub(crate) struct Listing {
     pub format: InputFormat,
-    pub files: Vec<InputFile>,
+    pub files: FileList,
     /// The names of those that are unfinished uploads, each with the error of a query that does not prune it.
     pub unfinished: HashMap<String, Failure>,
     /// The partition columns of an explicit list.
@@ -56,7 +57,7 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
             explicit::read(path, allowed)?;
         return Ok(Listing {
             format,
-            files,
+            files: files.into(),
             unfinished: HashMap::new(),
             partition_fields: partition_columns,
             folder_columns: Vec::new(),
@@ -75,7 +76,9 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
         None => replacements::between_replacements(|| local::list(&spec.path, stated, allowed))?,
     };
     databricks::retain_committed(&mut found, &spec.path, allowed)?;
-    found.sort_by_cached_key(|found| found.file.name());
+    found.sort_by_name();
+    let all = found;
+    let found = Vec::from_iter(all.representatives());
     let format = found.first().map_or(stated.unwrap_or(InputFormat::Parquet), |found| found.format);
     let other = found.iter().find(|other| other.format != format);
     if let Some(refusal) = found.iter().find_map(|found| found.refusal.clone())
@@ -106,12 +109,17 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
         }
         unfinished.insert(file.name(), refusal);
     }
+    let folder_columns = folder_columns(root, found.iter().map(|found| found.path.as_str()));
+    let files = all.into_list();
+    if files.packed_size() > ByteCount::mib(1) {
+        tidewater_sys::process::release_free_memory();
+    }
     Ok(Listing {
         format,
         unfinished,
         partition_fields: Vec::new(),
-        folder_columns: folder_columns(root, found.iter().map(|found| found.path.as_str())),
-        files: found.into_iter().map(|found| found.file).collect(),
+        folder_columns,
+        files,
         are_values_listed: false,
         declared: None,
         declaration_digest: 0,

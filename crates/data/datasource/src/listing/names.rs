@@ -16,6 +16,7 @@ pub(crate) const WILDCARDS: [char; 3] = ['*', '?', '['];
 const SHELL_MATCH_OPTIONS: MatchOptions =
     MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
 
+#[derive(Clone)]
 pub(super) struct ListedFile {
     pub format: InputFormat,
     pub file: InputFile,

@@ -4,14 +4,15 @@ use std::collections::{HashMap, HashSet};
 
 use glob::Pattern;
 use tidewater_parquet::MAGIC;
-use tidewater_s3::{FolderListing, ListedObject, S3ErrorKind, S3Url};
-use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
+use tidewater_s3::{FolderListing, ListedObject, Pages, S3ErrorKind, S3Url};
+use tidewater_types::{ByteCount, Failure, FileList, FileLocation, InputFile, InputFormat};
 
 use super::databricks::{COMMITTED, split};
 use super::exports::ExportRoots;
+use super::found::FoundFiles;
 use super::names::{
-    ListedFile, WILDCARDS, format_by_suffix, format_of, format_of_upload, is_hidden, is_hidden_file,
-    matches_name, parse_glob_part, skips_file,
+    ListedFile, STARTED_MARKER, SUCCESS_MARKER, WILDCARDS, format_by_suffix, format_of, format_of_upload,
+    is_hidden, is_hidden_file, matches_name, parse_glob_part, skips_file,
 };
 use super::table_format::{self, MARKERS, SNAPSHOT_PREFIX, TableMarker};
 use crate::parallel::{THREADS, parallel_map, parallel_map_with};
@@ -21,7 +22,7 @@ pub(super) fn list(
     url: &S3Url,
     ends_with_slash: bool,
     stated: Option<InputFormat>,
-) -> Result<Vec<ListedFile>, Failure> {
+) -> Result<FoundFiles, Failure> {
     let key = url.key();
     let prefix = match key.find(WILDCARDS) {
         Some(wildcard) => key[..wildcard].to_owned(),
@@ -34,16 +35,16 @@ pub(super) fn list(
         let names = Vec::from_iter(key.split('/').filter(|name| !matches!(*name, "" | "." | "..")));
         globs.iter().flatten().any(|parts| reaches(parts, &names, ends_with_slash))
     };
-    let listed = url.list_needed(&prefix, is_needed);
+    let listed = url.list_pages(&prefix, is_needed, |objects| Page::new(objects, key));
     // The key of a single object lists nothing, and some credentials may read an object but not list its bucket.
     let may_be_an_object = match &listed {
-        Ok(listed) => listed.is_empty(),
+        Ok(listed) => listed.pages.iter().all(|page| page.objects.is_empty()),
         Err(error) => error.kind == S3ErrorKind::Rejected,
     };
     if may_be_an_object && !key.is_empty() {
         match url.head() {
             Ok(object) => {
-                return Ok(Vec::from_iter(listed_object(
+                return Ok(FoundFiles::from_iter(listed_object(
                     object.into(),
                     stated,
                     stated.or(Some(InputFormat::Csv)),
@@ -53,31 +54,77 @@ pub(super) fn list(
             Err(_) => {}
         }
     }
-    let listed = listed.map_err(tidewater_s3::S3Error::into_client_failure)?;
+    let Pages { mut pages, is_sequential } = listed.map_err(tidewater_s3::S3Error::into_client_failure)?;
+    let notable = Vec::from_iter(pages.iter_mut().flat_map(|page| std::mem::take(&mut page.notable)));
+    let all_objects = || pages.iter().flat_map(Page::objects);
     // As on a disk, a name that exists is not a glob, whatever characters it has.
-    let as_folder = format!("{key}/");
-    let is_folder = listed.iter().any(|listed| listed.url.key().starts_with(&as_folder));
+    let is_folder = pages.iter().any(|page| page.is_in_folder);
     let is_named = |listed: &&ListedObject| !is_folder && key.contains(WILDCARDS) && listed.url.key() == key;
-    if let Some(object) = listed.iter().find(is_named) {
-        return Ok(Vec::from_iter(listed_object(object.clone(), stated, stated.or(Some(InputFormat::Csv)))?));
+    if let Some(object) = notable.iter().find(is_named) {
+        return Ok(FoundFiles::from_iter(listed_object(
+            object.clone(),
+            stated,
+            stated.or(Some(InputFormat::Csv)),
+        )?));
     }
-    let glob = if is_folder { Pattern::escape(key) } else { key.to_owned() };
-    let mut exports = ExportRoots::in_listing(&listed);
-    let table_roots = table_roots(url, &prefix, &listed, &mut exports)?;
-    let keys = listed.iter().filter(|_| !exports.is_empty()).map(|listed| listed.url.key().into()).collect();
-    let markers = listed.iter().filter(|it| split(it.url.key()).1.starts_with(COMMITTED));
+    let mut exports = ExportRoots::in_listing(&notable);
+    let table_roots = table_roots(url, &prefix, &notable, &mut exports)?;
+    let parts = parse_glob(url, &if is_folder { Pattern::escape(key) } else { key.to_owned() })?;
+    // Some tools represent a folder by an empty object. Any other empty Parquet file is a truncated one.
+    let mut truncated =
+        HashSet::<&str>::from_iter(notable.iter().filter(|it| is_empty_parquet(it)).map(|it| it.url.key()));
+    if !truncated.is_empty() {
+        for object in all_objects() {
+            folders_of(object.url.key())
+                .for_each(|folder| _ = truncated.remove(folder.trim_end_matches('/')));
+        }
+    }
+    let is_matched = |ListedObject { url: object, size, .. }: &ListedObject| {
+        let key = object.key();
+        (*size > 0 || truncated.contains(key))
+            && reaches(&parts, &Vec::from_iter(key.split('/')), ends_with_slash)
+    };
+    if !exports.is_empty() {
+        let matched = Vec::from_iter(all_objects().filter(is_matched));
+        matched.iter().try_for_each(|listed| check_not_table_format(&listed.url, &table_roots))?;
+        let keys = all_objects().map(|listed| listed.url.key().into()).collect();
+        exports.check(url, &prefix, &keys, is_sequential, &matched)?;
+    }
+    let markers = notable.iter().filter(|it| it.url.name().starts_with(COMMITTED));
     let mut with_commits =
         HashSet::<String>::from_iter(markers.map(|it| split(&it.url.to_string()).0.into()));
-    let matched = matching(url, &glob, ends_with_slash, listed)?;
-    matched.iter().try_for_each(|listed| check_not_table_format(&listed.url, &table_roots))?;
-    exports.check(url, &prefix, &keys, &matched)?;
-    let found = parallel_map_with(&matched, || (), |listed, ()| listed_object(listed.clone(), stated, None))?;
-    let mut found: Vec<ListedFile> = found.into_iter().flatten().collect();
     // A prefix such as `t/part-` hides the markers beside the files that it matches.
     let spelled = url.to_string().strip_suffix(&key[prefix.len().min(key.len())..]).map(String::from);
     with_commits.extend(spelled.filter(|_| !split(&prefix).1.is_empty()).map(|it| split(&it).0.into()));
-    for file in &mut found {
-        file.may_be_beside_commits = with_commits.contains(split(&file.path).0);
+    let file_of = |listed: &ListedObject, (): &mut ()| {
+        if !is_matched(listed) {
+            return Ok(None);
+        }
+        check_not_table_format(&listed.url, &table_roots)?;
+        let mark = |file: ListedFile| ListedFile {
+            may_be_beside_commits: with_commits.contains(split(&file.path).0),
+            ..file
+        };
+        Ok::<_, Failure>(listed_object(listed.clone(), stated, None)?.map(mark))
+    };
+    let mut found = FoundFiles::default();
+    let mut pages = pages.into_iter();
+    let files_of_page = |page: Page| {
+        let files = page.objects().filter_map(|listed| file_of(&listed, &mut ()).transpose());
+        let mut files = files.collect::<Result<FoundFiles, _>>()?;
+        files.pack();
+        Ok::<_, Failure>(files)
+    };
+    while pages.len() >= THREADS {
+        parallel_map(pages.by_ref().take(THREADS), files_of_page)?
+            .into_iter()
+            .for_each(|it| found.append(it));
+    }
+    // An object may need requests of its own, so even one page keeps all threads busy.
+    for page in pages {
+        found.extend(
+            parallel_map_with(&Vec::from_iter(page.objects()), || (), file_of)?.into_iter().flatten(),
+        );
     }
     if found.is_empty() {
         return Err(Failure::invalid(format!("no Parquet, CSV or JSON file is at {url}")));
@@ -92,23 +139,60 @@ fn parse_glob(url: &S3Url, glob: &str) -> Result<Vec<Pattern>, Failure> {
     Ok(parts)
 }
 
-/// Selects the objects that a folder or a glob matches.
-fn matching(
-    url: &S3Url,
-    glob: &str,
-    only_folders: bool,
-    mut listed: Vec<ListedObject>,
-) -> Result<Vec<ListedObject>, Failure> {
-    let parts = parse_glob(url, glob)?;
-    let parents: HashSet<&str> = listed.iter().flat_map(|listed| folders_of(listed.url.key())).collect();
-    let parents: HashSet<String> = parents.iter().map(|folder| folder.trim_end_matches('/').into()).collect();
-    listed.retain(|ListedObject { url: object, size, .. }| {
-        let key = object.key();
-        // Some tools represent a folder by an empty object. Any other empty Parquet file is a truncated one.
-        let is_truncated = || format_by_suffix(key) == Some(InputFormat::Parquet) && !parents.contains(key);
-        (*size > 0 || is_truncated()) && reaches(&parts, &Vec::from_iter(key.split('/')), only_folders)
-    });
-    Ok(listed)
+/// One page of a listing.
+struct Page {
+    /// An object whose ETag was not listed has an empty one here.
+    objects: FileList,
+    /// Those that can change what other keys mean, such as markers.
+    notable: Vec<ListedObject>,
+    /// Whether any key is below the listed location, taken as a folder.
+    is_in_folder: bool,
+}
+
+impl Page {
+    fn new(objects: Vec<ListedObject>, listed_key: &str) -> Self {
+        let is_notable = |object: &&ListedObject| {
+            let name = object.url.name();
+            [STARTED_MARKER, SUCCESS_MARKER].contains(&name)
+                || name.starts_with(COMMITTED)
+                || object.url.key() == listed_key
+                || is_empty_parquet(object)
+                || markers_in(object.url.key()).next().is_some()
+        };
+        let is_below = |key: &str| key.strip_prefix(listed_key).is_some_and(|rest| rest.starts_with('/'));
+        let packed = |ListedObject { url, size, etag }| {
+            let location =
+                FileLocation::Object { url: url.to_string().into(), etag: etag.unwrap_or_default().into() };
+            InputFile::new(location, ByteCount(size))
+        };
+        Self {
+            notable: objects.iter().filter(is_notable).cloned().collect(),
+            is_in_folder: objects.iter().any(|object| is_below(object.url.key())),
+            objects: objects.into_iter().map(packed).collect(),
+        }
+    }
+
+    fn objects(&self) -> impl Iterator<Item = ListedObject> {
+        self.objects.iter().map(|file| {
+            let FileLocation::Object { url, etag } = file.location else {
+                unreachable!("it was packed as one")
+            };
+            let url = S3Url::parse(&url).ok().flatten().expect("it was listed");
+            ListedObject { url, size: file.size.0, etag: (!etag.is_empty()).then(|| etag.into()) }
+        })
+    }
+}
+
+fn is_empty_parquet(object: &ListedObject) -> bool {
+    object.size == 0 && format_by_suffix(object.url.key()) == Some(InputFormat::Parquet)
+}
+
+/// The roots of the table formats whose metadata this key is part of.
+fn markers_in(key: &str) -> impl Iterator<Item = (&str, &'static TableMarker)> {
+    folders_of(key).filter_map(|root| {
+        let (folder, name) = key[root.len()..].split_once('/')?;
+        Some((root, MARKERS.iter().find(|marker| marker.folder == folder && marker.is_confirmed_by(name))?))
+    })
 }
 
 /// Whether the parts of a glob match a key's names, or those of a folder above it, as they would on a disk.
@@ -168,15 +252,8 @@ fn table_roots(
     listed: &[ListedObject],
     exports: &mut ExportRoots,
 ) -> Result<HashMap<String, &'static TableMarker>, Failure> {
-    let mut roots = HashMap::new();
-    for key in listed.iter().map(|listed| listed.url.key()) {
-        for root in folders_of(key) {
-            let Some((folder, name)) = key[root.len()..].split_once('/') else { continue };
-            let marker =
-                MARKERS.iter().find(|marker| marker.folder == folder && marker.is_confirmed_by(name));
-            roots.extend(marker.map(|marker| (root.to_owned(), marker)));
-        }
-    }
+    let markers = listed.iter().flat_map(|listed| markers_in(listed.url.key()));
+    let mut roots = HashMap::from_iter(markers.map(|(root, marker)| (root.to_owned(), marker)));
     // The listing shows nothing else of the folders above the prefix, so each is asked for its markers.
     let above: Vec<&str> = folders_of(prefix).filter(|folder| *folder != prefix).collect();
     for folders in above.chunks(THREADS) {

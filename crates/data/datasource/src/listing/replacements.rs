@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use tidewater_types::{Failure, FailureKind};
 
 use super::folder::unreadable;
-use super::names::ListedFile;
+use super::found::FoundFiles;
 
 /// The hidden folder that says which partitions are being replaced.
 pub const INTENT_RECORD: &str = ".tidewater-replacing";
@@ -26,13 +26,13 @@ const MAX_LISTINGS: usize = 20;
 
 /// Repeats a listing of local files until no replacement has overlapped it. Only a folder with receipts is listed twice.
 pub(super) fn between_replacements(
-    list: impl Fn() -> Result<Vec<ListedFile>, Failure>,
-) -> Result<Vec<ListedFile>, Failure> {
+    list: impl Fn() -> Result<FoundFiles, Failure>,
+) -> Result<FoundFiles, Failure> {
     let mut before = BTreeSet::new();
     for _ in 0..MAX_LISTINGS {
         let found = list()?;
         let mut after = BTreeSet::new();
-        for root in possible_roots(found.iter().map(|it| it.path.as_str())) {
+        for root in possible_roots(found.representatives().map(|it| it.path.as_str())) {
             wait_until_whole(&root)?;
             after.extend(receipts_in(&root)?);
         }
@@ -167,7 +167,7 @@ mod tests {
             if listings.get() <= 3 {
                 write(listings.get());
             }
-            Ok(first.into_iter().chain(list(2)?).collect())
+            Ok(first.iter().chain(list(2)?.iter()).collect())
         });
         assert_eq!(found.unwrap().iter().filter(|it| it.path.ends_with("/3.parquet")).count(), 2);
     }

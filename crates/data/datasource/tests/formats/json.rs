@@ -131,7 +131,7 @@ fn a_repeated_key_in_another_case_is_no_other_column() {
     let (_folder, path) = table(&[("a.json", br#"{"n": 1}"#), ("b.json", br#"{"N": 4, "N": 5}"#)], "");
     let mut input = resolve_table(path.to_str().unwrap()).unwrap();
     input.refuse_other_columns();
-    let mut batches = scan_file(&input, input.files[1].clone(), 0, Arc::new(PathOpener));
+    let mut batches = scan_file(&input, input.files.get(1), 0, Arc::new(PathOpener));
     assert_eq!(batches.next().unwrap().unwrap().column(0).as_primitive::<Int64Type>().values(), &[5]);
 }
 

@@ -285,7 +285,7 @@ fn a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file() {
         let mut table = resolve_table(at(path).to_str().unwrap()).unwrap();
         table.schema = Arc::new(table.schema.project(&[table.schema.index_of("s.x").unwrap()]).unwrap());
         table.check_columns(&table.schema, &PathOpener).map_err(|failure| failure.message)?;
-        let scan = |file: &InputFile| scan_file(&table, file.clone(), MEMORY, Arc::new(PathOpener));
+        let scan = |file: InputFile| scan_file(&table, file, MEMORY, Arc::new(PathOpener));
         table.files.iter().flat_map(scan).try_for_each(|batch| batch.map(drop).map_err(|it| it.to_string()))
     };
     let with_field = StructArray::try_from(vec![("x", numbers(0..1))]).unwrap();
@@ -317,7 +317,7 @@ fn a_column_with_a_dot_in_its_name_is_not_taken_for_a_field() {
         let mut table = resolve_table(at(path).to_str().unwrap()).unwrap();
         table.schema = Arc::new(table.schema.project(&[table.schema.index_of(name).unwrap()]).unwrap());
         table.check_columns(&table.schema, &PathOpener).map_err(|failure| failure.message)?;
-        let scan = |file: &InputFile| scan_file(&table, file.clone(), MEMORY, Arc::new(PathOpener));
+        let scan = |file: InputFile| scan_file(&table, file, MEMORY, Arc::new(PathOpener));
         table.files.iter().flat_map(scan).try_for_each(|batch| batch.map(drop).map_err(|it| it.to_string()))
     };
     let check = |path: &str| {
@@ -381,7 +381,7 @@ fn a_field_of_an_explicit_list_cannot_be_read_if_its_struct_is_something_else() 
         let list = json!({"columns": columns, "files": [{"path": at("a.parquet")}]});
         fs::write(at("list.json"), list.to_string()).unwrap();
         let table = resolve_table(&format!("@{}", at("list.json").display())).unwrap();
-        let mut batches = scan_file(&table, table.files[0].clone(), MEMORY, Arc::new(PathOpener));
+        let mut batches = scan_file(&table, table.files.get(0), MEMORY, Arc::new(PathOpener));
         batches.try_for_each(|batch| batch.map(drop).map_err(|error| error.to_string()))
     };
     write(&at("a.parquet"), &[("s", numbers(0..1))]);

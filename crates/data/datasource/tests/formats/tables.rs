@@ -82,7 +82,7 @@ fn a_file_that_keeps_its_size_and_time_is_told_apart_by_its_stamp() {
         write("t/a.csv", 1);
         write("other/a.csv", 2);
         let table = resolve_table(at("t").to_str().unwrap()).unwrap();
-        let mut scan = scan_file(&table, table.files[0].clone(), MEMORY, Arc::new(PathOpener));
+        let mut scan = scan_file(&table, table.files.get(0), MEMORY, Arc::new(PathOpener));
         scan.by_ref().take(batches).for_each(|batch| drop(batch.unwrap()));
         change();
         scan.find_map(Result::err).map(TaskError::into_client_failure)

@@ -132,7 +132,7 @@ impl ExportSources {
         let mut name = direct.as_ref().map(|direct| DirectOutput::first_name(direct.tag).after(1));
         let mut files = Vec::new();
         let mut staged = Vec::new();
-        for (stored, file) in snapshot.manifest().files.iter().zip(snapshot.source().files) {
+        for (stored, file) in snapshot.manifest().files.iter().zip(snapshot.source().files.to_vec()) {
             match listings.next().flatten() {
                 Some(listing) => {
                     name = Some(listing.next_name);
@@ -214,7 +214,7 @@ async fn inspect<T: Send + 'static>(
 ) -> Result<T> {
     let mut attempts = 1;
     loop {
-        let (files, open) = (snapshot.source().files, snapshot.client.file_opener());
+        let (files, open) = (snapshot.source().files.to_vec(), snapshot.client.file_opener());
         let read = read.clone();
         match snapshot.lease.guard(run_blocking(move || Ok(read(&files, open)))).await? {
             Err(TaskError::FileUnreadable { .. }) if attempts < MAX_LOCAL_ATTEMPTS => {

@@ -242,7 +242,7 @@ impl PendingChange {
             if let Some(statistics) = &tables[self.target].table.statistics {
                 self.hidden_partitions = statistics.hidden_partitions()?;
             }
-            for CompactionGroup { positions, holders, .. } in self.worth_compacting(files) {
+            for CompactionGroup { positions, holders, .. } in self.worth_compacting(&files.to_vec()) {
                 let holders = Vec::from_iter(holders);
                 self.joint_holders.extend(positions.into_iter().map(|at| (at, holders.clone())));
             }
@@ -270,8 +270,7 @@ impl PendingChange {
         tables: &[BoundTable],
     ) -> (TableInfo, BoundTable) {
         let mut subset = tables[self.target].clone();
-        let mut files =
-            Vec::from_iter(positions.into_iter().map(|at| (subset.table.files[at as usize].clone(), at)));
+        let mut files = Vec::from_iter(positions.into_iter().map(|at| (subset.table.files.get(at), at)));
         // A split joins only adjacent files, and only those that list the same holders.
         for (file, at) in &mut files {
             if let FileLocation::Stored { holders, .. } = &mut file.location
@@ -281,8 +280,8 @@ impl PendingChange {
             }
         }
         files.sort_by_cached_key(|(file, _)| (self.partition_of(file), file.holders().to_vec()));
-        let (files, positions): (_, Vec<_>) = files.into_iter().unzip();
-        subset.table.files = files;
+        let (files, positions): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+        subset.table.files = files.into();
         if name != AFFECTED_FILES {
             let column = Arc::new(Field::new(FILE_COLUMN, DataType::Int64, true));
             subset.table.add_partition_column(column, positions.iter().map(u32::to_string));
@@ -336,7 +335,7 @@ impl PendingChange {
     }
 
     fn removed_files(&self, tables: &[BoundTable]) -> BTreeSet<String> {
-        self.affected.iter().map(|&at| tables[self.target].table.files[at as usize].name()).collect()
+        self.affected.iter().map(|&at| tables[self.target].table.files.get(at).name()).collect()
     }
 
     pub fn effect(&self, tables: &[BoundTable]) -> ChangeEffect {
@@ -351,7 +350,7 @@ impl PendingChange {
                 _ => Some(changed.iter().sum()),
             },
             read: if reads_lake_table { tables[self.target].table.lake.clone() } else { None },
-            balance: self.balance(&tables[self.target].table.files),
+            balance: self.balance(&tables[self.target].table.files.to_vec()),
         }
     }
 

@@ -130,6 +130,6 @@ impl FilesRead {
             Self::Scan(read) => prune(&mut table, read),
             Self::Named(names) => table.files.retain(|file| names.contains(&file.name())),
         }
-        table.files.into_iter().map(|file| (file.name(), file.deletes)).collect()
+        table.files.iter().map(|file| (file.name(), file.deletes)).collect()
     }
 }

@@ -219,7 +219,7 @@ impl Planner {
         state.time_left = state.time_left.saturating_sub(started.elapsed());
         let reply = reply.map_err(|_| self.timed_out(state.time_limit_s))??;
         state.idle = Some(process);
-        let outcome: Result<T, Failure> = postcard::from_bytes(&reply)
+        let outcome: Result<T, Failure> = tidewater_types::FileList::sharing(&reply)
             .map_err(|error| Failure::internal(format!("the planner's reply cannot be read: {error}")))?;
         Ok(outcome?)
     }

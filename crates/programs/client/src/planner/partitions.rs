@@ -22,7 +22,8 @@ pub fn of(table: &InputTable) -> Result<RecordBatch, Failure> {
             .map_err(failure)?;
     // Two folders may spell one value differently. A table without partition columns has the one key `None`.
     let mut partitions = BTreeMap::<_, Vec<&InputFile>>::new();
-    for file in &table.files {
+    let files = table.files.to_vec();
+    for file in &files {
         let values = converter.convert_columns(&table.partition_of(file, &keys)?).map_err(failure)?;
         partitions.entry(values.iter().next().map(|row| row.owned())).or_default().push(file);
     }
@@ -35,7 +36,7 @@ pub fn of(table: &InputTable) -> Result<RecordBatch, Failure> {
     let columns = digest_columns(table.schema.fields().iter().chain(&inner), &table.options);
     let digest = |file: &&InputFile| {
         xxh3_128(
-            [columns, digest_files([*file]), file.stamp.changed_ns as u64]
+            [columns, digest_files([(*file).clone()]), file.stamp.changed_ns as u64]
                 .map(u64::to_le_bytes)
                 .as_flattened(),
         )

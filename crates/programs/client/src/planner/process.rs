@@ -85,7 +85,7 @@ impl PlannerProcess {
                 }
             };
             match message {
-                ToParent::Finished(reply) => return Ok(reply),
+                ToParent::Finished => break,
                 ToParent::Read { id, file, bytes } => {
                     let open =
                         self.table_files.clone().ok_or_else(|| io::Error::other("an unexpected read"))?;
@@ -93,6 +93,7 @@ impl PlannerProcess {
                 }
             }
         }
+        Ok(child::receive_encoded(&mut reader, self.memory.as_usize()).await?.into())
     }
 
     async fn explain_death(&mut self, error: io::Error) -> Failure {

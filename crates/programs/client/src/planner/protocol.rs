@@ -36,8 +36,8 @@ pub enum ToChild {
 pub enum ToParent {
     /// Requests part of a cluster table's file. Many reads may be outstanding.
     Read { id: u64, file: InputFile, bytes: Range<u64> },
-    /// The step's `Result<T, Failure>`.
-    Finished(Bytes),
+    /// The next message is the step's `Result<T, Failure>`. It may have a long list of files, which neither side copies.
+    Finished,
 }
 
 /// Each step is sent by the method of [`super::Planner`] that has its name.

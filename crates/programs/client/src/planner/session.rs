@@ -17,7 +17,7 @@ use tidewater_sql::change::ChangeStep;
 use tidewater_sql::{PLANNING_STACK_BYTES, PlanningCatalog, StatementPlan, TableInfo};
 use tidewater_sys::process;
 use tidewater_types::{
-    ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
+    ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, StoredList, TaskError,
 };
 
 use super::change::{ChangeEffect, PendingChange};
@@ -136,10 +136,10 @@ impl PlannerSession {
             let left_by = |read: &TableRead| {
                 let mut pruned = table.clone();
                 prune(&mut pruned, read);
-                pruned.files
+                pruned.files.to_vec()
             };
             let scanned: Vec<_> = match plan.prerequisite() {
-                Some(_) => table.files.clone(),
+                Some(_) => table.files.to_vec(),
                 None => plan
                     .plan()
                     .table_reads()
@@ -233,7 +233,7 @@ impl PlannerSession {
         if table.files.is_empty() {
             return InputFingerprint::Absent;
         }
-        let listed = digest_files(&table.files);
+        let listed = digest_files(table.files.iter());
         let name = &self.catalog.tables[position].name;
         let may_read_all =
             self.plan.prerequisite().is_some() || self.catalog.partitions.iter().any(|(it, _)| it == name);
@@ -241,7 +241,7 @@ impl PlannerSession {
         let digests = std::collections::BTreeSet::from_iter(scans.map(|read| {
             let mut pruned = table.clone();
             prune(&mut pruned, read);
-            digest_files(&pruned.files)
+            if pruned.files.len() == table.files.len() { listed } else { digest_files(pruned.files.iter()) }
         }));
         InputFingerprint::Files {
             listed,
@@ -291,6 +291,10 @@ impl PlannerSession {
             }
         }
         let mut planned = self.planned.take().map_or_else(|| self.plan_next_job(request), Ok)?;
+        if planned.plan.all_inputs().any(|input| input.files.packed_size() > StoredList::MAX_INLINE_BYTES) {
+            // The parent is about to hold the list too.
+            process::release_free_memory();
+        }
         let is_final = self.is_at_last_job();
         if let Some(change) = &mut self.change {
             change.record_scans(self.plan.prerequisite().unwrap_or(self.plan.plan()).table_reads());
@@ -431,16 +435,19 @@ struct JobFiles {
     stored: Arc<dyn FileOpener>,
     /// One for each path, since a gateway may confine each table to its own.
     external: Vec<Arc<dyn FileOpener>>,
-    /// The position in `external` of each data file's table.
+    /// The position in `external` of each data file's table, but for the first, which has the most files.
     owners: HashMap<String, usize>,
 }
 
 impl JobFiles {
     fn new<'a>(stored: Arc<dyn FileOpener>, tables: impl Iterator<Item = &'a BoundTable>) -> Self {
         let mut files = Self { stored, external: Vec::new(), owners: HashMap::new() };
-        for (position, input) in tables.enumerate() {
+        let mut tables = Vec::from_iter(tables);
+        tables.sort_by_key(|input| std::cmp::Reverse(input.table.files.len()));
+        for (position, input) in tables.into_iter().enumerate() {
             files.external.push(input.opener.clone());
-            files.owners.extend(input.table.files.iter().map(|file| (file.name(), position)));
+            let owned = input.table.files.iter().take_while(|_| position > 0);
+            files.owners.extend(owned.map(|file| (file.name(), position)));
         }
         files
     }
@@ -473,7 +480,7 @@ pub(super) fn open_path(path: &str, allowed: AllowedPaths) -> Result<BoundTable,
     let table = open_table(path, &allowed, &opener)?;
     // A lake table's metadata may name any file, and the workers may be allowed more than this process.
     if table.lake.is_some() {
-        allowed.check_files(&table.files)?;
+        allowed.check_files(&table.files.to_vec())?;
     }
     Ok(BoundTable { table, opener })
 }

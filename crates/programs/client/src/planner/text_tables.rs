@@ -92,9 +92,10 @@ fn with_likely_cause(mut failure: Failure, inputs: &[BoundTable], uses: &[Column
         .message
         .contains("unknown column")
     {
-        _ if table.schema.fields().is_empty() && !table.files.is_empty() => {
-            Err(Failure::invalid(format!("{} is empty, so its table has no columns", table.files[0].name())))
-        }
+        _ if table.schema.fields().is_empty() && !table.files.is_empty() => Err(Failure::invalid(format!(
+            "{} is empty, so its table has no columns",
+            table.files.get(0).name()
+        ))),
         true => table.check_headers(),
         false => table.check_named_columns(uses, failure.message.contains("strptime cannot")),
     };

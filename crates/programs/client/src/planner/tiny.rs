@@ -34,7 +34,9 @@ pub fn narrow(plan: &RelationalPlan, tables: &mut [InputTable], open: &Arc<dyn F
         return true;
     }
     let [table] = tables else { return false };
-    leading_files(plan, table, open).map(|count| table.files.truncate(count)).is_some()
+    leading_files(plan, table, open)
+        .map(|count| table.files = table.files.iter().take(count).collect())
+        .is_some()
 }
 
 /// If a plan only takes the first rows that pass a filter, returns how many files those are in.
@@ -54,9 +56,10 @@ fn leading_files(plan: &RelationalPlan, table: &InputTable, open: &Arc<dyn FileO
     }
     let mut wanted = wanted.filter(|&rows| rows <= MAX_LEADING_ROWS as u64)? as usize;
     let [mut rows, mut bytes] = [0; 2];
-    let columns = InputTable { files: Vec::new(), schema: plan.table_read(0)?.columns, ..table.clone() };
+    let columns =
+        InputTable { files: Default::default(), schema: plan.table_read(0)?.columns, ..table.clone() };
     for (count, file) in (1..).zip(table.files.iter().take(MAX_LEADING_FILES)) {
-        let one_file = InputTable { files: vec![file.clone()], ..columns.clone() };
+        let one_file = InputTable { files: vec![file.clone()].into(), ..columns.clone() };
         for batch in snapshot::read(one_file, plan.table_read(0)?.pruning, open.clone()) {
             let batch = batch.ok()?;
             rows += batch.num_rows();

@@ -380,6 +380,6 @@ impl QueryTable {
 
 impl From<&TableSnapshot> for StoredTable {
     fn from(snapshot: &TableSnapshot) -> Self {
-        Self { files: snapshot.source().files, schema: encode_schema(&snapshot.schema()) }
+        Self { files: snapshot.source().files.to_vec(), schema: encode_schema(&snapshot.schema()) }
     }
 }

@@ -80,7 +80,7 @@ fn a_bound_from_a_false_sample_fails_the_job() {
     let (_sampled_folder, sampled) = write(&log());
     let (folder, actual) = write(&log()[1000..]);
     let mut plan = plan("SELECT k FROM log ORDER BY k NULLS LAST LIMIT 10", &sampled);
-    plan.inputs[0].files = actual.files.into_iter().collect();
+    plan.inputs[0].files = actual.files;
     let error = start(plan, folder.path()).unwrap().run().unwrap_err();
     assert!(error.to_string().contains("lacks rows that its sample had"), "{error}");
 }
@@ -101,7 +101,7 @@ fn small_files_with_the_same_holders_share_a_task_unless_their_order_matters() {
         }
     }
     let (_folder, mut table) = write(&log()[..1000]);
-    let file = table.files[0].clone();
+    let file = table.files.get(0);
     let stored = |id| FileLocation::Stored { id: FileId(id), holders: vec![WorkerId(1 + id % 4)] };
     table.files = (0..200).map(|id| InputFile::new(stored(id), file.size)).collect();
     let tasks = |sql| {
