@@ -11,6 +11,8 @@ const WORKING_BYTES: usize = 4 << 20;
 const MAX_FETCH_BYTES: usize = 24 << 20;
 /// This is enough for downloading a gigabyte a second.
 const MAX_DOWNLOAD_BYTES: usize = 96 << 20;
+/// A task that can spare this from a fifth of its memory makes larger requests, since a store bills and limits their number.
+const MAX_DOWNLOAD_BYTES_OF_LARGE_TASK: usize = 256 << 20;
 /// A larger scan budget gains nothing for an input with a usual number of columns.
 const MAX_USUAL_INPUT_BYTES: usize = 96 << 20;
 /// A scan of at most this many columns leaves more memory for the shuffle buffer, whose size sets the block size.
@@ -240,8 +242,10 @@ impl TaskBudget {
     pub fn with_downloads(self, divide: impl FnOnce(Self) -> OperatorBudgets) -> OperatorBudgets {
         let map = divide(self);
         let spare = map.buffer.saturating_sub(self.buffer(map.buffer / 4));
-        let of_buffer = ((map.buffer + map.combiner) / 2).min(spare).min(MAX_DOWNLOAD_BYTES);
-        let of_result = (map.result / 3).min(MAX_DOWNLOAD_BYTES);
+        let most =
+            (self.available.as_usize() / 5).clamp(MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_BYTES_OF_LARGE_TASK);
+        let of_buffer = ((map.buffer + map.combiner) / 2).min(spare).min(most);
+        let of_result = (map.result / 3).min(most);
         OperatorBudgets {
             downloads: of_buffer + of_result,
             buffer: map.buffer - of_buffer,

@@ -43,7 +43,7 @@ impl StagedFile {
     /// `readers` has the ascending ranges of each reader. The readers are expected to advance together.
     pub fn new(object: Arc<dyn RemoteFile>, readers: &[Vec<Range<u64>>], budget: &ScanMemory) -> Self {
         let window = budget.downloads.clone();
-        let planned = plan::segments(readers, window.budget().request_bytes as u64);
+        let planned = plan::segments(readers, window.budget());
         let starting = planned.iter().take_while(|segment| segment.needed_at == 0.0).count();
         let ranges = Vec::from_iter(planned.iter().map(|segment| segment.bytes.clone()));
         let first = window.append(Source { object: object.clone(), spill: SpillFile::new(budget) }, planned);

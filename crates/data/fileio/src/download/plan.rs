@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use tidewater_memory::DownloadBudget;
+
 /// Downloading a gap of this size takes less time than another request.
 const MAX_COALESCE_GAP: u64 = 512 << 10;
 /// The requests of a very large slice grow, so that the list of them stays small.
@@ -15,13 +17,18 @@ pub(super) struct PlannedSegment {
     pub needed_at: f64,
 }
 
-/// Returns segments of up to `request_bytes`, in the order in which they will be needed.
-pub(super) fn segments(readers: &[Vec<Range<u64>>], request_bytes: u64) -> Vec<PlannedSegment> {
+/// Returns the segments in the order in which they will be needed.
+pub(super) fn segments(readers: &[Vec<Range<u64>>], budget: DownloadBudget) -> Vec<PlannedSegment> {
     let size = |ranges: &Vec<Range<u64>>| ranges.iter().map(|range| range.end - range.start).sum::<u64>();
-    let request_bytes = request_bytes.max(readers.iter().map(size).sum::<u64>() / MAX_FULL_SEGMENTS);
+    let total_bytes = readers.iter().map(size).sum::<u64>();
+    let usual_bytes = (budget.request_bytes as u64).max(total_bytes / MAX_FULL_SEGMENTS);
+    let large_bytes = usual_bytes.max(budget.large_request_bytes as u64);
     let mut pieces = Vec::new();
     for ranges in readers {
         let total = size(ranges) as f64;
+        // Each reader is in one piece and waits for the next, and all of those must fit in memory.
+        let share = (budget.memory as f64 / 2.0 * total / total_bytes as f64) as u64;
+        let request_bytes = share.clamp(usual_bytes, large_bytes);
         let mut before = 0;
         for range in ranges {
             let length = range.end - range.start;
@@ -40,7 +47,7 @@ pub(super) fn segments(readers: &[Vec<Range<u64>>], request_bytes: u64) -> Vec<P
     pieces.dedup_by(|(piece, is_whole), (last, is_last_whole)| {
         let is_near = (last.bytes.end..=last.bytes.end + MAX_COALESCE_GAP).contains(&piece.bytes.start);
         let joins =
-            *is_whole && *is_last_whole && is_near && piece.bytes.end - last.bytes.start <= request_bytes;
+            *is_whole && *is_last_whole && is_near && piece.bytes.end - last.bytes.start <= large_bytes;
         if joins {
             last.bytes.end = piece.bytes.end;
             last.parts.append(&mut piece.parts);

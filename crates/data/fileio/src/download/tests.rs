@@ -43,6 +43,7 @@ fn window_of(memory: u64) -> ScanMemory {
         memory,
         ahead_bytes: memory / 2,
         request_bytes: 256 << 10,
+        large_request_bytes: 256 << 10,
         requests: 4,
         min_requests_ahead: 1,
     };
@@ -100,6 +101,21 @@ fn a_failed_download_fails_only_the_reads_of_its_bytes() {
     let file = StagedFile::new(object, &readers([(0, 2 * MIB)]), &window_of(8 * MIB));
     check_read(&file, 0..MIB).unwrap();
     assert!(matches!(check_read(&file, MIB..MIB + 1), Err(TaskError::ObjectStoreOutage(_))));
+}
+
+#[test]
+fn a_large_task_reads_adjacent_columns_in_large_requests_without_disk() {
+    let row_groups = |column: u64| {
+        Vec::from_iter((0..24).map(|group| (4 * group + column) * 2 * MIB).map(|at| at..at + 2 * MIB))
+    };
+    let columns = Vec::from_iter((0..4).map(row_groups));
+    let object = Arc::new(Object::default());
+    let mut budget = without_disk(ScanMemory::new(0));
+    budget.downloads = DownloadWindow::new(DownloadBudget::new(160 << 20));
+    let file = StagedFile::new(object.clone(), &columns, &budget);
+    (0..96).for_each(|chunk| check_read(&file, 2 * chunk * MIB..2 * (chunk + 1) * MIB).unwrap());
+    assert_eq!(object.downloaded_bytes.load(Relaxed), 192 * MIB);
+    assert!(object.requests.load(Relaxed) <= 192 / 16);
 }
 
 proptest! {
