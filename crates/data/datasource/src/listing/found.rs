@@ -105,7 +105,13 @@ impl FoundFiles {
 
     pub fn into_list(mut self) -> FileList {
         self.pack();
-        FileList::concat(self.chunks.into_iter().map(|(_, chunk)| chunk).collect())
+        let is_long = self.len() > 16 * FILES_PER_CHUNK;
+        // The listing's freed memory would otherwise stay resident beside two copies of the list.
+        let release = || is_long.then(tidewater_sys::process::release_free_memory);
+        release();
+        let list = FileList::concat(self.chunks.into_iter().map(|(_, chunk)| chunk).collect());
+        release();
+        list
     }
 }
 

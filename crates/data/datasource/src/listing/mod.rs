@@ -22,7 +22,7 @@ use std::path::Path;
 
 use arrow::datatypes::Field;
 use tidewater_s3::S3Url;
-use tidewater_types::{ByteCount, Failure, FileList, InputFormat};
+use tidewater_types::{Failure, FileList, InputFormat};
 
 pub use self::databricks::retain_committed_in;
 use self::names::ListedFile;
@@ -111,9 +111,6 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
     }
     let folder_columns = folder_columns(root, found.iter().map(|found| found.path.as_str()));
     let files = all.into_list();
-    if files.packed_size() > ByteCount::mib(1) {
-        tidewater_sys::process::release_free_memory();
-    }
     Ok(Listing {
         format,
         unfinished,

@@ -111,7 +111,9 @@ fn a_large_task_reads_adjacent_columns_in_large_requests_without_disk() {
     let columns = Vec::from_iter((0..4).map(row_groups));
     let object = Arc::new(Object::default());
     let mut budget = without_disk(ScanMemory::new(0));
-    budget.downloads = DownloadWindow::new(DownloadBudget::new(160 << 20));
+    let limits = DownloadBudget::new(160 << 20);
+    // This object answers before the readers can free anything, as in `window_of`.
+    budget.downloads = DownloadWindow::new(DownloadBudget { ahead_bytes: limits.memory / 2, ..limits });
     let file = StagedFile::new(object.clone(), &columns, &budget);
     (0..96).for_each(|chunk| check_read(&file, 2 * chunk * MIB..2 * (chunk + 1) * MIB).unwrap());
     assert_eq!(object.downloaded_bytes.load(Relaxed), 192 * MIB);
