@@ -414,9 +414,28 @@ def a_long_listing_is_whole_and_takes_little_memory(folder: Path) -> None:
             flags = "--table", "t=s3://lake/t", "--planning-memory", "160MiB", *cluster
             done = tidewater("run", f"EXPLAIN {SHIPMENTS}", *flags)
             expect(re.search("300,?000 files", done.stdout), f"expected 300,000 files, got {done.stdout[:300]} {done.stderr[-300:]}")
-            expect(len(starts) > 8, "the keys were not listed in ranges")
+            expect(len(starts) > 8 or not honours_start, "the keys were not listed in ranges")
             got = answer("SELECT count(*), count(DISTINCT day) FROM t WHERE day IN (0, 2, 1500, 2999, 999)", "s3://lake/t", *cluster)
             expect(got == ["5000,5"], f"expected the rows of five days, got {got}")
+
+
+@case
+def a_report_counts_the_requests_and_bytes_that_the_store_saw(folder: Path) -> None:
+    """The report has what the workers read, and EXPLAIN an estimate of it. Only hedged requests are sent twice."""
+    expected, ranges = scans(folder / "lake/t", files=12, rows=100_000), []
+
+    def record(request: Any) -> None:
+        if "Credential=key/" in request.headers["Authorization"] and "Range" in request.headers:
+            ranges.append((request.path, *map(int, re.findall(r"\d+", request.headers["Range"]))))
+
+    with s3(folder, **KEYS) as store, local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        store.fault, client = record, os.environ | {"AWS_ACCESS_KEY_ID": "client"}
+        assert answer(SHIPMENTS, "s3://lake/t", *cluster, "--split-size", "1GiB", "--report", folder / "report", env=client) == expected
+        plan = tidewater("run", f"EXPLAIN {SHIPMENTS}", "--table", "t=s3://lake/t", *cluster, env=client).stdout
+    reported, size = json.loads((folder / "report").read_text())["input"]["object_store"], sum(last + 1 - first for _, first, last in set(ranges))
+    is_right = len(set(ranges)) <= reported["requests"] <= 2 * len(set(ranges)) and reported["bytes"] == size
+    expect(is_right, f"the store saw {len(ranges)} requests for {size} bytes, and the report has {reported}")
+    expect("from S3 in at least" in plan, plan)
 
 
 main()

@@ -237,13 +237,16 @@ impl TaskBudget {
         OperatorBudgets { input, dictionaries, combiner, buffer, ..OperatorBudgets::default() }
     }
 
+    pub fn max_downloads(self) -> usize {
+        (self.available.as_usize() / 5).clamp(MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_BYTES_OF_LARGE_TASK)
+    }
+
     /// Returns the budgets of a task that scans objects, given how it would `divide` its memory otherwise. Up to half of its
     /// output's memory goes to the downloads, whose speed is their memory divided by the latency.
     pub fn with_downloads(self, divide: impl FnOnce(Self) -> OperatorBudgets) -> OperatorBudgets {
         let map = divide(self);
         let spare = map.buffer.saturating_sub(self.buffer(map.buffer / 4));
-        let most =
-            (self.available.as_usize() / 5).clamp(MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_BYTES_OF_LARGE_TASK);
+        let most = self.max_downloads();
         let of_buffer = ((map.buffer + map.combiner) / 2).min(spare).min(most);
         let of_result = (map.result / 3).min(most);
         OperatorBudgets {

@@ -106,6 +106,16 @@ pub struct InputReport {
     /// The total size of the files that were opened.
     pub bytes: ByteCount,
     pub pruned: PrunedReport,
+    #[serde(with = "OptionalSince::<14>")]
+    pub object_store: StoreTraffic,
+}
+
+/// What tasks have read from an object store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreTraffic {
+    /// Retried and hedged requests count too.
+    pub requests: u64,
+    pub bytes: ByteCount,
 }
 
 /// The input that was skipped because none of its rows could pass the filter.

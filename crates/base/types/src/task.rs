@@ -344,6 +344,9 @@ pub struct TaskStats {
     pub received_bytes: ByteCount,
     /// A histogram of the sizes of the task's transfers from other workers. See [`TaskStats::record_transfer`].
     pub transfers: Vec<(ByteCount, u32)>,
+    /// What its executor has read since its last successful task.
+    #[serde(with = "crate::format::OptionalSince::<14>")]
+    pub object_store: crate::StoreTraffic,
 }
 
 /// A count and a checksum of some rows, which do not depend on their order.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_types::{
     ByteCount, CoverageReport, ExchangeCoverageReport, Failure, HotKeyTracker, InputReport, JobInput,
     JobReport, OutputReport, PrunedReport, RedoneReport, RowTally, ShuffleReport, StageKind, StageReport,
-    StageSource, TaskReport, TaskStats, WorkerReport,
+    StageSource, StoreTraffic, TaskReport, TaskStats, WorkerReport,
 };
 
 use crate::connections::ConnectionSet;
@@ -39,6 +39,7 @@ pub struct JobMetrics {
     tallies: BTreeMap<usize, (RowTally, RowTally)>,
     input_rows: u64,
     pruned: PrunedReport,
+    object_store: StoreTraffic,
     hottest: HotKeyTracker,
     input_bytes_started: ByteCount,
     /// The fragments that have started, apart from the first of each task.
@@ -129,6 +130,8 @@ impl JobMetrics {
         stats: &TaskStats,
     ) {
         execution.record_traffic(stage, worker, stats);
+        self.object_store.requests = self.object_store.requests.saturating_add(stats.object_store.requests);
+        self.object_store.bytes += stats.object_store.bytes;
         for &(size, count) in &stats.transfers {
             *self.transfers.entry(size).or_default() += u64::from(count);
         }
@@ -227,7 +230,12 @@ impl JobMetrics {
         let plan = &job.plan;
         JobReport {
             id: job.id.to_string(),
-            input: InputReport { rows: self.input_rows, bytes: job.input_size, pruned: self.pruned },
+            input: InputReport {
+                rows: self.input_rows,
+                bytes: job.input_size,
+                pruned: self.pruned,
+                object_store: self.object_store,
+            },
             output: OutputReport {
                 rows: result.iter().map(|file| file.rows).sum(),
                 bytes: result.iter().map(|file| file.size).sum(),

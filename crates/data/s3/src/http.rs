@@ -81,6 +81,9 @@ impl Client {
         let is_listing =
             request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
         let notes = request.extensions().get().cloned();
+        if request.method() == http::Method::GET && request.headers().contains_key(http::header::RANGE) {
+            crate::traffic::count_request();
+        }
         let response = match request.body().content_length() {
             0 => timeout(max_silence, self.inner.execute(request)).await.ok(),
             bytes => unless_silent(self.inner.execute(request), bytes, max_silence).await,

@@ -224,6 +224,7 @@ impl S3Object {
                     }
                     Ok(Some(chunk)) => {
                         (bytes.start, last_arrival) = (bytes.start + chunk.len() as u64, Instant::now());
+                        crate::traffic::count_bytes(chunk.len());
                         consume(&chunk)?;
                     }
                     Ok(None) if bytes.is_empty() => break Ok(()),

@@ -42,6 +42,7 @@ impl PlanDescription<'_> {
         lines.extend(
             self.prices.into_iter().flat_map(|it| it.describe(self.job.cluster, self.estimate, input)),
         );
+        lines.extend(self.object_store());
         // The limit follows the real files, so it says nothing about an input of a stated size.
         if self.job.scans().all(|scan| scan.scale == 1.0) {
             let seconds = self.plan.time_limit_s.unwrap_or_default();
@@ -81,6 +82,18 @@ impl PlanDescription<'_> {
                 ByteCount(self.estimate.spilled_bytes)
             ),
         ]
+    }
+
+    /// Each object takes a request for its footer or its start, and no request is larger than a task's largest.
+    fn object_store(&self) -> Option<String> {
+        let scans = self.job.scans().filter(|scan| scan.table.files.has_objects());
+        let objects: f64 = scans.clone().map(|scan| scan.table.files.len() as f64 * scan.scale).sum();
+        let bytes: f64 = scans.map(|scan| scan.estimate.column_bytes).sum();
+        let downloads = self.job.physical.budget.max_downloads();
+        let request_bytes = tidewater_memory::DownloadBudget::new(downloads).large_request_bytes;
+        let requests = format_count(objects + (bytes / request_bytes as f64).floor());
+        (objects > 0.0)
+            .then(|| format!("It reads about {} from S3 in at least {requests} requests.", size(bytes)))
     }
 
     fn name(&self, stage: usize) -> &str {

@@ -143,6 +143,10 @@ fn hot_keys(report: &JobReport) -> TextTable {
 fn details(report: &JobReport) -> Vec<(&'static str, String)> {
     let JobReport { input, output, shuffle, redone, workers, .. } = report;
     let mut details = vec![("input", format!("{}, {}", count(input.rows, "row"), input.bytes))];
+    if input.object_store.requests > 0 {
+        let requests = count(input.object_store.requests, "request");
+        details.push(("S3", format!("{} read in {requests}", input.object_store.bytes)));
+    }
     if input.pruned != PrunedReport::default() {
         let PrunedReport { files, file_bytes, row_groups } = input.pruned;
         let files = count(files, "file");

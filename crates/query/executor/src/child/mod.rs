@@ -103,6 +103,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
         if is_new_plan {
             // Drop the old plan first, so that two are never held at once.
             drop(job.take());
+            tidewater_s3::take_traffic();
             files.uses_s3.store(false, Relaxed);
             job =
                 Some(CachedJob { plan: Arc::new(child::receive(&mut *socket, usize::MAX)?), prepared: None });
@@ -114,7 +115,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
             process::limit_private_memory(limit.0)?;
         }
         let job = job.as_mut().expect("the first attempt comes with its plan");
-        let outcome = match &job.plan.extension {
+        let mut outcome = match &job.plan.extension {
             Some(name) => match extensions.iter().find(|extension| extension.name == name) {
                 Some(extension) => (extension.run)(&job.plan, &task, &services),
                 None => {
@@ -140,6 +141,9 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                 time_waits(|| job.run(&task, &services, &temp_dir))
             }),
         };
+        if let Ok(stats) = &mut outcome {
+            stats.object_store = tidewater_s3::take_traffic();
+        }
         page_ceilings.insert((task.job, task.stage, limit), page_ceiling());
         // The next task may need the heap's free memory as one large mapping.
         if memory.is_tight() {
