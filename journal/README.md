@@ -40,6 +40,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Full disk speed in 64 MiB](disk-io.md) | Use direct I/O from huge pages, and submit reads together | `cadbefb` |
 | [Writing each row to disk once](merged-spills.md) | Append spills to one log for each bucket, and evict the longest logs | `0b079fe` |
 | [Lessons from a hundred machines](many-machines.md) | The number of requests matters as much as the number of bytes, so use a direct exchange for as long as possible, and recompute lost runs. **Partly superseded** by [reduce-side-merge.md](reduce-side-merge.md) | `40d117b` |
+| [The compact shuffle](compact-shuffle.md) | The map adds the measures of common groups, and their rows travel bare. Today's rows with a second preset, in place of a new block format | |
 | [The reduce-side merge](reduce-side-merge.md) | Each worker fetches its part in waves during the map stage, and reduces it from its own disk | `28959b0` |
 | [Smaller parts for slower workers](unequal-parts.md) | Size the parts of a reduce-side merge by each owner's speed, and steal no work afterwards | `498cda3` |
 | [The first run format](run-format.md) | Rows were bit-packed in hash buckets. **Superseded** by [row-format.md](row-format.md) | `5b20dbf` |

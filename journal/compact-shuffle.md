@@ -36,3 +36,51 @@ So a lost or repeated partial changes the total, and so does a lost or repeated 
 | Merging neighbours | A bare row has a count, so equal neighbours become one. That changes a record's form, and never its route |
 | Positions for composite keys | Mixed radix |
 | Each argument once, and strings | Only rare rows still carry states and literals. They can have an adaptive layout while bare rows keep their preset |
+
+## Measured
+
+48 million regular scans, two workers of 1,800 MiB with two cores each, unless a row says otherwise. Every answer had the digest of 0.3.1's.
+The machine's 32 cores had a load of 100 to 300 throughout, so **bytes are exact, and times are rough.** Old and new ran at the same moment, so that they shared the noise.
+
+| Change | Common groups | Bytes a row: map + distinct |
+|---|---|---|
+| 0.3.1 | | 18.8 + 1.6 = 20.4 |
+| Bare rows and stamps, with splits of two million rows | 84,000 | 15.0 + 1.0 = 16.0 |
+| Every word that the sample saw twice | 192,000 | 14.7 + 0.8 = 15.5 |
+| The same, with sorted blocks | 192,000 | 13.3 + 0.7 = 13.9 |
+| Every route that the sample saw, and customers seen four times | 183,000 | 14.9 + 0.8 = 15.7 |
+| **Words seen three times** | 125,000 | 14.8 + 0.9 = 15.7 |
+| The same, on four workers of 64 MiB | about 40,000 | 15.5 + 1.3 = 16.8 |
+| **As chosen for a slow disk:** sorted, with half as many buckets at the map | 125,000 | 13.4 + 0.8 = 14.2, where the plain shuffle's sorted blocks take 18.9 |
+| The same, on four workers of 64 MiB | about 40,000 | 14.4 + 1.1 = 15.5 |
+
+A bare row takes 10.9 bytes and a full one 21.2. So the result depends on the share of bare rows, which was 64% with 84,000 groups.
+The last doubling of the dictionary gains little at this size, because each task flushes every group that it has touched, at about 15 bytes.
+
+| Data, 16 million rows unless regular | Bytes a row, plain and compact | Processor time, compact over plain in the same build |
+|---|---|---|
+| Regular | 20.4, 15.7 | 1.10, in two runs |
+| Regular, both with sorted blocks | 18.9, 14.2 | 1.04 and 1.14 |
+| Realistic | 17.4, 12.3 | 0.94 to 1.03, in three |
+| `wide` | 72.4, 52.3 | 0.88, in one |
+
+`together`, `cube` and `strings` were not made compact by the planner.
+
+**The targets were 13.5 and 10 bytes at no more processor time, and they are missed.** Sorted blocks come close to the first, and cost more time.
+The stamps do save about a third of the reducer's counting. But the map now copies each batch into two forms, every buffer has twice as many chains,
+and the arrays leave the cache. So the planner takes this route where a link or a disk is the limit, and otherwise only if it saves a quarter of the bytes.
+Between machines it also sorts the blocks.
+
+## What failed
+
+- **The first loop over stamps** stored at an index that depended on its last load, and took 3.4% of the job. It now filters with SIMD and loads eight items before it stores any, and takes 1%.
+- **Building the tables of ranks lazily** made them count as a task's leftovers. A worker of 64 MiB then replaced its executor after most tasks: 47 in one job. They are now built with the job.
+- **Ranking every word of a key whose sample has few singletons** added 58,000 groups and saved nothing.
+- **A wrong guess:** that the sample's limit of bytes kept the first dictionaries small. The ordinary dictionaries had already used most of the plan's room.
+
+## Not done
+
+- A sample that the workers take. The planner reads up to three million rows from 16 places, and only from a plain scan of Parquet. Any other input gets the ordinary sample's words.
+- Large dictionaries of strings, DISTINCT sums and percentiles.
+- A sample that misleads was not timed. It cannot change the answer, and its rows are then all full.
+- Encoding bare rows in place, without a copy, and a cheaper sort. These are the likeliest ways to the targets.

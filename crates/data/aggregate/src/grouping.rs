@@ -12,7 +12,9 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Field, Int32Type};
 use tidewater_types::{ByteCount, Failure};
+use tidewater_vector::all_rows_where;
 
+use crate::common_groups::{CommonGroups, RARE};
 use crate::forms::split_by_form;
 use crate::key::{DictionaryRemap, KeyCodec, KeyDictionary, KeyShape};
 use crate::merge::MergeOp;
@@ -33,7 +35,10 @@ pub enum RecordKind {
     /// single hot value spreads over the cluster. The cost is that each row makes one record for every set.
     Pairs { column: usize, set: usize },
     /// Input rows with the keys of all sets, and optionally their measures, routed by their DISTINCT value alone.
-    Rows { column: usize },
+    ///
+    /// If all of a row's groups are [common](CommonGroups), it travels *bare*: its only measure is its count of rows. Both forms
+    /// have the same hash.
+    Rows { column: usize, is_bare: bool },
 }
 
 #[derive(Debug)]
@@ -46,6 +51,7 @@ pub struct Grouping {
     states: StateLayout,
     distinct: Vec<DistinctColumn>,
     schemas: Arc<[TableSchema]>,
+    common: Option<CommonGroups>,
 }
 
 #[derive(Debug)]
@@ -92,7 +98,36 @@ impl Grouping {
             .iter()
             .flat_map(|column| set_vectors().map(|keys| TableSchema::keys_only(keys + column.vectors())));
         let schemas = partials.chain(pairs).collect();
-        Self { keys, key_starts, sets: sets.to_vec(), aggregated_sets, states, distinct, schemas }
+        Self {
+            keys,
+            key_starts,
+            sets: sets.to_vec(),
+            aggregated_sets,
+            states,
+            distinct,
+            schemas,
+            common: None,
+        }
+    }
+
+    /// Makes this many of each key's smallest `codes` common. That has no effect if there would be too many common groups, or if
+    /// the query has a percentile or a DISTINCT sum.
+    pub fn with_common_codes(self, codes: &[u32]) -> Self {
+        let only_counts = self.distinct.iter().all(|column| column.states.len() == 1);
+        let is_suitable = only_counts && self.aggregated_sets == self.sets();
+        Self {
+            common: CommonGroups::new(codes, &self.key_starts, &self.sets).filter(|_| is_suitable),
+            ..self
+        }
+    }
+
+    pub fn common_groups(&self) -> Option<&CommonGroups> {
+        self.common.as_ref()
+    }
+
+    /// For each key, how many codes its dictionary has.
+    pub fn dictionary_codes(&self) -> Vec<u32> {
+        self.keys.iter().map(|codec| codec.shape().small_codes as u32).collect()
     }
 
     pub fn sets(&self) -> usize {
@@ -115,25 +150,36 @@ impl Grouping {
 
     /// The number of kinds that an exchange carries.
     pub fn kinds(&self) -> usize {
-        self.schemas.len() + self.distinct.len()
+        self.schemas.len() + self.distinct.len() * (1 + usize::from(self.common.is_some()))
     }
 
     pub fn id(&self, kind: RecordKind) -> RecordKindId {
         RecordKindId::at(match kind {
             RecordKind::Partials { set } => set,
             RecordKind::Pairs { column, set } => (column + 1) * self.sets() + set,
-            RecordKind::Rows { column } => self.schemas.len() + column,
+            RecordKind::Rows { column, is_bare } => {
+                self.schemas.len() + column + usize::from(is_bare) * self.distinct.len()
+            }
         })
     }
 
     pub fn kind(&self, id: RecordKindId) -> RecordKind {
         match (id.index() / self.sets(), id.index() % self.sets()) {
             _ if id.index() >= self.schemas.len() => {
-                RecordKind::Rows { column: id.index() - self.schemas.len() }
+                let at = id.index() - self.schemas.len();
+                RecordKind::Rows { column: at % self.distinct.len(), is_bare: at >= self.distinct.len() }
             }
             (0, set) => RecordKind::Partials { set },
             (after, set) => RecordKind::Pairs { column: after - 1, set },
         }
+    }
+
+    /// The other form of a kind of rows, if they have two.
+    pub fn other_form(&self, id: RecordKindId) -> Option<RecordKindId> {
+        let (RecordKind::Rows { column, is_bare }, Some(_)) = (self.kind(id), &self.common) else {
+            return None;
+        };
+        Some(self.id(RecordKind::Rows { column, is_bare: !is_bare }))
     }
 
     /// The schemas of the kinds that can be combined, which are numbered first.
@@ -158,7 +204,7 @@ impl Grouping {
     /// The vectors whose hash decides where a record goes.
     pub fn routing_vectors<'a>(&self, id: RecordKindId, records: &'a ColumnarBatch) -> &'a [ColumnVector] {
         match self.kind(id) {
-            RecordKind::Rows { column } => self.value_vectors(column, records),
+            RecordKind::Rows { column, .. } => self.value_vectors(column, records),
             _ => &records.vectors[..self.schemas[id.index()].keys],
         }
     }
@@ -234,7 +280,7 @@ impl Grouping {
     }
 
     /// Builds a set's partials from a key and some measures. The remaining states are set to their identities.
-    fn partials(
+    pub(crate) fn partials(
         &self,
         set: usize,
         mut key: Vec<ColumnVector>,
@@ -261,12 +307,35 @@ impl Grouping {
         self.sets[set].is_empty().then(|| self.partials(set, Vec::new(), &[], 1))
     }
 
-    /// Converts the measures in records of [`RecordKind::Rows`] to one set's partials. Returns `None` if they have
-    /// none.
-    pub fn measures_of(&self, column: usize, set: usize, rows: &ColumnarBatch) -> Option<ColumnarBatch> {
-        let measures = &rows.vectors[self.key_vectors() + self.distinct[column].vectors()..];
-        (!measures.is_empty())
-            .then(|| self.partials(set, self.key_of(set, &rows.vectors), measures, rows.rows))
+    pub(crate) fn carried_measures<'a>(&self, column: usize, rows: &'a ColumnarBatch) -> &'a [ColumnVector] {
+        &rows.vectors[self.key_vectors() + self.distinct[column].vectors()..]
+    }
+
+    /// Converts what records of [`RecordKind::Rows`] still owe to one set to partials. A common group has had their measures at
+    /// the map, so it gets nothing, unless its rows were [counted twice](CommonGroups::checked_set).
+    pub fn measures_of(
+        &self,
+        column: usize,
+        set: usize,
+        rows: &ColumnarBatch,
+    ) -> impl Iterator<Item = ColumnarBatch> + use<> {
+        let partials = |measures| self.partials(set, self.key_of(set, &rows.vectors), measures, rows.rows);
+        let owed = match (self.carried_measures(column, rows), &self.common) {
+            ([], _) => [None, None],
+            (measures, None) => [Some(partials(measures)), None],
+            (measures, Some(common)) => {
+                let mut positions = Vec::new();
+                common.locate(set, &rows.vectors, rows.rows, &mut positions);
+                let taken_back = (set == common.checked_set).then(|| {
+                    let counts = [measures[0].words(rows.rows).iter().map(|count| -count).collect()];
+                    let all = self.partials(set, self.key_of(set, &rows.vectors), &counts, rows.rows);
+                    take_some(&all, &all_rows_where(&positions, |position| position != RARE))
+                });
+                let rare = all_rows_where(&positions, |position| position == RARE);
+                [take_some(&partials(measures), &rare), taken_back.flatten()]
+            }
+        };
+        owed.into_iter().flatten()
     }
 
     /// Converts records of [`RecordKind::Rows`] to one set's [`RecordKind::Pairs`], dropping their measures.
@@ -342,6 +411,10 @@ impl Grouping {
         let states = &groups.vectors[self.schemas[set].keys..];
         self.states.finish(states, groups.rows, set >= self.aggregated_sets)
     }
+}
+
+fn take_some(batch: &ColumnarBatch, rows: &[u32]) -> Option<ColumnarBatch> {
+    (!rows.is_empty()).then(|| batch.take(rows))
 }
 
 /// Turns evaluated input rows into vectors.
@@ -539,6 +612,33 @@ impl EncodedInput<'_> {
             rows: self.rows,
             vectors: [&self.keys[..], &self.values[column].0, measures].concat(),
         }
+    }
+
+    /// The rows as bare [`RecordKind::Rows`].
+    pub fn bare_rows(&self, column: usize) -> ColumnarBatch {
+        let mut rows = self.rows(column, false);
+        rows.vectors.push(self.measures[0].clone());
+        rows
+    }
+
+    /// For each row, whether it is in a group that is not common.
+    pub fn are_rare(&self) -> Vec<bool> {
+        let Some(common) = &self.grouping.common else { return vec![true; self.rows] };
+        let mut positions = Vec::new();
+        (0..self.grouping.sets()).for_each(|set| common.locate(set, &self.keys, self.rows, &mut positions));
+        (0..self.rows).map(|row| positions[row..].iter().step_by(self.rows).any(|&at| at == RARE)).collect()
+    }
+
+    pub fn count(&self) -> usize {
+        self.rows
+    }
+
+    pub(crate) fn key_vectors(&self) -> &[ColumnVector] {
+        &self.keys
+    }
+
+    pub fn measures(&self) -> &[ColumnVector] {
+        &self.measures
     }
 
     /// The rows in which a DISTINCT column is NULL. Those rows are not counted.

@@ -14,6 +14,7 @@
 
 mod cascade;
 mod combiner;
+mod common_groups;
 mod distinct;
 mod extremes;
 mod forms;
@@ -36,7 +37,8 @@ mod value_text;
 
 pub use cascade::{CascadingCombiner, SetTree};
 pub use combiner::{Combiner, TableSizeHints};
-pub use distinct::DistinctCounter;
+pub use common_groups::CommonGroups;
+pub use distinct::{CommonMeasures, DistinctCounter, StampCounter};
 pub use function::ParameterType;
 pub use function::bitmap::bitmap_count;
 pub use function::moving::MovingAggregate;

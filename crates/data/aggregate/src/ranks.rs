@@ -7,14 +7,23 @@
 //! base, so that the other words follow the ranks. Then each common word takes the place of its rank, and an uncommon
 //! word that was in such a place takes one that a common word has left.
 
+use std::sync::{Arc, OnceLock};
+
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
-use tidewater_sys::{look_up, vectorized};
+use tidewater_sys::{PageBuffer, look_up, vectorized};
+use tidewater_types::format::Since;
 use tidewater_vector::{ValueRange, width_of};
 
 /// Ranks must save this many bits a row to be worth sending and looking up.
 const MIN_SAVING_BITS: i64 = 5;
 const MIN_SLOTS_PER_WORD: usize = 3;
+/// With so many slots, a word is hardly ever lost to another. A short list can afford that.
+const AMPLE_SLOTS_PER_WORD: usize = 32;
+const MAX_AMPLE_SLOTS: usize = 4 << 10;
+/// No rank is this high.
+const EMPTY: i64 = -1;
+const MAX_WORDS: usize = 1 << 20;
 /// Up to this fraction of a sample's different words, at each end, may be outliers that do not move the base.
 const OUTLIERS_DIVISOR: usize = 256;
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -23,12 +32,63 @@ const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommonWords {
     /// The most frequent first.
-    pub words: Vec<i64>,
+    words: Vec<i64>,
     /// Hardly any word is below this.
     base: i64,
+    /// Further words, each as its difference from the one before. Equally frequent words are in order, so these are short.
+    #[serde(with = "Since::<14>")]
+    steps: Vec<i64>,
+    /// A plan is copied and checked many times, and only encoding and decoding need these tables.
+    #[serde(skip)]
+    ranks: Arc<OnceLock<Option<Ranks>>>,
 }
 
 impl CommonWords {
+    /// Ranks the words that occur `min_count` times in a `sample`, other than in its part `held_out`. A burst of one word counts once.
+    pub fn learn_many(sample: &[i64], held_out: &[i64], min_count: i32, max_words: usize) -> Option<Self> {
+        /// A table for this share of the sample seldom has to grow.
+        const EXPECTED_WORDS_DIVISOR: usize = 8;
+        /// If the different words are at most this fraction of the sample, even the rarest costs little, and gets a rank.
+        const FEW_WORDS_DIVISOR: usize = 64;
+        let mut counts: HashMap<i64, i32> = HashMap::with_capacity(sample.len() / EXPECTED_WORDS_DIVISOR);
+        for (words, change) in [(sample, 1), (held_out, -1)] {
+            words.chunk_by(i64::eq).for_each(|burst| *counts.entry(burst[0]).or_default() += change);
+        }
+        let min_count = if counts.len() * FEW_WORDS_DIVISOR <= sample.len() { i32::MIN } else { min_count };
+        let base = ValueRange { step: 1, ..ValueRange::of(&inliers(counts.keys().copied().collect())?) };
+        let base = base.frame(0, true).map_or(base.min, |frame| frame.base);
+        let mut counts = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count >= min_count));
+        counts.sort_unstable_by_key(|&(word, count)| (std::cmp::Reverse(count), word));
+        counts.truncate(max_words);
+        let steps = counts.windows(2).map(|pair| pair[1].0.wrapping_sub(pair[0].0)).collect();
+        Some(Self { words: vec![counts.first()?.0], base, steps, ranks: Arc::default() })
+    }
+
+    pub fn count(&self) -> usize {
+        self.words.len() + self.steps.len()
+    }
+
+    pub fn truncate(&mut self, max_words: usize) {
+        if max_words < self.count() {
+            self.ranks = Arc::default();
+        }
+        self.words.truncate(max_words);
+        self.steps.truncate(max_words - self.words.len());
+    }
+
+    /// Returns `None` unless there is a valid number of words.
+    pub fn ranks(&self) -> Option<&Ranks> {
+        self.ranks.get_or_init(|| Ranks::new(self)).as_ref()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = i64> {
+        let further = self.steps.iter().scan(self.words.last().copied().unwrap_or(0), |word, step| {
+            *word = word.wrapping_add(*step);
+            Some(*word)
+        });
+        self.words.iter().copied().chain(further)
+    }
+
     /// Returns `None` if ranks would save too little.
     pub fn learn(sample: &[i64], max_words: usize) -> Option<Self> {
         let mut counts: HashMap<i64, i64> = HashMap::new();
@@ -47,7 +107,12 @@ impl CommonWords {
         let bits = (i64::from(frame.width) + MIN_SAVING_BITS) * sample.len() as i64
             - (0..).zip(&counts).map(saving).sum::<i64>();
         let words = counts.into_iter().map(|(word, _)| word).collect();
-        (bits <= plain_bits).then_some(Self { words, base: frame.base })
+        (bits <= plain_bits).then_some(Self {
+            words,
+            base: frame.base,
+            steps: Vec::new(),
+            ranks: Arc::default(),
+        })
     }
 }
 
@@ -64,42 +129,54 @@ fn inliers(mut words: Vec<i64>) -> Option<Vec<i64>> {
 }
 
 /// The permutation. An *offset* is a word minus the base, and a *code* is what the word is converted to.
-#[derive(Debug)]
 pub struct Ranks {
     base: i64,
     /// The offset of each rank.
     offsets: Vec<i64>,
-    /// The only rank that an offset with each hash may have. The table is direct-mapped, so that a lookup has no
-    /// branch. If two words share a slot, the rarer one gets no rank.
-    slots: Vec<u16>,
+    /// The table is direct-mapped, so that a lookup has no branch. If two words share a slot, the rarer one gets no rank. The hash
+    /// is a bijection whose high bits choose the slot. So a slot has room for the other bits, which confirm the word, above its rank.
+    slots: PageBuffer,
     /// The code of each uncommon word whose offset is a rank, by that offset.
     displaced: Vec<i64>,
     /// The inverse of `displaced`: the offset of the uncommon word that took each rank's old place.
-    successors: Vec<u16>,
+    successors: Vec<u32>,
+}
+
+impl std::fmt::Debug for Ranks {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} ranks", self.count())
+    }
 }
 
 impl Ranks {
     /// Returns `None` unless there is a valid number of words. They need not differ.
-    pub fn new(CommonWords { words, base }: &CommonWords) -> Option<Self> {
-        u16::try_from(words.len()).ok().filter(|&count| count > 0)?;
-        let mut slots = vec![None; (MIN_SLOTS_PER_WORD * words.len()).next_power_of_two()];
-        let mut offsets = Vec::with_capacity(words.len());
-        for offset in words.iter().map(|word| word.wrapping_sub(*base)) {
-            let slot = slot_of(offset, slots.len());
-            if slots[slot].is_none() {
-                slots[slot] = Some(offsets.len() as u16);
+    pub fn new(common: &CommonWords) -> Option<Self> {
+        let words = Some(common.count()).filter(|count| (1..=MAX_WORDS).contains(count))?;
+        let slots = (MIN_SLOTS_PER_WORD * words).max((AMPLE_SLOTS_PER_WORD * words).min(MAX_AMPLE_SLOTS));
+        let mut table = PageBuffer::huge(size_of::<i64>() * slots.next_power_of_two());
+        let slots = table.words_mut();
+        slots.fill(EMPTY);
+        let mut offsets = Vec::with_capacity(words);
+        for offset in common.iter().map(|word| word.wrapping_sub(common.base)) {
+            let (slot, confirmation) = slot_of(offset, slots.len());
+            if slots[slot] == EMPTY {
+                slots[slot] = (confirmation | offsets.len() as u64) as i64;
                 offsets.push(offset);
             }
         }
         let count = offsets.len();
-        let slots = slots.iter().map(|slot| slot.unwrap_or(0)).collect();
-        let mut ranks =
-            Self { base: *base, offsets, slots, displaced: vec![0; count], successors: vec![0; count] };
+        let mut ranks = Self {
+            base: common.base,
+            offsets,
+            slots: table,
+            displaced: vec![0; count],
+            successors: vec![0; count],
+        };
         let homeless = Vec::from_iter((0..count).filter(|&offset| ranks.find(offset as i64).is_none()));
         let vacated = ranks.offsets.iter().enumerate().filter(|(_, offset)| **offset as usize >= count);
         for (offset, (rank, &place)) in homeless.into_iter().zip(vacated) {
             ranks.displaced[offset] = place;
-            ranks.successors[rank] = offset as u16;
+            ranks.successors[rank] = offset as u32;
         }
         Some(ranks)
     }
@@ -109,29 +186,27 @@ impl Ranks {
     }
 
     fn find(&self, offset: i64) -> Option<usize> {
-        Some(self.slots[slot_of(offset, self.slots.len())].into())
-            .filter(|&rank| self.offsets[rank] == offset)
+        let (slot, confirmation) = slot_of(offset, self.slots.words().len());
+        Some((self.slots.words()[slot] as u64 ^ confirmation) as usize).filter(|&rank| rank < self.count())
     }
 
     pub fn encode(&self, words: &[i64]) -> Vec<i64> {
-        let (base, offsets, slots) = (self.base, &self.offsets[..], &self.slots[..]);
-        // The second lookup depends on the first. In loops of their own, many cache misses of each overlap.
+        let (base, offsets, slots) = (self.base, &self.offsets[..], self.slots.words());
         let mut positions = vec![0; words.len()];
         vectorized!(
             &mut positions[..],
             |positions| for (position, word) in positions.iter_mut().zip(words) {
-                *position = slot_of(word.wrapping_sub(base), slots.len()) as u32;
+                *position = slot_of(word.wrapping_sub(base), slots.len()).0 as u32;
             }
         );
-        let ranks = look_up(slots, &positions, |position| position as usize, |_, rank| rank);
-        let mut codes = look_up(offsets, &ranks, usize::from, |_, offset| offset);
-        let ranks = &ranks[..];
+        let mut codes = look_up(slots, &positions, |position| position as usize, |_, slot| slot);
         let least_uncommon = vectorized!(&mut codes[..], |codes| {
             let mut least_uncommon = u64::MAX;
-            for ((code, word), &rank) in codes.iter_mut().zip(words).zip(ranks) {
+            for (code, word) in codes.iter_mut().zip(words) {
                 let offset = word.wrapping_sub(base);
-                let is_common = -i64::from(*code == offset);
-                *code = i64::from(rank) & is_common | offset & !is_common;
+                let rank = *code as u64 ^ slot_of(offset, slots.len()).1;
+                let is_common = -i64::from(rank < offsets.len() as u64);
+                *code = rank as i64 & is_common | offset & !is_common;
                 least_uncommon = least_uncommon.min((offset | is_common) as u64);
             }
             least_uncommon
@@ -157,10 +232,11 @@ impl Ranks {
     }
 }
 
-/// `slots` is a power of two.
+/// Returns an offset's slot, and the bits that confirm it there. `slots` is a power of two.
 #[inline(always)]
-fn slot_of(offset: i64, slots: usize) -> usize {
-    ((offset as u64).wrapping_mul(MULTIPLIER) >> (u64::BITS - slots.trailing_zeros())) as usize
+fn slot_of(offset: i64, slots: usize) -> (usize, u64) {
+    let hash = (offset as u64).wrapping_mul(MULTIPLIER);
+    ((hash >> (u64::BITS - slots.trailing_zeros())) as usize, hash << slots.trailing_zeros())
 }
 
 #[cfg(test)]
@@ -175,9 +251,10 @@ mod tests {
             common in prop::collection::vec(prop_oneof![-20..200i64, any::<i64>()], 1..100),
             base in prop_oneof![-30..30i64, any::<i64>()],
             others: Vec<i64>,
+            others_steps in prop::collection::vec(-9..9i64, 0..30),
         ) {
             let words = Vec::from_iter(common.iter().copied().chain(-50..250).chain(others));
-            let ranks = Ranks::new(&CommonWords { words: common, base }).unwrap();
+            let ranks = Ranks::new(&CommonWords { words: common, base, steps: others_steps, ranks: Arc::default() }).unwrap();
             let codes = ranks.encode(&words);
             prop_assert_eq!(codes[0], 0);
             prop_assert_eq!(&ranks.decode(&codes), &words);

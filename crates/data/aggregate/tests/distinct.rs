@@ -7,8 +7,8 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
 use proptest::prelude::*;
 use tidewater_aggregate::{
-    AggregateExpr, AggregateFunctionRef, ColumnarBatch, Combiner, DistinctCounter, Grouping, InputEncoder,
-    KeyDictionary, RecordKind,
+    AggregateExpr, AggregateFunctionRef, ColumnarBatch, Combiner, CommonMeasures, DistinctCounter, Grouping,
+    InputEncoder, KeyDictionary, RecordKind, StampCounter,
 };
 
 const KEYS: usize = 3;
@@ -50,7 +50,10 @@ impl Column {
     fn with_dictionary(&self, sample: &[usize], max_words: usize) -> (Field, KeyDictionary) {
         let field = Field::new("x", self.data_type.clone(), true);
         let mut dictionary = KeyDictionary::learn(&field, &[self.array(sample)]);
-        dictionary.learn_words(&field, &[self.array(sample)], max_words);
+        match max_words % 2 {
+            0 => dictionary.learn_words(&field, &[self.array(sample)], max_words),
+            _ => dictionary.learn_many_words(&field, &[self.array(sample)], &[], 2, max_words),
+        }
         (field, dictionary)
     }
 }
@@ -175,7 +178,74 @@ impl Query {
             }
         }
         counter.flush(&mut add).unwrap();
+        Self::finish(grouping, totals)
+    }
 
+    /// Runs a compact shuffle. The partitions whose numbers are in the mask `as_pairs` are treated as those of a hot value are.
+    /// The bare rows of the `lost` partition do not arrive.
+    fn count_compactly(
+        &self,
+        grouping: &Grouping,
+        [map_memory, memory]: [usize; 2],
+        partitions: i64,
+        as_pairs: u32,
+        lost: Option<i64>,
+    ) -> (Combiner, usize) {
+        let mut measures = CommonMeasures::new(grouping, map_memory).unwrap();
+        let (mut stamps, mut rare) =
+            (StampCounter::new(grouping).unwrap(), DistinctCounter::new(grouping, memory));
+        let [mut totals, mut pairs] = [0; 2].map(|_| Combiner::new(grouping, 1 << 30, 0.0));
+        let mut add =
+            |kind, batch: ColumnarBatch| totals.add(kind, &batch, &mut |_, _| panic!("there is room"));
+        let mut lost_rows = 0;
+        for column in 0..grouping.distinct_columns() {
+            let values = &self.arguments[grouping.distinct_argument(column)];
+            let partition_of = |row: usize| values.number(row).unwrap().rem_euclid(partitions);
+            let mut rows = Vec::from_iter(0..self.rows);
+            rows.sort_by_cached_key(|&row| partition_of(row));
+            for rows in rows.chunk_by(|&a, &b| partition_of(a) == partition_of(b)) {
+                let [keys, arguments] = [&self.keys, &self.arguments]
+                    .map(|it| Vec::from_iter(it.iter().map(|column| column.array(rows))));
+                let encoded =
+                    InputEncoder::new(grouping, usize::MAX).encode(rows.len(), &keys, &arguments).unwrap();
+                let mut forms = vec![encoded.rows(column, column == 0)];
+                if column == 0 {
+                    let is_rare = measures.add(&encoded, &mut add).unwrap();
+                    assert_eq!(is_rare, encoded.are_rare());
+                    let (full, mut bare): (Vec<_>, Vec<_>) =
+                        (0..rows.len() as u32).partition(|&row| is_rare[row as usize]);
+                    if lost == Some(partition_of(rows[0])) {
+                        lost_rows += std::mem::take(&mut bare).len();
+                    }
+                    forms = vec![forms[0].take(&full), encoded.bare_rows(column).take(&bare)];
+                    forms.retain(|form| form.rows > 0);
+                }
+                if as_pairs >> partition_of(rows[0]) & 1 == 0 && !forms.is_empty() {
+                    stamps.count(column, &forms, &mut rare, &mut add).unwrap();
+                    continue;
+                }
+                for (form, set) in
+                    forms.iter().flat_map(|form| (0..grouping.sets()).map(move |set| (form, set)))
+                {
+                    let kind = grouping.id(RecordKind::Partials { set });
+                    grouping.measures_of(column, set, form).for_each(|owed| add(kind, owed).unwrap());
+                    let kind = grouping.id(RecordKind::Pairs { column, set });
+                    pairs.add(kind, &grouping.pairs_of(column, set, form), &mut |_, _| panic!()).unwrap();
+                }
+            }
+        }
+        let mut count_pairs = |kind, unique: ColumnarBatch| {
+            let RecordKind::Pairs { column, set } = grouping.kind(kind) else { panic!("not pairs") };
+            add(grouping.id(RecordKind::Partials { set }), grouping.count_pairs(column, set, &unique))
+        };
+        pairs.flush(&mut count_pairs).unwrap();
+        measures.flush(&mut add).unwrap();
+        stamps.flush(&mut add).unwrap();
+        rare.flush(&mut add).unwrap();
+        (totals, lost_rows)
+    }
+
+    fn finish(grouping: &Grouping, mut totals: Combiner) -> Answer {
         let mut answer = Answer::new();
         let mut keep = |kind, groups: ColumnarBatch| {
             let RecordKind::Partials { set } = grouping.kind(kind) else { panic!("not partials") };
@@ -197,6 +267,32 @@ impl Query {
 }
 
 proptest! {
+    #[test]
+    fn a_compact_shuffle_agrees_with_a_naive_reference_and_notices_lost_rows(
+        mut query in query(),
+        (sampled, max_words) in (0..1000usize, 0..300usize),
+        codes in [1..60u32, 1..60u32, 1..60u32],
+        memory in [prop_oneof![0..20_000usize, 0..4usize << 20], prop_oneof![0..20_000usize, 0..4usize << 20]],
+        partitions in 1..20i64,
+        as_pairs in prop_oneof![Just(0), any::<u32>()],
+    ) {
+        query.aggregates.retain(|&(function, _, distinct)| function != "sum" || !distinct);
+        let expected = query.reference();
+        let grouping = query.grouping(sampled, max_words).with_common_codes(&codes);
+        for is_portable in [false, true] {
+            tidewater_sys::force_portable_loops(is_portable);
+            let (totals, _) = query.count_compactly(&grouping, memory, partitions, as_pairs, None);
+            prop_assert!(Query::finish(&grouping, totals) == expected, "portable: {is_portable}");
+        }
+        let (mut totals, lost_rows) = query.count_compactly(&grouping, memory, partitions, as_pairs, Some(0));
+        let mut grouped_rows = 0;
+        totals.flush(&mut |kind, groups| {
+            grouped_rows += grouping.rows_in(kind.index(), &groups) as usize;
+            Ok(())
+        }).unwrap();
+        prop_assert_eq!(grouped_rows, query.rows * query.sets.len() + lost_rows);
+    }
+
     #[test]
     fn the_counter_agrees_with_a_naive_reference(
         query in query(),

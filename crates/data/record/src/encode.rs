@@ -131,6 +131,10 @@ impl RowEncoder {
         &self.codebook
     }
 
+    pub fn forget_layouts(&mut self) {
+        self.fitted.clear();
+    }
+
     pub fn set_buckets(&mut self, all_buckets: u32, own_buckets: usize) {
         (self.all_buckets, self.own_buckets) = (all_buckets, own_buckets);
         for state in &mut self.presets {

@@ -60,6 +60,11 @@ impl HashPartitioner {
         self.encoder.codebook()
     }
 
+    /// Fits new layouts to the next records. A layout only widens, which is wasteful if they are quite unlike the earlier ones.
+    pub fn forget_layouts(&mut self) {
+        self.encoder.forget_layouts();
+    }
+
     /// Clears the buffer, and changes its buckets.
     pub fn reset(&mut self, buckets: Buckets) {
         self.encoder.set_buckets(buckets.of, buckets.span.len());

@@ -35,7 +35,7 @@ const MIN_DRIFT_BITS: u8 = 6;
 const MAX_SHARED_HEAD_BITS: usize = 63 - HASH_HALF_BITS;
 
 /// The serializable part of a [`Preset`], which is stored in the plan.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PresetFields(Vec<FieldEncoding>);
 
 #[derive(Debug)]
@@ -129,6 +129,12 @@ struct Candidate {
 }
 
 impl PresetFields {
+    /// Takes the fields of the `routing` vectors from another preset, so that both give a record the same hash.
+    pub fn routed_like(mut self, other: &Self, routing: Range<usize>) -> Option<Self> {
+        self.0.get_mut(routing.clone())?.copy_from_slice(other.0.get(routing)?);
+        Some(self)
+    }
+
     /// Each batch of the sample must hold consecutive input rows. Returns `None` if too many rows have strings, or if
     /// the routing vectors are constant.
     pub fn learn(sample: &[ColumnarBatch], routing: Range<usize>, uses_classes: bool) -> Option<Self> {

@@ -3,7 +3,7 @@
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use tidewater_aggregate::{
-    BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, SetTree, hash_vectors,
+    BATCH_BYTES, ColumnarBatch, CommonMeasures, EncodedInput, InputEncoder, RecordKind, SetTree, hash_vectors,
 };
 use tidewater_expr::{EvaluatedRows, RowEvaluator};
 use tidewater_memory::OperatorBudgets;
@@ -27,6 +27,8 @@ pub struct Mapper<'a> {
     /// One for each DISTINCT column, and the memory that they all take.
     aside: Vec<RowsSetAside>,
     aside_bytes: usize,
+    /// Present if the plan has common groups.
+    common: Option<CommonMeasures<'a>>,
     output: ShuffleWriter<'a>,
     rows: u64,
     has_routed: bool,
@@ -44,12 +46,15 @@ impl<'a> Mapper<'a> {
             _ => None,
         };
         let columns = physical.query.keys().len() + physical.query.aggregates().len();
+        let measure_bytes = physical.common_measure_bytes(budget.buffer);
+        let budget = OperatorBudgets { buffer: budget.buffer - measure_bytes, ..budget };
         Ok(Self {
             attempt,
             evaluator,
             encoder: InputEncoder::new(grouping, physical.budget.max_record()),
             hot: physical.routes.iter().map(hot).collect(),
             step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
+            common: CommonMeasures::new(grouping, measure_bytes),
             output: ShuffleWriter::new(attempt, 0, 0, None, budget)?,
             aside: vec![RowsSetAside::default(); physical.routes.len()],
             aside_bytes: 0,
@@ -90,6 +95,10 @@ impl<'a> Mapper<'a> {
         if self.attempt.task_number() == 0 {
             self.add_empty_groups()?;
         }
+        if let Some(mut common) = self.common.take() {
+            let writer = self.output.after_combined()?;
+            common.flush(&mut |id, partials| writer.push(id, &partials))?;
+        }
         self.output.finish()?;
         Ok(self.rows * self.attempt.aggregation.grouping.sets() as u64)
     }
@@ -122,21 +131,21 @@ impl<'a> Mapper<'a> {
     }
 
     /// The writer drops the records of other passes. If a row's only record is routed by its value, it can be dropped before its
-    /// keys and measures are encoded. Returns `None` if all rows are to be encoded.
+    /// keys and measures are encoded. That is not so if the map adds measures. Returns `None` if all rows are to be encoded.
     fn rows_needed_in_pass(
         &mut self,
         count: usize,
         arguments: &[ArrayRef],
     ) -> Result<Option<UInt32Array>, TaskError> {
         let AggregationContext { physical, grouping, .. } = self.attempt.aggregation;
-        let (Some(_), [route @ DistinctRoute::ByValue { .. }], Some(column)) =
-            (&self.attempt.task.output_pass, &physical.routes[..], physical.measure_carrier)
+        let (Some(_), [route @ DistinctRoute::ByValue { .. }], Some(column), None) =
+            (&self.attempt.task.output_pass, &physical.routes[..], physical.measure_carrier, &self.common)
         else {
             return Ok(None);
         };
         let values = self.encoder.encode_values(count, arguments)?;
         let rows = values.rows(column, false);
-        let kind = grouping.id(RecordKind::Rows { column });
+        let kind = grouping.id(RecordKind::Rows { column, is_bare: false });
         Ok(self.output.partition_writer.are_in_pass(kind, &rows).map(|mut is_needed| {
             for row in self.classify(column, route, &values, &rows).concat() {
                 is_needed[row as usize] = true;
@@ -154,10 +163,13 @@ impl<'a> Mapper<'a> {
         for (column, route) in physical.routes.iter().enumerate() {
             let rows = encoded.rows(column, physical.measure_carrier == Some(column));
             let [by_pair, null] = self.classify(column, route, encoded, &rows);
-            if by_pair.len() + null.len() < rows.rows {
-                let mut others = [&by_pair[..], &null[..]].concat();
+            let mut others = [&by_pair[..], &null[..]].concat();
+            if let Some(common) = self.common.as_mut().filter(|_| physical.measure_carrier == Some(column)) {
+                let is_rare = common.add(encoded, &mut |id, it| self.output.add(grouping.kind(id), &it))?;
+                self.send_in_two_forms(column, [&rows, &encoded.bare_rows(column)], &is_rare, &others)?;
+            } else if others.len() < rows.rows {
                 others.sort();
-                self.output.add(RecordKind::Rows { column }, &rows.without(&others))?;
+                self.output.add(RecordKind::Rows { column, is_bare: false }, &rows.without(&others))?;
             }
             let aside = &mut self.aside[column];
             for (batches, chosen) in [(&mut aside.by_pair, by_pair), (&mut aside.null, null)] {
@@ -172,6 +184,24 @@ impl<'a> Mapper<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Sends all rows but the `others`: those that are in some rare group with their measures, and the rest bare.
+    fn send_in_two_forms(
+        &mut self,
+        column: usize,
+        [full, bare]: [&ColumnarBatch; 2],
+        is_rare: &[bool],
+        others: &[u32],
+    ) -> Result<(), TaskError> {
+        const BARE: u8 = 0;
+        const FULL: u8 = 1;
+        let mut forms = Vec::from_iter(is_rare.iter().map(|&is_rare| if is_rare { FULL } else { BARE }));
+        others.iter().for_each(|&row| forms[row as usize] = u8::MAX);
+        let bare = bare.without(&all_rows_where(&forms, |form| form != BARE));
+        self.output.add(RecordKind::Rows { column, is_bare: true }, &bare)?;
+        let full = full.take(&all_rows_where(&forms, |form| form == FULL));
+        self.output.add(RecordKind::Rows { column, is_bare: false }, &full)
     }
 
     fn route_rows_set_aside(&mut self) -> Result<(), TaskError> {
@@ -208,7 +238,8 @@ impl<'a> Mapper<'a> {
             (DistinctRoute::ByPair, _) => (0..rows.rows as u32).collect(),
             (_, None) => Vec::new(),
             (_, Some(hot)) => {
-                let values = grouping.routing_vectors(grouping.id(RecordKind::Rows { column }), rows);
+                let values =
+                    grouping.routing_vectors(grouping.id(RecordKind::Rows { column, is_bare: false }), rows);
                 let mut hashes = Vec::new();
                 hash_vectors(values, rows.rows, physical.sample_seed(), &mut hashes);
                 hot.rows_among(&mut hashes)

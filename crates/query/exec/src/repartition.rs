@@ -36,7 +36,7 @@ pub fn run(
         reader.read_span(
             &spans[0],
             &mut |id: RecordKindId, records: ColumnarBatch| match grouping.kind(id) {
-                RecordKind::Rows { column } => {
+                RecordKind::Rows { column, .. } => {
                     attempt.report_progress();
                     output.add_measures(column, &records)?;
                     grouping.aggregated_sets().try_for_each(|set| {

@@ -126,7 +126,10 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
 
 impl<S: SpillSink> PartitionWriter<'_, S> {
     pub fn push(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
-        let Some(preset) = self.partitioner.codebook().preset(kind) else {
+        // The two forms of a row have one hash, even if only one of them has a preset.
+        let other_form = self.attempt.aggregation.grouping.other_form(kind);
+        let codebook = self.partitioner.codebook();
+        let Some(preset) = codebook.preset(kind).or_else(|| codebook.preset(other_form?)) else {
             return self.push_by_form(kind, batch);
         };
         assert_eq!(self.depth, 0, "a kind with a preset has only the exchange's own hash");
@@ -171,7 +174,9 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         batch: &ColumnarBatch,
     ) -> Result<(), TaskError> {
         self.attempt.report_progress();
-        let seed = self.attempt.aggregation.physical.seed(self.exchange, self.depth, kind);
+        let first_form = self.attempt.aggregation.grouping.other_form(kind).filter(|other| other.0 < kind.0);
+        let seed =
+            self.attempt.aggregation.physical.seed(self.exchange, self.depth, first_form.unwrap_or(kind));
         hash_vectors(routing, batch.rows, seed, &mut self.hashes);
         if self.depth == 0 && !routing.is_empty() {
             self.attempt.aggregation.grouping.cluster_by_set(kind, &mut self.hashes);
@@ -271,9 +276,24 @@ impl<'a> ShuffleWriter<'a> {
     /// Adds the measures that some rows carry, if they carry any, to every grouping set.
     pub fn add_measures(&mut self, column: usize, rows: &ColumnarBatch) -> Result<(), TaskError> {
         let grouping = &self.partition_writer.attempt.aggregation.grouping;
+        // Each set is owed the measures of other rows, so none can be derived from another.
+        if grouping.common_groups().is_some() {
+            return (0..grouping.sets()).try_for_each(|set| {
+                grouping
+                    .measures_of(column, set, rows)
+                    .try_for_each(|partials| self.add(RecordKind::Partials { set }, &partials))
+            });
+        }
         self.add_to_sets(0..grouping.sets(), |set| {
-            Some((RecordKind::Partials { set }, grouping.measures_of(column, set, rows)?))
+            Some((RecordKind::Partials { set }, grouping.measures_of(column, set, rows).next()?))
         })
+    }
+
+    /// Empties the combiner, and returns the writer with fresh layouts, for partials that are unlike all before them.
+    pub fn after_combined(&mut self) -> Result<&mut PartitionWriter<'a, OutputSink<'a>>, TaskError> {
+        self.combiner.flush(&mut |id, batch| self.partition_writer.push(id, &batch))?;
+        self.partition_writer.partitioner.forget_layouts();
+        Ok(&mut self.partition_writer)
     }
 
     pub fn finish(mut self) -> Result<(), TaskError> {

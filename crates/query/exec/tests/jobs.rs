@@ -19,6 +19,7 @@ use tidewater_exec::LocalJob;
 use tidewater_memory::WorkerBudget;
 use tidewater_planner::{PlanOverrides, PlanRequest};
 use tidewater_sql::{PlanningCatalog, StatementPlan, TableInfo};
+use tidewater_types::format::{FormatVersion, version_of};
 use tidewater_types::{
     ByteCount, InputFormat, JobPlan, Member, OutputDestination, Partitioning, TaskError, TaskStats, WorkerId,
 };
@@ -60,6 +61,16 @@ fn plan_over(
     opener: Arc<dyn FileOpener>,
     overrides: PlanOverrides,
 ) -> JobPlan {
+    plan_at(FormatVersion::NEWEST, sql, open, opener, overrides)
+}
+
+fn plan_at(
+    cluster_version: FormatVersion,
+    sql: &str,
+    open: impl Fn(&str) -> InputTable,
+    opener: Arc<dyn FileOpener>,
+    overrides: PlanOverrides,
+) -> JobPlan {
     let names = tidewater_sql::summarize(sql).unwrap().tables;
     let info = |name: &String| TableInfo {
         rows: None,
@@ -91,6 +102,7 @@ fn plan_over(
         free_disk: None,
         spill_store: Default::default(),
         is_encrypted: false,
+        cluster_version,
         destination: OutputDestination::new(None, 1),
         overrides,
     };
@@ -129,8 +141,12 @@ fn check(sql: &str, mut expected: Vec<Row>) -> bool {
         (tight, Some(Partitioning { buckets: 3, spreads_values: false })),
         (usual, Some(Partitioning { buckets: 3, spreads_values: true })),
     ];
+    // Compression makes the shuffle of a DISTINCT count compact, however small its input is.
+    let compressed =
+        ways.map(|(overrides, split)| (PlanOverrides { compress: Some(true), ..overrides }, split));
+    let compressed = compressed.into_iter().filter(|_| sql.contains("count(DISTINCT"));
     let mut has_spilled = false;
-    for (overrides, partitioning) in ways {
+    for (overrides, partitioning) in ways.into_iter().chain(compressed) {
         let folder = tempfile::tempdir().unwrap();
         let plan = plan(sql, folder.path(), overrides);
         let mut job = start(plan.clone(), folder.path()).unwrap().with_split_tasks(partitioning);
@@ -529,4 +545,38 @@ fn percentiles_of_small_groups_are_selected_before_the_sort() {
     };
     assert!(gathers(sql));
     assert!(!gathers("SELECT k, median(v) FROM facts GROUP BY k"), "a third of the rows have one key");
+}
+
+#[test]
+fn a_compact_shuffle_is_exact_with_nulls_and_hot_values() {
+    let sql = "SELECT k, count(*), sum(v), min(v), count(DISTINCT CASE WHEN v % 13 = 0 THEN NULL WHEN v % 50 = 1 THEN 1 \
+        ELSE v END), count(DISTINCT v::VARCHAR || 'x') FROM facts GROUP BY k";
+    let mut groups = std::collections::BTreeMap::<_, Vec<i64>>::new();
+    facts().into_iter().for_each(|row| groups.entry(row[0]).or_default().push(row[1].unwrap()));
+    let totals = |(key, values): (Option<i64>, Vec<i64>)| {
+        let counted = values.iter().filter(|&v| v % 13 != 0).map(|&v| if v % 50 == 1 { 1 } else { v });
+        let [counted, all] =
+            [std::collections::BTreeSet::from_iter(counted), values.iter().copied().collect()];
+        let totals = [values.len() as i64, values.iter().sum(), *all.first().unwrap()];
+        [key]
+            .into_iter()
+            .chain(totals.into_iter().chain([counted.len() as i64, all.len() as i64]).map(Some))
+            .collect()
+    };
+    check(sql, groups.into_iter().map(totals).collect());
+
+    let folder = tempfile::tempdir().unwrap();
+    let is_compact = |compress| {
+        let plan = plan(sql, folder.path(), PlanOverrides { compress, ..tight() });
+        tidewater_physical_plan::PhysicalPlan::decode(&plan, MEMORY_CAP).unwrap().aggregations[0]
+            .compact
+            .is_some()
+    };
+    assert_eq!([Some(true), None, Some(false)].map(is_compact), [true, false, false]);
+
+    let facts =
+        |_: &str| resolve_table(folder.path().join("facts.csv#empty_rows=keep").to_str().unwrap()).unwrap();
+    let overrides = PlanOverrides { compress: Some(true), ..tight() };
+    let unfinalized = plan_at(FormatVersion(13), sql, facts, Arc::new(PathOpener), overrides);
+    assert!(version_of(&unfinalized.physical_plan).unwrap() <= FormatVersion(13));
 }

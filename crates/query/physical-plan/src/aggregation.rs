@@ -8,6 +8,7 @@ use tidewater_expr::AggregateQuery;
 use tidewater_memory::{OperatorBudgets, TaskBudget};
 use tidewater_record::{Codebook, Preset, PresetFields};
 use tidewater_types::ByteCount;
+use tidewater_types::format::Since;
 
 use crate::budget::{SinkKind, SourceKind, stage_budget};
 
@@ -55,6 +56,20 @@ pub struct AggregationPlan {
     /// All the seeds that route records derive from this one. It is drawn at random for each job, so that no input
     /// can be crafted to fall into one range, or into one partition of every spill pass.
     pub job_seed: u64,
+    #[serde(with = "Since::<14>")]
+    pub compact: Option<CompactShuffle>,
+}
+
+/// The map adds the measures of [common groups](tidewater_aggregate::CommonGroups), so most rows of the
+/// [carrier](AggregationPlan::measure_carrier) travel without them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CompactShuffle {
+    /// For each key, how many of its smallest codes are common.
+    pub common_codes: Vec<u32>,
+    /// The layout of bare rows, if one suits nearly all of the sample.
+    pub bare_preset: Option<PresetFields>,
+    /// The memory that the map's common groups are expected to take.
+    pub measure_bytes: ByteCount,
 }
 
 /// What the reduce tasks of one exchange do, and how their input is sorted for them.
@@ -140,19 +155,24 @@ impl AggregationPlan {
             budget: TaskBudget::from_bytes(task_memory),
             hot_share: 1.0 / (16.0 * f64::from(workers)),
             job_seed: SAMPLE_SEED,
+            compact: None,
         }
     }
 
     pub fn grouping(&self) -> Grouping {
         let keys = self.query.keys().into_iter().zip(self.key_dictionaries.iter().cloned());
         let arguments = self.query.arguments().into_iter().zip(self.argument_dictionaries.iter().cloned());
-        Grouping::new(
+        let grouping = Grouping::new(
             keys,
             self.query.sets(),
             self.query.aggregated_sets(),
             arguments,
             self.query.aggregates(),
-        )
+        );
+        match &self.compact {
+            Some(compact) => grouping.with_common_codes(&compact.common_codes),
+            None => grouping,
+        }
     }
 
     /// The exchanges that its query needs, in order.
@@ -180,16 +200,29 @@ impl AggregationPlan {
 
     /// Returns `None` if the fields are invalid, as those of a forged plan may be.
     pub fn preset(&self, grouping: &Grouping, column: usize, fields: &PresetFields) -> Option<Preset> {
-        let kind = grouping.id(RecordKind::Rows { column });
+        let kind = grouping.id(RecordKind::Rows { column, is_bare: false });
         Preset::new(fields, grouping.value_range(column), self.seed(0, 0, kind))
     }
 
     pub fn codebook(&self, grouping: &Grouping) -> Codebook {
-        let presets = (0..grouping.distinct_columns()).zip(&self.presets).filter_map(|(column, fields)| {
-            let preset = self.preset(grouping, column, fields.as_ref()?)?;
-            Some((grouping.id(RecordKind::Rows { column }), preset.into()))
-        });
-        Codebook { presets: presets.collect(), uses_classes: self.compresses }
+        let mut presets = Vec::new();
+        for (column, fields) in (0..grouping.distinct_columns()).zip(&self.presets) {
+            let compact = self.compact.as_ref().filter(|_| self.measure_carrier == Some(column));
+            let bare = compact.and_then(|compact| compact.bare_preset.clone());
+            // Both forms of a row must get the same hash.
+            let full = match &bare {
+                Some(bare) => {
+                    fields.clone().and_then(|it| it.routed_like(bare, grouping.value_range(column)))
+                }
+                None => fields.clone(),
+            };
+            for (is_bare, fields) in [(false, full), (true, bare)] {
+                let preset = fields.and_then(|fields| self.preset(grouping, column, &fields));
+                presets
+                    .extend(preset.map(|it| (grouping.id(RecordKind::Rows { column, is_bare }), it.into())));
+            }
+        }
+        Codebook { presets, uses_classes: self.compresses }
     }
 
     /// The budgets of the tasks that feed the first exchange.
@@ -197,6 +230,13 @@ impl AggregationPlan {
         let scan = SourceKind::Scan { columns: self.input_columns, dictionaries: self.input_dictionaries };
         let source = if self.is_first { scan } else { SourceKind::Groups };
         stage_budget(self.budget, source, SinkKind::Aggregation { combines: self.map_combines })
+    }
+
+    /// How much of a map task's run `buffer` its common groups get. If there is room, they may be twice as wide as in the sample.
+    pub fn common_measure_bytes(&self, buffer: usize) -> usize {
+        let expected = self.compact.as_ref().map_or(0, |compact| compact.measure_bytes.as_usize());
+        let spare = buffer.saturating_sub(self.budget.max_record() + (64 << 10)).min(buffer / 2);
+        (buffer / 4).clamp(expected, expected.saturating_mul(2)).min(spare)
     }
 
     pub fn merge_budget(&self, kind: ExchangeKind) -> OperatorBudgets {

@@ -146,6 +146,12 @@ impl AggregationPlan {
         let carries = |column: usize| matches!(self.routes.get(column), Some(DistinctRoute::ByValue { .. }));
         let has_routes = self.routes.len() == self.grouping().distinct_columns()
             && self.measure_carrier.is_none_or(carries);
+        let has_common_groups =
+            || self.measure_carrier.is_some() && self.grouping().common_groups().is_some();
+        ensure_valid(
+            self.compact.is_none() || has_common_groups(),
+            "its common groups do not fit its query",
+        )?;
         ensure_valid(has_routes, "its routes do not match its DISTINCT columns")?;
         let is_in_range = self.budget.available >= TaskBudget::MIN
             && (0.0..=1.0).contains(&self.hot_share)

@@ -86,6 +86,8 @@ impl PhysicalPlan {
             shuffled_columns: sides.map(|side| side.columns.len()).max(),
             result_columns: self.output_columns(self.stages.len() - 1).len(),
         };
-        QueryOverhead::of(&shape).with_broadcasts(self.broadcast_bytes)
+        let compact = self.aggregations.iter().filter(|aggregation| aggregation.compact.is_some());
+        let dictionaries = compact.flat_map(|it| &it.key_dictionaries).map(|dictionary| dictionary.memory());
+        QueryOverhead::of(&shape).with_dictionaries(dictionaries.sum()).with_broadcasts(self.broadcast_bytes)
     }
 }

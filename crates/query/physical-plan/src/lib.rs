@@ -11,7 +11,7 @@ mod overhead;
 mod rows;
 mod stage;
 
-pub use aggregation::{AggregationPlan, DistinctRoute, ExchangeKind, ExchangeSpec};
+pub use aggregation::{AggregationPlan, CompactShuffle, DistinctRoute, ExchangeKind, ExchangeSpec};
 pub use budget::{SinkKind, SourceKind, stage_budget};
 pub use job::{ExchangeContent, PhysicalPlan};
 pub use overhead::{QueryOverhead, QueryShape, key_vector_bytes, refusal};

@@ -97,6 +97,11 @@ impl QueryOverhead {
         }
     }
 
+    /// A task's working memory has room for ordinary dictionaries, but not for those of a compact shuffle.
+    pub fn with_dictionaries(self, bytes: usize) -> Self {
+        Self { aggregates: self.aggregates + bytes.saturating_sub(FREE_BYTES), ..self }
+    }
+
     pub fn with_broadcasts(self, bytes: ByteCount) -> Self {
         Self { broadcasts: bytes.as_usize(), ..self }
     }

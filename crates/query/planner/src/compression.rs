@@ -22,6 +22,24 @@ pub struct RowEncoding {
     pub records_per_row: f64,
 }
 
+pub struct RowForms {
+    pub bare: RowEncoding,
+    full: RowEncoding,
+    bare_share: f64,
+}
+
+impl RowForms {
+    /// The mean size of both forms, with the preset of the full one.
+    pub fn mean(&self) -> RowEncoding {
+        let row_bytes = self.bare_share * self.bare.row_bytes + (1.0 - self.bare_share) * self.full.row_bytes;
+        RowEncoding { row_bytes, ..self.full.clone() }
+    }
+
+    pub fn are_nearly_all_bare(&self) -> bool {
+        self.bare_share >= 0.95
+    }
+}
+
 impl RowEncoding {
     pub fn learn(
         physical: &AggregationPlan,
@@ -30,7 +48,6 @@ impl RowEncoding {
         sample: &[EncodedInput],
         with_measures: bool,
     ) -> Self {
-        let kind = grouping.id(RecordKind::Rows { column });
         let [mut input_rows, mut records] = [0; 2];
         // A row whose value is NULL is never sent as this kind of record.
         let without_nulls = |encoded: &EncodedInput| {
@@ -43,7 +60,40 @@ impl RowEncoding {
             valid.map_or_else(|| rows.clone(), |valid| rows.take(&valid))
         };
         let batches: Vec<_> = sample.iter().map(without_nulls).collect();
-        let preset = PresetFields::learn(&batches, grouping.value_range(column), physical.compresses);
+        let records_per_row = records.max(1) as f64 / input_rows.max(1) as f64;
+        Self { records_per_row, ..Self::of(physical, grouping, column, &batches) }
+    }
+
+    /// Learns both forms of the rows of a compact shuffle.
+    pub fn learn_forms(
+        physical: &AggregationPlan,
+        grouping: &Grouping,
+        column: usize,
+        sample: &[EncodedInput],
+    ) -> RowForms {
+        let (mut bare, mut full) = (Vec::new(), Vec::new());
+        for encoded in sample {
+            let merged = encoded.merge_neighbours();
+            let encoded = merged.as_ref().unwrap_or(encoded);
+            let is_rare = encoded.are_rare();
+            let has_value =
+                |row: &u32| encoded.nulls(column).is_none_or(|nulls| nulls.is_valid(*row as usize));
+            let rows = (0..encoded.count() as u32).filter(has_value);
+            let (rare, common): (Vec<_>, Vec<_>) = rows.partition(|&row| is_rare[row as usize]);
+            bare.push(encoded.bare_rows(column).take(&common));
+            full.push(encoded.rows(column, true).take(&rare));
+        }
+        let [bare_rows, full_rows] = [&bare, &full].map(|form| form.iter().map(|it| it.rows).sum::<usize>());
+        let [bare, full] = [bare, full].map(|mut form| {
+            form.retain(|batch| batch.rows > 0);
+            Self::of(physical, grouping, column, &form)
+        });
+        RowForms { bare, full, bare_share: bare_rows as f64 / (bare_rows + full_rows).max(1) as f64 }
+    }
+
+    fn of(physical: &AggregationPlan, grouping: &Grouping, column: usize, batches: &[ColumnarBatch]) -> Self {
+        let kind = grouping.id(RecordKind::Rows { column, is_bare: false });
+        let preset = PresetFields::learn(batches, grouping.value_range(column), physical.compresses);
         let presets = preset.iter().filter_map(|fields| physical.preset(grouping, column, fields));
         let codebook =
             Codebook { presets: presets.map(|it| (kind, it.into())).collect(), uses_classes: false };
@@ -57,8 +107,7 @@ impl RowEncoding {
         });
         let bytes = encoded_bytes(kind, hashed, &codebook, MAX_MAP_BUCKETS);
         let rows: usize = batches.iter().map(|batch| batch.rows).sum();
-        let records_per_row = records.max(1) as f64 / input_rows.max(1) as f64;
-        Self { preset, row_bytes: bytes as f64 / rows.max(1) as f64, records_per_row }
+        Self { preset, row_bytes: bytes as f64 / rows.max(1) as f64, records_per_row: 1.0 }
     }
 }
 
@@ -75,10 +124,12 @@ pub fn subdivide_map_buckets(
     rows_per_split: f64,
     row_bytes: f64,
 ) {
-    if physical.presets.iter().any(Option::is_some) {
+    let bare = physical.compact.iter().map(|compact| &compact.bare_preset);
+    if physical.presets.iter().chain(bare).any(Option::is_some) {
         let spill_rows = rows_per_split.min(physical.map_budget().buffer as f64 / row_bytes);
         let block_rows = if physical.sorts_blocks { MIN_SORTED_BLOCK_ROWS } else { MIN_BLOCK_ROWS };
-        let limit = ((spill_rows / block_rows) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
+        let forms = if physical.compact.is_some() { 2 } else { 1 };
+        let limit = ((spill_rows / block_rows) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3 / forms);
         // A bit is saved only when the count passes a power of two.
         let count = (1 << ((limit / buckets).max(1) * buckets).ilog2()) as u32;
         physical.map_sub_buckets = count.div_ceil(buckets);

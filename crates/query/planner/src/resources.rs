@@ -62,6 +62,11 @@ impl<'a> Resources<'a> {
         self.task_budget().available.min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)))
     }
 
+    pub fn least_task_memory(&self) -> ByteCount {
+        let tasks = self.workers.iter().map(|worker| WorkerBudget::new(worker.memory, worker.cores).task);
+        tasks.min().unwrap_or_default()
+    }
+
     /// The memory that the broadcasts of one task should take together.
     pub fn max_broadcast_bytes(&self, overrides: PlanOverrides) -> ByteCount {
         let usable = self.task_memory(overrides).min(self.buffer_memory());

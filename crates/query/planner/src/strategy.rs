@@ -160,7 +160,9 @@ impl Strategy {
                 compression_ratio: 1.0,
             };
             let (as_rows, as_pairs) = (rows.bytes(1.0, 0.0), after_map(&pairs));
-            if as_pairs * MIN_PAIR_REDUCTION < as_rows || column.hot_share > 0.5 {
+            // A compact shuffle has chosen its carrier already.
+            let is_compact = physical.measure_carrier == Some(at);
+            if !is_compact && (as_pairs * MIN_PAIR_REDUCTION < as_rows || column.hot_share > 0.5) {
                 reasons.push(by_pair_reason(name, column, as_pairs, as_rows));
                 physical.routes.push(DistinctRoute::ByPair);
                 physical.presets.push(None);
@@ -171,7 +173,11 @@ impl Strategy {
             physical.routes.push(DistinctRoute::ByValue { hot: column.hot.clone() });
             let measure_bytes = column.with_measures.row_bytes - column.without_measures.row_bytes;
             let (carried, at_map) = (rows.records * measure_bytes, after_map(&partials));
-            if physical.measure_carrier.is_none() && carried <= at_map * MIN_PAIR_REDUCTION {
+            if is_compact {
+                let groups = format_count(grouping.common_groups().map_or(0, |common| common.total()) as f64);
+                reasons.push(format!("The shuffle is compact: the map adds up the other aggregates of {groups} common groups, and only the rows of rarer groups carry their inputs."));
+                rows.record_bytes += measure_bytes;
+            } else if physical.measure_carrier.is_none() && carried <= at_map * MIN_PAIR_REDUCTION {
                 let (carried, at_map) = (size(carried), size(at_map));
                 reasons.push(format!("The other aggregates' inputs travel with {name}: {carried}, where combining them at the map would leave {at_map} to send twice."));
                 physical.measure_carrier = Some(at);

@@ -73,6 +73,19 @@ impl DuplicateFinder {
         hash_vectors(&[word], rows, !self.seed, &mut self.values);
     }
 
+    /// Classifies a batch's rows by their value alone.
+    pub fn find_values(&mut self, values: &[ColumnVector], rows: usize) -> Classes<'_> {
+        assert!(rows <= MAX_ROWS, "a batch of {rows} rows is too large to count");
+        let values = varying(values);
+        hash_vectors(&values, rows, self.seed, &mut self.hashes);
+        // The hash of a single word is a bijection.
+        let first_of = match &values[..] {
+            [ColumnVector::Words(_)] => self.table.classify(&self.hashes, &[]),
+            values => self.table.classify(&self.hashes, values),
+        };
+        Classes { first_of }
+    }
+
     /// Classifies the rows by their key and value.
     pub fn find(&mut self, key: &[ColumnVector]) -> Classes<'_> {
         let values = &self.values[..];
@@ -116,6 +129,7 @@ impl FirstRows {
         self.first_of.resize(rows, 0);
         // The usual keys get loops of their own, with no inner loop.
         match vectors {
+            [] => self.classify_words(hashes, []),
             [Words(a)] => self.classify_words(hashes, [&a[..rows]]),
             [Words(a), Words(b)] => self.classify_words(hashes, [&a[..rows], &b[..rows]]),
             [Words(a), Words(b), Words(c)] => {

@@ -7,10 +7,15 @@
 //!
 //! No row is looked up in a hash table of groups, and no key is decoded. [`duplicates`] finds the first row with each key
 //! and value, [`placement`] turns each key into a position among the [`accumulators`], and [`update`] adds the rows there.
+//!
+//! If the plan has [common groups](crate::CommonGroups), that serves only the rare ones. The map adds the others' [`measures`], and
+//! their values are counted with [`stamps`].
 
 mod accumulators;
 mod duplicates;
+mod measures;
 mod placement;
+mod stamps;
 mod update;
 
 use std::ops::Range;
@@ -19,7 +24,9 @@ use tidewater_types::TaskError;
 
 use self::accumulators::{Accumulators, Addends, MAX_GROUP_ROWS};
 use self::duplicates::{Classes, DuplicateFinder};
+pub use self::measures::CommonMeasures;
 use self::placement::{Placement, Region, evict_if};
+pub use self::stamps::StampCounter;
 use self::update::{LANES, MAX_SETS, STEP_ROWS};
 use crate::merge::MergeOp;
 use crate::{BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind};
@@ -71,12 +78,25 @@ impl<'a> DistinctCounter<'a> {
     ///
     /// The batch must hold *every* row of each value that it holds, and no NULL value.
     pub fn count(&mut self, column: usize, rows: &ColumnarBatch, emit: BatchSink) -> Result<(), TaskError> {
+        let grouping = self.grouping;
+        for set in grouping.aggregated_sets().end..grouping.sets() {
+            let kind = grouping.id(RecordKind::Partials { set });
+            grouping.measures_of(column, set, rows).try_for_each(|counts| emit(kind, counts))?;
+        }
+        self.count_in(column, grouping.aggregated_sets(), rows, emit)
+    }
+
+    /// Counts rows in some of the aggregated sets.
+    fn count_in(
+        &mut self,
+        column: usize,
+        sets: Range<usize>,
+        rows: &ColumnarBatch,
+        emit: BatchSink,
+    ) -> Result<(), TaskError> {
         self.duplicates.set_values(self.grouping.value_vectors(column, rows), rows.rows);
         let grouping = self.grouping;
         let kind = |set| grouping.id(RecordKind::Partials { set });
-        for set in grouping.aggregated_sets().end..grouping.sets() {
-            grouping.measures_of(column, set, rows).map_or(Ok(()), |counts| emit(kind(set), counts))?;
-        }
         let states = grouping.states_to_count(column, rows);
         let addends = Addends::new(grouping.ops(), &states, rows.rows);
         self.make_room(&addends, rows.rows, emit)?;
@@ -84,11 +104,11 @@ impl<'a> DistinctCounter<'a> {
         // Accumulators hold no opaque states. If many rows have one, nothing is gained by using them for the rest.
         let opaque_rows = ColumnVector::rows_with_strings(&states, rows.rows / 2);
 
-        for first_set in grouping.aggregated_sets().step_by(MAX_SETS) {
+        for first_set in sets.clone().step_by(MAX_SETS) {
             let mut end = self.regions.last().map_or(0, |region| region.cached.end);
             let mut placements = Vec::with_capacity(MAX_SETS);
             let mut spares = Vec::new();
-            for set in grouping.aggregated_sets().skip(first_set).take(MAX_SETS) {
+            for set in (first_set..sets.end).take(MAX_SETS) {
                 let key = ColumnarBatch { rows: rows.rows, vectors: grouping.key_of(set, &rows.vectors) };
                 let classes = self.duplicates.find(&key.vectors);
                 let alone = || each_row_alone(key.clone(), &states, &counted_once, classes);

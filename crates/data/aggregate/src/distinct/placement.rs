@@ -19,6 +19,7 @@ use wide::i64x4;
 use super::accumulators::Accumulators;
 use super::duplicates::Classes;
 use super::update::LANES;
+use crate::key::KeyShape;
 use crate::{ColumnVector, ColumnarBatch, Grouping, random_seed};
 
 /// The group of a row that needs a spare one, until it has been given one.
@@ -40,7 +41,12 @@ pub struct Region {
 impl Region {
     /// Divides `capacity` groups among the aggregated sets, and leaves some spare ones at the end.
     pub fn of_each_set(grouping: &Grouping, capacity: usize) -> Vec<Self> {
-        let shapes = || grouping.aggregated_sets().map(|set| grouping.key_shape(set));
+        // Small codes are common, and are then counted elsewhere.
+        let shape = |set| match grouping.common_groups() {
+            Some(_) => KeyShape { small_codes: 0, ..grouping.key_shape(set) },
+            None => grouping.key_shape(set),
+        };
+        let shapes = || grouping.aggregated_sets().map(shape);
         let room = capacity - (capacity / 4).min(MAX_SPARE_GROUPS);
         let codes: usize = shapes().map(|shape| shape.small_codes).sum();
         let caches = shapes().filter(|shape| shape.has_other_words).count();

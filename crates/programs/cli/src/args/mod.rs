@@ -343,7 +343,8 @@ pub struct PlanOverrideArgs {
     #[arg(long, value_name = "SIZE")]
     pub split_size: Option<ByteCount>,
     /// Whether to compress shuffle data, which costs processor time and saves network and disk bandwidth. By default
-    /// rows are compressed, and blocks are also sorted if a stated link or disk is slow. `true` always does both
+    /// rows are compressed, a large DISTINCT count is compact, and blocks are sorted if the network or the disk needs
+    /// it. `true` always does all three
     #[arg(long, value_name = "true|false")]
     pub compress: Option<bool>,
     /// Fail the job if it runs for longer than this under one leader, not counting its waits for other jobs. The default

@@ -57,7 +57,9 @@ def check_under_losses(binary, scratch):
             for grouping in GROUPINGS:
                 for counted in COUNTED:
                     sql = f"SELECT depot, service, hour, {MEASURES}{counted} FROM a GROUP BY {grouping}"
-                    for flags, random in ways:
+                    # Compression makes the shuffle compact, unless there is a DISTINCT sum.
+                    compact = [(["--compress=true", "--split-size=256KiB"], AlwaysKills(1))] * (counted == COUNTED[1])
+                    for flags, random in ways + compact:
                         assert not (mismatch := fixture.mismatch(sql, flags, random)), f"{sql} {flags}: {mismatch}"
         finally:
             fixture.down()

@@ -15,6 +15,7 @@ fn every_kind_of_exchange_runs_in_passes_on_disks_that_cannot_hold_it() {
         (distinct, "--levels=1"),
         (distinct, "--levels=2"),
         (distinct, "--merge-on-reducers=true"),
+        (distinct, "--compress=true"),
         // One DISTINCT column carries the sums, and has NULLs and a hot value.
         (
             "SELECT count(*), sum(d * g), sum(s * g) FROM (SELECT v % 50000 AS g, sum(k) AS s, \

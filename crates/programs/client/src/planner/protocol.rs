@@ -152,6 +152,7 @@ pub struct JobRequest {
     /// How most workers use a spill store.
     pub spill_store: tidewater_types::SpillStoreUse,
     pub is_encrypted: bool,
+    pub cluster_version: tidewater_types::format::FormatVersion,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,
     /// Whether even a tiny statement must be a job.

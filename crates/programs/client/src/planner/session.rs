@@ -403,6 +403,7 @@ impl PlannerSession {
             free_disk: request.free_disk,
             spill_store: request.spill_store,
             is_encrypted: request.is_encrypted,
+            cluster_version: request.cluster_version,
             destination: request.destination.clone(),
             overrides: request.overrides,
         })

@@ -230,13 +230,16 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget { workers, io_limits, free_disk, spill_store, is_encrypted, .. } = target;
+        let PlanningTarget {
+            workers, io_limits, free_disk, spill_store, is_encrypted, cluster_version, ..
+        } = target;
         Ok(JobRequest {
             workers,
             io_limits,
             free_disk,
             spill_store,
             is_encrypted,
+            cluster_version: cluster_version.unwrap_or(tidewater_types::format::FormatVersion::OLDEST),
             destination: self.destination(options),
             overrides: options.overrides,
             needs_job: self.needs_job || options.overrides.input_size.is_some(),

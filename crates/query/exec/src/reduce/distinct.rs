@@ -10,10 +10,10 @@
 use std::ops::Range;
 
 use tidewater_aggregate::{
-    BATCH_BYTES, BATCH_ROWS, ColumnarBatch, DistinctCounter, Grouping, RecordKind, RecordKindId,
+    BATCH_BYTES, BATCH_ROWS, ColumnarBatch, DistinctCounter, Grouping, RecordKind, RecordKindId, StampCounter,
 };
 use tidewater_memory::OperatorBudgets;
-use tidewater_record::{BucketBuffer, RowDecoder};
+use tidewater_record::{BucketBuffer, RowBlock, RowDecoder};
 use tidewater_run::{Buckets, Run, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
@@ -39,6 +39,10 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let spans = reduce.spans(budget.max_span());
     let mut reader = reduce.read(&spans)?;
     let mut rows = PartitionWriter::temporary(attempt, exchange, 0, Buckets::all(1), budget.rows);
+    // Only a task with far less memory than its plan assumes has no room for the stamps. All its rows become pairs.
+    let stamp_bytes =
+        StampCounter::memory(grouping).filter(|&bytes| budget.rows > 0 && bytes <= budget.combiner / 4 * 3);
+    let budget = OperatorBudgets { combiner: budget.combiner - stamp_bytes.unwrap_or(0), ..budget };
     // The combiner catches only what the counter's caches evict again and again, and the keys that they cannot hold.
     let counter_bytes = if budget.rows > 0 {
         DistinctCounter::memory_share(grouping, reduce.input.estimated_rows, budget.combiner)
@@ -50,6 +54,7 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
         reduce,
         grouping,
         values: DistinctCounter::new(grouping, counter_bytes),
+        stamps: stamp_bytes.and_then(|_| StampCounter::new(grouping)),
         pairs: ExternalHashAggregate::new(reduce),
         decoder: RowDecoder::new(MAX_PARTITION_ROWS, MAX_PARTITION_BYTES),
         output: ShuffleWriter::new(attempt, exchange + 1, 0, None, output_budget)?,
@@ -67,6 +72,10 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     }
     drop(rows);
     reducer.values.flush(&mut |id, partials| reducer.output.partition_writer.push(id, &partials))?;
+    if let Some(mut stamps) = reducer.stamps {
+        let writer = reducer.output.after_combined()?;
+        stamps.flush(&mut |id, partials| writer.push(id, &partials))?;
+    }
     reducer.output.finish()
 }
 
@@ -80,7 +89,9 @@ fn partitions_for(span: &Range<u32>, reduce: ReduceContext) -> Buckets {
     let (buckets, _) = reduce.buckets();
     let bytes = input.bytes_in(span);
     let wanted = (estimated_rows(bytes, input) / PARTITION_ROWS).max(bytes / PARTITION_BYTES);
-    let count = wanted.min((budget.rows / MIN_BYTES_PER_PARTITION) as u64) as u32;
+    // Each form of row fills a partition of its own.
+    let forms = if reduce.attempt.aggregation.physical.compact.is_some() { 2 } else { 1 };
+    let count = (wanted / forms).min((budget.rows / MIN_BYTES_PER_PARTITION) as u64) as u32;
     let per_bucket = count.div_ceil(span.len() as u32).clamp(1, u32::MAX / buckets.of);
     Buckets { span: span.clone(), ..buckets }.subdivided(per_bucket)
 }
@@ -103,6 +114,7 @@ struct DistinctReducer<'a> {
     reduce: ReduceContext<'a>,
     grouping: &'a Grouping,
     values: DistinctCounter<'a>,
+    stamps: Option<StampCounter<'a>>,
     pairs: ExternalHashAggregate<'a>,
     decoder: RowDecoder,
     output: ShuffleWriter<'a>,
@@ -149,27 +161,39 @@ impl DistinctReducer<'_> {
         for joined in tidewater_run::coalesce_buckets(partitions.start, &sizes, PARTITION_BYTES) {
             self.reduce.attempt.report_progress();
             let mut blocks: Vec<_> = joined.flat_map(|partition| buffer.blocks(partition)).collect();
-            blocks.sort_by_key(|block| block.kind.0);
-            for blocks in blocks.chunk_by_mut(|a, b| a.kind == b.kind) {
-                let mut is_whole = true;
-                while !self.decoder.gather_all(blocks)? {
-                    is_whole = false;
-                    self.count_gathered(blocks[0].kind, false)?;
-                }
-                self.count_gathered(blocks[0].kind, is_whole)?;
+            let grouping = self.grouping;
+            blocks.sort_by_key(|block| (column_of(grouping, block.kind), block.kind.0));
+            for blocks in
+                blocks.chunk_by_mut(|a, b| column_of(grouping, a.kind) == column_of(grouping, b.kind))
+            {
+                self.count_column(blocks)?;
             }
         }
         Ok(())
     }
 
-    fn count_gathered(&mut self, id: RecordKindId, is_whole: bool) -> Result<(), TaskError> {
-        let Some(rows) = self.decoder.take() else { return Ok(()) };
-        if !is_whole {
-            return self.make_pairs(id, &rows);
+    /// Counts a partition's blocks of one DISTINCT column. If either form has too many rows, those of both become pairs.
+    fn count_column(&mut self, blocks: &mut [RowBlock]) -> Result<(), TaskError> {
+        let id = blocks[0].kind;
+        let mut can_count = self.stamps.is_some() || self.grouping.common_groups().is_none();
+        let mut batches = Vec::new();
+        for blocks in blocks.chunk_by_mut(|a, b| a.kind == b.kind) {
+            while !self.decoder.gather_all(blocks)? {
+                can_count = false;
+                self.decoder.take().map_or(Ok(()), |rows| self.make_pairs(id, &rows))?;
+            }
+            batches.extend(self.decoder.take());
         }
-        let column = self.column_of(id);
-        self.values
-            .count(column, &rows, &mut |id, partials| self.output.add(self.grouping.kind(id), &partials))
+        if !can_count {
+            return batches.iter().try_for_each(|rows| self.make_pairs(id, rows));
+        }
+        let column = column_of(self.grouping, id);
+        let mut emit = |id, partials| self.output.add(self.grouping.kind(id), &partials);
+        match (&mut self.stamps, &batches[..]) {
+            (_, []) => Ok(()),
+            (Some(stamps), _) => stamps.count(column, &batches, &mut self.values, &mut emit),
+            (None, [rows, ..]) => self.values.count(column, rows, &mut emit),
+        }
     }
 
     /// Reads the partitions back from the disk and counts them, as many at a time as fit the buffer.
@@ -189,7 +213,7 @@ impl DistinctReducer<'_> {
     }
 
     fn make_pairs(&mut self, id: RecordKindId, rows: &ColumnarBatch) -> Result<(), TaskError> {
-        let (grouping, column) = (self.grouping, self.column_of(id));
+        let (grouping, column) = (self.grouping, column_of(self.grouping, id));
         self.reduce.attempt.report_progress();
         self.output.add_measures(column, rows)?;
         grouping.aggregated_sets().try_for_each(|set| {
@@ -207,11 +231,11 @@ impl DistinctReducer<'_> {
             self.output.add(RecordKind::Partials { set }, &self.grouping.count_pairs(column, set, &pairs))
         })
     }
+}
 
-    fn column_of(&self, id: RecordKindId) -> usize {
-        let RecordKind::Rows { column } = self.grouping.kind(id) else {
-            unreachable!("only rows are sorted into partitions")
-        };
-        column
-    }
+fn column_of(grouping: &Grouping, id: RecordKindId) -> usize {
+    let RecordKind::Rows { column, .. } = grouping.kind(id) else {
+        unreachable!("only rows are sorted into partitions")
+    };
+    column
 }

@@ -1,0 +1,269 @@
+//! Decides whether an aggregation's shuffle is [compact](CompactShuffle), and which of its groups are common.
+//!
+//! A common group costs each map task one partial, and spares each of its rows the measures and most of the key. So longer tasks
+//! can afford more common groups, and those need a larger sample. It reads only the keys' columns. The ordinary sample is held out
+//! of it, and shows what the plan will save on rows that it has not seen. See journal/compact-shuffle.md.
+
+use arrow::array::ArrayRef;
+use tidewater_aggregate::{
+    ColumnVector, CommonGroups, CommonMeasures, EncodedInput, Grouping, InputEncoder, KeyDictionary,
+};
+use tidewater_datasource::{FileOpener, InputTable};
+use tidewater_expr::{AggregateQuery, EvaluatedRows, NamedExpr, RowEvaluator, schema_of};
+use tidewater_memory::TaskBudget;
+use tidewater_physical_plan::{AggregationPlan, CompactShuffle, DistinctRoute};
+use tidewater_types::format::encode_oldest;
+use tidewater_types::{ByteCount, InputFormat};
+
+use crate::compression::RowEncoding;
+use crate::cost::ClusterModel;
+use crate::input_sample::RowSample;
+use crate::sample::SampleStats;
+use crate::strategy::Strategy;
+
+/// A job with fewer rows for each slot would spend more on planning than it saves.
+const MIN_ROWS_PER_SLOT: f64 = 2e6;
+/// Tasks are lengthened only while each slot keeps this many, for balance and for quick recovery.
+const MIN_SPLITS_PER_SLOT: f64 = 6.0;
+const MAX_SPLIT_ROWS: f64 = 8e6;
+/// A longer task would gain little for each of its common groups.
+const AMPLE_ROWS_PER_GROUP: f64 = 48.0;
+/// With fewer rows for each common group, the map's partials would cost more time than the rows save.
+const MIN_ROWS_PER_GROUP: f64 = 8.0;
+/// A word that a task sees less often costs more as a partial than it saves.
+const MIN_ROWS_PER_WORD: f64 = 3.0;
+const MAX_SAMPLE_ROWS: f64 = 3e6;
+/// The leader sends every worker the words before its first task. It may send this many, or one for so many rows.
+const MAX_WORDS_SENT: f64 = 8e6;
+const ROWS_PER_WORD_SENT: f64 = 256.0;
+/// Words are ranked only if they fit this fraction of a task's memory, and the plan at this size each.
+const WORD_MEMORY_DIVISOR: usize = 16;
+const ENCODED_WORD_BYTES: usize = 10;
+/// Rows with opaque states still go through a hash table, so at most this fraction may have any.
+const OPAQUE_ROWS_DIVISOR: usize = 32;
+/// A map's partial is about this many times the size of one row's.
+const PARTIAL_GROWTH: f64 = 1.7;
+/// The most that the carrier's bytes may be, as a share of those of the plain shuffle. A compact shuffle that saves less than
+/// the second share costs processor time, so it needs a link or a disk that is the limit.
+const MAX_BYTES_SHARE: f64 = 0.9;
+const MAX_BYTES_SHARE_FOR_CORES: f64 = 0.76;
+/// Workers whose tasks have less memory are limited by their cores even when they spill.
+const MIN_DISK_BOUND_TASK: ByteCount = ByteCount::mib(100);
+
+/// What the choice depends on.
+pub struct CompactPlanner<'a> {
+    pub sample: &'a RowSample,
+    /// The table that the aggregation reads, if no operator is between them.
+    pub table: Option<&'a InputTable>,
+    pub open: &'a dyn FileOpener,
+    pub cluster: ClusterModel,
+    pub task_memory: ByteCount,
+    /// That of the smallest worker, which must hold the dictionaries too.
+    pub least_task_memory: ByteCount,
+    /// The share of the input that each map task reads, if the user has fixed that.
+    pub fixed_split_share: Option<f64>,
+    /// Whether the user has asked for compression, whatever it costs.
+    pub is_forced: bool,
+}
+
+impl CompactPlanner<'_> {
+    /// Makes the plan compact if that pays, and then returns how many rows a map task should keep. The encoded dictionaries are
+    /// subtracted from `room`.
+    pub fn apply(
+        &self,
+        plan: &mut AggregationPlan,
+        stats: &mut SampleStats,
+        room: &mut usize,
+    ) -> Option<f64> {
+        let slots = f64::from(self.cluster.slots);
+        let is_large = plan.is_first && !stats.ignores_filter && stats.rows / slots >= MIN_ROWS_PER_SLOT;
+        if stats.columns.is_empty() || !plan.compresses || !(is_large || self.is_forced) {
+            return None;
+        }
+        let mut plain = AggregationPlan { budget: TaskBudget::from_bytes(self.task_memory), ..plan.clone() };
+        Strategy::choose(stats, &mut plain, (slots * MIN_SPLITS_PER_SLOT) as u32);
+        let by_value = plain.routes.iter().position(|route| matches!(route, DistinctRoute::ByValue { .. }));
+        let column = plain.measure_carrier.or(by_value)?;
+        let grouping = plan.grouping().with_common_codes(&vec![1; plan.key_dictionaries.len()]);
+        grouping.common_groups()?;
+
+        let evaluator = RowEvaluator::new(&plan.query).ok()?;
+        let evaluated = self.sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
+        let evaluated = Vec::from_iter(evaluated.filter(|rows| rows.count > 0));
+        let encoded = encode(&grouping, &evaluated);
+        let has_few_opaque = |rows: &EncodedInput| {
+            ColumnVector::rows_with_strings(rows.measures(), rows.count() / OPAQUE_ROWS_DIVISOR).is_some()
+        };
+        if !self.is_forced && encoded.iter().filter(|rows| has_few_opaque(rows)).count() * 2 < encoded.len() {
+            return None;
+        }
+        // Before the large sample is paid for: even if every row were bare, would it save enough?
+        let [bare, full] = [&stats.columns[column].without_measures, &stats.columns[column].with_measures];
+        if !self.is_forced && bare.row_bytes > full.row_bytes * MAX_BYTES_SHARE {
+            return None;
+        }
+        let group_bytes = CommonMeasures::group_bytes(&grouping, &encoded);
+        let by_map = plain.map_budget().buffer / 3 / group_bytes;
+        let by_reducer = plain.budget.distinct(true).combiner / 3 / (size_of::<u64>() * stats.columns.len());
+        let max_groups = by_map.min(by_reducer).min(CommonGroups::MAX as usize) as f64;
+        let split_rows = (stats.rows / slots / MIN_SPLITS_PER_SLOT)
+            .min(MAX_SPLIT_ROWS)
+            .min(max_groups * AMPLE_ROWS_PER_GROUP);
+        let split_rows = self.fixed_split_share.map_or(split_rows, |share| stats.rows * share.min(1.0));
+
+        let mut compact = plan.clone();
+        let sent_words =
+            MAX_WORDS_SENT.max(stats.rows / ROWS_PER_WORD_SENT) / f64::from(self.cluster.workers);
+        let max_words = (self.least_task_memory.as_usize() / WORD_MEMORY_DIVISOR / KeyDictionary::WORD_BYTES)
+            .min(*room / ENCODED_WORD_BYTES)
+            .min(sent_words as usize);
+        self.learn_words(&mut compact, &evaluated, split_rows, max_words)?;
+        let common_codes = fit_codes(&mut compact, max_groups, max_words)?;
+        let grouping = compact.grouping().with_common_codes(&common_codes);
+        let sizes = grouping.common_groups()?.sizes();
+        let encoded = encode(&grouping, &evaluated);
+        let forms = RowEncoding::learn_forms(&compact, &grouping, column, &encoded);
+
+        let partials =
+            |(set, &size): (usize, &u32)| stats.groups[set].distinct_in(split_rows).min(size.into());
+        let partials = Vec::from_iter(sizes.iter().enumerate().map(partials));
+        let partial_bytes: f64 =
+            partials.iter().zip(&stats.groups).map(|(count, set)| count * set.packed_bytes).sum();
+        let records_per_row = stats.columns[column].with_measures.records_per_row;
+        let split_records = (split_rows * records_per_row).max(1.0);
+        let mut carried = RowEncoding { records_per_row, ..forms.mean() };
+        carried.row_bytes += partial_bytes * PARTIAL_GROWTH / split_records;
+        let plain_bytes = stats.columns[column].with_measures.row_bytes;
+        let is_bound_by_bytes = self.is_bound_by_bytes(stats.rows * records_per_row * plain_bytes);
+        let max_share = if is_bound_by_bytes { MAX_BYTES_SHARE } else { MAX_BYTES_SHARE_FOR_CORES };
+        let pays = carried.row_bytes <= plain_bytes * max_share
+            && partials.iter().sum::<f64>() * MIN_ROWS_PER_GROUP <= split_records
+            && (plain.measure_carrier.is_some() || forms.are_nearly_all_bare());
+        if !pays && !self.is_forced {
+            return None;
+        }
+        *room = room.checked_sub(encode_oldest(&compact.key_dictionaries).len())?;
+
+        for (at, other) in stats.columns.iter_mut().enumerate().filter(|(at, _)| *at != column) {
+            other.without_measures = RowEncoding::learn(&compact, &grouping, at, &encoded, false);
+        }
+        stats.columns[column].with_measures = carried;
+        let groups = sizes.iter().map(|&size| size as usize + 1).sum::<usize>();
+        let measure_bytes = ByteCount((groups * group_bytes) as u64);
+        compact.compact =
+            Some(CompactShuffle { common_codes, bare_preset: forms.bare.preset, measure_bytes });
+        compact.measure_carrier = Some(column);
+        // Between machines, the network takes more processor time for a byte than sorting takes to save it.
+        compact.sorts_blocks |= !self.cluster.shares_one_host;
+        *plan = compact;
+        Some(split_rows)
+    }
+
+    /// Whether a link or a disk would limit a shuffle of this many bytes.
+    fn is_bound_by_bytes(&self, bytes: f64) -> bool {
+        let spills = self.cluster.spilled_share(bytes) > 0.0 && self.task_memory >= MIN_DISK_BOUND_TASK;
+        spills || !self.cluster.shares_one_host || self.cluster.is_short_of_bandwidth()
+    }
+
+    /// Ranks the words of each key, from a large sample if the table allows one.
+    fn learn_words(
+        &self,
+        plan: &mut AggregationPlan,
+        ordinary: &[EvaluatedRows],
+        split_rows: f64,
+        max_words: usize,
+    ) -> Option<()> {
+        let rows = split_rows.min(MAX_SAMPLE_ROWS) as usize;
+        let table =
+            self.table.filter(|table| table.format == InputFormat::Parquet && rows > 2 * self.sample.rows());
+        let large = match table {
+            Some(table) => Some(sample_keys(&plan.query, table, rows, self.open)?),
+            None => None,
+        };
+        let (sample, held_out) = large.as_deref().map_or((ordinary, &[][..]), |large| (large, ordinary));
+        let sampled_rows: usize = sample.iter().map(|rows| rows.count).sum();
+        let min_count = (MIN_ROWS_PER_WORD * sampled_rows as f64 / split_rows.max(1.0))
+            .round()
+            .clamp(2.0, MIN_ROWS_PER_WORD) as i32;
+        let fields = plan.query.keys();
+        let mut keys = Vec::from_iter(plan.key_dictionaries.iter_mut().zip(&fields).enumerate());
+        let keys_per_thread = keys.len().div_ceil(MAX_THREADS).max(1);
+        std::thread::scope(|scope| {
+            for keys in keys.chunks_mut(keys_per_thread) {
+                scope.spawn(move || {
+                    for (key, (dictionary, field)) in keys {
+                        let [sample, held_out]: [Vec<ArrayRef>; 2] = [sample, held_out]
+                            .map(|rows| rows.iter().map(|it| it.keys[*key].clone()).collect());
+                        dictionary.learn_many_words(field, &sample, &held_out, min_count, max_words);
+                    }
+                });
+            }
+        });
+        Some(())
+    }
+}
+
+/// Each thread holds the words of one key's sample, and their counts.
+const MAX_THREADS: usize = 3;
+
+fn encode<'a>(grouping: &'a Grouping, sample: &[EvaluatedRows]) -> Vec<EncodedInput<'a>> {
+    let mut encoder = InputEncoder::new(grouping, usize::MAX);
+    sample.iter().filter_map(|rows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok()).collect()
+}
+
+/// Evaluates the keys of about this many rows. An error is left for the job to report.
+fn sample_keys(
+    query: &AggregateQuery,
+    table: &InputTable,
+    rows: usize,
+    open: &dyn FileOpener,
+) -> Option<Vec<EvaluatedRows>> {
+    let (mut filter, mut keys) = (query.filter.clone(), query.keys.clone());
+    let mut is_read = vec![false; query.columns.len()];
+    filter.iter().chain(&keys).for_each(|expression| expression.scalar.mark_columns(&mut is_read));
+    let read = Vec::from_iter((0..is_read.len()).filter(|&at| is_read[at]));
+    for NamedExpr { scalar, .. } in filter.iter_mut().chain(&mut keys) {
+        *scalar = scalar.map_columns(&|at| read.binary_search(&at).ok())?;
+    }
+    if read.is_empty() {
+        return Some(Vec::new());
+    }
+    let columns = Vec::from_iter(read.iter().map(|&at| query.columns[at].clone()));
+    let evaluator = RowEvaluator::projecting(&columns, filter.as_ref(), &keys).ok()?;
+    let sample = tidewater_datasource::sample(table, &schema_of(&columns), rows, open).ok()?;
+    Some(sample.batches.into_iter().filter_map(|batch| evaluator.evaluate(&batch).ok()).collect())
+}
+
+/// Returns how many codes of each key are common. The longest dictionaries are cut until the limits hold.
+fn fit_codes(plan: &mut AggregationPlan, max_groups: f64, max_words: usize) -> Option<Vec<u32>> {
+    const CUT_DIVISOR: usize = 32;
+    let dictionaries = &plan.key_dictionaries;
+    let known = |(codes, dictionary): (u32, &KeyDictionary)| {
+        if dictionary.has_words() {
+            dictionary.words()
+        } else if dictionary.entries() > 0 {
+            codes as usize
+        } else {
+            1
+        }
+    };
+    let mut codes =
+        Vec::from_iter(plan.grouping().dictionary_codes().into_iter().zip(dictionaries).map(known));
+    let fits = |codes: &[usize]| {
+        let groups =
+            plan.query.sets().iter().map(|set| set.iter().map(|&key| codes[key] as f64).product::<f64>());
+        let words = codes.iter().zip(dictionaries).filter(|(_, it)| it.has_words()).map(|(codes, _)| codes);
+        groups.sum::<f64>() <= max_groups && words.sum::<usize>() <= max_words
+    };
+    while !fits(&codes) {
+        let longest = codes.iter_mut().max().filter(|codes| **codes > 1)?;
+        *longest -= longest.div_ceil(CUT_DIVISOR);
+    }
+    plan.key_dictionaries
+        .iter_mut()
+        .zip(&codes)
+        .for_each(|(dictionary, &codes)| dictionary.limit_words(codes));
+    // Some words get no rank.
+    let ranked = plan.grouping().dictionary_codes();
+    Some(codes.iter().zip(ranked).map(|(&codes, ranked)| ranked.min(codes as u32).max(1)).collect())
+}
