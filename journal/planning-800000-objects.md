@@ -39,5 +39,6 @@ The check of an unfinished export assumed that keys after `_SUCCESS` were listed
 ## Time
 
 **The target of 15 s is not shown.** The job started after 37 s at a load of about 60 on 32 cores, in a build whose client is not optimised at all. The planner
-took 34 processor seconds, half of them in turning pages into files, where one thread unpacked what sixteen others freed. Giving each thread whole
-pages cut that to 19. That run had a load of 230, so its 83 s say nothing. Five million objects were not tried.
+took 34 processor seconds, half of them in turning pages into files, where one thread unpacked what sixteen others freed. With whole pages
+for each thread, two runs took 19 and 31 processor seconds, so that gain is not established. They started the job after 83 and 45 s, at loads of 230 and 110,
+and peaked at 246 and 244 MiB. Five million objects were not tried.
