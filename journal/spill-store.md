@@ -41,16 +41,28 @@ were accepted before its catalog's version and are not open. That is safe even f
 
 ## Measurements
 
-`bench/spill_store.py`: the rollup on 192 million rows, with 3.7 GB of runs. Three members and five elastic workers each have 256 MiB and 0.3 cores, and the store has 30 ms of latency.
-**Each figure is one run of a lightly optimised build, on a machine whose load was two to four times its cores.** So trust the requests and the bytes, and not the times. Every answer was exact, and no worker passed 184 MiB.
+`bench/spill_store.py`: the rollup on 192 million rows, with 3.9 GB of runs. Three members and five elastic workers each have 256 MiB and 0.3 cores, and the store has 30 ms of latency.
+**Each figure is one run of a lightly optimised build, on a machine whose load was two to five times its cores.** A clean night took 36 s in the first round and 51 s in the second. So trust the requests and
+the bytes, and not the times. A slow build also makes the store look cheaper than it is. Every night that ended was exact, and no worker passed 190 MiB.
 
-| Night | Time over a clean one (35.8 s) | Target | Writes | Reads | Median read |
-|---|---|---|---|---|---|
-| No disks | 1.50 | 1.3 | 2,890, 3.9 GB | 4,190, 3.6 GB | 1.05 MB |
-| The elastic workers replaced once a night | 1.71 | 1.6 | 2,320, 3.9 GB | 6,795, 1.3 GB | 0.19 MB |
-| All of them lost at 80%, writing through | 1.57 | 1.35 | 2,530, 4.0 GB | 12,283, 1.6 GB | 0.11 MB |
+| Night | Without a store | With it, in two rounds | Target | Writes | Reads | Median read |
+|---|---|---|---|---|---|---|
+| Clean | 1 | 0.92 | 1.03 | 306, 0.3 GB | None | |
+| Clean, writing through | | 1.06 | | 2,534, 4.0 GB | None | |
+| No disks, but 160 MB on each member | No end in 3 | 1.50, 1.27 | 1.3 | 2,863, 3.9 GB | 4,079, 3.4 GB | 1.05 MB |
+| The elastic workers replaced once a night | 1.36 | 1.71, 1.40 | 1.6 | 2,328, 3.9 GB | 5,926, 1.2 GB | 0.19 MB |
+| Twice a night | 1.54 | 1.73 | 1.6 | 2,316, 3.9 GB | 10,175, 2.0 GB | 0.20 MB |
+| The same, with 15 elastic workers of 18 | No end in 3 | 2.42 | 1.6 | 2,722, 4.0 GB | 49,197, 5.0 GB | 0.07 MB |
+| All of them lost at 80%, writing through | 1.41 | 1.57, 1.21 | 1.35 | 2,536, 4.0 GB | 6,042, 1.0 GB | 0.11 MB |
 
-No target for time is shown to be met.
+- **The target for a fleet that is replaced twice is missed,** and the others fall within the noise on either side. The requests are those of the second round.
+- While three workers in eight stay, recomputation is as fast as the store. The store wins when nearly the whole fleet turns over, because that night ends.
+- Reads of saved runs are small. Each run is a blob of its own, so a worker needs a MiB for each run that it has opened, and one of 256 MiB has 33. A worker of 16 GB has 5,000,
+  which is untested. Those small reads, at 30 ms each, are the likeliest cause of the miss.
+- The first step has no figure of its own. Its night gave 0.87, because the machine's load fell and the loss came at the job's very end. A test shows only that the saved ranges are read.
+- The smaller ranges have no clean comparison either. Overflow had a median read of 1.05 MB without them too, at 48 million rows.
+
+The history checker found no broken promise in 3,735 calls, with every run saved, under the turnover and the mass loss of elastic workers and a power cut.
 
 ## What went wrong
 
@@ -67,3 +79,4 @@ No target for time is shown to be met.
 - The counts of requests are in the workers' logs, and not in the job's report.
 - A run that overflowed through eviction is read back and written again if it is saved.
 - A new leader does not list the store, so the runs of workers that were lost together with the old one are recomputed.
+- Nothing was built or run for Arm. The project needs Rust 1.95, and conda-forge has that target's library only up to 1.94.

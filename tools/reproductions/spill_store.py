@@ -146,7 +146,9 @@ def lose_saved_runs(fleet: Fleet, store: Store, job: Rollup, stage: str, share: 
     """Replaces every elastic worker once that share of a stage is saved. Returns how many of its tasks were saved and done."""
     job.reach(stage, share)
     saved = job.stage(stage)["done"]
-    eventually(lambda: len(store.manifests()) >= saved, "the runs were not saved")
+    # The runs of later stages are saved first, and their manifests look the same.
+    later = "distinct" if stage == "map" else "group"
+    eventually(lambda: saved + job.stage(later)["done"] <= len(store.manifests()), "the runs were not saved")
     time.sleep(1)
     fleet.kill(lost := fleet.elastic())
     done = job.stage(stage)["done"]
