@@ -30,5 +30,9 @@ A key of integers, dates or times has at most as many values as its range has st
 misses. The step is the greatest common divisor of the differences, so a truncated timestamp is bounded too. A set has at most the
 product of its keys' values. Clustered strings are still extrapolated linearly.
 
-The bound is too low if the sample sees only a small part of a sorted key's range, as in one huge row group. That costs spills.
+The first version trusted the range alone, and an existing test caught it. The sample reads only the starts of row groups, so a row number
+that restarts in each file seemed to have 10,000 values where it had 3 million, and one worker did all the reducing. The range is now
+widened by how far the key moves within the median batch, times the input's rows over the sample's. An hour does not move.
+
+The bound is still too low if the sample sees no movement in a key that does move, as in a few huge row groups. That costs spills.
 With the bounds, a CUBE of those keys is estimated to have 31 hours and 308,000 groups. No gain in time was measured for them alone.

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::compute::cast;
+use arrow::compute::{cast, max, min};
 use arrow::datatypes::{DataType, Int64Type};
 
 /// The sample misses some of the input before its first place and after its last.
@@ -30,28 +30,39 @@ impl<F: Fn(usize) -> f64> KeyDomains<F> {
 
 /// How many values lie in the range of a sample of integers, dates or times, at the step that all of them keep. NULL counts
 /// as one more. It is infinite for other types.
-pub fn values_in_range<'a>(sample: impl Iterator<Item = &'a ArrayRef>) -> f64 {
+///
+/// Each batch is the start of a stretch of input that is `scale` times as long. A key that moves within a batch may go on
+/// moving, as a row number does that restarts in each file.
+pub fn values_in_range<'a>(sample: impl Iterator<Item = &'a ArrayRef>, scale: f64) -> f64 {
     /// A larger range bounds nothing that a job could hold.
     const MAX_VALUES: u64 = 1 << 32;
     let mut bounds = None;
     let mut step = 0;
+    let mut widths = Vec::new();
     for array in sample {
         let is_whole = array.data_type().is_integer() || array.data_type().is_temporal();
         let Some(words) = is_whole.then(|| cast(array, &DataType::Int64).ok()).flatten() else {
             return f64::INFINITY;
         };
-        for word in words.as_primitive::<Int64Type>().iter().flatten() {
-            let (min, max) = bounds.get_or_insert((word, word));
-            if step != 1 {
-                step = gcd(word.abs_diff(*min), step);
+        let words = words.as_primitive::<Int64Type>();
+        let Some((low, high)) = min(words).zip(max(words)) else { continue };
+        let (least, greatest) = bounds.get_or_insert((low, high));
+        for word in words.iter().flatten() {
+            if step == 1 {
+                break;
             }
-            (*min, *max) = (word.min(*min), word.max(*max));
+            step = gcd(word.abs_diff(*least), step);
         }
-        if bounds.is_some_and(|(min, max)| max.abs_diff(min) / step.max(1) > MAX_VALUES) {
+        (*least, *greatest) = (low.min(*least), high.max(*greatest));
+        if greatest.abs_diff(*least) / step.max(1) > MAX_VALUES {
             return f64::INFINITY;
         }
+        widths.push(high.abs_diff(low));
     }
-    bounds.map_or(f64::INFINITY, |(min, max)| (max.abs_diff(min) / step.max(1)) as f64 * RANGE_SLACK + 2.0)
+    let Some((least, greatest)) = bounds else { return f64::INFINITY };
+    widths.sort_unstable();
+    let steps = |width: u64| (width / step.max(1)) as f64;
+    steps(greatest.abs_diff(least)) * RANGE_SLACK + steps(widths[widths.len() / 2]) * (scale - 1.0) + 2.0
 }
 
 fn gcd(a: u64, b: u64) -> u64 {
@@ -68,10 +79,22 @@ mod tests {
 
     #[test]
     fn a_range_is_counted_in_the_common_step() {
-        let count = |array: ArrayRef| values_in_range([&array].into_iter());
+        let count = |array: ArrayRef| values_in_range([&array].into_iter(), 1.0);
         let hours = [Some(5), None, Some(-3), Some(2), Some(13)].map(|hour| hour.map(|it| 7 + it * 3600));
         assert_eq!(count(Arc::new(TimestampSecondArray::from(hours.to_vec()))), 22.0);
         assert_eq!(count(Arc::new(Int64Array::from(vec![i64::MIN, 1, i64::MAX]))), f64::INFINITY);
         assert_eq!(count(Arc::new(StringArray::from(vec!["1", "2"]))), f64::INFINITY);
+    }
+
+    #[test]
+    fn a_key_that_moves_within_batches_may_go_on_beyond_the_sample() {
+        let count = |value: fn(i64, i64) -> i64| {
+            let batch = |place| {
+                Arc::new(Int64Array::from_iter_values((0..101).map(|row| value(place, row)))) as ArrayRef
+            };
+            values_in_range(Vec::from_iter((0..9).map(batch)).iter(), 50.0)
+        };
+        assert_eq!(count(|place, _| place), 12.0);
+        assert!(count(|_, row| row) > 5000.0);
     }
 }
