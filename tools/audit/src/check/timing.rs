@@ -70,6 +70,17 @@ fn is_explained_by_faults(call: &RecordedCall, requests: &RequestHistories, outa
         {
             true
         }
+        // A failure that leaves its request id open needs the same faults as one that closes it.
+        (Exit::Code(4), None) if call.message.contains("The request id stays open") => {
+            let has_result = call.message.contains("succeeded, but");
+            let needs_no_copy =
+                matches!(first.operation, Operation::Run(RollupRequest { reads_shared: true, .. }))
+                    && !has_result;
+            let took_copies = |outage: &Outage| outage.lost() >= DEFAULT_COPIES && !needs_no_copy;
+            outages
+                .around(first.began, call)
+                .any(|outage| took_copies(outage) || !outages.has_majority(outage))
+        }
         (Exit::Code(4), _) => outages.around(call.began, call).any(|outage| !outages.has_majority(outage)),
         // Other checks decide whether the table or the job should have existed.
         (Exit::Code(2), _) => !matches!(
