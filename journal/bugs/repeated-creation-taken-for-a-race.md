@@ -1,6 +1,6 @@
 # A repeated creation is taken for a lost race
 
-Bug 1343, found by the model that fixed [bug 1341](created-and-renamed-table-lost-its-files.md), of which it is the rest. **It is open.**
+Bug 1343, found by the model that fixed [bug 1341](created-and-renamed-table-lost-its-files.md), of which it is the rest. **It is closed:** such a creation now exits with 4, and `IF NOT EXISTS` still with 0. The cost is that the loser of an ordinary race gets 4 too. The rest of this page describes 0.3.1.
 
 **How it shows.** A proxy sends an Iceberg creation twice. In between, the table is renamed and another takes its name. The command says that the table exists, and the renamed one has its rows.
 

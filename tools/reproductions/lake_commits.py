@@ -12,7 +12,7 @@ import pyarrow as pa
 from fixtures import services
 from fixtures.changing import SLOW, Catalog, beside, database, expect_serial, lossy_s3, said
 from fixtures.services import answer, part, rest_catalog, rows, slow_input, tmpfs
-from harness import case, expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, sh, tidewater, wait
 
 
 def repeated_commits(folder, *faults):
@@ -102,15 +102,11 @@ def an_iceberg_table_is_created_once(folder):
     expect(found == [(4, ["7"], False)] * 2, f"the exit codes, the rows and whether there is a second table: {found}")
 
 
-@open_bug
+@case
 def a_repeated_creation_is_not_taken_for_a_lost_race(folder):
     """A CREATE TABLE AS that a proxy sends twice does not say that nothing ran, although another table has taken its name in between.
 
     Bug: 1343
-    Class: MISREPORT
-    Promise: 5.3
-    Cause: the reply, 409, and the table of that name are those of an ordinary lost race.
-    Fix: see journal/bugs/repeated-creation-taken-for-a-race.md.
     """
     [(code, *_)] = renamed_creations(folder, (409, True))
     expect(code in (0, 4), f"the table was created, and the exit code is {code}")

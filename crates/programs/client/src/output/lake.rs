@@ -160,6 +160,7 @@ impl LakeTarget {
         written @ WrittenSwap { swap, read, .. }: &WrittenSwap,
         planner: &Planner,
         record: &PublicationRecord,
+        accepts_existing: bool,
     ) -> Result<Option<i64>> {
         // A request that changes nothing is recorded too, since a retry might find rows to change.
         if !written.changes_table() && swap.digest == 0 {
@@ -193,6 +194,12 @@ impl LakeTarget {
         }
         match rejection {
             Rejection::Recorded(digest) => Ok(Some(digest)),
+            // A proxy may have sent the creation twice, and the first table may have been renamed in between.
+            Rejection::NameTaken if !accepts_existing => Err(Error::CommitUnknown(format!(
+                "the table \"{}\" exists already. Another client has most likely created it first, but this statement's own \
+                 table may have been created and renamed. Look for that before you run it under another name",
+                self.name
+            ))),
             Rejection::Overtaken | Rejection::Redefined | Rejection::NameTaken => {
                 Err(change_conflict(&self.name).into())
             }

@@ -180,6 +180,7 @@ impl CheckedQuery {
         rows: Option<&TableSnapshot>,
     ) -> Result<()> {
         let digest = self.digest();
+        let accepts_existing = self.accepts_existing_table();
         let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &mut self.lake else {
             unreachable!("the statement has a lake table")
         };
@@ -194,7 +195,7 @@ impl CheckedQuery {
         let [removed, added] = [written.swap.removed.len(), written.swap.added.len()];
         let rows = self.effect.rows.unwrap_or(written.swap.added.iter().map(|file| file.rows).sum());
         let has_changed = written.changes_table();
-        let mut text = match target.commit(&written, &self.planner, &client.record).await? {
+        let mut text = match target.commit(&written, &self.planner, &client.record, accepts_existing).await? {
             Some(digest) => {
                 self.check_same_request(digest, self.bound.as_ref())?;
                 client.record.record_published();
