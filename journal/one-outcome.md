@@ -54,3 +54,13 @@ last 8,192 closed ids. The client lost its reading of `/proc/self/stat`, its two
 
 A closed id is known only to its cluster, and a client of 0.3.1 exports without asking. A `run` without a request id that fails with 1 closes nothing, so that
 `job wait --output` can still rescue its result.
+
+## Designed, and not built
+
+- **A touched input (797).** The job with a request id would pass that id to a successor, as after a lost race, and accepting it would create the claim. A separate
+  `Begin` would let a client that is killed during planning block corrected SQL. The catch is that an output's receipts name the job, so a successor must write under the
+  first id, or a retry on another cluster would append twice.
+- **How a request writes (1513).** An output's digests must differ for an append and a replacement, and both must differ from those of 0.3.1, which stay accepted.
+  `job wait` without the flag must accept either.
+- **The bound request** in place of the XORed fingerprints. Old ids can be compared only by computing the old digests, so that code can be set apart, but not deleted.
+- **The simulator** does not run this protocol yet. `scenarios/claims.rs` tests it on the real control plane, and `twins.py` on real processes.
