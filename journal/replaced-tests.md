@@ -482,10 +482,6 @@ An independent model reader judged every test, checker, fixture and simulator th
 This awaits a second reader. `a_client_whose_earlier_job_fails_does_not_deny…` deletes the input of a running job, which then meets a missing file or a changed one. Both gave exit code 4 in 0.3.1.
 A changed file now starts the statement again. Requiring that in every run was wrong, and failed in most. Each way now has its own exact code and message, and the check of the rows follows both.
 
-## The audit and open request ids
-
-This awaits a second reader. `just_under_half_are_lost_with_the_leader` failed in one of three runs, when every holder of an input file was dead. The audit excuses a failure then, but knew exit code 4 only for a lost majority.
-A `run` that exits with 4 and says that its id stays open is now judged by the rule for exit code 1, which it would have had in 0.3.1. The faults and limits are unchanged.
 ## The audit's rule for an open request id
 
 This awaits a second reader. A write that cannot read its input, because all three holders of a file are lost, used to exit with 1 or 3. It now exits with 4 and says that its id stays open,

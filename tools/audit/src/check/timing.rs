@@ -56,11 +56,7 @@ fn is_explained_by_faults(call: &RecordedCall, requests: &RequestHistories, outa
     let cause = call.job.as_ref().and_then(|job| job.cause.as_deref());
     // A job's failure is reported again to every later call, so outages during its whole life count.
     let first = request.map_or(call, |request| request.calls[0]);
-    // A fault that leaves a write's request id open needs the same explanation as any other failure.
-    let is_left_open = call.exit == Exit::Code(4)
-        && matches!(call.operation, Operation::Run(_))
-        && call.message.contains("The request id stays open");
-    match (if is_left_open { Exit::Code(1) } else { call.exit }, cause) {
+    match (call.exit, cause) {
         // `job wait` repeats the outcome of an export, and the export's own call must be explained.
         (Exit::Code(4), None)
             if matches!(call.operation, Operation::Wait { .. })
@@ -71,7 +67,9 @@ fn is_explained_by_faults(call: &RecordedCall, requests: &RequestHistories, outa
             true
         }
         // A failure that leaves its request id open needs the same faults as one that closes it.
-        (Exit::Code(4), None) if call.message.contains("The request id stays open") => {
+        (Exit::Code(4), None | Some("faults" | "refused"))
+            if call.message.contains("The request id stays open") =>
+        {
             let has_result = call.message.contains("succeeded, but");
             let needs_no_copy =
                 matches!(first.operation, Operation::Run(RollupRequest { reads_shared: true, .. }))
