@@ -68,8 +68,25 @@ The last doubling of the dictionary gains little at this size, because each task
 
 **The targets were 13.5 and 10 bytes at no more processor time, and they are missed.** Sorted blocks come close to the first, and cost more time.
 The stamps do save about a third of the reducer's counting. But the map now copies each batch into two forms, every buffer has twice as many chains,
-and the arrays leave the cache. So the planner takes this route where a link or a disk is the limit, and otherwise only if it saves a quarter of the bytes.
+and the arrays leave the cache. So the planner takes this route where a link or a disk is the limit, and otherwise only if measures are over half of a row and it saves a quarter of the bytes.
 Between machines it also sorts the blocks.
+
+### Against 0.3.1, at a load of about 35
+
+Three runs each, side by side, with equal digests. A slow disk was stated but not enforced, so both sort their blocks and the cores are the limit.
+Processor time is the workers'. The time of the whole statement includes planning.
+
+| Case | Core-ns a row: 0.3.1, compact | Seconds: 0.3.1, compact | Bytes a row |
+|---|---|---|---|
+| Regular, 1,800 MiB | 198, 159, 158 against 195, 164, 166 | 2.6, 2.0, 2.0 against 2.8, 2.5, 2.4 | 18.9, 14.2 |
+| Regular, 64 MiB | 179, 183, 183 against 191, 194, 193 | 2.5, 2.5, 2.7 against 2.8, 3.1, 2.8 | 19.0, 15.5 |
+| Realistic, with no stated disk | 188, 175, 176 against 194, 181, 174 | 0.92, 0.90, 0.90 against 1.07, 1.00, 0.98 | 17.5, 12.3 |
+| 24 million rows whose customers change every 246,000, which misleads the sample | 384, 333, 334 against 389, 342, 347 | 2.6, 2.3, 2.2 against 2.9, 2.4, 2.5 | 28.6, 26.0 |
+
+So where only cores count, a job of seconds is 5 to 20% slower. That is why the planner no longer takes the large sample for the rollup unless bytes are the limit.
+At first it did, and chose this route for realistic scans on one machine.
+
+On the rented night of `bench/rented.py`, with four workers and real limits on links and disks, one run took 11.9 s against 13.3, and its distinct stage 3.4 s against 4.8.
 
 ## What failed
 
@@ -82,5 +99,4 @@ Between machines it also sorts the blocks.
 
 - A sample that the workers take. The planner reads up to three million rows from 16 places, and only from a plain scan of Parquet. Any other input gets the ordinary sample's words.
 - Large dictionaries of strings, DISTINCT sums and percentiles.
-- A sample that misleads was not timed. It cannot change the answer, and its rows are then all full.
 - Encoding bare rows in place, without a copy, and a cheaper sort. These are the likeliest ways to the targets.

@@ -47,6 +47,8 @@ const PARTIAL_GROWTH: f64 = 1.7;
 /// the second share costs processor time, so it needs a link or a disk that is the limit.
 const MAX_BYTES_SHARE: f64 = 0.9;
 const MAX_BYTES_SHARE_FOR_CORES: f64 = 0.76;
+/// Without such a limit, the large sample is worth its time only if a row without measures is at most this share of a full one.
+const MAX_BARE_SHARE_FOR_CORES: f64 = 0.5;
 /// Workers whose tasks have less memory are limited by their cores even when they spill.
 const MIN_DISK_BOUND_TASK: ByteCount = ByteCount::mib(100);
 
@@ -99,7 +101,9 @@ impl CompactPlanner<'_> {
         }
         // Before the large sample is paid for: even if every row were bare, would it save enough?
         let [bare, full] = [&stats.columns[column].without_measures, &stats.columns[column].with_measures];
-        if !self.is_forced && bare.row_bytes > full.row_bytes * MAX_BYTES_SHARE {
+        let is_bound_by_bytes = self.is_bound_by_bytes(stats.rows * full.records_per_row * full.row_bytes);
+        let max_bare_share = if is_bound_by_bytes { MAX_BYTES_SHARE } else { MAX_BARE_SHARE_FOR_CORES };
+        if !self.is_forced && bare.row_bytes > full.row_bytes * max_bare_share {
             return None;
         }
         let group_bytes = CommonMeasures::group_bytes(&grouping, &encoded);
@@ -134,7 +138,6 @@ impl CompactPlanner<'_> {
         let mut carried = RowEncoding { records_per_row, ..forms.mean() };
         carried.row_bytes += partial_bytes * PARTIAL_GROWTH / split_records;
         let plain_bytes = stats.columns[column].with_measures.row_bytes;
-        let is_bound_by_bytes = self.is_bound_by_bytes(stats.rows * records_per_row * plain_bytes);
         let max_share = if is_bound_by_bytes { MAX_BYTES_SHARE } else { MAX_BYTES_SHARE_FOR_CORES };
         let pays = carried.row_bytes <= plain_bytes * max_share
             && partials.iter().sum::<f64>() * MIN_ROWS_PER_GROUP <= split_records
