@@ -347,3 +347,27 @@ These record searches and the leads that were followed:
 - [Leads about members, storage and the simulator](leads-members.md)
 - [Leads on commits and lake tables](leads-of-commits.md)
 - [Suspected wrong answers in names and values](leads-on-values.md)
+
+## Further entries since 0.3.1
+
+- [A one-sided reset, a disk without a size, and a member that replaced itself](bugs/three-faults-of-the-surroundings.md)
+- [Build times](build-times.md)
+- [Combining coarser grouping sets from finer ones](coarser-sets-from-finer.md)
+- [The compact shuffle on separate machines](compact-on-separate-machines.md)
+- [Comparing decimals that together need over 38 digits](comparing-wide-decimals.md)
+- [Confirming Parquet statistics before they prune](confirming-statistics.md)
+- [dbt's unknown settings, and the macros of dbt_utils](dbt-settings-and-packages.md)
+- [Which workers may use any path by default](default-paths-of-a-worker.md)
+- [Writing partials by their form](forms-of-partials.md)
+- [Why the link is idle on the rented night](idle-links.md)
+- [Times and counts through Arrow's JDBC driver](jdbc-times-and-counts.md)
+- [Large requests to S3](large-requests-to-s3.md)
+- [Merging neighbouring rows at the map](merging-neighbours.md)
+- [Names, addresses and temporary keys](names-and-keys.md)
+- [Planning 800,000 objects](planning-800000-objects.md)
+- [Printing CSV and JSON](printing-rows.md)
+- [Buckets that leave the group stage room, and bounded estimates](room-for-the-group-stage.md)
+- [A slow link to S3](slow-links-to-s3.md)
+- [Three benchmarks that compare two binaries](three-benchmarks.md)
+- [Listings are sorted, and checked against their prefix](untrusted-listings.md)
+- [Values that were rounded or guessed](values-that-were-guessed.md)

@@ -64,3 +64,12 @@ A closed id is known only to its cluster, and a client of 0.3.1 exports without 
   `job wait` without the flag must accept either.
 - **The bound request** in place of the XORed fingerprints. Old ids can be compared only by computing the old digests, so that code can be set apart, but not deleted.
 - **The simulator** does not run this protocol yet. `scenarios/claims.rs` tests it on the real control plane, and `twins.py` on real processes.
+
+## Two holes that a model tester found
+
+- **An export that began before `cluster finalize`** had decided at its start that there was no claim to pass, and published after `job cancel`. It now reads the cluster's version just before it publishes.
+  That left a client that is paused between the reading and its commit. So finalizing also marks every export that the cluster knows as begun, and none of those ids can be closed.
+  The first test of this passed without the fix, because its client was paused before an earlier check that refuses closed ids.
+- **A later attempt could close the id of a published export,** since the catalog forgot an attempt once it had succeeded. The tester's lead needs a result that has expired, after ten minutes, and an output that its reader has moved.
+  The catalog now keeps the entry of an attempt that has published, among the last 8,192, and no id with such an entry can be closed. A scenario tests that rule.
+  A first case on real processes, with a dropped record and wrong keys, passed without the fix too, and was not kept.

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from fixtures.changing import Database, database, said
 from fixtures.racing import started
-from harness import case, expect, main, ok, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
 from steps import machines, start
 
 UPDATE = "UPDATE t SET n = n + 1 WHERE n >= 0"
@@ -266,6 +266,20 @@ def a_copy_elsewhere_does_not_settle_an_export(folder):
         expect(found == (4, 4, "unknown"), f"a failed copy, `job wait` and the state gave {found}")
         db.run(slow_query(folder), *output, "--request-id", "r")
         expect(job(db, "wait", "r").returncode == 0 and db.rows(f"SELECT day FROM '{folder}/out'") == ["1"], "the retry did not settle it")
+
+
+@case
+def an_export_that_began_before_finalize_is_not_called_failed(folder):
+    """`job cancel` does not close the id of an export from before `cluster finalize`, whose client may not ask before it publishes."""
+    with local_cluster(folder, binary=released("0.3.1")):
+        pass
+    with database(folder) as db:
+        with paused_during_its_job(db, "night", "--output", folder / "out") as finish:
+            ok(tidewater("cluster", "finalize", *db.flags))
+            ok(job(db, "cancel", "night"))
+            state = shown(db, "night")["state"]
+            code = finish()
+        expect(state != "failed" and code == 0 and any((folder / "out").rglob("*.parquet")), f"it was shown as {state}, and exited with {code}")
 
 
 if __name__ == "__main__":

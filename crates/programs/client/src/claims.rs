@@ -31,7 +31,14 @@ pub(crate) struct ExportClaim {
 }
 
 impl ExportClaim {
+    /// An upgrade may be finalized while the job runs, so the cluster's version is read only now.
     pub async fn pass(&self) -> Result<()> {
+        let ClientReply::Cluster(cluster) = self.leader.call(&ClientRequest::Cluster).await? else {
+            return Err(unexpected_reply());
+        };
+        if cluster.cluster_version < FormatVersion::V14 {
+            return Ok(());
+        }
         self.leader.call(&ClientRequest::Claim(self.request.into())).await.map(drop)
     }
 }
@@ -178,13 +185,9 @@ impl Client {
     }
 
     /// Makes this client's next export pass the claim of job `id`.
-    pub async fn require_claim_for_export(&self, id: JobId, own: &StatementTracker) -> Result<()> {
-        if self.can_close_ids().await? {
-            let request =
-                ClaimRequest { id, attempt: own.attempt(), step: ClaimStep::Decide(Decision::Export) };
-            self.record.require(ExportClaim { leader: self.leader.clone(), request });
-        }
-        Ok(())
+    pub fn require_claim_for_export(&self, id: JobId, own: &StatementTracker) {
+        let request = ClaimRequest { id, attempt: own.attempt(), step: ClaimStep::Decide(Decision::Export) };
+        self.record.require(ExportClaim { leader: self.leader.clone(), request });
     }
 
     /// Spares an export the work that its claim would refuse at the end.

@@ -97,7 +97,10 @@ impl Catalog {
     ) -> ClientReply {
         self.version = at;
         self.statements.has_format_13 = self.members.cluster_version() >= FormatVersion(13);
-        self.statements.has_format_14 = self.members.cluster_version() >= FormatVersion::V14;
+        if !self.statements.has_format_14 && self.members.cluster_version() >= FormatVersion::V14 {
+            self.statements.has_format_14 = true;
+            self.keep_earlier_exports_open();
+        }
         if command.touches_files() {
             changes.push(CatalogChange::Files);
         }

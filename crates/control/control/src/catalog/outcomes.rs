@@ -26,7 +26,8 @@ use crate::protocol::Decision;
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Outcomes {
     closed: VecDeque<JobId>,
-    /// The attempts that may be publishing an export. One whose client died stays, since it might only be paused.
+    /// The attempts that may publish an export, or have. One whose client died stays, since it might only be paused. One
+    /// that succeeded stays, since its statement's record is forgotten much sooner than its job.
     exporting: VecDeque<(JobId, u64)>,
 }
 
@@ -39,9 +40,9 @@ impl Outcomes {
         if self.is_closed(id) { Err(crate::protocol::closed_request()) } else { Ok(()) }
     }
 
-    /// Whether this is the certain outcome of an attempt that was exporting.
+    /// Whether this is the certain failure of an attempt that was exporting.
     pub fn ends_export(&self, told: &Statement) -> bool {
-        matches!(told.state, StatementState::Succeeded | StatementState::Failed(_))
+        matches!(told.state, StatementState::Failed(_))
             && self.exporting.iter().any(|it| it.1 == told.attempt)
     }
 
@@ -73,6 +74,17 @@ fn remember<T: PartialEq>(queue: &mut VecDeque<T>, entry: T) {
 }
 
 impl Catalog {
+    /// The exports from before format 14 may be publishing without having asked, so their ids can never be closed.
+    pub(super) fn keep_earlier_exports_open(&mut self) {
+        const UNKNOWN_ATTEMPT: u64 = u64::MAX;
+        for statement in self.statements.iter().filter(|it| it.output.is_some()) {
+            remember(
+                &mut self.outcomes.exporting,
+                (statement.claim.unwrap_or(statement.id), UNKNOWN_ATTEMPT),
+            );
+        }
+    }
+
     pub(super) fn decide(&mut self, id: JobId, attempt: u64, decision: Decision) -> Result<(), Failure> {
         let id = self.jobs.successor(id).unwrap_or(id);
         match decision {

@@ -117,3 +117,13 @@ fn an_attempt_that_leaves_stops_no_other() {
     assert!(claim(cluster, 1, begin(1)) && claim(cluster, 2, begin(1)) && claim(cluster, 2, LEAVE));
     assert!(submit(cluster, 1, 1) && !claim(cluster, 3, CLOSE));
 }
+
+#[test]
+fn the_id_of_a_published_export_cannot_be_closed() {
+    let cluster = &mut TestCluster::new(3);
+    assert!(claim(cluster, 1, EXPORT));
+    let output = Some("/out".into());
+    let published = Statement { attempt: 1, output, ..Statement::new(ID, StatementState::Succeeded) };
+    assert!(is_done(cluster, ClientRequest::RecordStatement(published.into())));
+    assert!(!claim(cluster, 2, CLOSE));
+}

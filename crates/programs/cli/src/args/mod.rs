@@ -251,7 +251,8 @@ pub struct RunArgs {
     /// With EXPLAIN, plan as if the input had this size, with the same kind of rows
     #[arg(long, value_name = "SIZE", help_heading = "Planning and sizing")]
     pub input_size: Option<ByteCount>,
-    /// Have EXPLAIN estimate the job's cost, as in machine-hour=0.23,million-reads=0.4,million-writes=5,zones=3,gb-between-zones=0.02
+    /// Have EXPLAIN estimate the job's cost from these prices: machine-hour, million-reads, million-writes, zones and
+    /// gb-between-zones, as in machine-hour=0.23,million-reads=0.4
     #[arg(long, value_name = "NAME=NUMBER,...", help_heading = "Planning and sizing")]
     pub prices: Option<tidewater_client::Prices>,
 

@@ -216,7 +216,7 @@ async fn deliver(
 ) -> Result<()> {
     let delivering = async {
         if monitor.has_output() {
-            interrupts.guard(client.require_claim_for_export(id, tracker)).await?;
+            client.require_claim_for_export(id, tracker);
         }
         monitor.deliver(client, interrupts).await
     };

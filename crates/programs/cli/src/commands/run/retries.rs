@@ -54,7 +54,7 @@ impl QueryRun<'_> {
             return Ok(false);
         }
         first_try.inspect(|&first| self.monitor.deliver_as(client, first));
-        self.require_claim(client).await?;
+        self.require_claim(client);
         query.waive_job();
         self.check_delivery(query)?;
         self.monitor.bind_to_request(OutputRequest::Local(retry)).map(|()| true)
@@ -84,11 +84,10 @@ impl QueryRun<'_> {
     }
 
     /// Makes the export pass the claim of a standing cluster, where other clients may deliver the same job or cancel it.
-    pub(super) async fn require_claim(&self, client: &Client) -> Result<()> {
+    pub(super) fn require_claim(&self, client: &Client) {
         if self.monitor.has_output() && self.args.cluster.is_some() && !self.args.temporary_output {
-            client.require_claim_for_export(self.name.id, &self.tracker).await?;
+            client.require_claim_for_export(self.name.id, &self.tracker);
         }
-        Ok(())
     }
 
     /// Whether a fault or Ctrl-C has kept this attempt from asking a lake table whether an earlier one has changed it.

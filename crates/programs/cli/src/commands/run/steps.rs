@@ -232,7 +232,7 @@ impl QueryRun<'_> {
                 job.allow_restart();
             }
         }
-        interrupts.guard(self.require_claim(client)).await?;
+        self.require_claim(client);
         if self.save.is_some() {
             self.monitor.expect_save()?;
         }
