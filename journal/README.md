@@ -309,6 +309,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [The checks of 0.2.0 and 0.2.1](promise-checks.md) | Record what clients send and get back while workers fail, and check that against each promise | |
 | [Changes, passes and direct output](promise-check-changes.md) | The same check, on the statements that 0.3.0 adds | |
 | [The check of 0.3.0](promise-check-release.md) | The same check on S3, Iceberg, the gateway, Spark, partitions and the upgrade. Chained random SQL found the most | |
+| [The check of format 14](promise-check-format-14.md) | The same check on request ids, the upgrade and the compact shuffle. Reading found two published exports that were called failed | |
 | [Optimizations in combination](optimizations-in-combination.md) | Large tables with values that the sample misses, to turn on several data-dependent paths at once. No wrong answer in 989 queries | |
 | [Power cuts and partitions on separate machines](power-cuts-and-partitions.md) | No wrong answer and no lost write. A job of long tasks waited for the faults to end | `01bba26e` |
 | [Tests that were replaced](replaced-tests.md) | Each one, with the reason and a second reader's verdict | |
