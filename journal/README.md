@@ -372,3 +372,5 @@ These record searches and the leads that were followed:
 - [Three benchmarks that compare two binaries](three-benchmarks.md)
 - [Listings are sorted, and checked against their prefix](untrusted-listings.md)
 - [Values that were rounded or guessed](values-that-were-guessed.md)
+- [The check of format 14](promise-check-format-14.md)
+- [The new build beside 0.3.1, on one machine](timings-against-0.3.1.md)

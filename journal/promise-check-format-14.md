@@ -48,3 +48,8 @@ The catalog forgot an export once it had succeeded, and left the proof to the ou
 - Clients of 0.3.1 beside new workers, Iceberg, damaged footers, a spill store in S3 or one that overflows, and outages of S3 of over 20 s.
 - A lead in the fix: `cluster finalize` protects only the exports whose statements still have a record. An older one of format 13 may still be closed as in find 2.
 - A worker's `ExpiredToken` or `AccessDenied` on the input, with fixed keys, fails the last job and so closes the id. That keeps the promises, but costs the job.
+
+## After the fixes
+
+The fixer ran these on a lightly optimised build of `9124f51c`, with the tester's scripts unchanged. Both retries of find 2 now exit with 4, and `job wait` with 0.
+The record check, with seed 9051, held for 2,148 calls and 6 faults.
