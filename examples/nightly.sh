@@ -34,14 +34,15 @@ print("failed" if shown["state"] == "failed" else shown["job_state"] or "")' <<<
 }
 
 # `job show` does not know a try that the cluster has forgotten, but `run` still refuses its id. A try that had succeeded
-# fails for good if its totals must be exported again and its table has changed. The script then starts again after that try.
+# cannot go on if its totals must be exported again and its table has changed. The script then starts again after that try.
 rollup() {
     local said code=0
     {
         said=$(tidewater run --request-id "$(request_id "$1")" --deadline 06:00 \
             --file "$sql" --table "scans=$scans" --save "totals_${day//-/_}" "${@:2}" 2>&1 >&3 | tee >(cat >&2)) || code=$?
     } 3>&1
-    if [[ $code == 2 && $said == *"has almost certainly saved a table"* || $code == 1 && $1 == "${succeeded_try:-}" ]]; then
+    if [[ $code == 2 && $said == *"has almost certainly saved a table"* || $code == 1 && $1 == "${succeeded_try:-}" ||
+        $code == 4 && $1 == "${succeeded_try:-}" && $said == *"has been fetched or replaced"* ]]; then
         tidewater job dismiss --request-id "$(request_id "$1")" 2>/dev/null || true
         ROLLUP_FORGOTTEN_TRIES=$1 exec "$BASH" "$0" "$day"
     fi

@@ -73,3 +73,5 @@ A closed id is known only to its cluster, and a client of 0.3.1 exports without 
 - **A later attempt could close the id of a published export,** since the catalog forgot an attempt once it had succeeded. The tester's lead needs a result that has expired, after ten minutes, and an output that its reader has moved.
   The catalog now keeps the entry of an attempt that has published, among the last 8,192, and no id with such an entry can be closed. A scenario tests that rule.
   A first case on real processes, with a dropped record and wrong keys, passed without the fix too, and was not kept.
+
+That rule broke the fix of bug 1516, which CI showed: `nightly.sh` took a new try after exit code 1, and a published try whose result is gone now exits with 4. The script now takes a new try for that cause too, which is safe because each try replaces the day.
