@@ -442,7 +442,8 @@ Two tests of `job wait` exported a refused result to another output. They now re
 
 ## A detached job's wrong option
 
-This awaits a second reader. In `monitoring/outcomes.py`, a `job wait` with a wrong `--partition-by` is followed by one that succeeds. So the first now expects exit code 4 and the state `unknown`, in place of 1 and `failed`.
+[A second reader](#the-later-changes-after-031) has judged this. In `monitoring/outcomes.py`, a `job wait` with a wrong `--partition-by` is followed by one that succeeds. So the first now expects exit code 4 and the state `unknown`, in place of 1 and `failed`.
+
 ## The first fixes after 0.3.1
 
 An independent model reader judged every test, checker, fixture and simulator that changed between `b08e8957` and `9b4ef544`. It ran only those that it restored.
@@ -479,10 +480,25 @@ An independent model reader judged every test, checker, fixture and simulator th
 
 ## A job that fails in either of two ways
 
-This awaits a second reader. `a_client_whose_earlier_job_fails_does_not_deny…` deletes the input of a running job, which then meets a missing file or a changed one. Both gave exit code 4 in 0.3.1.
+[A second reader](#the-later-changes-after-031) has judged this. `a_client_whose_earlier_job_fails_does_not_deny…` deletes the input of a running job, which then meets a missing file or a changed one. Both gave exit code 4 in 0.3.1.
 A changed file now starts the statement again. Requiring that in every run was wrong, and failed in most. Each way now has its own exact code and message, and the check of the rows follows both.
 
 ## The audit's rule for an open request id
 
-This awaits a second reader. A write that cannot read its input, because all three holders of a file are lost, used to exit with 1 or 3. It now exits with 4 and says that its id stays open,
+[A second reader](#the-later-changes-after-031) has judged this. A write that cannot read its input, because all three holders of a file are lost, used to exit with 1 or 3. It now exits with 4 and says that its id stays open,
 and `just_under_half_are_lost_with_the_leader` failed on that. The audit now asks of that exit exactly the faults that it asked of 1 and 3. Any other exit code 4 still needs a lost majority.
+
+## The later changes after 0.3.1
+
+The same independent model reader judged the existing tests that changed between `9b4ef544` and `d7ca2979` from the code, and ran none in its final form.
+
+| Test | Verdict |
+|---|---|
+| The audit's rule for an open request id | As strict. It asks for the outages that exit codes 1 and 3 needed, excuses no cancellation, and excuses lost copies for a shared input only if the job had succeeded. No planted history tests the new rule |
+| A detached job's wrong option | As strict. The old expectation, a success after exit code 1, is now forbidden. Other cases of that file still require `failed` after a failed export |
+| A job that fails in either of two ways | Right, but weaker than in 0.3.1. The version that required exit code 0 failed in three runs of six. Each way has an exact code and message, but a race picks the way, so one run may miss either. A fault that forces each would restore it |
+| The run table's invariants | Weaker than when they were added, after 0.3.1. A job of over 256 tasks and workers is checked only at every n-th change, so a brief inconsistency can pass. Dead spare holders are looked for only once losses are settled |
+| `lose_saved_runs` in `spill_store.py` | The old wait was wrong, since it counted a later stage's manifests as this one's. The loss comes later, and the limits are the same |
+| The scheduler's simulated cluster | A new leader is also offered passes, as in the product. The test of bug 833 must now pass, with the same faults |
+| The case of bug 1343 | The same check, which must now pass |
+| The others | They follow new signatures, or add ways and checks. No seed or limit changed |
