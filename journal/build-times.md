@@ -8,3 +8,4 @@ The `vector` crate keeps `aggregate`, `expr` and `sql` from depending on `record
 
 CI took 26.5 minutes on a busy machine, against a target of 18. All but `every_seed_keeps_every_promise` had ended after 19.5. Its seed 7800 needs about nine processor minutes on one core,
 starts late, and runs at idle priority. Starting that seed first is the next thing to try.
+A later run on a quieter machine took 19 minutes, with that last thread given normal priority by hand.

@@ -505,5 +505,5 @@ The same independent model reader judged the existing tests that changed between
 
 ## A late retry of a published export
 
-This awaits a second reader. `a_late_retry_does_not_change_a_delta_table_that_is_made_while_it_runs` required exit code 1 of a retry whose request had been published. Code 1 now means that nothing of the request was
+An independent model reader found this as strict. `a_late_retry_does_not_change_a_delta_table_that_is_made_while_it_runs` required exit code 1 of a retry whose request had been published. Code 1 now means that nothing of the request was
 ever published, so the case requires 4. Its steps, its check of the rows and its check of the message are unchanged. That message also advises repeating the command, which cannot help there.
