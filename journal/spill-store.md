@@ -72,6 +72,7 @@ The history checker found no broken promise in 3,735 calls, with every run saved
 | Without disks, a job of 48 million rows had 450 ranges in place of 48 | | The planner fits a range in a quarter of a disk, for passes. It now sees the store |
 | A store that failed for good held up a job for 127 s | | Each worker found the outage only when it next needed the store, and then waited its own 30 s. During a job each now makes one request every 10 s, and the wait counts from the start of the request that failed |
 | With SeaweedFS, small objects outlasted their job | The sweep | A new server held the first writes for over 15 s. Each check had a new name, and its write arrived after it was given up. A process now has one name for its checks, and deletes it again 30 s after an outage |
+| Once in CI, a job that wrote through mapped 18 splits again after its elastic workers were replaced | A race in the test, which waits one second for the leader to hear of the saves | Found by reading, and shown in the scheduler's model: when the survivors hold most runs, the rule that maps splits again on newcomers deleted saved runs too. Those are now opened elsewhere. Only retiring them was tried first, and left the running readers on the old links, for a night of 76 s |
 
 ## Not done
 

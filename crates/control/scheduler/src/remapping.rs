@@ -3,7 +3,8 @@
 //! The map runs wherever slots are free. If the other workers were busy with another job, or had not joined yet, the
 //! whole shuffle must then pass through a few links and disks, even after all workers have become available. Copying the
 //! runs would use those same links. So the newly available workers recompute some of them, if the map is cheap beside
-//! what is left of the shuffle. The readers are redirected, as after a loss.
+//! what is left of the shuffle. The readers are redirected, as after a loss. A run that is in the spill store is
+//! opened from there instead.
 //!
 //! The same happens if some holders' links turn out to be weak, which may show only once the shuffle has begun.
 
@@ -50,7 +51,7 @@ impl Remapper {
         let favoured = maps.into_iter().find_map(|stage| worthwhile_move(execution, stage, never_away, now));
         match favoured {
             Some(targets) if self.was_favoured => {
-                lineage::delete(execution, targets.iter().map(|&(task, _)| task).collect(), now);
+                lineage::take_from_holders(execution, targets.iter().map(|&(task, _)| task).collect(), now);
                 targets.into_iter().for_each(|(task, target)| recompute_on(execution, task, target, now));
                 self.was_favoured = false;
                 self.moves_made += 1;

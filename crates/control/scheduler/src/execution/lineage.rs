@@ -105,8 +105,13 @@ pub fn invalidate_inputs(execution: &mut Execution, reader: TaskId, now: Duratio
 
 /// Deletes the accepted runs of these tasks from their holders, and replaces them.
 pub fn delete(execution: &mut Execution, tasks: Vec<TaskId>, now: Duration) {
+    tasks.iter().for_each(|&task| execution.runs.saved.forget(task));
+    take_from_holders(execution, tasks, now);
+}
+
+/// Like [`delete`], but a run that is in the spill store stays there, and another worker opens it.
+pub fn take_from_holders(execution: &mut Execution, tasks: Vec<TaskId>, now: Duration) {
     for &task in &tasks {
-        execution.runs.saved.forget(task);
         if let Some((holder, run)) = execution.runs().accepted(task) {
             execution.drop_run(holder, run);
         }

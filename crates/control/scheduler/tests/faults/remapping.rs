@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, JobId, JobPlan, Member, Redirect, StagePlan, StageSink, StageSource, TaskDescription,
+    ByteCount, JobId, JobPlan, Member, Redirect, SpillStoreUse, StagePlan, StageSink, StageSource, TaskDescription,
     TaskStats, WorkerId,
 };
 
@@ -21,7 +21,7 @@ fn run(free: u64, is_stored: bool, time_to_read: fn(u32) -> Duration) -> (Durati
     let members = Vec::from_iter((0..6).map(|id| member(id, id, 1)));
     let input =
         if is_stored { table(&members, 48, 1, ByteCount::mib(1)) } else { external_table(&members, 48) };
-    run_plan(plan(input, vec![exchange(18, &[])]), &members, free, time_to_read)
+    run_plan(plan(input, vec![exchange(18, &[])]), &members, free, SpillStoreUse::None, time_to_read)
 }
 
 /// The files of a broadcast are lost after those 12 s. They take 5 s to write.
@@ -29,9 +29,11 @@ fn run_plan(
     plan: JobPlan,
     members: &[Member],
     free: u64,
+    store: SpillStoreUse,
     time_to_read: fn(u32) -> Duration,
 ) -> (Duration, u64) {
     let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), members, Duration::ZERO);
+    members.iter().for_each(|it| scheduler.set_store_use(it.id, store));
     let mut broadcast = BTreeSet::new();
     let mut running = BTreeMap::<WorkerId, (Duration, TaskDescription)>::new();
     let mut now = Duration::ZERO;
@@ -57,6 +59,7 @@ fn run_plan(
         while let Some(action) = scheduler.poll_action() {
             match action {
                 SchedulerAction::Cancel(worker, _) => _ = running.remove(&worker),
+                SchedulerAction::SaveRun(holder, run) => scheduler.copy_ended(holder, run, true, now),
                 // This is the worst case, in which every redirected reader starts again.
                 SchedulerAction::Redirect(worker, _, Redirect::Moved(moves)) => {
                     let (end, task) = running.get_mut(&worker).unwrap();
@@ -89,6 +92,20 @@ fn a_shuffle_is_not_left_to_the_links_of_the_few_workers_that_were_free_for_the_
 }
 
 #[test]
+fn saved_runs_are_spread_without_being_mapped_again() {
+    let members = Vec::from_iter((0..6).map(|id| member(id, id, 1)));
+    let night = |free| {
+        let plan = plan(external_table(&members, 48), vec![exchange(18, &[])]);
+        run_plan(plan, &members, free, SpillStoreUse::WriteThrough, |runs| runs * SECOND)
+    };
+    for free in 1..=3 {
+        let (time, redone) = night(free);
+        assert_eq!(redone, 0, "{free} free");
+        assert!(time < 12 * SECOND + night(6).0.mul_f64(1.25), "{time:?}, {free} free");
+    }
+}
+
+#[test]
 fn nothing_is_mapped_again_if_reading_costs_little_more_than_the_map() {
     for free in 1..=3 {
         assert_eq!(run(free, false, |_| 8 * TICK).1, 0);
@@ -105,6 +122,6 @@ fn splits_that_are_mapped_again_wait_for_a_lost_broadcast() {
         StagePlan { source: StageSource::Inputs(1..2), broadcasts: vec![0], sink: StageSink::Exchange(0) },
         StagePlan { source: StageSource::Exchange(0), broadcasts: vec![], sink: StageSink::Files },
     ];
-    let (_, redone) = run_plan(plan, &members, 2, |runs| runs * SECOND);
+    let (_, redone) = run_plan(plan, &members, 2, SpillStoreUse::None, |runs| runs * SECOND);
     assert!(redone > 10, "only {redone} tasks were redone");
 }
