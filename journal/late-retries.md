@@ -27,5 +27,17 @@ Before then, the ids should move out of the catalog into a stored file.
 
 **A label is tied to its files (bug 1500).** A correction that was exported elsewhere and moved into a partition took on that partition's older label, so a
 late retry erased it. A second attribute now holds a digest of the files' names and sizes. Inside the label, it would keep 0.3.1 from parsing that. If the digest
-is missing or differs, both the label and the files' times must allow the replacement. Ignoring such a label would forget that a later job came. A file that
-is overwritten under its own name with the same size is still missed.
+is missing or differs, both the label and the files' times must allow the replacement. Ignoring such a label would forget that a later job came.
+
+That first fix still lost two corrections: a file that was made *before* the job and moved in after it, and one with the old file's name and size. The wrong
+guess was that a modification time says when a file came. `mv`, `cp -p` and `rsync -a` keep it. Now:
+
+- Without a current label, a file counts from its change time or its partition folder's, which no tool can keep.
+- The digest also covers the files' modification times and the partition's place, so a labelled folder from another output does not vouch for itself.
+  Change times are left out of it, or `chmod` and `cp -al` would void every label.
+- The record of a refill vouches only for files that came before it.
+- A folder between the table and the partition may have been moved in too. Its change time alone would refuse 29 of a backfill's 30 days in one month. Comparing that
+  with its modification time finds a move only until the next partition is written. So a replacement first records, on each such folder, its place and since when it has been there.
+- A whole table that is put at the output's path is taken as that output.
+
+The cost is a refusal, if `chmod` touches an unlabelled partition, or another engine writes beside it in a table of several levels, between a job and its late delivery.

@@ -236,5 +236,59 @@ def a_refill_keeps_a_correction_that_was_written_before_the_older_request(folder
             expect(values(folder, "out") == ["correction"], f"the correction was lost after {first} and {second}")
 
 
+@case
+def a_late_result_spares_older_rows_that_were_moved_in(folder):
+    """A correction that was made before the job, and put in place after it, is not replaced, however it was put there.
+
+    Bug: 1500
+    """
+    def file_in(partition):
+        return next(partition.glob("*.parquet"))
+
+    def move_folder(new, old):
+        shutil.rmtree(old)
+        new.rename(old)
+
+    moves = {
+        "control": lambda new, old: None,
+        "tiny": lambda new, old: None,
+        "file": lambda new, old: file_in(new).rename(file_in(old)),
+        "copy": lambda new, old: shutil.copy2(file_in(new), file_in(old)),
+        "partition": move_folder,
+        "month": lambda new, old: move_folder(new.parent, old.parent),
+    }
+    with local_cluster(folder, workers=1) as cluster:
+        for name, move in moves.items():
+            flags = "--output-format", "parquet", "--partition-by=month", "--partition-by=day", "--replace-partitions"
+            for value, output in ("old", name), ("fix", f"{name}-fix"):
+                # A statement that runs in the client leaves no label.
+                place = () if name == "tiny" else (*cluster, "--request-id", output)
+                ok(run(folder, f"{day_one(value)}, 1 AS month", "--output", output, *flags, *place))
+            job = undelivered(folder, cluster, f"{day_one('late')}, 1 AS month")
+            move(folder / f"{name}-fix/month=1/day=1", folder / f"{name}/month=1/day=1")
+            ok(run(folder, "SELECT 2 AS day, 'fix' AS v, 1 AS month", "--output", name, *flags))
+            found = deliver(folder, cluster, job, "--output", name, *flags).returncode, sorted(values(folder, name))
+            expect(found == ((0, ["fix", "late"]) if name in ("control", "tiny") else (1, ["fix"])), f"{name}: got {found}")
+
+
+@case
+def a_refill_spares_a_file_that_was_moved_in_during_it(folder):
+    """The record of an earlier request's refill does not vouch for a file that came after it.
+
+    Bug: 1500
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        def request(name):
+            return run(folder, day_one(name), "--output", "out", *PLAIN_BY_DAY, *cluster, "--request-id", name).returncode
+
+        assert (request("first"), request("second")) == (0, 0)
+        ok(run(folder, "SELECT 'fix' AS v", "--output", "fix"))
+        shutil.rmtree(folder / "out/day=1")
+        assert (request("first"), values(folder, "out")) == (0, ["first"])
+        next(folder.glob("fix/*.parquet")).rename(next(folder.glob("out/day=1/*.parquet")))
+        found = request("second") == 0, values(folder, "out")
+        expect(found == (False, ["fix"]), f"expected a refusal, and got {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, JobId, JobPlan, Member, Redirect, SpillStoreUse, StagePlan, StageSink, StageSource, TaskDescription,
-    TaskStats, WorkerId,
+    ByteCount, JobId, JobPlan, Member, Redirect, SpillStoreUse, StagePlan, StageSink, StageSource,
+    TaskDescription, TaskStats, WorkerId,
 };
 
 use crate::common::{exchange, member, plan, succeed, table};

@@ -181,7 +181,9 @@ impl LocalFolder {
     /// Gives the gathered output its labels, its receipt and its rights.
     fn make_publishable(&self, output: &Path, files: &[StagedFile]) -> io::Result<()> {
         if let Some(order) = self.owner.order.filter(|_| self.replaces_partitions) {
-            partition_folders(output, files).iter().for_each(|partition| order.label(partition));
+            for place in partition_folders(Path::new(""), files) {
+                order.label(&output.join(&place), &self.path, &place);
+            }
         }
         if self.replaces_partitions || self.owner.digests().is_some() {
             receipts::create_first(output, &self.owner)?;

@@ -5,6 +5,7 @@
 //! For a Delta table, a commit follows (`delta`). A job may also have staged the files itself (`direct`).
 
 mod access;
+mod arrival;
 mod checksums;
 mod columns;
 mod delta;

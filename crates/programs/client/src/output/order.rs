@@ -6,9 +6,9 @@
 //!
 //! | The partition's rows are | Known by | The client |
 //! |---|---|---|
-//! | Older | Their label, or else their files' times | Replaces them |
+//! | Older | Their label, or else when their files came | Replaces them |
 //! | From a later replacement | Their label | Keeps them, as if the two requests had run in their order |
-//! | Possibly newer | Their files' times | Fails, and writes nothing |
+//! | Possibly newer | When their files came | Fails, and writes nothing |
 //!
 //! A job that has read its output leaves no label, since its rows would have been others after an earlier request's.
 //!
@@ -25,15 +25,12 @@ use rustix::fs::{XattrFlags, getxattr, setxattr};
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::is_exported_file_name;
 use tidewater_types::{Cause, Failure};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::arrival::{changed_ms, folder_came_ms, has_recorded_files, record_files};
 use super::partitions::visible_children;
-use crate::unix_ms;
 
 /// The extended attribute that labels the folder of a partition.
 const LABEL_ATTRIBUTE: &str = "user.tidewater.order";
-/// Holds a digest of the files that the label describes. It is apart from the label, which release 0.3.1 must still parse.
-const FILES_ATTRIBUTE: &str = "user.tidewater.files";
 const MAX_LABEL_BYTES: usize = 64;
 const NO_CLUSTER: u64 = 0;
 
@@ -80,12 +77,11 @@ impl RequestOrder {
         Some(Self { cluster, position, time_ms })
     }
 
-    /// Errors are ignored, because a partition without a label is judged by its files' times.
-    pub fn label(self, partition: &Path) {
+    /// Labels the folder `partition`, which is to become `place` below `table`. Errors are ignored, because a partition without
+    /// a label is judged by when its files came.
+    pub fn label(self, partition: &Path, table: &Path, place: &Path) {
         _ = setxattr(partition, LABEL_ATTRIBUTE, self.to_string().as_bytes(), XattrFlags::empty());
-        if let Ok(digest) = digest_of_files(partition) {
-            _ = setxattr(partition, FILES_ATTRIBUTE, &digest.to_le_bytes(), XattrFlags::empty());
-        }
+        _ = record_files(partition, table, place);
     }
 
     fn of_partition(partition: &Path) -> Option<Self> {
@@ -138,38 +134,36 @@ impl LateDelivery {
         }
     }
 
-    /// `is_own` selects the names of the result's files, which an interrupted attempt may have put there.
-    pub fn age_of_folder(&self, partition: &Path, is_own: impl Fn(&str) -> bool) -> io::Result<PartitionAge> {
-        let label = RequestOrder::of_partition(partition);
-        let is_label_current = has_labelled_files(partition);
+    /// Judges the partition at `place` below `table`. `is_own` selects the names of the result's files, which an interrupted
+    /// attempt may have put there.
+    pub fn age_of_folder(
+        &self,
+        table: &Path,
+        place: &Path,
+        is_own: impl Fn(&str) -> bool,
+    ) -> io::Result<PartitionAge> {
+        let partition = table.join(place);
+        let mut files = visible_children(&partition)?;
+        files.retain(|(name, _)| !is_own(name));
+        if files.is_empty() {
+            return Ok(PartitionAge::NotNewer);
+        }
+        let label = RequestOrder::of_partition(&partition);
+        let is_label_current = has_recorded_files(table, place);
+        let folder_came_ms = folder_came_ms(table, place)?;
         let mut age = PartitionAge::NotNewer;
-        for (name, path) in visible_children(partition)?.iter().filter(|(name, _)| !is_own(name)) {
+        for (name, path) in &files {
             // The label says nothing of what another program has added to the folder.
             let label = label.filter(|_| is_exported_file_name(name));
-            let modified_ms = unix_ms(path.symlink_metadata()?.modified()?);
-            age = age.max(self.age_of_file(label, modified_ms));
+            let came_ms = changed_ms(&path.symlink_metadata()?)?.max(folder_came_ms);
+            age = age.max(self.age_of_file(label, came_ms));
             // An outdated label still shows that a later job came, but no longer that the files are older.
             if !is_label_current {
-                age = age.max(self.age_of_file(None, modified_ms));
+                age = age.max(self.age_of_file(None, came_ms));
             }
         }
         Ok(age)
     }
-}
-
-fn has_labelled_files(partition: &Path) -> bool {
-    let mut recorded = [0; 8];
-    getxattr(partition, FILES_ATTRIBUTE, &mut recorded[..]).is_ok()
-        && digest_of_files(partition).is_ok_and(|digest| digest.to_le_bytes() == recorded)
-}
-
-/// Covers the names and sizes of the files that are named like an export's.
-fn digest_of_files(partition: &Path) -> io::Result<u64> {
-    let mut digest = 0;
-    for (name, path) in visible_children(partition)?.iter().filter(|(name, _)| is_exported_file_name(name)) {
-        digest ^= xxh3_64_with_seed(name.as_bytes(), path.symlink_metadata()?.len());
-    }
-    Ok(digest)
 }
 
 /// The failure of a late delivery that has found rows of [`PartitionAge::Unknown`] in `place`.
@@ -218,13 +212,16 @@ fn rows_are_replaced_only_if_they_are_known_to_be_older() {
 fn a_label_does_not_vouch_for_files_that_came_after_it() {
     let name = |job: u64| format!("part-000000-{job:016x}.parquet");
     let late = LateDelivery::new(RequestOrder { cluster: 1, position: 50, time_ms: 500 });
-    for (correction, bytes) in [(name(2), "new"), (name(1), "longer")] {
+    for (correction, bytes) in [(name(2), "new"), (name(1), "longer"), (name(1), "new")] {
         let folder = tempfile::tempdir().unwrap();
-        let partition = folder.path();
+        let (table, place) = (folder.path(), Path::new("day=1"));
+        let partition = table.join(place);
+        std::fs::create_dir(&partition).unwrap();
         std::fs::write(partition.join(name(1)), "old").unwrap();
-        RequestOrder { cluster: 1, position: 40, time_ms: 400 }.label(partition);
-        assert_eq!(late.age_of_folder(partition, |_| false).unwrap(), PartitionAge::NotNewer);
+        std::fs::File::open(partition.join(name(1))).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        RequestOrder { cluster: 1, position: 40, time_ms: 400 }.label(&partition, table, place);
+        assert_eq!(late.age_of_folder(table, place, |_| false).unwrap(), PartitionAge::NotNewer);
         std::fs::write(partition.join(correction), bytes).unwrap();
-        assert_eq!(late.age_of_folder(partition, |_| false).unwrap(), PartitionAge::Unknown);
+        assert_eq!(late.age_of_folder(table, place, |_| false).unwrap(), PartitionAge::Unknown);
     }
 }

@@ -198,7 +198,12 @@ impl Rerun {
         }
         let number =
             |entry: &DirEntry| entry.file_name().to_str()?.strip_prefix(RERUN_PREFIX)?.parse::<u64>().ok();
-        Ok(match entries_of(partition)?.iter().find_map(number) {
+        let entries = entries_of(partition)?;
+        let record = entries.iter().find(|it| number(it).is_some());
+        if record.map_or(Ok(false), |it| super::arrival::has_files_after(partition, &it.path()))? {
+            return Ok(PartitionAge::Unknown);
+        }
+        Ok(match record.and_then(number) {
             Some(number) if [number, self.number].contains(&UNKNOWN_NUMBER) => PartitionAge::Unknown,
             Some(number) if number <= self.number => PartitionAge::NotNewer,
             Some(_) if self.is_same_request => PartitionAge::Superseded,

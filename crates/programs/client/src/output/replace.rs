@@ -19,7 +19,7 @@ use super::partitions::{self, Partitions};
 use super::receipts::{Receipts, TableLock};
 use super::staging::StagingFolder;
 use super::tasks::OutputLayout;
-use super::{access, checksums};
+use super::{access, arrival, checksums};
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
@@ -96,9 +96,10 @@ impl Replacement<'_> {
         {
             let partition = existing.place_of(folder)?;
             let (new, old) = (self.staging.output().join(folder), self.table.join(&partition));
-            if !self.is_due(receipts, &new, &files, &old)? {
+            if !self.is_due(receipts, &new, &files, &partition)? {
                 continue;
             }
+            arrival::record_folders_above(self.table, &partition);
             partitions::check_replaceable(&old, &new)?;
             access::copy_rights_and_owner(&old, &new).map_err(failed)?;
             let staged = intent.staged().join(&partition);
@@ -133,12 +134,15 @@ impl Replacement<'_> {
         Ok(partitions)
     }
 
-    /// Whether `new`, which has these files, is to replace `old`. A job that is delivered late, or that writes for a second
+    /// Whether `new`, which has these files, is to replace the partition at `place`. A job that is delivered late, or that writes for a second
     /// time, leaves the rows of later jobs alone.
-    fn is_due(&self, receipts: &Receipts, new: &Path, files: &PartitionFiles, old: &Path) -> Result<bool> {
+    fn is_due(&self, receipts: &Receipts, new: &Path, files: &PartitionFiles, place: &Path) -> Result<bool> {
+        let old = &self.table.join(place);
         let failed = |error| Error::local(old, error);
         let mut age = match &self.owner.late {
-            Some(late) => late.age_of_folder(old, |name| files.contains_key(name)).map_err(failed)?,
+            Some(late) => {
+                late.age_of_folder(self.table, place, |name| files.contains_key(name)).map_err(failed)?
+            }
             None => PartitionAge::NotNewer,
         };
         if let Some(rerun) = receipts.rerun(self.owner) {
