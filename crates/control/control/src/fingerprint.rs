@@ -27,6 +27,27 @@ pub struct RequestFingerprint {
     /// and so is the same in every release.
     #[serde(with = "OptionalSince::<11>")]
     pub details: Option<InputDetails>,
+    #[serde(with = "OptionalSince::<14>")]
+    pub export: Option<IntendedExport>,
+}
+
+/// How a request writes to its output. A retry may copy the result to any other output, in any way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IntendedExport {
+    /// A digest of the output's path, with its links resolved.
+    pub output: u64,
+    pub replaces_partitions: bool,
+}
+
+impl IntendedExport {
+    pub fn difference_to(self, retry: Self) -> Option<&'static str> {
+        match (self.replaces_partitions, retry.replaces_partitions) {
+            _ if self.output != retry.output => None,
+            (true, false) => Some("had --replace-partitions"),
+            (false, true) => Some("did not have --replace-partitions"),
+            _ => None,
+        }
+    }
 }
 
 /// A request's inputs, with the table that it saves to set apart, because its own job changes that table.
@@ -101,6 +122,8 @@ impl RequestFingerprint {
         delivery: Option<StatementOutcome>,
     ) -> Result<(), Failure> {
         let difference = if let Some(difference) = self.text().difference_to(retry.text()) {
+            difference
+        } else if let Some(difference) = self.export.and_then(|first| first.difference_to(retry.export?)) {
             difference
         } else if self.options != retry.options {
             "had different planner options, or used a view or a macro that has changed since"

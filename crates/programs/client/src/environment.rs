@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::future::BoxFuture;
+use tidewater_control::protocol::IntendedExport;
 use tidewater_control::protocol::{CatalogEntry, ReadTarget};
 use tidewater_datasource::AllowedPaths;
 use tidewater_sql::TableName;
@@ -46,6 +47,7 @@ pub struct QueryEnvironment {
     pub temporary: Option<Arc<TemporarySchema>>,
     /// The name that `--save` is given, which is resolved with the statement's own.
     pub save: Option<String>,
+    pub export: Option<IntendedExport>,
     /// Whether only the statement's columns are wanted, and not its rows.
     pub only_describes: bool,
 }
@@ -70,6 +72,7 @@ impl QueryEnvironment {
             path_access: PathAccess::Any,
             temporary: None,
             save: None,
+            export: None,
             only_describes: false,
         }
     }

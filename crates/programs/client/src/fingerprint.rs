@@ -1,7 +1,7 @@
 //! Fingerprints a request, so that the cluster can tell a retry from a reused request id.
 //!
-//! A fingerprint covers what the job computes and saves. It leaves out how the client delivers the result
-//! (`--output`, `--format`), because each attempt delivers the job's result itself.
+//! A fingerprint covers what the job computes and saves. Each attempt delivers the job's result itself, so a retry may
+//! print it or export it elsewhere. It may not write to the same output in another way.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::ErrorKind;
@@ -41,6 +41,7 @@ pub(crate) fn fingerprint(
         }),
         input,
         details: None,
+        export: None,
     }
 }
 

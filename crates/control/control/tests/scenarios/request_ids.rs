@@ -15,6 +15,7 @@ const FIRST: RequestFingerprint = RequestFingerprint {
     path: 4,
     input: InputFingerprint::Files { listed: 5, read: 6 },
     details: None,
+    export: None,
 };
 
 fn with_input(input: InputFingerprint) -> RequestFingerprint {

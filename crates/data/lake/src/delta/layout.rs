@@ -68,6 +68,13 @@ impl DeltaWriter {
             return Err(self
                 .refuse(&format!("has the column \"{}\", which the result must have once", column.name())));
         }
+        let partition_by = self.check_partition_by(partition_by)?;
+        Ok(LakeLayout { schema: with_plain_folder_names(Schema::new(fields)), partition_by })
+    }
+
+    /// Returns the table's partition columns. Any that the user has named must be those.
+    pub fn check_partition_by(&self, partition_by: &[String]) -> Result<Vec<String>, Failure> {
+        let Some(snapshot) = &self.snapshot else { return Ok(partition_by.into()) };
         let existing = snapshot.table_configuration().logical_partition_columns().to_vec();
         if !partition_by.is_empty()
             && !partition_by
@@ -85,7 +92,7 @@ impl DeltaWriter {
             };
             return Err(self.refuse(&format!("is partitioned by ({}), {advice}", existing.join(", "))));
         }
-        Ok(LakeLayout { schema: with_plain_folder_names(Schema::new(fields)), partition_by: existing })
+        Ok(existing)
     }
 
     /// It also serves for the columns that an existing table gains.

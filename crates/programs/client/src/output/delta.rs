@@ -32,6 +32,8 @@ const DATA_FOLDER_PREFIX: &str = "tidewater-";
 /// A transaction's version holds this many bits of each of the request's two digests.
 const DIGEST_BITS: u32 = 31;
 const DIGEST_MASK: u64 = (1 << DIGEST_BITS) - 1;
+/// The version of an append without a request id. That of a replacement is zero, as both were in release 0.3.1.
+const PLAIN_APPEND: i64 = 1;
 
 /// Every method blocks.
 #[derive(Clone)]
@@ -168,13 +170,20 @@ impl DeltaTable {
         self.owner.has_lasting_digest(self.committed_version.and_then(digests_in), DIGEST_MASK)
     }
 
-    /// Identifies the request, if the owner is a job with a request id. Otherwise it is zero.
+    /// Identifies the request, if the owner is a job with a request id.
     fn transaction_version(&self) -> i64 {
-        let [high, low] = self.owner.digests().unwrap_or_default().map(|digest| digest & DIGEST_MASK);
+        let Some(digests) = self.owner.digests() else {
+            return if self.replaces_partitions { 0 } else { PLAIN_APPEND };
+        };
+        let [high, low] = digests.map(|digest| digest & DIGEST_MASK);
         (high << DIGEST_BITS | low) as i64
     }
 
     fn check_request(&self, transaction_version: i64) -> Result<()> {
+        if transaction_version == PLAIN_APPEND && self.replaces_partitions {
+            let first = format!("the command that delivered this job to {}", self.path.display());
+            return Err(super::write_mode::refusal(&first, "did not have --replace-partitions").into());
+        }
         let digests = digests_in(transaction_version);
         if self.owner.has_lasting_digest(digests, DIGEST_MASK) {
             return Ok(());
@@ -378,7 +387,7 @@ fn record_commit(path: &Path, owner: &Owner, is_late: bool) -> Result<()> {
 
 fn digests_in(transaction_version: i64) -> Option<Digests> {
     let version = transaction_version as u64;
-    (version != 0).then_some([version >> DIGEST_BITS, version & DIGEST_MASK])
+    (transaction_version > PLAIN_APPEND).then_some([version >> DIGEST_BITS, version & DIGEST_MASK])
 }
 
 /// Errors are ignored, since no reader sees these files.

@@ -27,13 +27,14 @@ mod s3;
 mod seal;
 mod staging;
 mod tasks;
+mod write_mode;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use tidewater_control::protocol::RequestFingerprint;
+use tidewater_control::protocol::{IntendedExport, RequestFingerprint};
 use tidewater_datasource::{PARTITION_TYPE_PREFIX, PathOpener, is_utc};
 use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
 use tidewater_s3::S3Url;
@@ -51,6 +52,7 @@ pub(crate) use self::origin::JobOrigin;
 pub use self::owner::OutputRequest;
 use self::owner::Owner;
 use self::tasks::{ExportSources, OutputLayout};
+use self::write_mode::WriteMode;
 use crate::environment::UTC;
 use crate::{Error, PublicationRecord, Result, TableSnapshot, provenance, run_blocking};
 
@@ -83,6 +85,7 @@ pub struct OutputLocation {
     time_zone: Option<String>,
     /// Whether it gets a whole table, from `table get`.
     is_backup: bool,
+    intended: IntendedExport,
     record: PublicationRecord,
 }
 
@@ -106,8 +109,12 @@ impl OutputLocation {
             )
             .into());
         }
-        let owner = Owner::new(owner);
+        let owner = Owner::new(owner).writing(WriteMode::new(replace_partitions, &partition_by));
         run_blocking(move || {
+            let intended = IntendedExport {
+                output: origin::digest_path(&path),
+                replaces_partitions: replace_partitions,
+            };
             let files = FileOutput::check(&path, owner.clone(), replace_partitions);
             // A place that is free for a new folder is empty, so it cannot be a table.
             let may_be_table = replace_partitions
@@ -115,7 +122,11 @@ impl OutputLocation {
                     .as_ref()
                     .is_err_and(|it| matches!(it, Error::Failed(it) if it.kind == FailureKind::Invalid));
             let storage = if format == Some(OutputFormat::Delta) || may_be_table && delta::is_table(&path)? {
-                Storage::Delta(Box::new(DeltaTable::check(&path, owner, replace_partitions, add_columns)?))
+                let table = DeltaTable::check(&path, owner, replace_partitions, add_columns)?;
+                if table.is_complete() {
+                    table.writer.check_partition_by(&partition_by)?;
+                }
+                Storage::Delta(Box::new(table))
             } else if add_columns {
                 return Err(Failure::invalid("--add-columns is for a Delta table").into());
             } else if replace_partitions && partition_by.is_empty() {
@@ -131,15 +142,23 @@ impl OutputLocation {
                 }
                 Storage::Files(files)
             };
-            Ok(Self { storage, partition_by, time_zone: Some(UTC.into()), is_backup: false, record })
+            Ok(Self {
+                storage,
+                partition_by,
+                time_zone: Some(UTC.into()),
+                is_backup: false,
+                intended,
+                record,
+            })
         })
         .await
     }
 
     /// Like [`Self::check`], for the new folder of `table get`. It refuses a Delta table, as it does any folder that is not empty.
     pub async fn check_new_folder(path: PathBuf, owner: String, record: PublicationRecord) -> Result<Self> {
-        let files = run_blocking(move || {
-            FileOutput::check(&path, Owner::new(owner), false)?.checked_as_plain_folder()
+        let (files, output) = run_blocking(move || {
+            let files = FileOutput::check(&path, Owner::new(owner), false)?.checked_as_plain_folder()?;
+            Ok((files, origin::digest_path(&path)))
         })
         .await?;
         Ok(Self {
@@ -147,8 +166,13 @@ impl OutputLocation {
             partition_by: Vec::new(),
             time_zone: None,
             is_backup: true,
+            intended: IntendedExport { output, replaces_partitions: false },
             record,
         })
+    }
+
+    pub fn intended_export(&self) -> IntendedExport {
+        self.intended
     }
 
     fn owner_mut(&mut self) -> &mut Owner {
@@ -192,6 +216,13 @@ impl OutputLocation {
     /// Records which request the owner's job serves. This refuses a place that a different request wrote to under the
     /// same request id, on another cluster or before this one forgot the id. The write itself checks that again.
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
+        // `job wait` takes on the options that it lacks, and must not add this one.
+        if let OutputRequest::Accepted { original: Some(original), retry: None } = request
+            && self.intended.replaces_partitions
+            && let Some(difference) = original.export.and_then(|it| it.difference_to(self.intended))
+        {
+            return Err(write_mode::refusal("the job's statement", difference).into());
+        }
         match &mut self.storage {
             Storage::Files(FileOutput::Folder(folder)) => folder.bind_to_request(request),
             Storage::Files(FileOutput::S3(folder)) => folder.bind_to_request(request),

@@ -164,7 +164,11 @@ impl OutputOptions {
 }
 
 async fn digest(output: &Path) -> Result<u64> {
-    let output = output.to_string_lossy().into_owned();
-    run_blocking(move || Ok(xxh3_64(resolved(&output).components().as_path().as_os_str().as_encoded_bytes())))
-        .await
+    let output = output.to_owned();
+    run_blocking(move || Ok(digest_path(&output))).await
+}
+
+/// This blocks.
+pub(super) fn digest_path(output: &Path) -> u64 {
+    xxh3_64(resolved(&output.to_string_lossy()).components().as_path().as_os_str().as_encoded_bytes())
 }

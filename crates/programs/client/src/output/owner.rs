@@ -3,16 +3,21 @@
 //! A job's id comes from its request id, and a cluster refuses a reused one only while it remembers it. So an output
 //! records two digests of the request beside the id, and a write is skipped only if one of them matches.
 //!
+//! Both also say [how the request wrote](super::write_mode), and a retry that would write in another way is refused.
+//! Releases up to 0.3.1 left that out, so their records count for a retry of any kind.
+//!
 //! An insert into a cluster table changes neither digest. So a request that reads such tables records, in place of the
-//! first, the second with an *insert mark* in its lowest bits. Release 0.2.0 still recognizes the second.
+//! first, the second with an *insert mark* in its lowest bits.
 //! The columns that an explicit list declares are marked in the same way.
 
 use std::fmt::Display;
 
 use tidewater_control::protocol::{InputFingerprint, RequestFingerprint};
 use tidewater_types::{Cause, Failure};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::order::{LateDelivery, RequestOrder};
+use super::write_mode::{self, WriteMode};
 use crate::fingerprint::{beside_empty_tables, request_digests, without_definitions};
 use crate::{Error, Result};
 
@@ -52,6 +57,9 @@ pub(super) struct Owner {
     lasting_digest: Option<u64>,
     /// Present if the request reads cluster tables or explicit lists, and the cluster has not compared it with an earlier attempt.
     insert_mark: Option<u64>,
+    mode: WriteMode,
+    /// The bits of the mode that an earlier write must have had too. `job wait` need not repeat its job's options.
+    required_mode: u64,
     mismatch: Mismatch,
     /// Whether a record without digests counts as this request's. A job without a request id leaves such a record, and
     /// in release 0.2.0 so did `job wait` and a statement that ran without any cluster.
@@ -76,14 +84,24 @@ impl Owner {
             digests: Vec::new(),
             lasting_digest: None,
             insert_mark: None,
+            mode: WriteMode::default(),
+            required_mode: WriteMode::BITS,
             mismatch: Mismatch::Ignored,
             accepts_no_digests: true,
         }
     }
 
+    pub fn writing(self, mode: WriteMode) -> Self {
+        Self { mode, ..self }
+    }
+
     pub fn bind(&mut self, request: OutputRequest) {
         self.accepts_no_digests = !matches!(request, OutputRequest::New(_));
         self.mismatch = Mismatch::DifferentRequest;
+        self.required_mode = match request {
+            OutputRequest::Accepted { retry: None, .. } => self.mode.given_bits(),
+            _ => WriteMode::BITS,
+        };
         self.insert_mark = match request {
             OutputRequest::New(new) | OutputRequest::Local(new) => insert_mark(new),
             OutputRequest::Accepted { .. } => None,
@@ -115,9 +133,14 @@ impl Owner {
 
     /// The digests to record, if there is a request id.
     pub fn digests(&self) -> Option<Digests> {
-        let &[first, second] = self.digests.first()?;
+        let [first, second] = self.digests.first()?.map(|it| self.with_mode(it));
         let marked = self.insert_mark.map(|mark| second ^ mark);
-        Some([self.lasting_digest.or(marked).unwrap_or(first), second])
+        Some([self.lasting_digest.map(|it| self.with_mode(it)).or(marked).unwrap_or(first), second])
+    }
+
+    /// The digest is hashed again, so that no record of an older release seems to have a mode.
+    fn with_mode(&self, digest: u64) -> u64 {
+        self.mode.record_in(xxh3_64(&digest.to_le_bytes()))
     }
 
     pub fn set_lasting_digest(&mut self, without_output: RequestFingerprint) {
@@ -129,7 +152,9 @@ impl Owner {
     /// Returns whether a finished write, of whose digests these bits were kept, was made by this request from an
     /// earlier state of the output. An unfinished one must not be continued from the rows that it has written itself.
     pub fn has_lasting_digest(&self, recorded: Option<Digests>, mask: u64) -> bool {
-        recorded.zip(self.lasting_digest).is_some_and(|([first, _], own)| own & mask == first)
+        recorded
+            .zip(self.lasting_digest)
+            .is_some_and(|([first, _], own)| [own & mask, self.with_mode(own) & mask].contains(&first))
     }
 
     /// Checks what `place` has recorded under this owner's name.
@@ -139,14 +164,26 @@ impl Owner {
 
     /// Like [`Self::check`], for a place that keeps only these bits of each digest.
     pub fn check_bits(&self, place: &dyn Display, recorded: Option<Digests>, mask: u64) -> Result<()> {
-        let is_same = recorded.map_or(self.accepts_no_digests, |[first, second]| {
+        let is_recorded = |own: Digests, mask: u64| {
+            let Some([first, second]) = recorded.map(|it| it.map(|it| it & mask)) else { return false };
             let mark = first ^ second;
             let has_had_insert =
                 (1..=MAX_INSERT_MARK).contains(&mark) && self.insert_mark.is_some_and(|own| own != mark);
-            self.digests
-                .iter()
-                .any(|own| own[0] & mask == first || (own[1] & mask == second && !has_had_insert))
-        });
+            own[0] & mask == first || (own[1] & mask == second && !has_had_insert)
+        };
+        let is_in_some_mode =
+            |own: &Digests| is_recorded(own.map(|it| self.with_mode(it)), mask & !WriteMode::BITS);
+        if let Some([_, second]) = recorded.filter(|_| self.digests.iter().any(is_in_some_mode)) {
+            return self.mode.difference_from(second, mask & self.required_mode).map_or(
+                Ok(()),
+                |difference| {
+                    let first = format!("{place} was written under this request id by a command that");
+                    Err(write_mode::refusal(&first, difference).into())
+                },
+            );
+        }
+        let is_same = recorded
+            .map_or(self.accepts_no_digests, |_| self.digests.iter().any(|&own| is_recorded(own, mask)));
         match self.mismatch {
             _ if is_same => Ok(()),
             Mismatch::Ignored => Ok(()),
@@ -213,8 +250,7 @@ mod tests {
             assert!(!accepts(OutputRequest::New(later), recorded));
             assert!(accepts(OutputRequest::Accepted { original: None, retry: Some(later) }, recorded));
 
-            // Release 0.2.0 recognizes this record, and its own records are still recognized.
-            assert_eq!(recorded[1], request_digests(first)[1]);
+            // The records of release 0.2.0 are still recognized.
             assert!(accepts(OutputRequest::New(first), request_digests(first)));
         }
     }

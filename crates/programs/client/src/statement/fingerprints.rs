@@ -77,6 +77,7 @@ impl CheckedQuery {
         let destination = self.destination(options).table;
         let text = self.environment.request_text(&self.sql);
         let fingerprint = fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options);
+        let fingerprint = RequestFingerprint { export: self.environment.export, ..fingerprint };
         // Release 0.3.0 recorded nothing of views and macros, and its requests are compared as it did.
         let fingerprint = match self.first_try {
             Some(first)

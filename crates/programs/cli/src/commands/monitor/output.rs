@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering;
 
 use tidewater_client::InputFingerprint::Files;
 use tidewater_client::{
-    CheckedQuery, Client, FirstTry, JobIdentity, JobOptions, JobStaging, OutputLocation, OutputOptions,
-    OutputRequest, PreparedJob, RequestFingerprint,
+    CheckedQuery, Client, FirstTry, IntendedExport, JobIdentity, JobOptions, JobStaging, OutputLocation,
+    OutputOptions, OutputRequest, PreparedJob, RequestFingerprint,
 };
 use tidewater_types::JobId;
 
@@ -50,6 +50,10 @@ impl JobMonitor {
         self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?;
         self.request = Some(request);
         Ok(())
+    }
+
+    pub fn intended_export(&self) -> Option<IntendedExport> {
+        self.output.as_ref().map(OutputLocation::intended_export)
     }
 
     pub fn request(&self) -> Option<OutputRequest> {

@@ -418,6 +418,7 @@ impl QueryRun<'_> {
             time_zone: self.time_zone.clone(),
             temporary: Some(self.temporary_schema.clone()),
             save: self.save.clone(),
+            export: self.monitor.intended_export(),
             ..QueryEnvironment::unrestricted(self.args.tables.clone())
         }
     }
