@@ -35,8 +35,29 @@ A page index costs less than the noise. Headers cost the filter's column in S3, 
 DuckDB's files lose their pruning. The first version read the headers with a plain range reader, and took 80 more requests than `trust`, one after another.
 Through the download window it takes 27 more. A scan that prunes nothing costs nothing more.
 
+## The statistics of a lake table's log
+
+A Delta log and an Iceberg manifest have no checksum either, and a file that they ruled out was never opened. So one false bound lost rows from a query,
+and kept them from a DELETE, an UPDATE or a MERGE.
+
+| Option | Outcome |
+|---|---|
+| Believe the logs of listed writers | Not built. It does nothing against damage, and a checkpoint or a rewritten manifest does not say who first wrote a bound |
+| Leave all pruning to the workers | Not built. The planner would size jobs for the whole table, and a change would conflict with every other writer |
+| Confirm with the footer and the pages | Not built. For PyIceberg's files in S3 the client would download the filter's column |
+| **The log nominates a file, and its footer must rule out each row group** | Chosen. The footer is judged by the scan's own code, with its list of writers |
+
+Partition values stay authoritative, since for Delta there is no other copy. The log's bounds are still widened or ignored as before, because a
+bound that was copied from a footer is no second opinion.
+
+**Cost.** One footer for each file that statistics skip, 128 at a time in S3. A statement prunes three times or more, so the verdicts are kept by a hash of
+the filter and the file. On a local Delta table of 5,000 files, of which a filter skips 4,999, a statement took 1.26 processor seconds against 0.86 with `trust`
+(one run each, of a lightly optimised build on a loaded machine). In S3 it is one more request for each skipped file.
+Files whose footers prove nothing are now read: those of unlisted writers, and INT96 times, which Spark writes by default.
+
+**A wrong guess:** that `deltalake`'s files name parquet-rs. They name delta-rs, so the first version pruned none of them. That writer is now listed.
+
 ## What remains
 
 - A writer that computes both copies wrongly is caught only by reading. The list of trusted writers and `ignore` are for that.
-- A Delta log's or an Iceberg manifest's own statistics still prune files.
 - A column whose type conflicts with the table's is still taken for all NULL on the footer's word, if that has no bounds and counts every row as NULL.

@@ -17,6 +17,7 @@ mod allowed_paths;
 mod deletes;
 mod file_stamp;
 mod listing;
+mod logged_statistics;
 mod merge;
 mod open;
 mod parallel;
@@ -45,6 +46,7 @@ pub use listing::{
     is_exported_file_name, is_exported_path, is_table_format_folder, recorded_paths, retain_committed_in,
     table_format_above, table_format_at,
 };
+pub use logged_statistics::{FileFilter, FileStatistics, LoggedStatistics};
 pub use open::{PathOpener, modified_ns};
 pub use parallel::parallel_map_with;
 pub use partition_columns::{HIVE_NULL, encode_partition_values, parse_partition_folder};
@@ -59,7 +61,7 @@ pub use spark_schema::collated_columns;
 pub use spec::TableSpec;
 pub use stored_list::encode_list;
 pub use string_length::{DECLARED_TYPE, StringLength, pad_chars};
-pub use table::{DeferredChecks, FileStatistics, InputTable, LakeVersion, build_input, is_utc};
+pub use table::{DeferredChecks, InputTable, LakeVersion, build_input, is_utc};
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
 pub use tidewater_parquet::{

@@ -14,13 +14,14 @@ use crate::parallel::{THREADS, parallel_map, parallel_map_with};
 pub(crate) fn read_each<T, U: Send>(
     files: &[InputFile],
     open: &dyn FileOpener,
-    read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
+    read: impl Fn(&InputFile, OpenFile, &ScanMemory) -> Result<T> + Sync,
     judge: impl Fn(Result<T, Failure>) -> Result<U, Failure> + Sync,
 ) -> Result<Vec<U>, Failure> {
     let state = || (ReadPool::default(), ScanMemory::for_sampling());
     parallel_map_with(files, state, |file, (pool, budget)| {
-        let attempt =
-            || read(OpenFile::new(file, open, pool)?, budget).map_err(|error| error.in_file(&file.name()));
+        let attempt = || {
+            read(file, OpenFile::new(file, open, pool)?, budget).map_err(|error| error.in_file(&file.name()))
+        };
         judge(retry_local(attempt).map_err(TaskError::into_client_failure))
     })
 }
@@ -29,7 +30,7 @@ pub(crate) fn read_each<T, U: Send>(
 pub(crate) fn read_footers<T, U: Send>(
     files: &[InputFile],
     open: &dyn FileOpener,
-    read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
+    read: impl Fn(&InputFile, OpenFile, &ScanMemory) -> Result<T> + Sync,
     judge: impl Fn(Result<T, Failure>) -> Result<U, Failure> + Sync,
 ) -> Result<Vec<U>, Failure> {
     const REQUESTS_PER_THREAD: usize = 8;
@@ -48,8 +49,8 @@ pub(crate) fn read_footers<T, U: Send>(
         let read_next = |file: &InputFile| {
             requested.extend(requests.next());
             let opened = requested.pop_front().expect("there is a request for each file");
-            let outcome =
-                opened.and_then(|opened| read(opened, &budget).map_err(|error| error.in_file(&file.name())));
+            let outcome = opened
+                .and_then(|opened| read(file, opened, &budget).map_err(|error| error.in_file(&file.name())));
             judge(outcome.map_err(TaskError::into_client_failure))
         };
         files.iter().map(read_next).collect::<Result<Vec<U>, Failure>>()
@@ -63,7 +64,7 @@ pub(crate) fn read_all<T: Send>(
     open: &dyn FileOpener,
     read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
 ) -> Result<Vec<T>, Failure> {
-    read_each(files, open, read, |outcome| outcome)
+    read_each(files, open, |_, opened, budget| read(opened, budget), |outcome| outcome)
 }
 
 /// Returns one of these names, which are in lower case, that some Parquet file has a column of. A file that cannot be read is left
@@ -73,7 +74,7 @@ pub(crate) fn find_in_footers(
     names: &[String],
     open: &dyn FileOpener,
 ) -> Result<Option<String>, Failure> {
-    let find = |mut file: OpenFile, budget: &ScanMemory| {
+    let find = |_: &InputFile, mut file: OpenFile, budget: &ScanMemory| {
         let columns = Footer::read(&mut file, budget)?.columns;
         Ok(columns.iter().find(|it| names.contains(&it.name.to_lowercase())).map(|it| it.name.clone()))
     };

@@ -124,7 +124,7 @@ pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
     let mut declared_types = DeclaredTypes::default();
     let mut partition_types = BTreeMap::new();
     for batch in files.chunks(FILES_PER_BATCH) {
-        let read = |file, budget: &ScanMemory| footer_columns(file, &HashSet::new(), budget);
+        let read = |_: &InputFile, file, budget: &ScanMemory| footer_columns(file, &HashSet::new(), budget);
         for columns in read_footers(batch, &PathOpener, read, |it| Ok(it.ok()))?.iter().flatten() {
             merger.add("", &columns.types);
             stored_types.add(columns);
@@ -390,7 +390,7 @@ fn merge_footers(
         name == SCHEMA_PART || !schema_parts.contains(&format!("{folder}/{SCHEMA_PART}"))
     };
     for batch in files.chunks(FILES_PER_BATCH) {
-        let read = |file, budget: &ScanMemory| footer_columns(file, disputed, budget);
+        let read = |_: &InputFile, file, budget: &ScanMemory| footer_columns(file, disputed, budget);
         let outcomes = read_footers(batch, open, read, |it| defer(it, is_partitioned))?;
         for (file, outcome) in batch.iter().zip(outcomes) {
             if let Ok(FooterColumns { annotations, .. }) = &outcome {

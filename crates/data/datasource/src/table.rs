@@ -1,12 +1,11 @@
 //! A table that has been listed, and its conversion to a job's input. This runs in the client.
 
 use std::collections::{HashMap, HashSet};
-use std::fmt::Debug;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
-use tidewater_fileio::{FileOpener, PruningFn};
+use tidewater_fileio::FileOpener;
 use tidewater_nested::{canonical, is_field, top_level};
 use tidewater_parquet::StoredAs;
 use tidewater_parquet::parts::{inner_parts, is_within};
@@ -15,6 +14,7 @@ use tidewater_types::{
     JobInput, PartitionColumns, ReadOptions, Spelling,
 };
 
+use crate::logged_statistics::{FileFilter, LoggedStatistics};
 use crate::read_files::{find_in_footers, read_all};
 use crate::string_length::declared_parts;
 use crate::{partition_columns, text};
@@ -29,7 +29,7 @@ pub struct InputTable {
     pub partition_columns: PartitionColumns,
     pub options: ReadOptions,
     pub checks: Arc<DeferredChecks>,
-    pub statistics: Option<Arc<dyn FileStatistics>>,
+    pub statistics: Option<Arc<LoggedStatistics>>,
     /// A digest of the format and the columns that an explicit list declares. It is zero for any other table.
     pub declaration_digest: u32,
     /// A scan returns these columns as they are stored, so whoever reads them must pad them.
@@ -43,24 +43,6 @@ pub struct LakeVersion {
     pub uuid: String,
     /// Delta's version, or the id of Iceberg's snapshot if the table has one.
     pub snapshot: Option<i64>,
-}
-
-/// The minimum and maximum values that a table's metadata records for each file.
-pub trait FileStatistics: Debug + Send + Sync {
-    /// Calls `visit` with the name of each file that `is_wanted`, and its bounds of these columns in the form that a
-    /// [`PruningFn`] takes. It may leave out files. The bounds of a million files are not kept in memory, so each
-    /// call reads the metadata again.
-    fn visit(
-        &self,
-        columns: &Schema,
-        is_wanted: &(dyn Fn(&str) -> bool + Sync),
-        visit: &mut dyn FnMut(&str, Vec<Option<ArrayRef>>),
-    ) -> Result<(), Failure>;
-
-    /// Identifies each file's partition, by the file's name, in a table whose partitions are not only values of its columns.
-    fn hidden_partitions(&self) -> Result<std::collections::HashMap<String, String>, Failure> {
-        Ok(Default::default())
-    }
 }
 
 /// What was found while a table was opened, and matters only to a query that uses the column or the file.
@@ -339,17 +321,20 @@ impl InputTable {
         })
     }
 
-    /// Removes the files that `pruning` rules out. It receives the bounds of the `wanted` columns.
-    pub fn prune(&mut self, wanted: &Schema, pruning: &PruningFn) {
+    /// Removes the files that the filter rules out.
+    pub fn prune(&mut self, filter: &FileFilter) {
         if !self.partition_columns.names.is_empty() {
-            self.retain(self.matching_partitions(wanted, pruning));
+            self.retain(self.matching_partitions(filter));
         }
         if let Some(statistics) = &self.statistics {
-            self.retain(self.matching_statistics(&**statistics, wanted, pruning));
+            self.retain(statistics.matching_files(self, filter));
         }
     }
 
-    fn matching_partitions(&self, wanted: &Schema, pruning: &PruningFn) -> Vec<bool> {
+    fn matching_partitions(
+        &self,
+        &FileFilter { columns: wanted, may_match: pruning, .. }: &FileFilter,
+    ) -> Vec<bool> {
         // The files of a partition are usually adjacent, so the filter runs once for all of them.
         let mut last = None;
         let may_match = |file| {
@@ -364,26 +349,6 @@ impl InputTable {
             last.as_ref().is_some_and(|(_, is_kept)| *is_kept)
         };
         self.files.iter().map(may_match).collect()
-    }
-
-    fn matching_statistics(
-        &self,
-        statistics: &dyn FileStatistics,
-        wanted: &Schema,
-        pruning: &PruningFn,
-    ) -> Vec<bool> {
-        let positions: HashMap<String, usize> = self.files.iter().map(|file| file.name()).zip(0..).collect();
-        let mut may_match = vec![true; self.files.len()];
-        // If the metadata cannot be read again, the remaining files are kept, which costs only time.
-        let _ = statistics.visit(wanted, &|name| positions.contains_key(name), &mut |name, bounds| {
-            let position = positions[name];
-            let texts =
-                partition_columns::texts(&self.files.get(position as u32), wanted, &self.partition_columns);
-            let Ok(values) = texts.and_then(|texts| partition_columns::parse(&texts, wanted)) else { return };
-            let bounds = values.into_iter().zip(bounds).map(|(value, bounds)| value.or(bounds));
-            may_match[position] = pruning(&Vec::from_iter(bounds));
-        });
-        may_match
     }
 
     fn retain(&mut self, is_kept: Vec<bool>) {

@@ -14,6 +14,7 @@
 //! Any other condition is assumed to match. So is one whose evaluation fails, and a monotonic one that is NULL at a
 //! bound, which says nothing about the values next to that bound.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
@@ -34,6 +35,7 @@ pub struct PruningPredicate {
     columns: SchemaRef,
 }
 
+#[derive(Hash)]
 enum Node {
     All(Vec<Node>),
     Any(Vec<Node>),
@@ -52,6 +54,11 @@ impl PruningPredicate {
     /// Takes the bounds of each of the predicate's columns, or `None` where they are unknown.
     pub fn may_match(&self, bounds: &[Option<ArrayRef>]) -> bool {
         self.evaluate(&self.node, bounds)
+    }
+
+    /// Equal conditions on the same columns have the same digest.
+    pub fn digest(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.node, &self.columns))
     }
 
     /// The columns whose least and greatest values can rule rows out.

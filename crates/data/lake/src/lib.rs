@@ -3,7 +3,7 @@
 //! [`open_table`] pins one snapshot of a table, and resolves it to what a worker already understands: a list of Parquet
 //! files with their partition values and their deleted rows, and a mapping from columns to field ids. `delta_kernel`
 //! and `iceberg` parse the metadata. No SQL is translated for them: files are pruned by running the query's own filter
-//! on the bounds that the metadata records. [`LakeWriter`] commits a change to a table's files. Every call blocks.
+//! on the bounds that the metadata records, and again on their footers. [`LakeWriter`] commits a change to a table's files. Every call blocks.
 
 mod change;
 mod commit;
@@ -39,8 +39,8 @@ pub fn open_table(
             spec.take("format");
             let statistics = spec.take_statistics()?;
             let mut table = match format {
-                TableFormat::Delta => delta::open_table(spec, allowed, false),
-                TableFormat::Both => delta::open_table(spec, allowed, true),
+                TableFormat::Delta => delta::open_table(spec, allowed, open, false),
+                TableFormat::Both => delta::open_table(spec, allowed, open, true),
                 TableFormat::Iceberg => iceberg::open_table(spec, allowed, open),
             }?;
             table.options.statistics = statistics;

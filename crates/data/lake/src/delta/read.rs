@@ -19,8 +19,9 @@ use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 use tidewater_datasource::{
-    AllowedPaths, DECLARED_TYPE, DECLARED_TYPE_KEY, DeferredChecks, InputTable, LakeVersion, RowDeletes,
-    TableSpec, ambiguous_name, collated_columns, encode_partition_values, parallel_map_with,
+    AllowedPaths, DECLARED_TYPE, DECLARED_TYPE_KEY, DeferredChecks, FileOpener, InputTable, LakeVersion,
+    LoggedStatistics, RowDeletes, TableSpec, ambiguous_name, collated_columns, encode_partition_values,
+    parallel_map_with,
 };
 use tidewater_nested::{list_of, map_of, struct_of, unsupported};
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
@@ -41,6 +42,7 @@ struct DeltaColumn {
 pub(crate) fn open_table(
     mut spec: TableSpec,
     allowed: &AllowedPaths,
+    open: &Arc<dyn FileOpener>,
     must_be_uniform: bool,
 ) -> Result<InputTable, Failure> {
     let version = spec.take_parsed("version", "a number", |value| value.parse().ok())?;
@@ -127,7 +129,7 @@ pub(crate) fn open_table(
     }
     let paths =
         columns.into_iter().map(|column| (column.field.name().clone(), column.physical_path)).collect();
-    input.statistics = Some(Arc::new(DeltaStatistics { table, snapshot, paths }));
+    input.statistics = Some(LoggedStatistics::new(DeltaStatistics { table, snapshot, paths }, open));
     Ok(input)
 }
 

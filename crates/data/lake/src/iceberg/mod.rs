@@ -23,7 +23,8 @@ use iceberg::spec::{
     DataContentType, MAIN_BRANCH, ManifestContentType, SnapshotRef, TableMetadata, Transform,
 };
 use tidewater_datasource::{
-    AllowedPaths, DeferredChecks, FileOpener, InputTable, LakeVersion, TableSpec, encode_partition_values,
+    AllowedPaths, DeferredChecks, FileOpener, InputTable, LakeVersion, LoggedStatistics, TableSpec,
+    encode_partition_values,
 };
 use tidewater_types::{Failure, InputFile, InputFormat};
 
@@ -93,7 +94,7 @@ pub(crate) fn open_table(
     let with_default = columns.iter().filter(|column| column.has_initial_default);
     table.checks =
         DeferredChecks::refusing(with_default.map(|column| refusal(column.field.name())).collect()).into();
-    table.statistics = Some(Arc::new(manifests));
+    table.statistics = Some(LoggedStatistics::new(manifests, open));
     Ok(table)
 }
 

@@ -23,7 +23,11 @@ impl CreatedBy {
     pub fn parse(text: &[u8]) -> Self {
         let text = String::from_utf8_lossy(text);
         let Some((application, version)) = text.split_once(" version ") else { return Self::default() };
-        let mut numbers = version.trim_start_matches('v').split('.').map(|number| number.parse().ok());
+        let mut numbers = version
+            .trim_start_matches('v')
+            .trim_start_matches("py-")
+            .split('.')
+            .map(|number| number.parse().ok());
         let major = numbers.next().flatten();
         let minor = numbers.next().flatten();
         Self { application: application.into(), version: major.zip(minor) }
@@ -42,6 +46,8 @@ impl CreatedBy {
             "parquet-rs" => (50, 0),
             // DataFusion writes with parquet-rs, under its own name.
             "datafusion" => (35, 0),
+            // So does delta-rs. Its crate and its Python package both had parquet-rs 50 by this version.
+            "delta-rs" => (0, 18),
             // Earlier versions do not say which version they are.
             "DuckDB" => (1, 1),
             _ => return false,
@@ -69,6 +75,8 @@ mod tests {
             ("parquet-cpp-arrow version 4.0.1", true, false),
             ("parquet-cpp-arrow version 20.0.0-SNAPSHOT", true, true),
             ("DuckDB version v1.1.3-dev1554 (build 0)", true, true),
+            ("delta-rs version py-1.7.0", true, true),
+            ("delta-rs version 0.16.5", false, false),
             ("DuckDB", false, false),
             ("Polars", false, false),
             ("Parquet.Net version 4.25.0 (build 0)", false, false),

@@ -251,3 +251,8 @@ fn a_delta_column_with_a_collation_is_read_only_under_a_stated_type() {
 fn a_delta_table_is_refused_before_the_job_and_only_for_features_that_it_uses() {
     check_case("a_delta_table_is_refused_before_the_job_and_only_for_features_that_it_uses");
 }
+
+#[test]
+fn false_statistics_in_a_log_lose_no_rows() {
+    check_case("false_statistics_in_a_log_lose_no_rows");
+}

@@ -585,6 +585,47 @@ def the_inexact_bounds_of_older_delta_writers_prune_no_rows():
         assert run(f"{COUNT} WHERE {condition}", "t")[1]["pruned"]["files"] == 1, condition
 
 
+def false_statistics_in_a_log_lose_no_rows():
+    """Each table has a sound file, and one whose logged bounds and count of NULLs hide two rows."""
+    hidden, sound = pa.table({"n": [1, 90, None], "w": ["a", "z", None]}), pa.table({"n": [2], "w": ["b"]})
+    for rows in hidden, sound:
+        deltalake.write_deltalake("t", rows, mode="append")
+    log = Path(f"t/_delta_log/{0:020}.json")
+    actions = [json.loads(line) for line in log.read_text().splitlines()]
+    bounds = {"n": 1, "w": "a"}
+    for add in (action["add"] for action in actions if "add" in action):
+        add["stats"] = json.dumps({"numRecords": 3, "minValues": bounds, "maxValues": bounds, "nullCount": {"n": 0, "w": 0}})
+    log.write_text("\n".join(map(json.dumps, actions)))
+
+    table = create("t", sound.schema)
+    table.append(sound)
+    fields = [field.with_metadata({"PARQUET:field_id": str(number)}) for number, field in enumerate(hidden.schema, 1)]
+    os.makedirs("db/t/data", exist_ok=True)
+    pq.write_table(hidden.cast(pa.schema(fields)), "db/t/data/hidden.parquet")
+    bounds = {1: (1).to_bytes(8, "little"), 2: b"a"}
+    file = listed_file(table, "db/t/data/hidden.parquet", [], lower_bounds=bounds, upper_bounds=bounds, null_value_counts={1: 0, 2: 0})
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+
+    for path, more in ("t", "#"), ("db.t#catalog=sqlite:catalog.db", "&"):
+        for condition in "n = 90", "w > 'x'", "n IS NULL":
+            found, report = run(f"{COUNT} WHERE {condition}", path)
+            assert found == [(1,)] and report["pruned"]["files"] == 1, (path, condition, found, report)
+        check(f"{COUNT} WHERE n = 90", f"{path}{more}statistics=trust", [(0,)])
+        assert run(f"{COUNT} WHERE n = 90", f"{path}{more}statistics=ignore")[1]["pruned"]["files"] == 0
+
+    shutil.copytree("t", "original")
+    for change, wanted in [
+        ("DELETE FROM t WHERE n = 90", 3),
+        ("UPDATE t SET n = 50 WHERE n = 90", 53),
+        ("MERGE INTO t USING (SELECT 90 AS n) s ON t.n = s.n AND t.n > 80 WHEN MATCHED THEN UPDATE SET n = 60", 63),
+    ]:
+        shutil.rmtree("t")
+        shutil.copytree("original", "t")
+        harness.tidewater("run", change, "--table", "t=t")
+        check("SELECT sum(n) FROM t", "t", [(wanted,)])
+
+
 def a_delta_log_with_an_empty_commit_is_refused():
     for n in [1, 2, 4]:
         deltalake.write_deltalake("t", pa.table({"n": [n]}), mode="append")

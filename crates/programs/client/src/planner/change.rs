@@ -240,7 +240,7 @@ impl PendingChange {
         let files = &tables[self.target].table.files;
         if self.is_compacting() {
             if let Some(statistics) = &tables[self.target].table.statistics {
-                self.hidden_partitions = statistics.hidden_partitions()?;
+                self.hidden_partitions = statistics.log.hidden_partitions()?;
             }
             for CompactionGroup { positions, holders, .. } in self.worth_compacting(&files.to_vec()) {
                 let holders = Vec::from_iter(holders);

@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tidewater_datasource::{
-    AllowedPaths, FileOpener, InputTable, LakeVersion, PathOpener, ReadAt, decode_schema, encode_schema,
+    AllowedPaths, FileFilter, FileOpener, InputTable, LakeVersion, PathOpener, ReadAt, decode_schema,
+    encode_schema,
 };
 use tidewater_expr::TableRead;
 use tidewater_expr::relation::RelationalPlan;
@@ -494,7 +495,11 @@ fn open_stored(stored: &StoredTable, opener: &Arc<dyn FileOpener>) -> Result<Bou
 
 pub(super) fn prune(table: &mut InputTable, read: &TableRead) {
     if let Some(pruning) = &read.pruning {
-        table.prune(&read.columns, &|bounds| pruning.may_match(bounds));
+        table.prune(&FileFilter {
+            columns: &read.columns,
+            may_match: &|bounds| pruning.may_match(bounds),
+            digest: pruning.digest(),
+        });
     }
 }
 
