@@ -101,6 +101,12 @@ pub enum ScansCommand {
         /// Write wide scans with bursts, duplicates, late rows and NULLs, in DIR/scans, DIR/shipments and DIR/depots
         #[arg(long)]
         realistic: bool,
+        /// Write only every Nth file, so that N machines can share the work
+        #[arg(long, value_name = "N", default_value = "1", conflicts_with = "realistic")]
+        shards: std::num::NonZeroU64,
+        /// The first of those files, from 0
+        #[arg(long, value_name = "K", default_value_t = 0, requires = "shards")]
+        shard: u64,
     },
     /// Generate scans on a cluster's workers, and save them as a table
     #[command(after_help = examples::SCANS_SAVE)]

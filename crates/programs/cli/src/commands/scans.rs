@@ -20,8 +20,15 @@ use crate::terminal::{count, note, print};
 
 pub async fn execute(command: ScansCommand) -> Result<()> {
     match command {
-        ScansCommand::Write { dir, dataset, realistic: false } => write(dataset.into(), &dir).await,
-        ScansCommand::Write { dir, dataset, realistic: true } => write_realistic(dataset.into(), &dir).await,
+        ScansCommand::Write { shard, shards, .. } if shard >= shards.get() => {
+            Err(Failure::invalid(format!("--shard must be below --shards, which is {shards}")).into())
+        }
+        ScansCommand::Write { dir, dataset, realistic: false, shard, shards } => {
+            let dataset = DatasetSpec::from(dataset);
+            let files = (shard..dataset.files()).step_by(shards.get() as usize);
+            write_table(&dir, "scans", files, move |file, out| dataset.write_file(file, out)).await
+        }
+        ScansCommand::Write { dir, dataset, realistic: true, .. } => write_realistic(dataset.into(), &dir).await,
         ScansCommand::Save { name, dataset, replicas, target } => {
             save(dataset.into(), OutputDestination::new(Some(name), replicas.replicas), &target).await
         }
@@ -38,14 +45,14 @@ impl From<DatasetArgs> for DatasetSpec {
 }
 
 pub async fn write(dataset: DatasetSpec, folder: &Path) -> Result<()> {
-    write_table(folder, "scans", dataset.files(), move |file, out| dataset.write_file(file, out)).await
+    write_table(folder, "scans", 0..dataset.files(), move |file, out| dataset.write_file(file, out)).await
 }
 
 async fn write_realistic(dataset: DatasetSpec, folder: &Path) -> Result<()> {
     fs::create_dir(folder).map_err(invalid_path(folder))?;
     for table in RealisticTable::ALL {
         let write_file = move |file, out| table.write_file(&dataset, file, out);
-        write_table(&folder.join(table.name()), table.name(), table.files(&dataset), write_file).await?;
+        write_table(&folder.join(table.name()), table.name(), 0..table.files(&dataset), write_file).await?;
     }
     Ok(())
 }
@@ -54,16 +61,16 @@ async fn write_realistic(dataset: DatasetSpec, folder: &Path) -> Result<()> {
 async fn write_table(
     folder: &Path,
     name: &'static str,
-    files: u64,
+    files: impl Iterator<Item = u64> + Clone + Send + 'static,
     write_file: impl Fn(u64, BufWriter<File>) -> io::Result<BufWriter<File>> + Copy + Send + 'static,
 ) -> Result<()> {
     fs::create_dir(folder).map_err(invalid_path(folder))?;
     let writers = usable_cores();
     let mut writing = JoinSet::new();
-    for first in 0..writers as u64 {
-        let folder = folder.to_owned();
+    for first in 0..writers {
+        let (folder, files) = (folder.to_owned(), files.clone());
         writing.spawn_blocking(move || {
-            (first..files).step_by(writers).try_for_each(|file| {
+            files.skip(first).step_by(writers).try_for_each(|file| {
                 let out = BufWriter::new(File::create(folder.join(format!("{name}-{file:05}.parquet")))?);
                 write_file(file, out)?.into_inner().map(drop).map_err(io::Error::from)
             })
