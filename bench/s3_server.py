@@ -246,6 +246,11 @@ def read_request(line: str, stream: BinaryIO) -> Request:
     return Request(method, bucket, key, dict(parse_qsl(query, keep_blank_values=True)), headers, body)
 
 
+def environment_for(endpoint: str) -> dict[str, str]:
+    keys = dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"], "unchecked")
+    return keys | {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint, "NO_PROXY": "127.0.0.1"}
+
+
 @contextlib.contextmanager
 def running(folder: Path, *flags: str, cores: Sequence[int] = ()) -> Iterator[dict[str, str]]:
     """Serves the folder until the block ends, and gives the environment that its clients need."""
@@ -255,8 +260,7 @@ def running(folder: Path, *flags: str, cores: Sequence[int] = ()) -> Iterator[di
         endpoint = server.stdout.readline().strip() if server.stdout else ""
         if not endpoint:
             raise RuntimeError("the S3 server did not start")
-        keys = dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"], "unchecked")
-        yield keys | {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint, "NO_PROXY": "127.0.0.1"}
+        yield environment_for(endpoint)
 
 
 def main() -> None:
@@ -270,8 +274,9 @@ def main() -> None:
     add("--certificate", type=Path, help="serve HTTPS, with the key and the certificate in this PEM file")
     add("--log", type=Path, help="append each request's start, seconds, client port, status, bytes and first line")
     add("--host", default="127.0.0.1", help="another address to listen on, inside a network namespace")
+    add("--port", type=int, default=0, help="a fixed port")
     server = Server(parser.parse_args())
-    listener = socket.create_server((server.options.host, 0), backlog=4096)
+    listener = socket.create_server((server.options.host, server.options.port), backlog=4096)
     # BBR would pace each packet with a timer, which takes more processor time than sending it.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     print(f"{'https' if server.tls else 'http'}://{server.options.host}:{listener.getsockname()[1]}", flush=True)

@@ -25,6 +25,8 @@ passes between them. The first machine is the client. Export TIDEWATER_CREDENTIA
 
     spot.py FOLDER spot --hosts A,B,C --index 0 --at UNIX_SECONDS --known alone=62 shared=71
 
+An input that is too large for one machine comes from --stores: see s3_shards.py. Those need both of the night's tables.
+
 Each night prints one line of JSON. The exit code is 1 if an answer was wrong or missing, or a memory limit was passed.
 """
 
@@ -44,6 +46,7 @@ from typing import Any
 
 import machine
 import s3_server
+import s3_shards
 from spot_workers import Fleet
 
 BUILT = Path(__file__).resolve().parent.parent / "target/release/tidewater"
@@ -83,17 +86,19 @@ def schedule(night: str, fleet: Fleet, seed: int) -> list[Event]:
         case "grow":
             return [(0.1, fleet.start, worker) for worker in range(fleet.size, size)]
     events: list[Event] = [(at - NOTICE, fleet.give_notice, worker) for at, worker in warned]
-    for replacement, (at, worker) in enumerate(losses, size):
+    for at, worker in losses:
+        replacement = size + worker
         if worker in fleet.elastic:
             fleet.elastic.add(replacement)
-        events += [(at, fleet.lose, worker), (at + REPLACEMENT_DELAY, fleet.start, replacement)]
+        back = at + REPLACEMENT_DELAY
+        events += [(at, fleet.lose, worker), (back, fleet.free_machine, worker), (back, fleet.start, replacement)]
     return sorted(events, key=lambda event: event[0])
 
 
 def scans(options: argparse.Namespace, rows: int) -> str:
     """Makes this many scans unless they exist. Their files have the same ETags on every machine."""
     folder = options.folder / "lake" / f"scans-{rows}"
-    if not folder.exists():
+    if not (options.stores or folder.exists()):
         partial = folder.with_suffix(".partial")
         shutil.rmtree(partial, ignore_errors=True)
         partial.parent.mkdir(parents=True, exist_ok=True)
@@ -102,6 +107,14 @@ def scans(options: argparse.Namespace, rows: int) -> str:
             os.utime(file, (1, 1))
         partial.rename(folder)
     return f"s3://lake/{folder.name}"
+
+
+def expected(options: argparse.Namespace, rows: int) -> str:
+    """The reference takes minutes for a long night, so it is kept."""
+    path = options.folder / f"expected-{rows}"
+    if not path.exists():
+        path.write_text(subprocess.check_output([options.binary, "scans", "expect", f"--rows={rows}"], text=True))
+    return path.read_text()
 
 
 def rollup(fleet: Fleet, name: str, rows: int, due: float) -> dict[str, Any]:
@@ -133,7 +146,8 @@ def run_night(options: argparse.Namespace, night: str, seed: int, known: dict[st
         scans(options, rows)
     with contextlib.ExitStack() as stack:
         pool = stack.enter_context(ThreadPoolExecutor(len(statements)))
-        environment = stack.enter_context(s3_server.running(options.folder))
+        store = s3_shards.running(options.stores) if options.stores else s3_server.running(options.folder)
+        environment = stack.enter_context(store)
         fleet = Fleet(options, options.workers // part, elastic, environment, stack)
         events = schedule(night, fleet, seed)
         start = options.at or time.time()
@@ -150,15 +164,15 @@ def run_night(options: argparse.Namespace, night: str, seed: int, known: dict[st
         if not own:
             return None
         reports = {name: job.result() for name, job in running.items()}
+        if options.logs:
+            (options.logs / f"{night}-{seed}.json").write_text(json.dumps(reports))
         errors = [report["error"] or report["code"] for report in reports.values() if report["code"]]
         is_exact = not errors and all(
-            fleet.call("scans", "digest", name) == fleet.call("scans", "expect", "--rows", rows)
+            fleet.call("scans", "digest", name) == expected(options, rows)
             for name, (rows, _) in own.items()
         )
         fleet.dismiss()
     main = reports["totals"]
-    if options.logs:
-        (options.logs / f"{night}-{seed}.json").write_text(json.dumps(reports))
     peaks = [worker["peak_rss_bytes"] / 2**20 for report in reports.values() for worker in report["workers"]]
     return {
         "night": night,
@@ -193,6 +207,7 @@ def parse() -> argparse.Namespace:
     add("--limit-s", type=float, default=900, help="give up a statement after this long (%(default)s)")
     add("--logs", type=Path, metavar="FOLDER", help="keep the workers' logs and the jobs' reports here")
     add("--hosts", type=lambda text: text.split(","), help="the machines, which take the workers in turn")
+    add("--stores", nargs="+", metavar="HOST:PORT", help="the servers that hold the input, in the order of their shards")
     add("--index", type=int, default=0, help="this machine's position in --hosts")
     add("--at", type=float, help="when the night starts. Leave time to make the input and to start the workers")
     options = parser.parse_args()

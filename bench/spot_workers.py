@@ -136,6 +136,10 @@ class Fleet:
         self.signal(worker, signal.SIGSTOP)
         shutil.rmtree(self.folder / str(worker), ignore_errors=True)
 
+    def free_machine(self, worker: int) -> None:
+        """Releases a lost worker's memory and open files, which its replacement needs."""
+        self.signal(worker, signal.SIGKILL)
+
     def dismiss(self) -> None:
         if len(self.hosts) > 1:
             self.call("scans", "save", LAST_TABLE, "--rows", 1)

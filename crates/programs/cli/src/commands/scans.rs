@@ -28,7 +28,9 @@ pub async fn execute(command: ScansCommand) -> Result<()> {
             let files = (shard..dataset.files()).step_by(shards.get() as usize);
             write_table(&dir, "scans", files, move |file, out| dataset.write_file(file, out)).await
         }
-        ScansCommand::Write { dir, dataset, realistic: true, .. } => write_realistic(dataset.into(), &dir).await,
+        ScansCommand::Write { dir, dataset, realistic: true, .. } => {
+            write_realistic(dataset.into(), &dir).await
+        }
         ScansCommand::Save { name, dataset, replicas, target } => {
             save(dataset.into(), OutputDestination::new(Some(name), replicas.replicas), &target).await
         }
