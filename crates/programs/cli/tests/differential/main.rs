@@ -116,6 +116,11 @@ fn aggregations_of_rows_in_bursts_agree_with_duckdb() {
 }
 
 #[test]
+fn compact_shuffles_of_rows_that_the_sample_misses_agree_with_duckdb_while_workers_die() {
+    check_chosen_seeds("compact.py", "6", &[]);
+}
+
+#[test]
 fn colliding_names_and_ties_mean_the_same_in_every_statement() {
     check_chosen_seeds("names.py", "60", &[]);
 }

@@ -15,7 +15,7 @@ pub struct PlanningTarget {
     pub free_disk: Option<ByteCount>,
     pub spill_store: tidewater_types::SpillStoreUse,
     pub is_encrypted: bool,
-    /// It is `None` if there is no cluster.
+    /// It is `None` if there is no cluster. One that is started for the statement has the newest version.
     pub cluster_version: Option<FormatVersion>,
     /// Whether the leader, and so every worker that runs a job's tasks, has the client's build, and no older one can
     /// take over.

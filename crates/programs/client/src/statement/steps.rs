@@ -239,7 +239,7 @@ impl CheckedQuery {
             free_disk,
             spill_store,
             is_encrypted,
-            cluster_version: cluster_version.unwrap_or(tidewater_types::format::FormatVersion::OLDEST),
+            cluster_version: cluster_version.unwrap_or(tidewater_types::format::FormatVersion::NEWEST),
             destination: self.destination(options),
             overrides: options.overrides,
             needs_job: self.needs_job || options.overrides.input_size.is_some(),
