@@ -12,6 +12,7 @@ time that they need for the input alone. The exit code is 1 if a job failed, an 
 
 import argparse
 import bisect
+import itertools
 import json
 import os
 import subprocess
@@ -31,7 +32,7 @@ ROWS_PER_FILE = 2_000_000
 POLL_S = 0.1
 INSIDE = "TIDEWATER_BENCH_IN_NAMESPACES"
 
-Samples = list[tuple[float, Resources]]
+Samples = list[tuple[float, list[Resources]]]
 
 
 def generate(options: argparse.Namespace) -> Path:
@@ -43,12 +44,16 @@ def generate(options: argparse.Namespace) -> Path:
     return folder
 
 
+def mean(machines: list[Resources]) -> Resources:
+    return Resources(*(sum(column) / len(machines) for column in zip(*machines, strict=True)))
+
+
 def shares(samples: Samples, limits: Resources, start: float, end: float) -> Resources:
-    """Returns the share of each limit that was used between the samples around these two times."""
+    """Returns the share of each limit that the mean machine used between the samples around these two times."""
     times = [at for at, _ in samples]
     first = min(max(bisect.bisect(times, start) - 1, 0), len(times) - 2)
     last = max(min(bisect.bisect(times, end), len(times) - 1), first + 1)
-    rates = zip(samples[first][1], samples[last][1], limits, strict=True)
+    rates = zip(mean(samples[first][1]), mean(samples[last][1]), limits, strict=True)
     return Resources(*((after - before) / (times[last] - times[first]) / limit for before, after, limit in rates))
 
 
@@ -67,6 +72,25 @@ def show(title: str, report: dict[str, Any], samples: Samples, fleet: Fleet) -> 
         used = "".join(f"{share:12.0%}" for share in shares(samples, fleet.limits, job_start + start, job_start + end))
         print(f"{stage['name']:18}{start:6.1f}{end:6.1f}{stage['run_bytes'] / report['input']['rows']:9.1f}{used}")
     sys.stdout.flush()
+
+
+def show_time_line(report: dict[str, Any], samples: Samples, fleet: Fleet) -> None:
+    """Prints one character for each sample: the tenths of each limit that the mean machine used, then each link."""
+    job_start = samples[-1][0] - report["seconds"]
+    steps = [(start, end) for (start, _), (end, _) in itertools.pairwise(samples)]
+
+    def stage_at(at: float) -> str:
+        started = [stage["name"][0] for stage in report["stages"] if job_start + stage["started_s"] <= at]
+        return str(started[-1]) if started else "-"
+
+    print(f"{'stage':12}" + "".join(stage_at(end) for _, end in steps))
+    rows: list[tuple[str, Samples, tuple[str, ...]]] = [("", samples, Resources._fields)]
+    rows += [(f" {n}", [(at, [each[n]]) for at, each in samples], ("link_in",)) for n in range(len(fleet.devices))]
+    for suffix, own, names in rows:
+        used = [shares(own, fleet.limits, start, (start + end) / 2) for start, end in steps]
+        for name in names:
+            tenths = (min(max(round(getattr(step, name) * 10), 0), 10) for step in used)
+            print(f"{name + suffix:12}" + "".join(" 123456789#"[tenth] for tenth in tenths), flush=True)
 
 
 def run_night(options: argparse.Namespace, binary: timing.Binary, fleet: Fleet, s3: dict[str, str], expected: str) -> bool:
@@ -97,6 +121,8 @@ def run_night(options: argparse.Namespace, binary: timing.Binary, fleet: Fleet, 
     is_exact = call("scans", "digest", "totals") == expected
     peak_mib = max(worker["peak_rss_bytes"] for worker in report["workers"]) / 2**20
     show(f"{binary.name}, {'exact' if is_exact else 'WRONG'}, peak {peak_mib:.0f} MiB", report, samples, fleet)
+    if options.time_line:
+        show_time_line(report, samples, fleet)
     if options.plan:
         print(report["plan"])
     return bool(is_exact and peak_mib <= options.memory_mib)
@@ -114,6 +140,8 @@ def parse() -> argparse.Namespace:
     add("--disk-share", type=float, default=3, help="a disk's size over its machine's share of the input (%(default)s)")
     add("--lose-at", type=float, metavar="SECONDS", help="when one worker vanishes")
     add("--state-limits", action="store_true", help="tell the workers their bandwidths with flags")
+    add("--slowdown", type=float, default=1, help="divides every limit, for a small or busy machine (%(default)s)")
+    add("--time-line", action="store_true", help="print the use of each limit, about ten times a second")
     add("--plan", action="store_true", help="print each job's plan")
     add("--repeats", type=int, default=3)
     add("--run-option", action="append", default=[], metavar="WORD", help="for `tidewater run`")
@@ -128,7 +156,7 @@ def main() -> bool:
     disk_bytes = round(options.disk_share * input_bytes / options.workers)
     expect = [options.binaries[-1].path, "scans", "expect", f"--rows={options.rows}", f"--rows-per-file={ROWS_PER_FILE}"]
     expected = subprocess.check_output(expect, text=True).strip()
-    limits = Resources(*(limit * options.cores / MODEL.cores for limit in MODEL))
+    limits = Resources(*(limit * options.cores / MODEL.cores / options.slowdown for limit in MODEL))
     flags = ["--open", "--allow-path=s3://lake", f"--memory={options.memory_mib}MiB", f"--cores={options.cores}"]
     if options.state_limits:
         flags += [f"--link-bandwidth={limits.link_in / 1e6:.0f}MB", f"--disk-bandwidth={limits.disk_write / 1e6:.0f}MB"]

@@ -17,6 +17,8 @@ from machine import Machines, sh
 
 SECTOR_BYTES = 512
 PERIOD_US = 25_000
+# Within its quota, a machine goes before this one's other programs.
+CPU_WEIGHT = 100
 CGROUPS = Path("/sys/fs/cgroup")
 
 
@@ -59,12 +61,14 @@ class Fleet:
         device, quota_us = self.devices[n], round(PERIOD_US * self.limits.cores)
         write, read = round(self.limits.disk_write), round(self.limits.disk_read)
         settings = {f"{name}/io.max": f"{device} wbps={write} rbps={read}", f"{name}/cpu.max": f"{quota_us} {PERIOD_US}"}
+        settings[f"{name}/cpu.weight"] = str(100 * CPU_WEIGHT)
         if (CGROUPS / "blkio").is_dir():
             settings = {
                 f"blkio/{name}/blkio.throttle.write_bps_device": f"{device} {write}",
                 f"blkio/{name}/blkio.throttle.read_bps_device": f"{device} {read}",
                 f"cpu/{name}/cpu.cfs_period_us": str(PERIOD_US),
                 f"cpu/{name}/cpu.cfs_quota_us": str(quota_us),
+                f"cpu/{name}/cpu.shares": str(1024 * CPU_WEIGHT),
             }
         groups = {(CGROUPS / file).parent for file in settings}
         for group in groups:
@@ -78,8 +82,8 @@ class Fleet:
         """A machine that has vanished sends no TCP resets, so the worker is paused and not killed."""
         self.machines.signal(signal.SIGSTOP, n)
 
-    def used(self) -> Resources:
-        """Returns what the mean machine has used since it started."""
+    def used(self) -> list[Resources]:
+        """Returns what each machine has used since it started."""
         lines = Path("/proc/net/dev").read_text().replace(":", " ").splitlines()
         links = {fields[0]: fields for fields in map(str.split, lines)}
         each = []
@@ -88,8 +92,8 @@ class Fleet:
             written, read = int(disk[6]) * SECTOR_BYTES, int(disk[2]) * SECTOR_BYTES
             cpu_seconds = machine.cpu_seconds(self.machines.processes[n].pid)
             # These are the counters of the link's far end.
-            each.append((int(links[f"m{n}"][9]), int(links[f"m{n}"][1]), written, read, cpu_seconds))
-        return Resources(*(sum(column) / len(each) for column in zip(*each, strict=True)))
+            each.append(Resources(int(links[f"m{n}"][9]), int(links[f"m{n}"][1]), written, read, cpu_seconds))
+        return each
 
 
 @contextlib.contextmanager
