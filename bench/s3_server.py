@@ -274,11 +274,13 @@ def main() -> None:
     add("--certificate", type=Path, help="serve HTTPS, with the key and the certificate in this PEM file")
     add("--log", type=Path, help="append each request's start, seconds, client port, status, bytes and first line")
     add("--host", default="127.0.0.1", help="another address to listen on, inside a network namespace")
+    add("--segment", type=int, default=0, help="the largest TCP segment in bytes, on a network of larger packets than S3 sends")
     add("--port", type=int, default=0, help="a fixed port")
     server = Server(parser.parse_args())
     listener = socket.create_server((server.options.host, server.options.port), backlog=4096)
     # BBR would pace each packet with a timer, which takes more processor time than sending it.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, server.options.segment)
     print(f"{'https' if server.tls else 'http'}://{server.options.host}:{listener.getsockname()[1]}", flush=True)
     for _ in range(PROCESSES):
         if os.fork() == 0:
