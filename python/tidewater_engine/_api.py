@@ -24,6 +24,8 @@ class _CommonOptions(TypedDict, total=False):
     replace_partitions: bool
     add_columns: bool
     time_zone: str
+    dialect: Literal["tidewater", "spark"]
+    variables: Mapping[str, object]
     planning_memory: str
     planning_timeout: str
 
@@ -52,6 +54,7 @@ class ClusterOptions(TypedDict, total=False):
     credentials: StrPath
     cluster_id: str
     leader_timeout: str
+    dialect: Literal["tidewater", "spark"]
     priority: Literal["low", "normal", "high"]
 
 
@@ -117,6 +120,8 @@ def _run(
         raise InvalidQueryError(f"the query must be a string, not {query!r}")
     arguments = [_to_table_flag(name, path) for name, path in (tables or {}).items()]
     for name, value in options.items():
+        if name == "variables":
+            name, value = "var", [f"{variable}={text}" for variable, text in (value or {}).items()]
         arguments += _to_flags("--" + name.replace("_", "-"), value)
     # A result that is written somewhere may be far larger than this machine, so it is not fetched as well.
     wants_rows = not any(argument.startswith(("--output=", "--save=")) for argument in arguments)

@@ -65,8 +65,9 @@ pub use tidewater_control::protocol::{
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides, Prices};
 pub use tidewater_sql::{
-    ExplainMode, ScalarFunction, StatementKind, creates_temporary, defines_names, is_complete_script,
-    is_in_transaction_after, is_plainly_a_query, split_script, sql_type_name, statements_of,
+    ExplainMode, ScalarFunction, SparkSession, StatementKind, Step, creates_temporary, defines_names,
+    is_complete_script, is_complete_spark_script, is_in_transaction_after, is_plainly_a_query,
+    spark_statements_of, split_script, sql_type_name, statements_of,
 };
 pub use tracker::{StatementTracker, request_label};
 pub use upload::upload_files;

@@ -28,6 +28,10 @@ pub struct Gateway {
     pub environment: QueryEnvironment,
     /// The priority of a statement that asks for none, unless its user's highest is lower.
     pub priority: Priority,
+    /// The variables and settings of the statements that are in the Spark dialect.
+    pub spark: std::sync::Arc<tidewater_client::SparkSession>,
+    /// Whether a statement is in that dialect if its connection asks for none.
+    pub is_spark_by_default: bool,
     /// The limit on concurrent Flight SQL queries. A query counts from planning until its last row is read.
     pub max_queries: u16,
     /// How many queries may wait for long jobs without counting towards `max_queries`.

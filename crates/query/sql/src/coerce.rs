@@ -7,12 +7,12 @@ use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
 use crate::decimal_comparison::nested_with_all_places;
-use crate::guards;
 use crate::names::sql_type_name;
 use crate::operators::carry_days;
 use crate::rules::{self, Digits, Parameter};
 use crate::time_zone::{self, instant};
 use crate::typed::{CALENDAR_DURATION, DURATION, KindOfRows, TypedExpr};
+use crate::{guards, spark};
 use tidewater_expr::kernels;
 use tidewater_expr::{Operation, SerializedType};
 
@@ -34,6 +34,7 @@ pub fn cast(operand: TypedExpr, to: &DataType, on_failure: OnFailure) -> Result<
 }
 
 pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) -> Result<TypedExpr> {
+    spark::rules::check_cast(&operand, to)?;
     if let Some(in_session) = time_zone::in_session(to) {
         return cast_exactly(operand, &in_session, on_failure)?.cast(to);
     }
@@ -342,6 +343,7 @@ fn texts_as_doubles(
 
 fn is_long_whole(data_type: &DataType) -> bool {
     matches!(*data_type, DataType::Decimal128(digits, 0) if u32::from(digits) > f64::DIGITS)
+        && !spark::rules::is_lenient()
 }
 
 /// The long ids inside nested values get the check that plain ones get beside text.
@@ -363,6 +365,7 @@ pub fn is_null_marker(word: &TypedExpr, value: &TypedExpr) -> bool {
     let is_typed =
         value.storage.is_numeric() || value.storage.is_temporal() || value.storage == DataType::Boolean;
     is_typed
+        && !spark::rules::is_spark()
         && value.value().is_none()
         && word.text().is_some_and(|it| tidewater_types::NULL_MARKERS.contains(&it.as_str()))
 }

@@ -14,7 +14,7 @@ use datafusion_common::{
 use datafusion_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
 use datafusion_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, HigherOrderUDF, LogicalPlan, LogicalTableSource,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, HigherOrderUDF, LogicalPlan, LogicalTableSource,
     PartitionEvaluator, ScalarUDF, Signature, TableSource, Volatility, WindowUDF, WindowUDFImpl, create_udf,
 };
 use datafusion_functions::core::planner::CoreFunctionPlanner;
@@ -26,9 +26,12 @@ use datafusion_sql::sqlparser::ast;
 use tidewater_aggregate::AggregateFunctionRef;
 use tidewater_nested::{list_of, map_of};
 
+use crate::bind::OUTER_AGGREGATE;
 use crate::deferred::{DeferredFunctions, Role};
 use crate::functions::ScalarFunction;
+use crate::functions::lambdas::LAMBDA;
 use crate::names::with_id;
+use crate::spark::{Dialect, IN_DIALECT};
 use crate::statement::TableInfo;
 use crate::time_zone::instant;
 
@@ -115,6 +118,8 @@ pub struct Context {
     pub outer_aggregates: RefCell<Vec<ast::Expr>>,
     /// The names without a table that were found in an enclosing query, because no nearer table has such a column.
     pub outer_names: RefCell<std::collections::BTreeSet<String>>,
+    /// The dialect in which the plan is translated. A scalar operation of another one says so.
+    pub dialect: Dialect,
     pub noting: std::cell::Cell<crate::column_uses::notes::Noting>,
 }
 
@@ -137,6 +142,7 @@ impl Context {
             next_id: Cell::new(0),
             outer_aggregates: RefCell::default(),
             outer_names: RefCell::default(),
+            dialect: Dialect::Tidewater,
             noting: Default::default(),
             char_lengths: RefCell::default(),
             functions: RefCell::default(),
@@ -198,7 +204,27 @@ impl Context {
             (0..operands).map(|position| Field::new(position.to_string(), DataType::Null, true));
         let schema = DFSchema::try_from(Schema::new(Vec::from_iter(placeholders)))?;
         let template = self.planner().sql_to_expr(operation, &schema, &mut PlannerContext::new())?;
-        Ok(self.deferred.borrow_mut().intern(template.unalias_nested().data, role).into())
+        let template = self.in_dialect(template.unalias_nested().data);
+        Ok(self.deferred.borrow_mut().intern(template, role).into())
+    }
+
+    /// Makes an operation keep the dialect in which it is bound. Later steps find some calls by their names.
+    fn in_dialect(&self, operation: Expr) -> Expr {
+        match operation {
+            _ if Dialect::current() == self.dialect => return operation,
+            Expr::Column(_) | Expr::Literal(..) => return operation,
+            Expr::BinaryExpr(both) if both.op == datafusion_expr::Operator::And => {
+                return self.in_dialect(*both.left).and(self.in_dialect(*both.right));
+            }
+            Expr::ScalarFunction(call)
+                if [GENERATOR, LAMBDA, OUTER_AGGREGATE, "local_as_utc"].contains(&call.name()) =>
+            {
+                return call.func.call(call.args.into_iter().map(|it| self.in_dialect(it)).collect());
+            }
+            _ => {}
+        }
+        let marker = self.get_function_meta(IN_DIALECT).expect("it is listed");
+        marker.call(vec![datafusion_expr::lit(Dialect::current().name()), operation])
     }
 
     pub fn is_deferred(&self, function: &str) -> bool {

@@ -113,7 +113,7 @@ impl Reader<'_> {
                 (Definition::Location(path), Some(check))
             }
             ObjectKind::View => {
-                let text = self.view()?;
+                let text = crate::spark::Dialect::of_statement(self.sql).marked(self.view()?);
                 let check = parse_query(&text)?;
                 (Definition::View(text), Some(check))
             }

@@ -24,6 +24,7 @@ use crate::functions::lambdas;
 use crate::names::display_name;
 use crate::operators::{self, binary, negative};
 use crate::parts::{nominal_of_durations, with_durations_of};
+use crate::spark::{self, Dialect};
 use crate::typed::{MAX_NODES, TypedExpr};
 use crate::{functions, insert};
 
@@ -63,13 +64,20 @@ impl<'a> ExprLowerer<'a> {
             binary(self.lower(value)?, operator, TypedExpr::constant(truth)?)
         };
         match expr {
+            _ if let Some((dialect, operation)) = Dialect::of_operation(expr) => {
+                let _dialect = dialect.enter();
+                self.lower_node(operation)
+            }
             Expr::Column(column) => Ok(self.operands[&column.name].clone()),
             Expr::Literal(value, _) if !value.data_type().is_nested() => literal(value),
             Expr::Alias(alias) => self.lower(&alias.expr),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 let left = self.lower(left)?;
                 let right = self.lower(right)?;
-                let result = binary(left.clone(), *op, right.clone())?;
+                let mut result = binary(left.clone(), *op, right.clone())?;
+                if spark::rules::is_spark() && result.storage.is_numeric() {
+                    result = spark::rules::narrowed(result)?;
+                }
                 Ok(Clock::of_all([&left, &right]).given_to(with_durations_of(&[left, right], result)))
             }
             Expr::Not(value) => coerce::condition(self.lower(value)?)?.negated_if(true),
@@ -129,7 +137,7 @@ impl<'a> ExprLowerer<'a> {
         of_caller: Option<Reading>,
     ) -> Result<Vec<TypedExpr>> {
         let reading =
-            |at| of_caller.or(Reading::of(function.names[0], at, args.len(), function.takes_text(at)));
+            |at| of_caller.or(Reading::of(function.name(), at, args.len(), function.takes_text(at)));
         let lower = |(position, argument): (usize, &Expr)| match argument {
             Expr::ScalarFunction(inner) if inner.name() == "local_as_utc" => {
                 self.call(inner, reading(position))
@@ -140,7 +148,7 @@ impl<'a> ExprLowerer<'a> {
         if values.iter().any(|value| value.storage.is_nested()) {
             return Ok(values);
         }
-        let cuts_day = cuts_day(function.names[0], &values);
+        let cuts_day = cuts_day(function.name(), &values);
         let read = |(position, value)| match reading(position) {
             Some(_) if cuts_day && position == 0 => self.read(value, Reading::Day),
             Some(reading) => self.read(value, reading),
@@ -197,7 +205,7 @@ impl<'a> ExprLowerer<'a> {
             return false;
         }
         if storage.is_string() {
-            return arguments.len() > 1 && !TAKE_PLAIN_STRINGS.contains(&function.names[0]);
+            return arguments.len() > 1 && !TAKE_PLAIN_STRINGS.contains(&function.name());
         }
         let with_literal = || {
             let mut arguments = arguments.to_vec();
@@ -255,7 +263,7 @@ impl<'a> ExprLowerer<'a> {
                     .any(|position| self.needs_value(function, &arguments, position, &result))
                 {
                     true => plan_err!("{} needs a constant in place of the subquery", func.name()),
-                    false if arguments.len() == 1 && reads_dates(function.names[0]) => {
+                    false if arguments.len() == 1 && reads_dates(function.name()) => {
                         self.context.noting.get().add(Note::Cast, &arguments[0], result)
                     }
                     false => Ok(result),
@@ -315,8 +323,15 @@ fn cast(mut operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<
         )?;
     }
     let cast = |operand, data_type: &DataType| match to.name().as_str() {
-        _ if insert::column_of(to).is_some() => insert::lower_cast(operand, to, data_type),
+        _ if insert::column_of(to).is_some() => {
+            // ANSI mode does not apply to what is stored.
+            let _dialect = Dialect::Tidewater.enter();
+            insert::lower_cast(operand, to, data_type)
+        }
         WITHOUT_ZONE => coerce::cast_exactly(operand, data_type, on_failure),
+        _ if spark::rules::is_lenient() && data_type.is_decimal() => {
+            coerce::cast(operand, data_type, OnFailure::Null)
+        }
         _ => coerce::cast(operand, data_type, on_failure),
     };
     let clock = match (Clock::of(&operand), Clock::of_type(to.data_type())) {

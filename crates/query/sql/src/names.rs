@@ -51,6 +51,9 @@ pub fn display_name(expr: &Expr) -> String {
                 Transformed::yes(column(&format!("'{}'", text.replace('\n', "\\n"))))
             }
             Expr::Column(it) if it.relation.is_some() => Transformed::yes(column(without_id(&it.name))),
+            _ if let Some((_, operation)) = crate::spark::Dialect::of_operation(&expr) => {
+                Transformed::yes(operation.clone())
+            }
             // DataFusion names a call after the synonym that it was written with.
             Expr::Alias(alias) => Transformed::yes(*alias.expr.clone()),
             Expr::Literal(..) => Transformed::yes(column(&expr.human_display().to_string())),

@@ -12,8 +12,8 @@ use crate::coerce::{
 use crate::decimal_comparison;
 use crate::functions::regex;
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
-use crate::time_zone;
 use crate::typed::{CALENDAR_DURATION, DURATION, KindOfRows, TypedExpr};
+use crate::{spark, time_zone};
 use tidewater_expr::{Operation, ScalarExpr, kernels, with_backslash_escapes};
 
 pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
@@ -27,6 +27,7 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
     if !takes_nested && (left.storage.is_nested() || right.storage.is_nested()) {
         return plan_err!("{operator} cannot take an array, a map or a struct");
     }
+    let [left, right] = spark::rules::operands(left, operator, right)?;
     let left = narrow_literal(left, &right)?;
     let right = narrow_literal(right, &left)?;
     match operator {
@@ -157,7 +158,7 @@ fn number_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> R
             return decimal_arithmetic(left, operator, right);
         }
     }
-    let has_float = left.storage.is_floating() || right.storage.is_floating();
+    let has_float = (left.storage.is_floating() || right.storage.is_floating()) && !spark::rules::is_spark();
     let [left, right] = match (&left.storage, &right.storage) {
         (DataType::Null, DataType::Null) => [left.cast(&DataType::Int64)?, right.cast(&DataType::Int64)?],
         _ => unify_pair(left, right)?,
@@ -174,7 +175,7 @@ fn number_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> R
         }
         // Divided by zero, a float gives an infinity or NaN. Any other number fails, even if it is cast to a float.
         Modulo if storage.is_floating() && !has_float => {
-            TypedExpr::call(kernels::REMAINDER.name(), vec![left, right])
+            TypedExpr::call(kernels::REMAINDER.name(), vec![left, right])?.cast(&storage)
         }
         Divide if has_float => {
             let [left, right] = both_as(&DataType::Float64)?;
@@ -325,6 +326,7 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
             add_lengths([left, right], operator)
         }
         (_, Multiply | Divide, _) if has_fixed_length(&left) && is_number(&right) => {
+            let _ansi = spark::rules::strictly();
             let has_days = has_calendar_days(&left);
             let scaled = binary(microseconds(left.clone())?.cast(&Decimal128(19, 0))?, operator, right)?;
             let scaled = coerce::duration_of(scaled)?;

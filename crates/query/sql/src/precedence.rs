@@ -13,10 +13,11 @@ use datafusion_sql::sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperat
 fn precedence(operator: &BinaryOperator) -> Option<u8> {
     use BinaryOperator::*;
     Some(match operator {
-        Multiply | Divide | DuckIntegerDivide | Modulo => 5,
-        Plus | Minus | StringConcat => 4,
-        PGBitwiseShiftLeft | PGBitwiseShiftRight => 3,
-        BitwiseAnd => 2,
+        Multiply | Divide | DuckIntegerDivide | Modulo => 6,
+        Plus | Minus | StringConcat => 5,
+        PGBitwiseShiftLeft | PGBitwiseShiftRight => 4,
+        BitwiseAnd => 3,
+        BitwiseXor => 2,
         BitwiseOr => 1,
         _ => return None,
     })

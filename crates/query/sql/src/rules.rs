@@ -43,6 +43,7 @@ pub fn wider_type(left: &DataType, right: &DataType) -> Option<DataType> {
             return combine(left, right, &wider_type);
         }
         _ if left.is_nested() || right.is_nested() => return None,
+        _ if let Some(by_mode) = crate::spark::rules::wider_type(left, right) => return by_mode,
         _ => {}
     }
     let in_order = |left: &DataType, right: &DataType| {

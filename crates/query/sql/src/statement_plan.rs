@@ -19,6 +19,7 @@ use crate::optimize::{Estimator, TableColumns, optimize, read_only_for_ties};
 use crate::origins::{self, ColumnOrigins};
 use crate::parse::{ParsedStatement, parse};
 use crate::partitions::{LISTED_ROWS, PARTITIONS, name_for};
+use crate::spark::Dialect;
 use crate::statement::{PlanningCatalog, StatementKind};
 use crate::translate::{Output, Purpose, Translator};
 use crate::{bind, deferred, insert, time_zone};
@@ -43,6 +44,8 @@ struct UntypedStatement {
     result_names: Vec<String>,
     inserted_into: Option<SchemaRef>,
     is_stored_source: bool,
+    /// Whether the result has exactly the types that Spark gives it.
+    has_spark_types: bool,
     /// These two have an entry for each column of the result, or none.
     char_lengths: Vec<Option<usize>>,
     declared_types: Vec<Option<DeclaredType>>,
@@ -194,6 +197,9 @@ impl UntypedStatement {
             (query, columns) = change.query(catalog.step, &context)?;
             target = (catalog.step == ChangeStep::Rewrite).then_some((AFFECTED_FILES, columns));
         }
+        let dialect = Dialect::of_statement(sql);
+        context.dialect = dialect.of_operators(&query);
+        let _dialect = dialect.enter();
         let (mut result_names, char_lengths) = bind::bind(&context, &mut query)?.into_iter().unzip();
         let mut plan = deferred::expand(context.plan_query(query)?)?;
         let mut inserted_into = None;
@@ -207,6 +213,9 @@ impl UntypedStatement {
             plan,
             result_names,
             inserted_into,
+            has_spark_types: dialect.is_spark()
+                && target.is_none()
+                && !matches!(summary.kind, StatementKind::Change { .. }),
             is_stored_source: catalog.step == ChangeStep::Source,
             char_lengths,
             declared_types: summary.declared_types.clone(),
@@ -239,6 +248,7 @@ impl UntypedStatement {
             result_names,
             inserted_into: None,
             is_stored_source: false,
+            has_spark_types: false,
             char_lengths: Vec::new(),
             declared_types: Vec::new(),
             known_values: Vec::new(),
@@ -271,6 +281,11 @@ impl UntypedStatement {
         };
         let if_known = |subquery: &Subquery| known(subquery).map(Some);
         let or_null = |subquery: &Subquery| Some(known(subquery));
+        let _dialect = self.context.dialect.enter();
+        let purpose = match purpose {
+            Purpose::Result(names) if self.has_spark_types => Purpose::SparkResult(names),
+            other => other,
+        };
         let mut translator = Translator::new(&self.context, &if_known);
         let mut translated = translator.statement(query, purpose);
         let needed = translator.unknown_values.pop().filter(|_| translated.is_err());

@@ -158,6 +158,9 @@ impl TypedExpr {
                 let Self { has_seconds, is_json, .. } = self;
                 Ok(Self { has_seconds, is_json, ..Self::new(self.scalar, self.storage, self.nodes) })
             }
+            false if crate::spark::rules::is_lenient_cast(&self.storage, to) => {
+                crate::spark::rules::lenient_cast(self, to)
+            }
             false => Self::apply(Operation::Cast(SerializedType(to.clone())), vec![self]),
         }
     }

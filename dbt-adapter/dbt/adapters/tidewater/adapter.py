@@ -1,7 +1,8 @@
 """The types of a seed's columns, the steps that publish a relation, and what an incremental model can do."""
 
 import decimal
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from multiprocessing.context import SpawnContext
 from typing import Any, ClassVar
@@ -30,14 +31,44 @@ class TidewaterColumn(Column):
     TYPE_LABELS: ClassVar[dict[str, str]] = Column.TYPE_LABELS | {"FLOAT": "DOUBLE"}
 
 
+@dataclass(frozen=True, eq=False, repr=False)
+class SparkRelation(TidewaterRelation):
+    """In the Spark dialect, double quotes make a string."""
+
+    quote_character: str = "`"
+
+
+class SparkColumn(TidewaterColumn):
+    @property
+    def quoted(self) -> str:
+        return f"`{self.column}`"
+
+
 class TidewaterAdapter(SQLAdapter):
     Column = TidewaterColumn
     Relation = TidewaterRelation
     ConnectionManager = TidewaterConnections
 
     def __init__(self, config: Any, mp_context: SpawnContext) -> None:
+        self.is_spark = config.credentials.dialect == "spark"
+        if self.is_spark:
+            self.Column, self.Relation = SparkColumn, SparkRelation
         super().__init__(config, mp_context)
         settings.prefer_adapter_macros(config.dispatch, config.project_name, "dbt_utils")
+
+    @available
+    def quote(self, identifier: str) -> str:
+        return f"`{identifier}`" if self.is_spark else f'"{identifier}"'
+
+    @contextmanager
+    def own_dialect(self) -> Iterator[None]:
+        """Runs SQL that the adapter has written in the default dialect, whichever the profile has."""
+        cursor = self.connections.get_thread_connection().handle
+        options, cursor.options = cursor.options, cursor.options | {"dialect": "tidewater"}
+        try:
+            yield
+        finally:
+            cursor.options = options
 
     @classmethod
     def date_function(cls) -> str:
@@ -106,7 +137,8 @@ class TidewaterAdapter(SQLAdapter):
             is_text = isinstance(table.column_types[position], agate.Text)
             columns.append(written if is_text or data_type.startswith(("STRING", "VARCHAR", "CHAR", "BINARY")) else inferred)
         rows = [row for position, row in enumerate(zip(*columns, strict=True)) if position not in blank_lines]
-        self.add_query(seeds.load_script(definitions, rows, publication), abridge_sql_log=True)
+        with self.own_dialect():
+            self.add_query(seeds.load_script(definitions, rows, publication), abridge_sql_log=True)
         return len(rows)
 
     @available
@@ -125,7 +157,8 @@ class TidewaterAdapter(SQLAdapter):
                 raise DbtRuntimeError(problem)
             if loss := loss_condition(self.quote(column.name), own, other):
                 message = problem.replace("'", "''")
-                assertions.append(f"assert_true(({loss}) IS NOT TRUE, '{message}') IS NULL")
+                assertion = f"assert_true(({loss}) IS NOT TRUE, '{message}') IS NULL"
+                assertions.append(assertion.replace("\\", "\\\\") if self.is_spark else assertion)
         return f"({selection} {source} WHERE {' AND '.join(assertions)})" if assertions else source
 
     @available

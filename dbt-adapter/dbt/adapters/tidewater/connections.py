@@ -19,6 +19,7 @@ class TidewaterCredentials(Credentials):
     credentials: str | None = None
     priority: str | None = None
     time_zone: str | None = None
+    dialect: str = "tidewater"
 
     @property
     def type(self) -> str:
@@ -29,7 +30,7 @@ class TidewaterCredentials(Credentials):
         return self.cluster
 
     def _connection_keys(self) -> tuple[str, ...]:
-        return ("cluster", "database", "schema", "priority", "time_zone")
+        return ("cluster", "database", "schema", "priority", "time_zone", "dialect")
 
 
 class Cursor:
@@ -37,7 +38,7 @@ class Cursor:
 
     def __init__(self, settings: TidewaterCredentials) -> None:
         self.cluster = tw.Connection(settings.cluster, credentials=settings.credentials)
-        self.options = {"priority": settings.priority, "time_zone": settings.time_zone}
+        self.options = {"priority": settings.priority, "time_zone": settings.time_zone, "dialect": settings.dialect}
         self.is_cancelled = False
 
     def cursor(self) -> "Cursor":

@@ -430,9 +430,35 @@ pub struct PlanningArgs {
     /// The zone in which SQL reads and writes timestamps, such as Europe/Oslo or +02:00 [default: UTC]
     #[arg(long, value_name = "ZONE", env = "TIDEWATER_TIME_ZONE", allow_hyphen_values = true)]
     pub time_zone: Option<String>,
+    /// Whose syntax and meaning the SQL has
+    #[arg(long, value_enum, env = "TIDEWATER_DIALECT", default_value = "tidewater")]
+    pub dialect: Dialect,
+    /// In the Spark dialect, the value of ${NAME}, or of a setting such as spark.sql.ansi.enabled. May be repeated
+    #[arg(long = "var", value_name = "NAME=VALUE", value_parser = variable)]
+    pub variables: Vec<(String, String)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Dialect {
+    Tidewater,
+    Spark,
+}
+
+fn variable(text: &str) -> Result<(String, String), String> {
+    let (name, value) = text.split_once('=').filter(|it| !it.0.is_empty()).ok_or("write NAME=VALUE")?;
+    Ok((name.into(), value.into()))
 }
 
 impl PlanningArgs {
+    /// The session in which a script starts, if it is in the Spark dialect.
+    pub fn spark_session(&self) -> Result<Option<tidewater_client::SparkSession>, tidewater_types::Failure> {
+        match self.dialect {
+            Dialect::Spark => tidewater_client::SparkSession::new(&self.variables).map(Some),
+            Dialect::Tidewater if self.variables.is_empty() => Ok(None),
+            Dialect::Tidewater => Err(tidewater_types::Failure::invalid("--var needs --dialect spark")),
+        }
+    }
+
     /// A gateway plans many queries at once, so each gets less than in a client.
     pub const GATEWAY_MEMORY: ByteCount = ByteCount::mib(512);
     const CLIENT_MEMORY: ByteCount = ByteCount::mib(8 << 10);

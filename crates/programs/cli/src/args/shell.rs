@@ -22,7 +22,7 @@ pub struct ShellArgs {
     #[command(flatten)]
     pub leader_timeout: LeaderTimeout,
     #[command(flatten)]
-    planning: PlanningArgs,
+    pub planning: PlanningArgs,
     #[command(flatten)]
     replicas: ReplicaArgs,
 }

@@ -20,6 +20,7 @@ use crate::terminal::report::describe_within;
 pub async fn serve(args: ServeArgs) -> Result<()> {
     args.logging.start();
     check_table_names(&args.tables)?;
+    let spark = tidewater_client::SparkSession::new(&args.planning.variables)?;
     let users = super::users::read(&args)?;
     tidewater_sys::process::raise_open_file_limit();
     let client = ClusterLocation::of(&args.cluster)?.connect(
@@ -61,11 +62,13 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         users,
         environment: QueryEnvironment {
             allowed,
-            time_zone: args.planning.time_zone.clone(),
+            time_zone: spark.time_zone().map(String::from).or(args.planning.time_zone.clone()),
             path_access,
             ..QueryEnvironment::unrestricted(args.tables)
         },
         priority: args.priority,
+        spark: spark.into(),
+        is_spark_by_default: args.planning.dialect == crate::args::Dialect::Spark,
         max_long_queries: args.max_long_queries,
         max_queries: args.max_queries,
         planners: PlannerPool::new(args.planning.limits(crate::args::PlanningArgs::GATEWAY_MEMORY)),

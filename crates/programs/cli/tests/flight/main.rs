@@ -202,6 +202,11 @@ fn views_are_listed_and_a_statement_names_no_path_of_its_own() {
 }
 
 #[test]
+fn a_connection_may_ask_for_the_spark_dialect() {
+    check(1, &["--var", "day=7"], "names", "spark_dialect");
+}
+
+#[test]
 fn an_operator_may_let_statements_name_the_allowed_paths() {
     check(1, &["--allow-path", env!("CARGO_TARGET_TMPDIR"), "--paths-in-sql"], "names", "own_paths");
 }

@@ -4,7 +4,7 @@ import os
 
 import duckdb
 from adbc_driver_flightsql import dbapi
-from fixture import connect, raises, rows
+from fixture import TOKEN, URI, connect, raises, rows
 from harness import tidewater
 
 
@@ -33,3 +33,13 @@ def own_paths():
         assert rows(connection, f"SELECT * FROM '{path}'") == [(5,)]
         with raises(dbapi.Error, "allow"):
             rows(connection, "SELECT * FROM '/elsewhere/t.parquet'")
+
+
+def spark_dialect() -> None:
+    headers = {"adbc.flight.sql.authorization_header": f"Bearer {TOKEN}", "adbc.flight.sql.rpc.call_header.tidewater-dialect": "spark"}
+    with connect() as own, dbapi.connect(URI, db_kwargs=headers, autocommit=True) as spark:
+        assert [rows(it, r"SELECT concat('a', NULL), '\t'") for it in (own, spark)] == [[("a", "\\t")], [(None, "\t")]]
+        hostile = "\\', ${day} --"
+        assert rows(spark, r"""SELECT ?, "it's ${day}?", '\'?'""", [hostile]) == [(hostile, "it's 7?", "'?")]
+        with raises(dbapi.Error, "keeps none"):
+            rows(spark, "SET day=8")

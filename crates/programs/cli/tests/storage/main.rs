@@ -17,6 +17,7 @@ mod refusals;
 mod retries;
 mod server;
 mod spark;
+mod spark_dialect;
 mod temp_files;
 mod written_types;
 

@@ -126,6 +126,16 @@ impl Planner {
         self.run(PlannerStep::Expand { sql, definitions }).await
     }
 
+    /// Respells a statement of the Spark dialect, if there is a `session`.
+    pub async fn translate(
+        &self,
+        sql: String,
+        session: Option<&tidewater_sql::SparkSession>,
+    ) -> Result<String> {
+        let Some(session) = session.cloned() else { return Ok(sql) };
+        self.run(PlannerStep::Translate { sql, session }).await
+    }
+
     /// Returns how many values a statement with placeholders takes.
     pub async fn count_parameters(&self, sql: String) -> Result<usize> {
         self.run(PlannerStep::CountParameters { sql }).await

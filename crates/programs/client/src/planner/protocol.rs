@@ -46,6 +46,10 @@ pub enum PlannerStep {
     Summarize {
         sql: String,
     },
+    Translate {
+        sql: String,
+        session: tidewater_sql::SparkSession,
+    },
     CountParameters {
         sql: String,
     },

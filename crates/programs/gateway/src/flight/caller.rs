@@ -5,21 +5,24 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{CheckedQuery, ExplainMode, StatementKind};
+use tidewater_client::{CheckedQuery, ExplainMode, SparkSession, StatementKind};
 use tidewater_types::{Failure, Priority};
 use tonic::{Request, Status};
 
-use crate::User;
+use crate::{Gateway, User};
 
 pub const ALLOW_TIMES_HEADER: &str = "tidewater-allow-times";
 const AUTO_COMMIT_HEADER: &str = "tidewater-autocommit";
 const IGNORE_COUNTS_HEADER: &str = "tidewater-ignore-counts";
+const DIALECT_HEADER: &str = "tidewater-dialect";
 const PRIORITY_HEADER: &str = "tidewater-priority";
 
 #[derive(Clone)]
 pub struct Caller {
     pub user: Arc<User>,
     pub priority: Priority,
+    /// It is there if the caller's statements are in the Spark dialect.
+    pub spark: Option<Arc<SparkSession>>,
     pub has_auto_commit: bool,
     pub is_jdbc: bool,
     /// Whether it has said that it reads times in a way that the JDBC driver gets right.
@@ -40,14 +43,14 @@ pub struct StatementCall {
 }
 
 impl Caller {
-    pub fn of<T>(request: &Request<T>, default_priority: Priority) -> Result<Self, Status> {
+    pub fn of<T>(request: &Request<T>, gateway: &Gateway) -> Result<Self, Status> {
         let user: Arc<User> = request.extensions().get().cloned().ok_or_else(super::unauthenticated)?;
         let header = |name| request.metadata().get(name).map(|value| value.to_str().unwrap_or_default());
         let priority = match header(PRIORITY_HEADER) {
             Some(text) => {
                 text.parse().map_err(|why| Status::invalid_argument(format!("{PRIORITY_HEADER}: {why}")))?
             }
-            None => default_priority.min(user.max_priority),
+            None => gateway.priority.min(user.max_priority),
         };
         if priority > user.max_priority {
             return Err(Status::permission_denied(format!(
@@ -55,10 +58,19 @@ impl Caller {
                 user.max_priority
             )));
         }
+        let is_spark = match header(DIALECT_HEADER) {
+            None => gateway.is_spark_by_default,
+            Some("spark") => true,
+            Some("tidewater") => false,
+            Some(_) => {
+                return Err(Status::invalid_argument(format!("{DIALECT_HEADER} is tidewater or spark")));
+            }
+        };
         let is_set = |name| header(name).is_some_and(|value| value.eq_ignore_ascii_case("true"));
         Ok(Self {
             user,
             priority,
+            spark: is_spark.then(|| gateway.spark.clone()),
             has_auto_commit: is_set(AUTO_COMMIT_HEADER),
             is_jdbc: header("user-agent").is_some_and(super::jdbc::is_driver),
             allows_times: is_set(ALLOW_TIMES_HEADER),

@@ -44,7 +44,9 @@ pub struct JobGuard {
 
 /// Parses a statement, and refuses one that this caller may not run. Dropping the future stops the planning.
 async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<CheckedQuery> {
-    let query = CheckedQuery::check(sql, gateway.environment.clone(), gateway.planners.planner()).await?;
+    let planner = gateway.planners.planner();
+    let sql = planner.translate(sql, caller.spark.as_deref()).await?;
+    let query = CheckedQuery::check(sql, gateway.environment.clone(), planner).await?;
     if let StatementKind::SetTimeZone(_) = query.kind() {
         return Err(Failure::invalid("the gateway keeps no sessions: start it with --time-zone").into());
     }

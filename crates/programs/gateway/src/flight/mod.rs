@@ -103,14 +103,14 @@ impl FlightService for FlightSql {
 
     /// A client that came with a password expects a bearer token for its later calls.
     async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
-        let caller = Caller::of(&request, self.gateway.priority)?;
+        let caller = Caller::of(&request, &self.gateway)?;
         let mut response = replies([HandshakeResponse::default()]);
         response.metadata_mut().as_mut().insert(AUTHORIZATION, caller.user.token.as_bearer());
         Ok(response)
     }
 
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
-        let caller = Caller::of(&request, self.gateway.priority)?;
+        let caller = Caller::of(&request, &self.gateway)?;
         let descriptor = request.into_inner();
         let command = decode_command(&descriptor.cmd)?;
         let (schema, ticket, rows) = match sql_in(&self.queries, &caller, &command).await? {
@@ -131,7 +131,7 @@ impl FlightService for FlightSql {
     }
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
-        let caller = Caller::of(&request, self.gateway.priority)?;
+        let caller = Caller::of(&request, &self.gateway)?;
         let command = decode_command(&request.get_ref().cmd)?;
         let schema = match sql_in(&self.queries, &caller, &command).await? {
             Some(sql) => self.queries.describe(&caller, sql, false).await?,
@@ -141,7 +141,7 @@ impl FlightService for FlightSql {
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
-        let caller = Caller::of(&request, self.gateway.priority)?;
+        let caller = Caller::of(&request, &self.gateway)?;
         Ok(match decode_command(&request.get_ref().ticket)? {
             Command::TicketStatementQuery(ticket) => {
                 let (schema, batches) = self.queries.fetch(&ticket.statement_handle)?;
@@ -157,7 +157,7 @@ impl FlightService for FlightSql {
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
         let reservation = reservation_of(&request)?;
-        let caller = Caller::of(&request, self.gateway.priority)?;
+        let caller = Caller::of(&request, &self.gateway)?;
         let bind_values = |sql, messages| self.queries.bind_parameters(&caller, sql, messages);
         let metadata = match prepared::bind(request.into_inner(), bind_values).await? {
             PutRequest::Bound(handle) => handle.encode_to_vec(),
@@ -172,7 +172,7 @@ impl FlightService for FlightSql {
     }
 
     async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
-        let caller = Caller::of(&request, self.gateway.priority)?;
+        let caller = Caller::of(&request, &self.gateway)?;
         let reservation = reservation_of(&request)?;
         let Action { r#type: action, body } = request.into_inner();
         match action.as_str() {

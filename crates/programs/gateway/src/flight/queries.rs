@@ -105,7 +105,9 @@ impl QueryRegistry {
             return Ok(0);
         }
         let _turn = self.admit(caller).await;
-        self.gateway.planners.planner().count_parameters(sql.into()).await.map_err(status)
+        let planner = self.gateway.planners.planner();
+        let sql = planner.translate(sql.into(), caller.spark.as_deref()).await.map_err(status)?;
+        planner.count_parameters(sql).await.map_err(status)
     }
 
     pub async fn bind_parameters(
@@ -118,7 +120,11 @@ impl QueryRegistry {
             return Ok(sql);
         }
         let _turn = self.admit(caller).await;
-        self.gateway.planners.planner().bind_parameters(sql, messages).await.map_err(status)
+        let planner = self.gateway.planners.planner();
+        // A value is written as Tidewater spells it, so the text must be respelled first.
+        let own = planner.translate(sql.clone(), caller.spark.as_deref()).await.map_err(status)?;
+        let bound = planner.bind_parameters(own.clone(), messages).await.map_err(status)?;
+        Ok(if bound == own { sql } else { bound })
     }
 
     pub async fn describe(

@@ -30,6 +30,7 @@ pub fn as_part(value: TypedExpr) -> Result<TypedExpr> {
     match value.nominal.clone() {
         _ if value.storage.is_null() || value.storage.is_nested() => Ok(value),
         instant @ DataType::Timestamp(_, Some(_)) => value.cast(&instant),
+        integer if integer.is_integer() && crate::spark::rules::is_spark() => value.cast(&integer),
         decimal @ DataType::Decimal128(..) if value.storage.is_decimal() => value.cast(&decimal),
         integer if integer.is_integer() && value.storage.is_decimal() => value.cast(&DataType::Int64),
         _ => to_supported_type(coerce::as_duration(value)?, "a part of an array, a map or a struct"),

@@ -12,8 +12,13 @@ use crate::rules::{Parameter, has_nanoseconds};
 use crate::time_zone::{self, instant};
 use crate::typed::TypedExpr;
 
+/// In the default dialect, a pattern itself shows whose it is.
+fn own_engine() -> Option<Engine> {
+    crate::spark::rules::is_spark().then_some(Engine::Spark)
+}
+
 pub(super) fn date_format(call: Call) -> Result<TypedExpr> {
-    format(call, None)
+    format(call, own_engine())
 }
 
 pub(super) fn strftime(call: Call) -> Result<TypedExpr> {
@@ -47,7 +52,7 @@ pub(super) fn to_date(call: Call) -> Result<TypedExpr> {
         }
         Some(time) => time,
         // Spark gives the date of an instant, which is the next one if the clocks skip the rest of the day.
-        None => parse(&call, &instant(TimeUnit::Microsecond), None)?,
+        None => parse(&call, &instant(TimeUnit::Microsecond), own_engine())?,
     };
     coerce::cast(time, &DataType::Date32, OnFailure::Error)
 }
@@ -73,7 +78,7 @@ pub(super) fn to_timestamp_in(call: Call, unit: TimeUnit) -> Result<TypedExpr> {
     match without_patterns(&call) {
         Some(text) if text.storage.is_string() => as_timestamp(text, unit),
         Some(other) => times::converted(call.with(vec![other]), unit),
-        None => as_timestamp(parse(&call, &instant(unit), None)?, unit),
+        None => as_timestamp(parse(&call, &instant(unit), own_engine())?, unit),
     }
 }
 

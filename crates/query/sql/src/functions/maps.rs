@@ -40,7 +40,8 @@ pub(super) fn lower(call: Call) -> Result<TypedExpr> {
     let is_pair = |it: &DataType| matches!(it, DataType::Struct(fields) if fields.len() == 2);
     match (call.name, &call.args[..]) {
         ("map", [keys, values])
-            if [keys, values].iter().all(|it| matches!(it.storage, DataType::List(_))) =>
+            if [keys, values].iter().all(|it| matches!(it.storage, DataType::List(_)))
+                && !crate::spark::rules::is_spark() =>
         {
             plan_err!(
                 "map of two arrays has one entry in Spark, and one for each element in DuckDB: write map_from_arrays"

@@ -18,6 +18,7 @@ mod numbers;
 pub mod regex;
 pub mod registry;
 mod series;
+pub mod spark;
 mod strings;
 pub mod structs;
 mod times;
@@ -108,11 +109,16 @@ impl ScalarFunction {
     }
 
     pub fn all() -> impl Iterator<Item = &'static Self> {
-        registry::SUBJECTS.iter().flat_map(|(_, functions)| *functions)
+        registry::SUBJECTS.iter().flat_map(|(_, functions)| *functions).chain(spark::FUNCTIONS)
     }
 
     pub fn named(name: &str) -> Option<&'static Self> {
         Self::all().find(|function| function.names.contains(&name))
+    }
+
+    /// Its name without the prefix of a dialect.
+    pub(crate) fn name(&self) -> &'static str {
+        self.names[0].strip_prefix(spark::PREFIX).unwrap_or(self.names[0])
     }
 
     pub fn is_lowered(&self) -> bool {
@@ -128,17 +134,22 @@ impl ScalarFunction {
     }
 
     pub(crate) fn lower(&self, args: Vec<TypedExpr>, now: &ScalarValue) -> Result<TypedExpr> {
-        let result = self.lower_without_clock(args.clone(), now)?;
+        let mut result = self.lower_without_clock(args.clone(), now)?;
+        if crate::spark::rules::is_spark() {
+            result = spark::finish(self.name(), &args, result)?;
+        }
         Ok((self.clock)(&args).given_to(crate::parts::with_durations_of(&args, result)))
     }
 
     fn lower_without_clock(&self, args: Vec<TypedExpr>, now: &ScalarValue) -> Result<TypedExpr> {
         if let Some(lower) = self.of_arrays.filter(|_| args.iter().any(|it| it.storage.is_nested())) {
-            return lower(Call { name: self.names[0], args, now });
+            return lower(Call { name: self.name(), args, now });
         }
-        let args =
-            args.into_iter().enumerate().map(|(position, value)| argument(value, self.parameter(position)));
-        let call = Call { name: self.names[0], args: args.collect::<Result<_>>()?, now };
+        let args = args.into_iter().enumerate().map(|(position, value)| match self.parameter(position) {
+            Parameter::Integer if crate::spark::rules::is_spark() => spark::integer(self.name(), value),
+            parameter => argument(value, parameter),
+        });
+        let call = Call { name: self.name(), args: args.collect::<Result<_>>()?, now };
         let is_whole = matches!(
             (call.name, call.args.len()),
             ("round" | "ceil" | "floor" | "trunc", 1) | ("div" | "integer_divide", _)

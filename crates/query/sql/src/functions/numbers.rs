@@ -283,6 +283,10 @@ pub(super) fn factorial(call: Call) -> Result<TypedExpr> {
 /// A divisor of zero and an overflow give NULL. An operand that fails still fails the query.
 pub(super) fn try_divide(call: Call) -> Result<TypedExpr> {
     let [dividend, divisor] = &call.args[..] else { return call.mismatch() };
+    let divisor = &match crate::spark::rules::is_spark() {
+        true => coerce::narrow_literal(divisor.clone(), dividend)?,
+        false => divisor.clone(),
+    };
     let zero =
         if divisor.storage.is_string() { TypedExpr::constant(0f64)? } else { TypedExpr::constant(0i64)? };
     let nonzero = null_if(binary(divisor.clone(), Operator::Eq, zero)?, divisor.clone())?;

@@ -36,7 +36,7 @@ const fn duckdb(names: &'static [&'static str]) -> ScalarFunction {
     ScalarFunction::new(names, Some(Engine::DuckDb))
 }
 
-const fn unlisted(names: &'static [&'static str]) -> ScalarFunction {
+pub(super) const fn unlisted(names: &'static [&'static str]) -> ScalarFunction {
     ScalarFunction::new(names, None)
 }
 
@@ -63,6 +63,7 @@ const CONDITIONS: &[ScalarFunction] = &[
     // Only the builds for tests have its kernel.
     unlisted(&["misbehave"]).taking(&[Text]),
     unlisted(&[crate::bind::OUTER_AGGREGATE]),
+    unlisted(&[crate::spark::IN_DIALECT]).lowered(|call| call.mismatch()),
     unlisted(&[CHOOSE]).lowered(conditions::choose),
     unlisted(&["listed_value"]).lowered(conditions::listed_value),
     unlisted(&[crate::expand::MACRO_VALUE]).written(&[(1, "$1")]),

@@ -128,7 +128,11 @@ pub(super) fn element_at(call: Call) -> Result<TypedExpr> {
         position =
             TypedExpr::case(vec![is_valid, position.binary(Operator::Plus, TypedExpr::constant(1i64)?)?])?;
     }
-    let kernel = if call.name == "element_at" { ELEMENT } else { ELEMENT_OR_NULL };
+    let kernel = if call.name == "element_at" && !crate::spark::rules::is_lenient() {
+        ELEMENT
+    } else {
+        ELEMENT_OR_NULL
+    };
     TypedExpr::call(kernel.name(), vec![as_array(collection.clone())?.0, position])
 }
 

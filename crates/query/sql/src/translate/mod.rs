@@ -63,6 +63,8 @@ pub struct Translator<'a> {
 pub enum Purpose<'a> {
     /// The columns have these names, and the types that users see.
     Result(&'a [String]),
+    /// The columns have these names, and the types that Spark gives them.
+    SparkResult(&'a [String]),
     /// The columns have these names, and later steps of a MERGE read them.
     StoredSource(&'a [String]),
     /// Planning needs its one value.
@@ -170,6 +172,10 @@ impl<'a> Translator<'a> {
                 Purpose::Result(names) => {
                     let name = &names[position];
                     (name, to_supported_type(coerce::as_duration(readable(value)?)?, name)?)
+                }
+                Purpose::SparkResult(names) => {
+                    let typed = crate::spark::rules::narrowed(coerce::as_duration(readable(value)?)?)?;
+                    (&names[position], to_supported_type(typed, &names[position])?)
                 }
                 Purpose::StoredSource(names) => (&names[position], stored::as_stored(value)?),
                 Purpose::Prerequisite => {

@@ -1,10 +1,12 @@
-"""Usage: ask_spark.py FOLDER FIRST_SEED SEEDS
+"""Usage: ask_spark.py FOLDER FIRST_SEED SEEDS [dialect]
 
 For each seed, makes a table and random expressions over it, and records what Spark gives for each row.
 
 Expressions are built in rounds, each from the results of those before, so every operand's type and failures are
 known. FOLDER gets SEED.table and SEED.answers, as Arrow files. The answers have a column for each expression, named
 by its text. The column's `demands` have a letter for each row: see `Demand`.
+
+With `dialect`, the expressions are for the Spark dialect. They use all its functions, and odd seeds have ANSI mode off.
 """
 
 import logging
@@ -20,6 +22,7 @@ import numpy
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+import dialect_forms
 import exact_comparisons
 import expressions
 from expressions import Form
@@ -30,6 +33,8 @@ from pyspark.errors import AnalysisException
 from pyspark.sql import Column, DataFrame, SparkSession
 
 ROUNDS = [450, 300, 150]
+DIALECT_ROUNDS = [120, 60]
+IS_DIALECT = sys.argv[4:] == ["dialect"]
 MAX_LENGTH = 300
 SETTINGS = {
     "spark.sql.ansi.enabled": "true",
@@ -50,6 +55,8 @@ KINDS = {
     "b": ("boolean",),
     "t": ("date", "timestamp", "timestamp_ntz"),
     "v": ("interval",),
+    "l": ("array",),
+    "m": ("map",),
 }
 
 
@@ -174,6 +181,8 @@ def demand(term, row, has_value):
     if is_inexact_in_spark(term, row, values):
         return Demand.NOTHING
     form = term.form.text
+    if form.count("{time}") > 1 and not term.answers[row].is_valid:
+        return Demand.VALUE_OR_FAILURE
     may_cast_fail = any(isinstance(value, str) for value in values) or "{i}" in form or form.startswith("CASE {n}")
     if (None in values or form.startswith("nanvl") or " IN " in form) and may_cast_fail:
         return Demand.VALUE_OR_FAILURE
@@ -196,7 +205,7 @@ def is_still_answered(term, values):
     divides_floats = (" / " in form or " % " in form) and any(operand.is_a("float", "double") for operand in term.operands)
     takes_int = form.startswith("substr") or "<<" in form or ">>" in form or form.startswith("({t}")
     is_beyond_int = any(abs(number) >= 2**31 for number in numbers_among(values))
-    return divides_floats or (takes_int and is_beyond_int)
+    return (divides_floats and not IS_DIALECT) or (takes_int and is_beyond_int)
 
 
 def is_rounded_to_34_digits(term, values):
@@ -230,8 +239,8 @@ def is_inexact_in_spark(term, row, values):
     return is_printed and any(row in operand.misprinted for operand in term.operands)
 
 
-def random_term(random, pool, newest):
-    form = random.choice(random.choice(expressions.FAMILIES))
+def random_term(random, pool, newest, form=None):
+    form = form or random.choice(random.choice(expressions.FAMILIES))
     operands = []
     chosen = {}
 
@@ -239,6 +248,8 @@ def random_term(random, pool, newest):
         kind = match[1]
         if kind == "type":
             return expressions.type_name(random)
+        if kind in dialect_forms.CHOICES:
+            return random.choice(dialect_forms.CHOICES[kind])
         if kind in ("op", "places"):
             chosen[kind] = random.choice(expressions.OPERATORS if kind == "op" else ["-2", "-1", "0", "1", "2", "5", "20"])
             return chosen[kind]
@@ -254,7 +265,7 @@ def random_term(random, pool, newest):
 
 
 def has_arrow_type(term):
-    return not (term.type in ("void", "interval") or term.type.startswith(("interval year", "interval month")))
+    return not re.search(r"void|interval( year| month|(?! ))", term.type)
 
 
 def is_useful(term):
@@ -276,13 +287,18 @@ def ask(spark, folder, seed):
         return accepted
 
     fixed = [Term(form.text, form, []) for form in expressions.REGRESSIONS + expressions.FORMERLY_OTHERWISE]
+    if IS_DIALECT:
+        fixed = [Term(form.text, form, []) for form in dialect_forms.LITERALS]
     assert len(answer(fixed)) == len(fixed), "Spark refuses a fixed case"
     for form, texts in expressions.ROUNDED_BY_SPARK:
         operands = answer([Term(text, Form(text), []) for text in texts])
         assert answer([Term(form.replace("{n}", "{}").format(*texts), Form(form), operands)]), "Spark refuses a fixed case"
     columns = answer([Term(name, Form(name), []) for name in rows.column_names])
     pool = newest = columns * 3 + answer([Term(sql, Form(sql), []) for sql in expressions.constants(random)])
-    for count in ROUNDS:
+    if IS_DIALECT:
+        collections = answer([Term(form.text, form, []) for form in expressions.listed(dialect_forms.COLLECTIONS)])
+        answer([random_term(random, pool + collections, pool, form) for form in dialect_forms.FUNCTIONS])
+    for count in DIALECT_ROUNDS if IS_DIALECT else ROUNDS:
         terms = answer([random_term(random, pool, newest) for _ in range(count)])
         newest = [term for term in terms if term.answers is not None and is_useful(term)]
 
@@ -298,7 +314,8 @@ def main(folder, first_seed, seeds):
     logging.disable()
     assert spark.version.startswith("4.1."), spark.version
     for seed in range(int(first_seed), int(first_seed) + int(seeds)):
+        spark.conf.set("spark.sql.ansi.enabled", not (IS_DIALECT and seed % 2))
         ask(spark, folder, seed)
 
 
-main(*sys.argv[1:])
+main(*sys.argv[1:4])

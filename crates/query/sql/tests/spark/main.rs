@@ -1,5 +1,5 @@
 //! Evaluates random expressions over random rows, and expects the values and failures of Spark 4.1 in ANSI
-//! mode.
+//! mode. In the Spark dialect it also expects Spark's types, and odd seeds have ANSI mode off.
 //!
 //! `TIDEWATER_CASES=50` runs more seeds, each of several hundred expressions, and `TIDEWATER_SEED=n` starts at
 //! another. `TIDEWATER_SPARK_ANSWERS=DIR` keeps Spark's answers there, and uses them again if they exist.
@@ -15,13 +15,15 @@ use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit};
 use arrow::ipc::reader::FileReader;
 use arrow::util::display::array_value_to_string;
 use tidewater_expr::{AggregateQuery, GroupEvaluator, RowEvaluator};
+use tidewater_sql::{SparkSession, sql_type_name};
 use tidewater_types::Failure;
 
 /// Libraries of mathematical functions differ in the last bit or two.
 const FLOAT_TOLERANCE: f64 = 1e-14;
 
 /// Parts of the messages for what Spark answers, and docs/reference/spark-differences.md lists as refused.
-const LISTED_REFUSALS: [&str; 8] = [
+const LISTED_REFUSALS: [&str; 9] = [
+    "JSON of a decimal with over six places",
     "abs cannot take the arguments",
     "Unsupported CAST from Duration",
     "Unsupported CAST from Interval",
@@ -32,15 +34,37 @@ const LISTED_REFUSALS: [&str; 8] = [
     "Unsupported CAST from Boolean to",
 ];
 
+/// Parts of the messages for an overflow, which stays an error with ANSI mode off.
+const OVERFLOWS: [&str; 5] =
+    ["verflow", "out of range", "Can't cast value", "to store in a Decimal", "Cannot cast to"];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Dialect {
+    Default,
+    Spark { is_ansi: bool },
+}
+
 #[test]
 fn expressions_give_what_spark_gives() {
+    compare_with_spark(4, |_| Dialect::Default);
+}
+
+#[test]
+fn expressions_of_the_spark_dialect_give_what_spark_gives() {
+    compare_with_spark(2, |seed| Dialect::Spark { is_ansi: seed % 2 == 0 });
+}
+
+fn compare_with_spark(cases: u64, dialect_of: fn(u64) -> Dialect) {
     let chosen = |name, otherwise: u64| env::var(name).map_or(otherwise, |it| it.parse().unwrap());
     let first_seed = chosen("TIDEWATER_SEED", 0);
-    let seeds = first_seed..first_seed + chosen("TIDEWATER_CASES", 4);
+    let seeds = first_seed..first_seed + chosen("TIDEWATER_CASES", cases);
     let scratch = tempfile::tempdir().unwrap();
     let folder = env::var_os("TIDEWATER_SPARK_ANSWERS").map_or(scratch.path().into(), PathBuf::from);
+    let kind = if dialect_of(0) == Dialect::Default { "default" } else { "dialect" };
+    let folder = folder.join(kind);
+    std::fs::create_dir_all(&folder).unwrap();
     if !folder.join(format!("{}.answers", seeds.end - 1)).exists() {
-        query_spark(&folder, first_seed, seeds.end - first_seed);
+        query_spark(&folder, first_seed, seeds.end - first_seed, kind);
     }
     let mut mismatches = Vec::new();
     let mut expressions = 0;
@@ -49,7 +73,7 @@ fn expressions_give_what_spark_gives() {
         let answers = read(&folder.join(format!("{seed}.answers")));
         expressions += answers.num_columns();
         for (field, expected) in answers.schema().fields().iter().zip(answers.columns()) {
-            if let Err(mismatch) = check(&table, field, expected) {
+            if let Err(mismatch) = check(&table, field, expected, dialect_of(seed)) {
                 mismatches.push(format!("seed {seed}: {}: {mismatch}", field.name()));
             }
         }
@@ -58,7 +82,7 @@ fn expressions_give_what_spark_gives() {
     assert!(mismatches.is_empty(), "{} expressions differ from Spark: see above", mismatches.len());
 }
 
-fn query_spark(folder: &Path, first_seed: u64, seeds: u64) {
+fn query_spark(folder: &Path, first_seed: u64, seeds: u64, kind: &str) {
     let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let python = package.join("../../../target/spark-4.1-venv/bin/python");
     assert!(python.exists(), "this test needs Spark 4.1: run `cargo xtask setup`");
@@ -67,7 +91,7 @@ fn query_spark(folder: &Path, first_seed: u64, seeds: u64) {
         .env_remove("SPARK_HOME")
         .arg("-B")
         .args([&package.join("tests/spark/ask_spark.py"), folder])
-        .args([first_seed.to_string(), seeds.to_string()])
+        .args([first_seed.to_string(), seeds.to_string(), kind.into()])
         .status();
     assert!(status.unwrap().success());
 }
@@ -77,15 +101,19 @@ fn read(path: &Path) -> RecordBatch {
 }
 
 /// Checks each row by itself, and then all the rows that have a value together.
-fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), String> {
-    let query =
-        match tidewater_sql::plan(&format!("SELECT DISTINCT {} FROM t", field.name()), &table.schema()) {
-            Ok(statement) => statement.query,
-            Err(refusal) if LISTED_REFUSALS.iter().any(|words| refusal.message.contains(words)) => {
-                return Ok(());
-            }
-            Err(refusal) => return Err(format!("refused: {}", refusal.message)),
-        };
+fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef, dialect: Dialect) -> Result<(), String> {
+    let mut sql = Ok(format!("SELECT DISTINCT {} FROM t", field.name()));
+    if let Dialect::Spark { is_ansi } = dialect {
+        let session = SparkSession::new(&[("spark.sql.ansi.enabled".into(), is_ansi.to_string())]).unwrap();
+        sql = sql.and_then(|sql| session.translate_alone(&sql));
+    }
+    let query = match sql.and_then(|sql| tidewater_sql::plan(&sql, &table.schema())) {
+        Ok(statement) => statement.query,
+        Err(refusal) if LISTED_REFUSALS.iter().any(|words| refusal.message.contains(words)) => {
+            return Ok(());
+        }
+        Err(refusal) => return Err(format!("refused: {}", refusal.message)),
+    };
     let columns = query.columns();
     let positions = columns.fields().iter().map(|field| table.schema().index_of(field.name()).unwrap());
     let input = table.project(&positions.collect::<Vec<_>>()).unwrap();
@@ -96,6 +124,10 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), 
     let demands = field.metadata()["demands"].as_bytes();
     let compare = |found: &ArrayRef, at: usize, row: usize| {
         let tolerance = (demands[row] == b'a').then_some(FLOAT_TOLERANCE);
+        let [ours, spark] = [found, expected].map(|it| sql_type_name(it.data_type()));
+        if dialect != Dialect::Default && ours != spark {
+            return Err(format!("Tidewater gives the type {ours}, and Spark {spark}"));
+        }
         match is_same(&found.slice(at, 1), &expected.slice(row, 1), tolerance) {
             true => Ok(()),
             false => Err(mismatch(row, describe(found, at), describe(expected, row))),
@@ -105,7 +137,10 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), 
     for (row, demand) in demands.iter().enumerate() {
         match (demand, evaluate(&query, &input, &[row as u32])) {
             (b'-', _) | (b'f' | b'n', Err(_)) => {}
-            (b'f', Ok(found)) if is_beyond(&found, expected.data_type()) => {}
+            (b'f', Ok(found)) if dialect == Dialect::Default && is_beyond(&found, expected.data_type()) => {}
+            (_, Err(failure))
+                if dialect == (Dialect::Spark { is_ansi: false })
+                    && OVERFLOWS.iter().any(|it| failure.message.contains(it)) => {}
             (b'f', Ok(found)) => return Err(mismatch(row, describe(&found, 0), "fails".into())),
             (_, Err(failure)) => {
                 return Err(mismatch(row, format!("'{}'", failure.message), describe(expected, row)));
@@ -158,6 +193,7 @@ fn is_same(ours: &ArrayRef, spark: &ArrayRef, tolerance: Option<f64>) -> bool {
         (Duration(_), Duration(_), _) => {
             *ticks(ours, spark.data_type().clone()) == *cast(spark, &Int64).unwrap()
         }
+        (left, right, _) if left.is_nested() => right.is_nested() && text(ours, 0) == text(spark, 0),
         (left, right, _) => {
             (left == right || is_exact(left) && is_exact(right)) && text(ours, 0) == text(spark, 0)
         }
@@ -174,4 +210,24 @@ fn text(values: &ArrayRef, row: usize) -> String {
 
 fn describe(values: &ArrayRef, row: usize) -> String {
     format!("{:?} ({})", text(values, row), values.data_type())
+}
+
+#[test]
+fn every_function_of_the_spark_dialect_is_compared_with_spark_and_is_in_the_manual() {
+    let compared = [
+        include_str!("expressions.py"),
+        include_str!("dialect_forms.py"),
+        include_str!("../../../../programs/cli/tests/storage/spark_dialect.py"),
+    ]
+    .concat();
+    let is_called = |name: &str| {
+        let starts_word =
+            |(at, _): (usize, &str)| !compared[..at].ends_with(|it: char| it.is_alphanumeric() || it == '_');
+        compared.match_indices(&format!("{name}(")).any(starts_word)
+    };
+    let names = tidewater_sql::spark_function_names();
+    assert_eq!(Vec::from_iter(names.iter().filter(|it| !is_called(it))), [&""; 0]);
+    let list = names.join(" ");
+    let manual = include_str!("../../../../../docs/guide/spark-sql.md").replace('\n', " ");
+    assert!(manual.contains(&format!("```text {list} ```")), "docs/guide/spark-sql.md should have:\n{list}");
 }

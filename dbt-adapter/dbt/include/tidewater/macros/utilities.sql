@@ -5,7 +5,9 @@
 {# dbt counts the boundaries that are crossed. So does the SQL function if its unit is quoted, except for weeks. #}
 {% macro tidewater__datediff(first_date, second_date, datepart) %}
   {% set unit = datepart | trim(" '") | lower %}
-  {% if unit.rstrip('s') == 'week' %}
+  {% if target.dialect == 'spark' %}
+    timestampdiff({{ unit.rstrip('s') }}, date_trunc('{{ unit.rstrip('s') }}', {{ first_date }}), date_trunc('{{ unit.rstrip('s') }}', {{ second_date }}))
+  {% elif unit.rstrip('s') == 'week' %}
     date_diff('week', date_trunc('week', {{ first_date }}), date_trunc('week', {{ second_date }}))
   {% else %}
     date_diff('{{ unit }}', {{ first_date }}, {{ second_date }})

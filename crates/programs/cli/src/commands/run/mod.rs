@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, JobIdentity, JobOptions, OutputRequest, PathInput,
     PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
-    RequestFingerprint, StatementKind, StatementTracker, TemporarySchema, UTC, check_table_names,
+    RequestFingerprint, StatementKind, StatementTracker, Step, TemporarySchema, UTC, check_table_names,
     defines_names, is_plainly_a_query, split_script,
 };
 use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
@@ -53,7 +53,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         },
     )?;
     let save = args.save.take();
-    let time_zone = args.planning.time_zone.take();
+    let time_zone = args.planning.time_zone.clone();
     // The options for the result apply to the last statement, but are checked before the first one runs.
     let script = interrupts
         .guard(async {
@@ -61,9 +61,10 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
             read_script(&args).await
         })
         .await;
-    let statements = script.as_deref().ok().and_then(|script| split_script(script).ok()).unwrap_or_default();
+    let script = script.and_then(|script| steps_of(&script, &args));
+    let statements = script.as_deref().unwrap_or_default();
     let mut _workers = None;
-    if args.cluster.is_none() && statements.len() > 1 && statements.into_iter().any(defines_names) {
+    if args.cluster.is_none() && statements.len() > 1 && statements.iter().any(|it| defines_names(&it.sql)) {
         (args.cluster, _workers) =
             Some(interrupts.guard(TemporaryCluster::for_session(args.size)).await?).unzip();
     }
@@ -127,6 +128,21 @@ async fn read_script(args: &RunArgs) -> Result<String> {
     Ok(reading.await.map_err(io::Error::from)??)
 }
 
+/// A script in the Spark dialect has no steps if it only sets variables.
+fn steps_of(script: &str, args: &RunArgs) -> Result<Vec<Step>> {
+    let Some(mut session) = args.planning.spark_session()? else {
+        return Ok(split_script(script)?
+            .into_iter()
+            .map(|sql| Step { sql: sql.into(), ..Step::default() })
+            .collect());
+    };
+    let mut steps = session.translate_script(script)?;
+    for step in &mut steps {
+        step.time_zone.get_or_insert_with(|| args.planning.time_zone.clone().unwrap_or(UTC.into()));
+    }
+    Ok(steps)
+}
+
 /// Runs one statement.
 struct QueryRun<'a> {
     args: &'a RunArgs,
@@ -160,12 +176,16 @@ struct QueryRun<'a> {
 }
 
 impl QueryRun<'_> {
-    async fn run_script(&mut self, script: Result<String>, interrupts: &Interrupts) -> Result<()> {
+    async fn run_script(&mut self, script: Result<Vec<Step>>, interrupts: &Interrupts) -> Result<()> {
         check_table_names(&self.args.tables)?;
-        let sql = script?;
-        let statements = split_script(&sql)?;
-        let (last, earlier) = statements.split_last().expect("a script has a statement");
-        self.tracker.set_sql(last);
+        let statements = script?;
+        let Some((last, earlier)) = statements.split_last() else {
+            self.refuse_destination()?;
+            self.is_recorded = false;
+            self.monitor.succeed_locally(None);
+            return Ok(());
+        };
+        self.tracker.set_sql(&last.sql);
         if !earlier.is_empty() && (self.args.detach || self.name.repeatable) {
             return Err(
                 Failure::invalid("--detach and --request-id are for one statement, not for several").into()
@@ -202,7 +222,7 @@ impl QueryRun<'_> {
                 has_begun_rows: false,
                 plan: self.plan.take(),
             };
-            let outcome = run.run(statement.to_string(), interrupts).await;
+            let outcome = run.run(statement, interrupts).await;
             self.time_zone = run.time_zone.take();
             self.path_inputs = std::mem::take(&mut run.path_inputs);
             self.plan = run.plan.take();
@@ -214,7 +234,7 @@ impl QueryRun<'_> {
             PUBLICATION.start_statement();
             interrupts.guard(self.monitor.accept_commit_of(id)).await?;
         }
-        self.run(last.to_string(), interrupts).await
+        self.run(last, interrupts).await
     }
 
     /// Tells a standing cluster the statement's outcome, and writes the report.
@@ -230,7 +250,9 @@ impl QueryRun<'_> {
         self.monitor.finish(outcome)
     }
 
-    async fn run(&mut self, sql: String, interrupts: &Interrupts) -> Result<()> {
+    async fn run(&mut self, step: &Step, interrupts: &Interrupts) -> Result<()> {
+        let sql = step.sql.clone();
+        self.time_zone = step.time_zone.clone().or(self.time_zone.take());
         self.tracker.set_sql(&sql);
         let delivers = self.args.detach || self.monitor.has_output() || self.save.is_some();
         self.only_reads = !delivers && is_plainly_a_query(&sql);

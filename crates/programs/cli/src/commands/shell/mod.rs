@@ -20,8 +20,8 @@ use rustyline::completion::Completer;
 use rustyline::{Helper, Highlighter, Hinter, Validator};
 use signal_hook::consts::SIGINT;
 use tidewater_client::{
-    Client, ScalarFunction, TemporarySchema, creates_temporary, is_complete_script, is_in_transaction_after,
-    statements_of,
+    Client, ScalarFunction, SparkSession, TemporarySchema, creates_temporary, is_complete_script,
+    is_complete_spark_script, is_in_transaction_after, spark_statements_of, statements_of,
 };
 use tidewater_types::{Failure, FailureKind};
 
@@ -56,7 +56,13 @@ pub async fn shell(args: ShellArgs) -> Result<()> {
     };
     let client = ClusterLocation::of(&cluster)?.connect(args.pin, &args.keys, args.leader_timeout)?;
     let temporary = TemporarySchema::new(None);
-    let session = Session { flags, keyboard, is_signalled, words: OnceCell::new() };
+    let session = Session {
+        flags,
+        spark: args.planning.spark_session()?,
+        keyboard,
+        is_signalled,
+        words: OnceCell::new(),
+    };
     let outcome = tokio::task::block_in_place(|| read_statements(interrupts, session, &temporary, &client));
     temporary.close().await;
     outcome
@@ -83,7 +89,8 @@ fn read_statements(
             Line::End if !script.ends_with(';') => script.push(';'),
             Line::End => return Err(Failure::invalid("the input ends inside a quote or a comment").into()),
         }
-        if !is_complete_script(&script) {
+        let is_spark = input.session().spark.is_some();
+        if !(if is_spark { is_complete_spark_script } else { is_complete_script })(&script) {
             continue;
         }
         let script = std::mem::take(&mut script);
@@ -91,9 +98,12 @@ fn read_statements(
         let session = input.session();
         session.words.take();
         let mut has_failed = false;
-        for statement in statements_of(&script)? {
+        for statement in if is_spark { spark_statements_of(&script) } else { statements_of(&script)? } {
             let is_refused = is_in_refused_transaction;
-            is_in_refused_transaction = is_in_transaction_after(statement, is_refused)?;
+            is_in_refused_transaction = is_in_transaction_after(
+                if is_spark { first_words(statement) } else { statement },
+                is_refused,
+            )?;
             if is_refused && !std::mem::replace(&mut has_failed, true) {
                 note(match is_in_refused_transaction {
                     true => {
@@ -105,8 +115,13 @@ fn read_statements(
             if has_failed {
                 continue;
             }
-            let prepared = session.share_temporary_schema(statement, temporary, client);
-            match prepared.and_then(|()| session.execute(&format!("{setting}{statement}"))) {
+            let outcome = match is_spark {
+                true => session.execute_spark(statement, temporary, client),
+                false => session
+                    .share_temporary_schema(statement, temporary, client)
+                    .and_then(|()| session.execute(&format!("{setting}{statement}"))),
+            };
+            match outcome {
                 Ok(()) if statement.get(..3).is_some_and(|word| word.eq_ignore_ascii_case("SET")) => {
                     setting = format!("{statement}\n;");
                 }
@@ -123,6 +138,14 @@ fn read_statements(
     Ok(())
 }
 
+/// The start of a statement that every dialect reads alike.
+fn first_words(statement: &str) -> &str {
+    statement
+        .split(|it: char| !it.is_ascii_alphabetic() && !it.is_ascii_whitespace())
+        .next()
+        .unwrap_or_default()
+}
+
 fn is_exit_command(line: &str) -> bool {
     matches!(line.trim_matches([' ', ';', '\r']), "exit" | "quit")
 }
@@ -134,6 +157,8 @@ fn cancelled() -> Error {
 #[derive(Clone, Helper, Highlighter, Hinter, Validator)]
 struct Session {
     flags: Vec<OsString>,
+    /// What the statements so far have set, in the Spark dialect.
+    spark: Option<SparkSession>,
     keyboard: Option<Arc<Keyboard>>,
     /// No statement starts while this is set. The signal handler sets it, whereas [`Interrupts`] counts a moment later.
     is_signalled: Arc<AtomicBool>,
@@ -156,6 +181,17 @@ impl Session {
         Ok(())
     }
 
+    /// The statement's process gets the session as variables. What the statement sets lasts only if it succeeds.
+    fn execute_spark(&mut self, statement: &str, schema: &TemporarySchema, client: &Client) -> Result<()> {
+        let mut after = self.spark.clone().expect("the dialect is Spark's");
+        for step in after.translate_script(statement)? {
+            self.share_temporary_schema(&step.sql, schema, client)?;
+        }
+        self.execute(statement)?;
+        self.spark = Some(after);
+        Ok(())
+    }
+
     fn execute(&self, sql: &str) -> Result<()> {
         let status = self.run(sql, None)?.status;
         match status.code() {
@@ -173,6 +209,9 @@ impl Session {
     fn run(&self, sql: &str, format: Option<&str>) -> Result<Output> {
         let mut command = Command::new("/proc/self/exe");
         command.args(["run", "--file=-"]).args(&self.flags).stdin(Stdio::piped());
+        for (name, value) in self.spark.iter().flat_map(SparkSession::variables) {
+            command.arg(format!("--var={name}={value}"));
+        }
         if let Some(format) = format {
             command.args(["--format", format]).stdout(Stdio::piped()).stderr(Stdio::null());
         }

@@ -1,0 +1,90 @@
+//! Whole statements and scripts of the Spark dialect. The SQL crate's tests compare its scalar expressions with Spark's.
+
+use crate::common::{Cluster, Running};
+use crate::lake::run_with_spark;
+
+#[test]
+fn statements_of_the_spark_dialect_give_the_answers_of_spark() {
+    run_with_spark(
+        &Cluster::start(2),
+        "import spark_dialect; spark_dialect.check()",
+        Running::wait_for_comparisons,
+    );
+}
+
+#[track_caller]
+fn csv(cluster: &Cluster, dialect: &str, sql: &str) -> String {
+    let outcome = cluster.run(&["run", sql, "--dialect", dialect, "--format", "csv"]).succeeded();
+    outcome.stdout.lines().skip(1).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn a_view_keeps_the_dialect_that_it_was_made_in() {
+    let cluster = Cluster::start(2);
+    let query = r"SELECT concat(s, '\t') AS v, CAST(s AS INT) / 0e0 AS n FROM (VALUES ('1'), (NULL)) AS t(s) ORDER BY s LIMIT 1";
+    csv(&cluster, "tidewater", &format!("CREATE VIEW own AS {query}"));
+    let query = query.replace("ORDER BY s", "ORDER BY s DESC");
+    csv(&cluster, "spark", &format!("SET spark.sql.ansi.enabled=false; CREATE VIEW lenient AS {query}"));
+    csv(&cluster, "spark", &format!("CREATE VIEW strict AS {query}"));
+    for dialect in ["tidewater", "spark"] {
+        assert_eq!(
+            csv(&cluster, dialect, "SELECT * FROM own UNION ALL SELECT * FROM lenient ORDER BY n NULLS LAST"),
+            "1\\t,inf 1\t,"
+        );
+        assert_eq!(csv(&cluster, dialect, "DESCRIBE own"), "v,STRING n,DOUBLE");
+        let failure = cluster.run(&["run", "SELECT n FROM strict", "--dialect", dialect]);
+        assert!(failure.stderr.contains("zero"), "{}", failure.stderr);
+    }
+    let both = "SELECT concat(v, NULL) FROM lenient";
+    assert_eq!([csv(&cluster, "tidewater", both), csv(&cluster, "spark", both)], ["1\t", ""]);
+}
+
+#[test]
+fn a_request_id_is_bound_to_the_dialect_its_settings_and_its_variables() {
+    let cluster = Cluster::start(2);
+    let run = |flags: &[&str]| {
+        cluster.run(
+            &[&["run", "SELECT concat('${a}', NULL) AS v", "--save=t", "--request-id=r"], flags].concat(),
+        )
+    };
+    run(&["--dialect=spark", "--var=a=1"]).succeeded();
+    run(&["--dialect=spark", "--var=a=1", "--var=spark.sql.shuffle.partitions=7"]).succeeded();
+    let others: [&[&str]; 3] = [
+        &[],
+        &["--dialect=spark", "--var=a=2"],
+        &["--dialect=spark", "--var=a=1", "--var=spark.sql.ansi.enabled=false"],
+    ];
+    for flags in others {
+        let refusal = run(flags);
+        assert!(refusal.stderr.contains("request id"), "{flags:?}: {}", refusal.stderr);
+    }
+}
+
+#[test]
+fn a_shell_keeps_what_its_statements_set() {
+    let cluster = Cluster::start(2);
+    let script = "CREATE DATABASE d; USE d; SET a=x;\nSET b=${a}y;\nCREATE TABLE t AS SELECT '\\';' AS s;\n\
+        CREATE TEMPORARY VIEW v AS SELECT concat(s, \"${b}\") AS s FROM t;\nCREATE TABLE default.u AS SELECT * FROM v;\n";
+    std::fs::write(cluster.path("input"), script).unwrap();
+    let mut shell = cluster.command(&["shell", "--dialect=spark"]);
+    assert!(shell.stdin(std::fs::File::open(cluster.path("input")).unwrap()).status().unwrap().success());
+    assert_eq!(csv(&cluster, "tidewater", "SELECT * FROM u, d.t"), "';xy,';");
+}
+
+#[test]
+fn what_could_change_an_answer_is_refused_before_anything_runs() {
+    let cluster = Cluster::start(2);
+    for (sql, words) in [
+        ("SET spark.sql.legacy.sizeOfNull=true", "could change an answer"),
+        ("SET spark.sql.caseSensitive=true", "can only be false"),
+        ("SELECT '${day}'", "--var day=VALUE"),
+        ("SET a=b; SELECT approx_count_distinct(1)", "approx_count_distinct is not supported"),
+        ("SELECT strftime(now(), '%Y')", "strftime is not supported"),
+        ("ADD JAR x.jar", "ADD JAR is not supported"),
+    ] {
+        let refusal =
+            cluster.run(&["run", &format!("CREATE TABLE t AS SELECT 1 AS n; {sql}"), "--dialect=spark"]);
+        assert!(refusal.stderr.contains(words), "{sql}: {}", refusal.stderr);
+    }
+    assert_eq!(csv(&cluster, "spark", "SHOW TABLES"), "");
+}

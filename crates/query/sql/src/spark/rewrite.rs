@@ -1,0 +1,277 @@
+//! Rewrites the parts of a syntax tree that are in the Spark dialect, so that they say what Spark leaves to its defaults.
+
+use std::ops::ControlFlow;
+
+use datafusion_common::{DataFusionError, Result, not_impl_err, plan_err};
+use datafusion_sql::sqlparser::ast::{
+    self, AccessExpr, BinaryOperator, Expr, FunctionArguments, GroupByExpr, GroupByWithModifier, Ident,
+    SelectItem, SetExpr, Subscript, UnaryOperator, VisitorMut,
+};
+
+use super::{Dialect, column_names, functions};
+use crate::bind::{call_of, number, plain_arguments, string, unnamed};
+use crate::functions::spark::{AVERAGE, INVERTED, NUMBER, PREFIX, SUBSCRIPT};
+use crate::parse::{control_flow, refuse};
+use crate::walk::WalkMut;
+
+/// Spark casts the strings that these aggregates get.
+const OF_NUMBERS: &str = "sum avg variance var_samp var_pop stddev stddev_samp stddev_pop median percentile corr covar_samp covar_pop";
+/// With more arguments than this, the default dialect has a meaning that Spark lacks.
+const MAX_ARGUMENTS: [(&str, usize); 7] = [
+    ("regexp_like", 2),
+    ("rlike", 2),
+    ("regexp_count", 2),
+    ("regexp_instr", 2),
+    ("to_date", 2),
+    ("to_timestamp", 2),
+    ("array_sort", 1),
+];
+
+pub fn rewrite(statement: &mut ast::Statement, dialect: Dialect) -> Result<()> {
+    statement.walk_mut(&mut Rewriter(vec![dialect])).break_value().map_or(Ok(()), Err)
+}
+
+/// The dialects of the enclosing queries.
+struct Rewriter(Vec<Dialect>);
+
+impl Rewriter {
+    fn dialect(&self) -> Dialect {
+        self.0[self.0.len() - 1]
+    }
+
+    fn apply<T>(&self, node: &mut T, rewrite: fn(&mut T) -> Result<()>) -> ControlFlow<DataFusionError> {
+        control_flow(if self.dialect().is_spark() { rewrite(node) } else { Ok(()) })
+    }
+}
+
+impl VisitorMut for Rewriter {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
+        self.0.push(self.dialect().within(query));
+        self.apply(query, |query| {
+            sort_by_as_order(query);
+            minus_as_except(&mut query.body);
+            Ok(())
+        })
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Self::Break> {
+        self.0.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Self::Break> {
+        self.apply(select, |select| {
+            name_columns(select);
+            select.distribute_by.clear();
+            grouping_sets(select)
+        })
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Self::Break> {
+        self.apply(table, table_function)
+    }
+
+    fn pre_visit_order_by_expr(&mut self, key: &mut ast::OrderByExpr) -> ControlFlow<Self::Break> {
+        self.apply(&mut key.options, |options| {
+            options.nulls_first.get_or_insert(options.sort != Some(ast::OrderBySort::Desc));
+            Ok(())
+        })
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        self.apply(expr, expression)
+    }
+}
+
+/// SORT BY orders each partition of Spark's. All the rows in order are one of the outcomes that it allows.
+fn sort_by_as_order(query: &mut ast::Query) {
+    let SetExpr::Select(select) = &mut *query.body else { return };
+    let clustered = select.cluster_by.drain(..).map(|expr| ast::OrderByExpr {
+        expr,
+        options: Default::default(),
+        with_fill: None,
+    });
+    let keys = Vec::from_iter(clustered.chain(select.sort_by.drain(..)));
+    if !keys.is_empty() {
+        query
+            .order_by
+            .get_or_insert(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None });
+    }
+}
+
+fn minus_as_except(body: &mut SetExpr) {
+    if let SetExpr::SetOperation { op, left, right, .. } = body {
+        if *op == ast::SetOperator::Minus {
+            *op = ast::SetOperator::Except;
+        }
+        minus_as_except(left);
+        minus_as_except(right);
+    }
+}
+
+fn name_columns(select: &mut ast::Select) {
+    for item in &mut select.projection {
+        if let SelectItem::UnnamedExpr(expr) = item
+            && let Some(name) = column_names::name_of(expr)
+        {
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+        }
+    }
+}
+
+/// The keys of GROUP BY in the order in which `grouping_id()` has their bits.
+fn keys_in(entries: &[Expr], keys: &mut Vec<Expr>) {
+    for entry in entries {
+        match crate::bind::without_parentheses(entry) {
+            Expr::GroupingSets(sets) | Expr::Rollup(sets) | Expr::Cube(sets) => keys_in(&sets.concat(), keys),
+            Expr::Tuple(set) => keys_in(set, keys),
+            key => _ = crate::names::position_or_push(keys, key.clone()),
+        }
+    }
+}
+
+fn grouping_sets(select: &mut ast::Select) -> Result<()> {
+    let has_sets = crate::bind::has_grouping_sets(&select.group_by);
+    let is_all = matches!(select.group_by, GroupByExpr::All(_));
+    let mut keys = Vec::new();
+    if let GroupByExpr::Expressions(entries, modifiers) = &mut select.group_by {
+        keys_in(entries, &mut keys);
+        if let [GroupByWithModifier::GroupingSets(sets)] = &modifiers[..] {
+            *entries = vec![sets.clone()];
+            modifiers.clear();
+        }
+    }
+    let mut spell_out_id = |expr: &mut Expr| {
+        let text =
+            matches!(expr, Expr::Identifier(_) | Expr::Function(_)).then(|| expr.to_string().to_lowercase());
+        if matches!(text.as_deref(), Some("grouping__id" | "grouping_id()")) {
+            *expr = call_of("grouping_id", &keys);
+        }
+        ControlFlow::<()>::Continue(())
+    };
+    if has_sets {
+        let _ = crate::walk::expressions_mut(&mut select.projection, &mut spell_out_id);
+        let _ = crate::walk::expressions_mut(&mut select.having, &mut spell_out_id);
+    }
+    // Spark has no row for an empty set, or for keys that are constants, if the input has none.
+    let is_constant = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { expr, .. } if !crate::bind::has_aggregate(expr));
+    if has_sets || is_all && select.projection.iter().any(is_constant) {
+        let has_rows = binary(call_of("count", [number("1")]), BinaryOperator::Gt, number("0"));
+        let written = select.having.take().map(|it| Expr::Nested(it.into()));
+        select.having = written
+            .into_iter()
+            .chain([has_rows])
+            .reduce(|left, right| binary(left, BinaryOperator::And, right));
+    }
+    Ok(())
+}
+
+fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: left.into(), op, right: right.into() }
+}
+
+fn table_function(table: &mut ast::TableFactor) -> Result<()> {
+    match table {
+        ast::TableFactor::Table { name, args: Some(_), alias, .. }
+            if name.to_string().eq_ignore_ascii_case("range") =>
+        {
+            let own =
+                ast::TableAlias { explicit: true, name: Ident::new("range"), columns: Vec::new(), at: None };
+            let columns = &mut alias.get_or_insert(own).columns;
+            if columns.is_empty() {
+                columns.push(ast::TableAliasColumnDef::from_name("id"));
+            }
+            Ok(())
+        }
+        ast::TableFactor::UNNEST { .. } => not_impl_err!("UNNEST, which Spark lacks,"),
+        _ => Ok(()),
+    }
+}
+
+fn spark_call<const N: usize>(name: &str, arguments: [&Expr; N]) -> Expr {
+    call_of(&format!("{PREFIX}{name}"), arguments)
+}
+
+/// Rewrites a node whose operands have been rewritten.
+fn expression(expr: &mut Expr) -> Result<()> {
+    match expr {
+        Expr::Function(_) => return call(expr),
+        Expr::Like { escape_char, .. } | Expr::ILike { escape_char, .. } => {
+            escape_char.get_or_insert_with(|| string("\\").into());
+        }
+        Expr::BinaryOp { op: op @ BinaryOperator::BitwiseXor, .. } => *op = BinaryOperator::PGBitwiseXor,
+        Expr::BinaryOp { left, op: BinaryOperator::DuckIntegerDivide, right } => {
+            *expr = call_of("div", [&**left, right]);
+        }
+        Expr::BinaryOp { op: op @ (BinaryOperator::Arrow | BinaryOperator::LongArrow), .. } => {
+            return not_impl_err!("{op} in this place");
+        }
+        Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr: value } => *expr = call_of(INVERTED, [&**value]),
+        Expr::Extract { field, expr: time, .. } => {
+            *expr = spark_call("date_part", [&string(&field.to_string()), time])
+        }
+        Expr::Trim { expr: characters, trim_characters: Some(text), .. } if text.len() == 1 => {
+            *expr = call_of("btrim", [&text[0], characters]);
+        }
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let is_index = |step: &AccessExpr| matches!(step, AccessExpr::Subscript(Subscript::Index { .. }));
+            while let Some(at) = access_chain.iter().position(is_index) {
+                let mut before = Vec::from_iter(access_chain.drain(..=at));
+                let Some(AccessExpr::Subscript(Subscript::Index { index })) = before.pop() else { break };
+                let whole = Expr::CompoundFieldAccess { root: root.clone(), access_chain: before };
+                **root = call_of(SUBSCRIPT, [&whole, &index]);
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn call(expr: &mut Expr) -> Result<()> {
+    let Expr::Function(call) = expr else { return Ok(()) };
+    let written = call.name.to_string().to_lowercase().replace('`', "");
+    // The parser writes these itself, or takes them for calls.
+    if matches!(&*written, "not" | "rollup" | "cube" | crate::precedence::BOUND_BEFORE_COMPARISON) {
+        return Ok(());
+    }
+    let Some(mut name) = functions::own_name(&written) else {
+        return plan_err!("the function {written} is not supported in the Spark dialect");
+    };
+    let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
+    let arguments = plain_arguments(list).unwrap_or_default();
+    if MAX_ARGUMENTS.iter().any(|&(limited, most)| limited == name && arguments.len() > most) {
+        return not_impl_err!("{written} with {} arguments", arguments.len());
+    }
+    match (&*name, &arguments[..]) {
+        ("first_value" | "last_value", _) if call.over.is_none() || arguments.len() == 2 => {
+            name = name.replace("_value", "");
+        }
+        ("any_value", [value, _]) => list.args = vec![unnamed(value.clone())],
+        ("unix_timestamp", []) => list.args.push(unnamed(call_of("now", &arguments))),
+        ("unix_timestamp" | "to_unix_timestamp", [_]) => {
+            list.args.push(unnamed(string("yyyy-MM-dd HH:mm:ss")))
+        }
+        ("date_diff" | "datediff" | "date_add" | "dateadd", [unit, _, _]) => {
+            refuse(&[(!matches!(unit, Expr::Identifier(_)), "a unit of time in quotes")])?;
+        }
+        (_, [first, others @ ..]) if OF_NUMBERS.split(' ').any(|it| it == name) => {
+            list.args[0] = unnamed(call_of(NUMBER, [first]));
+            if let ([second], true) = (others, name.starts_with("co")) {
+                list.args[1] = unnamed(call_of(NUMBER, [second]));
+            }
+        }
+        _ => {}
+    }
+    let named =
+        |name: &str| Expr::Function(ast::Function { name: vec![Ident::new(name)].into(), ..call.clone() });
+    *expr = match &*name {
+        // The types decide which of these are needed, and the others are pruned.
+        "avg" => call_of(AVERAGE, ["avg", "sum", "count", "max"].map(named)),
+        "percentile_disc" => spark_call("double", [&named(&name)]),
+        "grouping" => spark_call("tinyint", [&named(&name)]),
+        _ => named(&name),
+    };
+    Ok(())
+}
