@@ -36,7 +36,7 @@ that death after about 4 s. If the transfer fails, as when the successor has die
 after the death in a simulated idle cluster. Clients get no answer during the election, and see the worker as down after it. No format changes.
 
 **What remains.** If every link is congested, endless changes of leader would let no long task end. So the fourth leader within 5 min declares deaths as before, as
-`expected_failure_no_live_worker_is_declared_dead_if_one_leader_after_another_is_congested` shows. So does a leader with only a few late connections, which it cannot tell
+`the_fourth_congested_leader_in_a_row_does_not_give_way` shows. So does a leader with only a few late connections, which it cannot tell
 from faults of those workers. The workers behind the saturated link are themselves still declared dead after 3 s of silence.
 
 ## More patience did not help
@@ -53,4 +53,4 @@ got 24 s in place of 3. Twelve workers ran the rollup of 4 million rows twice, w
 
 So it was undone. One saturated worker costs little, since the job goes on without it. When all are saturated, Raft's own heartbeats are late too, and each new leader has
 forgotten whom to be patient with. Patience also breaks the promise of 5 s for a worker that is paused and later dies. A fix has to keep the shuffle out of the link's queue, by slowing
-it when heartbeats are late. That was not built.
+it when heartbeats are late. That [was built later](../data-gives-way-to-heartbeats.md).

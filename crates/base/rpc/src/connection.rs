@@ -22,6 +22,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::contention::grace_expired_under_contention;
 use crate::limiter::ConnectionPermit;
+use crate::link_queue::LinkUser;
 use crate::rate_limit::TrafficMeter;
 use crate::socket::Transport;
 use crate::watchdog::Watchdog;
@@ -49,6 +50,7 @@ pub struct Connection {
     watchdog: Watchdog,
     sent: TrafficMeter,
     received: TrafficMeter,
+    link: LinkUser,
     ahead: [u8; READ_AHEAD_BYTES],
     unread: Range<usize>,
     /// This is set during a frame, and stays set if the call fails or is dropped. Such a connection cannot be
@@ -64,6 +66,7 @@ impl Connection {
         version: FormatVersion,
         watchdog: Watchdog,
         [sent, received]: [TrafficMeter; 2],
+        link: LinkUser,
         permit: Option<ConnectionPermit>,
     ) -> Self {
         Self {
@@ -72,6 +75,7 @@ impl Connection {
             watchdog,
             sent,
             received,
+            link,
             ahead: [0; READ_AHEAD_BYTES],
             unread: 0..0,
             is_mid_frame: false,
@@ -123,6 +127,7 @@ impl Connection {
         self.is_mid_frame = true;
         self.watchdog.reset();
         self.write_all(&framed, &mut 0).await?;
+        self.link.time_delivery(self.stream.tcp());
         self.is_mid_frame = false;
         Ok(())
     }
@@ -134,6 +139,7 @@ impl Connection {
             parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
         let mut slices = &mut slices[..];
         while *sent < size {
+            self.link.apply_window(self.stream.tcp());
             let allowed = self.watchdog.allow(&mut self.sent, size - *sent).await;
             let moved = if allowed == size - *sent {
                 self.watchdog.step(&mut self.sent, self.stream.write_vectored(slices)).await?
@@ -340,6 +346,7 @@ impl Connection {
     /// Reads at least one byte, from the read-ahead buffer if it has any, and otherwise directly from the socket.
     async fn read(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
         if self.unread.is_empty() {
+            self.link.apply_window(self.stream.tcp());
             let allowed = self.watchdog.allow(&mut self.received, buffer.remaining_mut()).await;
             self.watchdog.step(&mut self.received, self.stream.read_buf(&mut buffer.limit(allowed))).await?;
         } else {

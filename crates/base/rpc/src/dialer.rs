@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use crate::connection::IDLE_TIMEOUT;
 use crate::directory::{Directory, wait_until_dead};
 use crate::hello::{Established, Hello};
 use crate::limiter::ConnectionPermit;
+use crate::link_queue::{LinkQueue, LinkUser};
 use crate::lookup::{AskLeader, PeerLookups};
 use crate::rate_limit::{RateLimiter, TrafficMeter};
 use crate::watchdog::{MAX_QUEUE_TIME, Ping, Watchdog};
@@ -51,8 +52,7 @@ struct DialerState {
     pool_limit: AtomicUsize,
     /// The outbound limiter and the inbound limiter.
     rate_limiters: [Option<Arc<RateLimiter>>; 2],
-    /// The bytes that data connections have sent and received.
-    totals: [Arc<AtomicU64>; 2],
+    link: Arc<LinkQueue>,
     credentials: Option<Credentials>,
     /// When a listener last answered that it is busy.
     last_busy: Mutex<Option<Instant>>,
@@ -81,7 +81,7 @@ impl Dialer {
             last_busy: Mutex::default(),
             lookups: OnceLock::new(),
             rate_limiters: [(); 2].map(|()| rate.map(RateLimiter::new)),
-            totals: Default::default(),
+            link: Arc::default(),
             credentials,
         }))
     }
@@ -97,11 +97,11 @@ impl Dialer {
 
     /// Returns the bytes sent on all data connections so far.
     pub fn sent_bytes(&self) -> u64 {
-        self.0.totals[0].load(Ordering::Relaxed)
+        self.0.link.totals[0].load(Ordering::Relaxed)
     }
 
     pub fn received_bytes(&self) -> u64 {
-        self.0.totals[1].load(Ordering::Relaxed)
+        self.0.link.totals[1].load(Ordering::Relaxed)
     }
 
     /// Whether a peer has lately been at its limit of connections.
@@ -213,14 +213,27 @@ impl Dialer {
     pub fn ignoring_deaths(&self) -> Self {
         let directory = self.0.directory.borrow();
         let addresses = directory.addresses.clone();
+        self.on_same_link(Directory { me: directory.me, addresses, dead: HashSet::new() })
+    }
+
+    /// Returns a dialer with its own pool, which has no identity yet and knows no addresses.
+    pub fn anonymous(&self) -> Self {
+        self.on_same_link(Directory {
+            me: PeerIdentity::UNKNOWN,
+            addresses: HashMap::new(),
+            dead: HashSet::new(),
+        })
+    }
+
+    fn on_same_link(&self, directory: Directory) -> Self {
         Self(Arc::new(DialerState {
-            directory: watch::Sender::new(Directory { me: directory.me, addresses, dead: HashSet::new() }),
+            directory: watch::Sender::new(directory),
             pool: Mutex::default(),
             pool_limit: MIN_POOL_LIMIT.into(),
             last_busy: Mutex::default(),
             lookups: OnceLock::new(),
             rate_limiters: self.0.rate_limiters.clone(),
-            totals: self.0.totals.clone(),
+            link: self.0.link.clone(),
             credentials: self.0.credentials.clone(),
         }))
     }
@@ -356,7 +369,7 @@ impl Dialer {
         let meters = [0, 1].map(|direction| match service.is_data() {
             true => TrafficMeter::new(
                 self.0.rate_limiters[direction].clone(),
-                Some(self.0.totals[direction].clone()),
+                Some(self.0.link.totals[direction].clone()),
             ),
             false => TrafficMeter::new(None, None),
         });
@@ -364,7 +377,7 @@ impl Dialer {
             (service.is_data() && peer != NO_WORKER).then(|| Arc::downgrade(&self.0) as Weak<dyn Ping>);
         let watchdog =
             Watchdog::new(peer, service, transport.tcp().as_raw_fd(), self.watch_for(service), pinger);
-        Connection::new(transport, version, watchdog, meters, permit)
+        Connection::new(transport, version, watchdog, meters, LinkUser::new(service, &self.0.link), permit)
     }
 
     /// Completes when the peer has answered the hello on a new data connection. The caller must apply a timeout.

@@ -23,6 +23,7 @@ mod error;
 mod hello;
 mod identity;
 mod limiter;
+mod link_queue;
 mod listener;
 mod lookup;
 mod rate_limit;

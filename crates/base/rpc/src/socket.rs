@@ -83,6 +83,9 @@ impl Transport {
         let socket = SockRef::from(self.tcp());
         if service == Service::Control {
             socket.set_tcp_user_timeout(Some(CONTROL_USER_TIMEOUT))?;
+            // A full queue drops heartbeats too, and with exponential backoff four losses in a row would be a death.
+            // A kernel without this option still works.
+            let _ = socket.set_tcp_thin_linear_timeouts(true);
         } else if service.is_data() {
             socket.set_tcp_keepalive(&KEEPALIVE)?;
         } else if side == Side::Dialer {

@@ -22,6 +22,22 @@ pub fn acknowledged_bytes() -> HashMap<RawFd, u64> {
     descriptors.filter_map(|socket| Some((socket, info_of(socket)?.tcpi_bytes_acked))).collect()
 }
 
+/// How far a connection's outbound stream has come, in bytes from its start.
+#[derive(Clone, Copy, Debug)]
+pub struct SendProgress {
+    pub written: u64,
+    pub acknowledged: u64,
+}
+
+pub fn send_progress(socket: RawFd) -> Option<SendProgress> {
+    let info = info_of(socket)?;
+    let sent = info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans);
+    Some(SendProgress {
+        written: sent + u64::from(info.tcpi_notsent_bytes),
+        acknowledged: info.tcpi_bytes_acked,
+    })
+}
+
 fn info_of(socket: RawFd) -> Option<libc::tcp_info> {
     let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: an all-zero `tcp_info` is valid, and the kernel writes at most `size` bytes to it.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_control::ControlMessage;
 use tidewater_rpc::{
-    Connection, Credentials, Dialer, LogThrottle, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service,
+    Connection, Dialer, LogThrottle, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service,
 };
 use tidewater_types::WorkerId;
 use tokio::sync::Notify;
@@ -48,11 +48,9 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(credentials: Option<Credentials>) -> Self {
-        Self {
-            queues: Arc::default(),
-            dialer: Dialer::with_credentials(PeerIdentity::UNKNOWN, None, credentials),
-        }
+    /// The connections of `data` give way when these messages are late.
+    pub fn new(data: &Dialer) -> Self {
+        Self { queues: Arc::default(), dialer: data.anonymous() }
     }
 
     pub fn introduce_as(&self, worker: WorkerId) {
@@ -181,7 +179,7 @@ mod tests {
     async fn a_frozen_peer_costs_a_bounded_queue_and_is_reached_when_it_wakes() {
         let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.address().unwrap().to_string();
-        let outbox = Outbox::new(None);
+        let outbox = Outbox::new(&Dialer::new(PeerIdentity::UNKNOWN, None));
         for _ in 0..10 * MAX_QUEUED {
             outbox.send(&address, join_request());
             tokio::task::yield_now().await;
