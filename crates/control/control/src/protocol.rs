@@ -17,7 +17,9 @@ use tidewater_types::{
 };
 
 pub use crate::catalog::WriteFilterPiece;
-pub use crate::fingerprint::{InputDetails, InputFingerprint, IntendedExport, RequestFingerprint};
+pub use crate::fingerprint::{
+    BoundInputs, BoundRequest, InputDetails, InputFingerprint, IntendedExport, RequestFingerprint,
+};
 pub use crate::names::{CatalogEntry, CatalogExcerpt, NameLookup, is_same_name};
 pub use crate::version::CatalogVersion;
 

@@ -171,7 +171,8 @@ impl Client {
         self.leader.call(&ClientRequest::Claim(request.into())).await.map(drop)
     }
 
-    async fn can_close_ids(&self) -> Result<bool> {
+    /// Whether it has format 14, in which it also keeps bound requests.
+    pub async fn can_close_ids(&self) -> Result<bool> {
         Ok(self.cluster().await?.cluster_version >= FormatVersion::V14)
     }
 

@@ -60,8 +60,8 @@ pub use snapshot::TableSnapshot;
 pub use statement::{CheckedQuery, Frontend, LastStep, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
-    ClusterStatus, FirstTry, InputFingerprint, IntendedExport, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview,
-    ReadTarget, RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, listed, lost_query,
+    ClusterStatus, FirstTry, IntendedExport, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,
+    RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, listed, lost_query,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides, Prices};
 pub use tidewater_sql::{

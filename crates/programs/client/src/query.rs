@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{
-    CatalogVersion, ClientReply, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
+    BoundInputs, CatalogVersion, ClientReply, ClientRequest, JobSubmission, RequestFingerprint,
 };
 use tidewater_planner::PlanOverrides;
 use tidewater_types::{ByteCount, Cause, Failure, FailureKind, JobId, JobMetadata, JobPlan, SaveMode};
@@ -77,7 +77,7 @@ impl PreparedJob {
         let options =
             JobOptions { destination: plan.destination.clone(), overrides: PlanOverrides::default() };
         Ok(Self {
-            fingerprint: fingerprint(&plan.sql, &[], InputFingerprint::Absent, &options),
+            fingerprint: fingerprint(&plan.sql, &[], BoundInputs::Gone, &options),
             reads: vec![None; plan.inputs.len()],
             min_disk: plan.peak_disk,
             direct_task_size: None,

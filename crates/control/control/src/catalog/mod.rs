@@ -43,6 +43,7 @@ pub use self::past_writes::WriteFilterPiece;
 pub(crate) use self::statements::{Statements, bounded};
 pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
 pub(crate) use self::unlogged::Unlogged;
+use crate::fingerprint::OwnTable;
 use crate::protocol::{CatalogVersion, ClientReply, RequestFingerprint};
 
 /// Unnamed results may always take the catalog's budget divided by this. That is part of format version 11.
@@ -382,17 +383,10 @@ impl Catalog {
         }
         match (self.jobs.fingerprint(id), fingerprint) {
             (Some(first), Some(retry)) => {
-                // Like an insert, a swap leaves it the same table to whoever saves to it.
-                let origin = |version| self.tables.origin_of(version);
-                let retry = retry.before_swaps(&first, origin);
+                let origin = &|version| self.tables.origin_of(version);
+                let own_table = OwnTable { result: self.tables.made_by(id), origin };
                 first
-                    .check_retry(
-                        &retry,
-                        id,
-                        self.tables.made_by(id),
-                        self.jobs.outcome(id),
-                        self.delivery_of(id),
-                    )
+                    .check_retry(retry, id, &own_table, self.jobs.outcome(id), self.delivery_of(id))
                     .map(|()| true)
             }
             (None, None) => Ok(self.jobs.knows(id)),

@@ -1,7 +1,8 @@
 //! Tests of a request id that is used again, for the same request or for a different one.
 
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, InputDetails, InputFingerprint, JobSubmission, RequestFingerprint,
+    BoundInputs, BoundRequest, ClientReply, ClientRequest, InputDetails, InputFingerprint, IntendedExport,
+    JobSubmission, RequestFingerprint,
 };
 use tidewater_types::FailureKind;
 
@@ -15,7 +16,7 @@ const FIRST: RequestFingerprint = RequestFingerprint {
     path: 4,
     input: InputFingerprint::Files { listed: 5, read: 6 },
     details: None,
-    export: None,
+    bound: None,
 };
 
 fn with_input(input: InputFingerprint) -> RequestFingerprint {
@@ -133,6 +134,42 @@ fn the_leader_tells_which_request_became_a_job() {
 
     let anonymous = cluster.submit(plan(1, 1, None));
     assert_eq!(cluster.request(ClientRequest::Fingerprint(anonymous)), ClientReply::NotFound);
+}
+
+#[test]
+fn a_retry_is_compared_by_its_bound_form_if_both_tries_have_one() {
+    let cluster = &mut TestCluster::new(3);
+    let found = |tables, columns, listed, read| BoundInputs::Found { tables, columns, listed, read };
+    let export = |output, replaces_partitions| Some(IntendedExport { output, replaces_partitions });
+    let inputs = found(1, 2, 3, 4);
+    let bound =
+        BoundRequest { overrides: 1, definitions: Some(2), own_table: None, inputs, export: export(1, true) };
+    let first = submission(cluster, RequestFingerprint { bound: Some(bound), ..FIRST }, "a");
+    assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
+    cluster.restart(cluster.leader().unwrap());
+
+    for (retry, is_same) in [
+        (bound, true),
+        (BoundRequest { inputs: found(1, 2, 0, 4), ..bound }, true),
+        (BoundRequest { inputs: found(1, 2, 3, 0), ..bound }, true),
+        (BoundRequest { inputs: BoundInputs::Gone, definitions: None, ..bound }, true),
+        (BoundRequest { export: export(2, false), ..bound }, true),
+        (BoundRequest { export: None, ..bound }, true),
+        (BoundRequest { export: export(1, false), ..bound }, false),
+        (BoundRequest { overrides: 2, definitions: Some(1), ..bound }, false),
+        (BoundRequest { inputs: BoundInputs::Gone, definitions: Some(0), ..bound }, false),
+        (BoundRequest { inputs: found(2, 1, 3, 4), ..bound }, false),
+        (BoundRequest { inputs: found(1, 0, 3, 4), ..bound }, false),
+        (BoundRequest { inputs: found(1, 2, 0, 0), ..bound }, false),
+        (BoundRequest { inputs: BoundInputs::Unreadable, ..bound }, false),
+    ] {
+        let options = if is_same { 0 } else { FIRST.options };
+        let request = RequestFingerprint { bound: Some(retry), options, ..FIRST };
+        assert_eq!(is_taken_for_a_retry(cluster, &first, request), is_same, "{retry:?}");
+    }
+    // A client of release 0.3.1 sends no bound form.
+    assert!(is_taken_for_a_retry(cluster, &first, FIRST));
+    assert!(!is_taken_for_a_retry(cluster, &first, RequestFingerprint { options: 0, ..FIRST }));
 }
 
 /// The fingerprint of a request that reads the table `t`, to which it saves, and files with the digest `day`.

@@ -16,6 +16,7 @@ mod files;
 mod folder;
 mod intent;
 mod lake;
+mod old_digests;
 mod order;
 mod origin;
 mod owner;
@@ -171,6 +172,11 @@ impl OutputLocation {
         })
     }
 
+    /// Call this if the cluster keeps only the request's old fingerprint, which is then all that `job wait` can compare.
+    pub fn record_old_digests(&mut self) {
+        self.owner_mut().records_old_digests = true;
+    }
+
     pub fn intended_export(&self) -> IntendedExport {
         self.intended
     }
@@ -219,7 +225,7 @@ impl OutputLocation {
         // `job wait` takes on the options that it lacks, and must not add this one.
         if let OutputRequest::Accepted { original: Some(original), retry: None } = request
             && self.intended.replaces_partitions
-            && let Some(difference) = original.export.and_then(|it| it.difference_to(self.intended))
+            && let Some(difference) = original.bound.and_then(|it| it.export?.difference_to(self.intended))
         {
             return Err(write_mode::refusal("the job's statement", difference).into());
         }

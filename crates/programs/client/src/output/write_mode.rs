@@ -23,8 +23,9 @@ impl WriteMode {
         Self(columns | if replaces_partitions { REPLACES } else { 0 })
     }
 
+    /// The digest is hashed again, so that no record of an older release seems to have a mode.
     pub fn record_in(self, digest: u64) -> u64 {
-        digest & !Self::BITS | self.0
+        xxh3_64(&digest.to_le_bytes()) & !Self::BITS | self.0
     }
 
     /// The bits of the options that were given.

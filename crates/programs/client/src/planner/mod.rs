@@ -46,7 +46,8 @@ pub(crate) use self::protocol::{
     BindRequest, BoundStatement, JobRequest, PlannerProgress, StoredTable, TableSource,
 };
 use self::protocol::{PlannerStep, decode_batch};
-use crate::{InputFingerprint, Result};
+use crate::Result;
+use tidewater_control::protocol::InputFingerprint;
 
 /// When this is the program's only argument, the program must call [`planner_main`].
 pub const PLANNER_ARGUMENT: &str = "planner";

@@ -15,9 +15,9 @@ use tidewater_planner::{CostEstimate, PlanOverrides, PlannedJob};
 use tidewater_types::{ByteCount, Failure, InputFile, IoLimits, Member, OutputDestination, TaskError};
 
 use super::ParameterMessage;
-use crate::InputFingerprint;
 use crate::names::ListedRows;
 use crate::provenance::PathInput;
+use tidewater_control::protocol::InputFingerprint;
 
 #[derive(Serialize, Deserialize)]
 pub enum ToChild {

@@ -29,11 +29,11 @@ use super::protocol::{
 };
 use super::text_tables::plan_over;
 use super::tiny::{self, Batches};
-use crate::InputFingerprint;
 use crate::environment::job_text;
 use crate::fingerprint::{digest_columns, digest_files, fingerprint_outside};
 use crate::provenance::PathInput;
 use crate::{snapshot, written_types};
+use tidewater_control::protocol::InputFingerprint;
 
 /// Limits the process's memory. The planning thread's stack is mostly untouched, but all of it counts against the limit.
 pub fn limit_memory(memory: ByteCount) {

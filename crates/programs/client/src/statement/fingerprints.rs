@@ -3,17 +3,15 @@
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_control::protocol::{CatalogEntry, InputFingerprint, RequestFingerprint};
+use tidewater_control::protocol::{
+    BoundInputs, BoundRequest, CatalogEntry, InputFingerprint, RequestFingerprint,
+};
 use tidewater_sql::{StatementKind, TableName};
-use tidewater_types::format::encode_oldest;
 use tidewater_types::{Failure, FailureKind};
 use tokio::time::{Instant, timeout_at};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{CheckedQuery, QueryTable};
-use crate::fingerprint::{
-    FoundInput, fingerprint, fingerprint_statement, is_known_empty, with_declarations, with_lake_columns,
-};
+use crate::fingerprint::{FoundInput, bind_inputs, digest, fingerprint, is_known_empty, old};
 use crate::planner::BoundStatement;
 use crate::{Client, JobIdentity, JobOptions, Planner, QueryEnvironment, Result, run_blocking};
 
@@ -27,15 +25,14 @@ impl CheckedQuery {
     }
 
     pub(super) fn fingerprint_to_record(&self, options: &JobOptions) -> RequestFingerprint {
-        self.fingerprint_with(&self.found_inputs(self.bound()), options)
+        self.fingerprint_with(&self.found_inputs(self.bound()), self.bound().lake_columns, options)
     }
 
     /// An INSERT or a change of rows is the same request whatever has become of its table.
     fn as_retry(&self, mut fingerprint: RequestFingerprint) -> RequestFingerprint {
-        if let (StatementKind::Insert { .. } | StatementKind::Change { .. }, Some(details)) =
-            (self.kind(), &mut fingerprint.details)
-        {
-            details.destination = None;
+        if matches!(self.kind(), StatementKind::Insert { .. } | StatementKind::Change { .. }) {
+            fingerprint.bound.iter_mut().for_each(|it| it.own_table = None);
+            fingerprint.details.iter_mut().for_each(|it| it.destination = None);
         }
         fingerprint
     }
@@ -57,7 +54,8 @@ impl CheckedQuery {
                 reads_output = true;
             }
         }
-        Ok(reads_output.then(|| self.fingerprint_with(&inputs, options)))
+        // The write may also add columns.
+        Ok(reads_output.then(|| self.fingerprint_with(&inputs, 0, options)))
     }
 
     pub(super) fn found_inputs(&self, bound: &BoundStatement) -> Vec<FoundInput> {
@@ -71,36 +69,34 @@ impl CheckedQuery {
         Vec::from_iter(self.tables.iter().zip(&bound.fingerprints).map(found))
     }
 
-    fn fingerprint_with(&self, inputs: &[FoundInput], options: &JobOptions) -> RequestFingerprint {
+    fn fingerprint_with(
+        &self,
+        inputs: &[FoundInput],
+        lake_columns: u64,
+        options: &JobOptions,
+    ) -> RequestFingerprint {
         let mut paths = Vec::from_iter(self.sources().filter_map(|(_, path)| path));
         paths.extend(self.changed_path().filter(|path| !paths.contains(path)));
         let destination = self.destination(options).table;
         let text = self.environment.request_text(&self.sql);
-        let fingerprint = fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options);
-        let fingerprint = RequestFingerprint { export: self.environment.export, ..fingerprint };
-        // Release 0.3.0 recorded nothing of views and macros, and its requests are compared as it did.
-        let fingerprint = match self.first_try {
-            Some(first)
-                if first.options == fingerprint.options
-                    && first.details.is_none_or(|it| it.definitions.is_none()) =>
-            {
-                fingerprint
-            }
-            _ => self.with_definitions(fingerprint),
-        };
-        self.bound.as_ref().map_or(fingerprint, |bound| {
-            with_lake_columns(with_declarations(fingerprint, bound.declarations), bound.lake_columns)
-        })
+        let declarations = self.bound.as_ref().map_or(0, |bound| bound.declarations);
+        let request = old::fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options);
+        let (own_table, inputs) = bind_inputs(inputs, destination.as_deref(), (declarations, lake_columns));
+        let bound = request.bound.map(|it| BoundRequest {
+            definitions: Some(self.digest_definitions().unwrap_or(0)),
+            own_table,
+            inputs,
+            export: self.environment.export,
+            ..it
+        });
+        let request = old::with_definitions(request, self.digest_definitions(), self.first_try);
+        let request = old::with_lake_columns(old::with_declarations(request, declarations), lake_columns);
+        RequestFingerprint { bound, ..request }
     }
 
-    /// Adds the views and macros as they are stored, which does not depend on how a release expands them.
-    pub(super) fn with_definitions(&self, mut fingerprint: RequestFingerprint) -> RequestFingerprint {
-        if !self.definitions.is_empty() {
-            let digest = xxh3_64(&encode_oldest(&self.definitions)) as u32;
-            fingerprint.options ^= digest;
-            fingerprint.details.iter_mut().for_each(|details| details.definitions = Some(digest));
-        }
-        fingerprint
+    /// Hashes the views and macros as they are stored, which does not depend on how a release expands them.
+    pub(super) fn digest_definitions(&self) -> Option<u32> {
+        (!self.definitions.is_empty()).then(|| digest(&self.definitions) as u32)
     }
 
     /// Returns the fingerprint of a request that could not be planned. It may still be a retry: its input may
@@ -116,7 +112,7 @@ impl CheckedQuery {
     ) -> Result<RequestFingerprint> {
         let text = environment.request_text(sql);
         let Ok(mut query) = Self::parse(sql.into(), environment, planner).await else {
-            return Ok(fingerprint(&text, &[], InputFingerprint::Unreadable, options));
+            return Ok(fingerprint(&text, &[], BoundInputs::Unreadable, options));
         };
         query.set_identity(identity);
         // Planning that has reached its limits would only reach them again.
@@ -131,13 +127,15 @@ impl CheckedQuery {
         }
         query.first_try = client.job_fingerprint(identity.id).await?;
         let inputs = query.unplanned_inputs().await?;
-        let mut fingerprint = query.fingerprint_with(&inputs, options);
+        let mut fingerprint =
+            query.fingerprint_with(&inputs, query.bound.as_ref().map_or(0, |it| it.lake_columns), options);
         // A name that is gone may have been a view's, whose text can no longer be compared.
         let is_gone = |(input, (_, path)): (&FoundInput, (_, Option<_>))| {
             path.is_none() && matches!(input, FoundInput::Other(InputFingerprint::Absent))
         };
-        if let Some(first) = query.first_try.filter(|_| inputs.iter().zip(query.sources()).any(is_gone)) {
-            fingerprint.options = first.options;
+        if inputs.iter().zip(query.sources()).any(is_gone) {
+            fingerprint.bound.iter_mut().for_each(|it| it.definitions = None);
+            fingerprint.options = query.first_try.unwrap_or(fingerprint).options;
         }
         Ok(query.as_retry(fingerprint))
     }

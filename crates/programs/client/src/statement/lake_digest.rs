@@ -8,7 +8,8 @@ use tidewater_types::{Failure, FailureKind, OutputDestination};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::CheckedQuery;
-use crate::fingerprint::{FoundInput, fingerprint_statement, with_declarations};
+use crate::fingerprint::FoundInput;
+use crate::fingerprint::old::{fingerprint_statement, input_digests, with_declarations, with_definitions};
 use crate::planner::{BindRequest, BoundStatement};
 use crate::{Client, Error, JobOptions, Result};
 
@@ -45,10 +46,10 @@ impl CheckedQuery {
                 overrides: PlanOverrides::default(),
             };
             let request = fingerprint_statement(&text, &Vec::from_iter(paths), &inputs, None, &options);
-            let request =
-                with_declarations(self.with_definitions(request), bound.map_or(0, |it| it.declarations));
+            let request = with_definitions(request, self.digest_definitions(), None);
+            let request = with_declarations(request, bound.map_or(0, |it| it.declarations));
             let details = request.details.expect("a statement's fingerprint has details");
-            let [listed, read] = crate::fingerprint::input_digests(details.others)
+            let [listed, read] = input_digests(details.others)
                 .map(|files| encode_oldest(&(files, details.other_files, request.options)));
             [encode_oldest(&(request.sql, request.path)), listed, read]
         };

@@ -2,7 +2,6 @@
 
 use std::sync::atomic::Ordering;
 
-use tidewater_client::InputFingerprint::Files;
 use tidewater_client::{
     CheckedQuery, Client, FirstTry, IntendedExport, JobIdentity, JobOptions, JobStaging, OutputLocation,
     OutputOptions, OutputRequest, PreparedJob, RequestFingerprint,
@@ -50,6 +49,11 @@ impl JobMonitor {
         self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?;
         self.request = Some(request);
         Ok(())
+    }
+
+    /// See [`OutputLocation::record_old_digests`].
+    pub fn record_old_digests(&mut self) {
+        self.output.iter_mut().for_each(OutputLocation::record_old_digests);
     }
 
     pub fn intended_export(&self) -> Option<IntendedExport> {
@@ -128,7 +132,7 @@ impl JobMonitor {
             return Ok(());
         }
         // If one of a retry's tables is empty, the cluster may have compared none of its files.
-        self.has_listed_input &= retry.is_some_and(|it| matches!(it.input, Files { .. }));
+        self.has_listed_input &= retry.is_some_and(|it| it.has_comparable_files());
         let original = client.job_fingerprint(self.id).await?;
         self.bind_to_request(OutputRequest::Accepted { original, retry })
     }

@@ -1,6 +1,6 @@
 //! Recognizes a request whose id has been used before.
 
-use tidewater_client::{CheckedQuery, Client, ExplainMode, InputFingerprint, JobOptions, OutputRequest};
+use tidewater_client::{CheckedQuery, Client, ExplainMode, JobOptions, OutputRequest};
 use tidewater_types::{Failure, FailureKind};
 
 use super::QueryRun;
@@ -48,10 +48,12 @@ impl QueryRun<'_> {
         }
         let retry = query.fingerprint(options);
         // A retry is also recognized if its input has been emptied.
-        if !query.is_tiny()
-            || client.job_fingerprint(self.name.id).await?.is_none_or(|it| it.input != retry.input)
-        {
+        let original = client.job_fingerprint(self.name.id).await?;
+        let Some(original) = original.filter(|it| query.is_tiny() && it.has_inputs_of(&retry)) else {
             return Ok(false);
+        };
+        if original.bound.is_none() {
+            self.monitor.record_old_digests();
         }
         first_try.inspect(|&first| self.monitor.deliver_as(client, first));
         self.require_claim(client);
@@ -149,7 +151,7 @@ impl QueryRun<'_> {
             &cause,
         )
         .await?;
-        let is_unreadable = fingerprint.input == InputFingerprint::Unreadable;
+        let is_unreadable = fingerprint.has_unreadable_input();
         match client.recognize(self.name.id, fingerprint).await {
             Ok(true) => self.is_retry = true,
             Ok(false) => {

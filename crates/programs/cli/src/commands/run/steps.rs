@@ -78,6 +78,9 @@ impl Frontend for Steps<'_, '_> {
                     .await
                     .map(Some);
             }
+            if run.monitor.has_output() && !interrupts.guard(client.can_close_ids()).await? {
+                run.monitor.record_old_digests();
+            }
             run.monitor.bind_to_request(OutputRequest::New(fingerprint))?;
             run.new_request = Some(fingerprint);
         }
