@@ -6,17 +6,14 @@ Bug 797, found by an independent model tester of the known issues.
 
 **Cause.** A new change time fails a job, and a request id keeps that outcome.
 
-**Fix.** In part. If the job reads at most 1 GiB in 10,000 local files, the client hashes them, and a worker accepts a touched file that has the same bytes.
+**Fix.** If the job reads at most 1 GiB in 10,000 local files, the client hashes them, and a worker accepts a touched file that has the same bytes.
 
-A larger job still fails, as does any before `cluster finalize`. Since [bug 789](cp-p-with-another-mode.md) it also does after a new mode or link.
+A larger job passes its request id to a successor, from format 14 on: see [one outcome for each request id](../one-outcome.md#a-touched-input). A detached one still fails, since no client is there to list the files again.
 
-**Test.** `a_chmod_that_changes_nothing_does_not_spend_a_request_id` in `tools/reproductions/files.py`. The next case there is expected to fail.
+**Test.** `a_chmod_that_changes_nothing_does_not_spend_a_request_id` and the next case in `tools/reproductions/files.py`.
 
 **Cost.** The client reads up to 1 GiB before such a job. A stamp has 8 more bytes, from format 13 on.
 
 **What was rejected.** Restarting under an id that is derived from the first. The catalog forgets a failed id sooner than a save, so a late retry would run again.
 
-We also looked at passing the id to a successor, as after a lost race, and did not build it. That is safe only under a claim, and a statement of one job has none. An attempt that
-cannot restart would report a failure, its caller would use a new id, and a paused attempt could then apply the write again.
-What is left to try is a claim for every statement whose input has no digests.
-That changes how single jobs commit, and was not attempted for 0.3.1: a mistake there could apply a write twice, whereas this failure changes nothing.
+Release 0.3.1 could not pass the id on safely: an attempt that could not restart reported a failure without closing the id, and a paused attempt could then apply the write again.

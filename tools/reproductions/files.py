@@ -684,16 +684,11 @@ def a_chmod_that_changes_nothing_does_not_spend_a_request_id(folder):
         expect(found == str(SLOW_ROWS), f"expected the retry to give {SLOW_ROWS}, got {found}")
 
 
-@open_bug
+@case
 def a_chmod_of_a_large_input_does_not_spend_a_request_id(folder):
     """A statement with a request id succeeds beside `chmod`, although it has too many files for digests.
 
     Bug: 797
-    Class: REFUSAL
-    Promise: 12.5
-    Takes: `chmod` or `cp -al` beside a job of over 1 GiB or 10,000 local files.
-    Cause: only a file's bytes tell `chmod` from `cp -p`, and a request id keeps the outcome of its failed job.
-    Fix: let such a job give up its id. See journal/bugs/touched-input-spent-a-request-id.md.
     """
     (folder / "t").mkdir()
     path = slow_input(folder / "t/slow.csv", 1)
@@ -701,8 +696,18 @@ def a_chmod_of_a_large_input_does_not_spend_a_request_id(folder):
     for number in range(10_000):
         (folder / f"t/a{number}.csv").write_text(header + "\n")
     with local_cluster(folder, workers=1) as cluster:
-        done = beside_slow_job(cluster, folder / "t", lambda: path.chmod(0o664), "--request-id", "night")
-    expect(done.returncode == 0, f"expected exit 0, got {services.said(done)}")
+        output = "--output", folder / "out", "--output-format", "delta"
+        done = beside_slow_job(cluster, folder / "t", lambda: path.chmod(0o664), "--request-id", "night", *output)
+        expect(done.returncode == 0, f"expected exit 0, got {services.said(done)}")
+        assert "starts again" in done.stderr and done.stdout.split()[-1] == str(SLOW_ROWS), done
+
+        # The output knows the request by its first id, whichever command or cluster comes to it.
+        retry = "run", services.SLOW, "--table", f"t={folder / 't'}", "--split-size", "1MiB"
+        for words in [(*retry, *cluster), ("job", "wait", *cluster), retry]:
+            ok(tidewater(*words, "--request-id", "night", *output))
+            assert len(list((folder / "out/_delta_log").glob("*.json"))) == 1, words
+        other = tidewater("run", "SELECT 1 AS n", "--request-id", "night", *cluster)
+        assert other.returncode == 2 and "different SQL" in other.stderr, other
 
 
 @case

@@ -153,7 +153,7 @@ pub struct RequestState {
     pub claim: Option<ClaimState>,
     /// Whether a forgotten job that was to be exported had the id. Rarely, this is true of a new id.
     pub may_be_old_export: bool,
-    /// The id that stands for the request now, if the job with this one has lost a race at its commit.
+    /// The id that stands for the request now, if the job with this one has lost a race, or had its input touched.
     pub successor: Option<JobId>,
     pub first_try: Option<FirstTry>,
     /// Only clients of release 0.3.1 use this.
@@ -161,6 +161,9 @@ pub struct RequestState {
     /// Whether a command has said that the request failed, so that nothing more of it is published.
     #[serde(with = "OptionalSince::<14>")]
     pub is_closed: bool,
+    /// If this id is a successor, the one that was derived from the request id. Outputs record that.
+    #[serde(with = "OptionalSince::<14>")]
+    pub first_id: Option<JobId>,
 }
 
 /// What a retry needs in order to compute an ended job's rows again, and to deliver them in that job's place.

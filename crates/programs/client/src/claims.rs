@@ -110,7 +110,7 @@ impl Client {
     pub async fn cancel_claim(&self, id: JobId) -> Result<Option<StatementReport>> {
         let record = self.statement(id).await?;
         let claim = record.as_ref().and_then(|it| it.claim).unwrap_or(id);
-        let can_close = self.can_close_ids().await?;
+        let can_close = self.has_format_14().await?;
         let step = if can_close { ClaimStep::Decide(Decision::Cancel) } else { ClaimStep::Cancel };
         match self.claim(ClaimRequest { id: claim, attempt: 0, step }).await {
             Err(Error::Failed(_)) => return Ok(None),
@@ -171,15 +171,15 @@ impl Client {
         self.leader.call(&ClientRequest::Claim(request.into())).await.map(drop)
     }
 
-    /// Whether it has format 14, in which it also keeps bound requests.
-    pub async fn can_close_ids(&self) -> Result<bool> {
+    /// Only then can it close ids, keep bound requests, and restart a request whose input was touched.
+    pub async fn has_format_14(&self) -> Result<bool> {
         Ok(self.cluster().await?.cluster_version >= FormatVersion::V14)
     }
 
     /// Returns false if the cluster's version has no such step. No command then says that an open request has failed.
     async fn decide(&self, id: JobId, own: &StatementTracker, decision: Decision) -> Result<bool> {
         let request = ClaimRequest { id, attempt: own.attempt(), step: ClaimStep::Decide(decision) };
-        if !self.can_close_ids().await? {
+        if !self.has_format_14().await? {
             return Ok(false);
         }
         self.claim(request).await.map(|()| true)

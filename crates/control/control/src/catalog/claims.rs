@@ -7,8 +7,8 @@
 //! [closing the id](super::outcomes), which also stops the attempts that have not begun. Version 13 cannot close an id. Its
 //! clients revoke the attempts whose processes are older than a failure, and those steps remain for them and for old logs.
 //!
-//! A job's outcome never changes. So if the last job loses a race at its commit, the claim passes to a *successor* id, under
-//! which the request starts again.
+//! A job's outcome never changes. So if the last job loses a race at its commit, or an input file is touched, the claim
+//! passes to a *successor* id, under which the request starts again. Outputs still know the request by its first id.
 
 use std::collections::VecDeque;
 
@@ -118,7 +118,7 @@ impl Claims {
         }
     }
 
-    pub(super) fn pass(&mut self, id: JobId, successor: JobId) {
+    fn pass(&mut self, id: JobId, successor: JobId) {
         if let Some(claim) = self.find_mut(id) {
             claim.id = successor;
         }
@@ -128,7 +128,7 @@ impl Claims {
         self.claims.retain(|claim| claim.id != id);
     }
 
-    fn begin(&mut self, id: JobId, attempt: u64, text: RequestText) {
+    pub(super) fn begin(&mut self, id: JobId, attempt: u64, text: RequestText) {
         if !self.has(id) {
             if self.claims.len() == MAX_NAMED_OUTCOMES {
                 self.claims.pop_front();
@@ -207,13 +207,24 @@ impl Claims {
 
 impl Catalog {
     pub fn request_state(&self, id: JobId) -> RequestState {
+        let first_id = self.jobs.first_id(id);
         RequestState {
             claim: self.claims.state(id),
-            may_be_old_export: self.jobs.may_be_old_export(id),
+            may_be_old_export: self.jobs.may_be_old_export(first_id),
             successor: self.jobs.successor(id),
             first_try: self.jobs.first_try(id),
             answered_at: None,
             is_closed: self.outcomes.is_closed(id),
+            first_id: (first_id != id).then_some(first_id),
+        }
+    }
+
+    /// Lets the request of a job that is about to fail start again, unless it has no attempt left.
+    pub(super) fn pass_to_successor(&mut self, id: JobId) {
+        if self.claims.state(id) == Some(ClaimState::Open) {
+            let successor = self.jobs.pass_request_id(id);
+            self.claims.pass(id, successor);
+            self.statements.pass(id, successor, &mut self.jobs);
         }
     }
 

@@ -72,6 +72,9 @@ pub(crate) struct Jobs {
     /// The remembered jobs whose request ids have passed to their successors.
     #[serde(with = "Since::<13>")]
     restarted: BTreeSet<JobId>,
+    /// The first id of the request of each open or remembered successor, which may outlast the job with that id.
+    #[serde(with = "Since::<14>")]
+    first_ids: BTreeMap<JobId, JobId>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -246,6 +249,21 @@ impl Jobs {
     pub(super) fn successor(&self, id: JobId) -> Option<JobId> {
         let next = |id: &JobId| self.restarted.contains(id).then(|| JobId(id.0.wrapping_add(SUCCESSOR_STEP)));
         std::iter::successors(next(&id), next).last()
+    }
+
+    /// The reverse of [`Self::successor`]. Any other id is its own first.
+    pub(super) fn first_id(&self, id: JobId) -> JobId {
+        let before = JobId(id.0.wrapping_sub(SUCCESSOR_STEP));
+        match self.first_ids.get(&id) {
+            Some(&first) => first,
+            None if self.restarted.contains(&before) => self.first_id(before),
+            None => id,
+        }
+    }
+
+    pub(super) fn note_first_id(&mut self, id: JobId) {
+        let first = self.first_id(id);
+        self.first_ids.extend((first != id).then_some((id, first)));
     }
 
     pub(super) fn pass_request_id(&mut self, id: JobId) -> JobId {
@@ -533,7 +551,7 @@ impl Jobs {
 
     /// A retry finds a successor's write only through the ids before it.
     fn is_write(&self, entry: &RememberedOutcome) -> bool {
-        !entry.is_read && entry.outcome.is_ok() || self.restarted.contains(&entry.id)
+        !entry.is_read && (entry.outcome.is_ok() || self.restarted.contains(&entry.id))
     }
 
     fn forget(&mut self, entry: &RememberedOutcome) {
@@ -542,6 +560,7 @@ impl Jobs {
         self.without_export.remove(&entry.id);
         self.direct_outputs.remove(&entry.id);
         self.restarted.remove(&entry.id);
+        self.first_ids.remove(&entry.id);
     }
 
     fn remember(&mut self, entry: RememberedOutcome) {

@@ -449,9 +449,17 @@ impl Catalog {
             self.claims.check_not_revoked(id, statement.attempt, has_begun)?;
         }
         let may_restart = job.destination.may_restart;
+        let request = job.fingerprint.as_deref().map(RequestFingerprint::text);
         self.jobs.accept(job, self.version)?;
         if !may_restart {
             self.claims.remove(id);
+        }
+        if let Some(request) = request.filter(|_| self.members.cluster_version() >= FormatVersion::V14) {
+            self.jobs.note_first_id(id);
+            // Only a claim keeps the successor's id for this request, and lets a cancellation stop a restart.
+            if let Some(statement) = statement.as_ref().filter(|_| may_restart) {
+                self.claims.begin(id, statement.attempt, request);
+            }
         }
         if let Some(statement) = statement {
             self.jobs.note_purpose(id, &statement);
@@ -498,8 +506,7 @@ impl Catalog {
                 files.as_deref().unwrap_or_default(),
             )
         {
-            let restarts = conflict.cause == Cause::Conflict
-                && self.claims.state(id) == Some(crate::protocol::ClaimState::Open);
+            let restarts = conflict.cause == Cause::Conflict && matches!(mode, SaveMode::Swap(_));
             if conflict.cause == Cause::Exists && job.destination.accepts_existing {
                 ending.discard_output();
                 self.statements.job_found_table(id);
@@ -507,11 +514,20 @@ impl Catalog {
                 ending.fail(Failure { kind: FailureKind::Data, ..conflict });
             }
             if restarts {
-                let successor = self.jobs.pass_request_id(id);
-                self.claims.pass(id, successor);
-                self.statements.pass(id, successor, &mut self.jobs);
+                self.pass_to_successor(id);
             }
             result = None;
+        }
+        let error = ending
+            .result
+            .is_err()
+            .then(|| crate::decode_from_log::<JobReport>(&ending.report).error)
+            .flatten();
+        if error.as_ref().is_some_and(|it| it.cause == Cause::FileTouched)
+            && self.jobs.open(id).is_some_and(|open| open.job.destination.may_restart)
+            && self.members.cluster_version() >= FormatVersion::V14
+        {
+            self.pass_to_successor(id);
         }
         if let Some(size) = self.size_for_past_writes()
             && self.members.cluster_version() >= FormatVersion(13)
@@ -523,11 +539,6 @@ impl Catalog {
         if job.destination.may_restart {
             self.claims.remove(id);
         }
-        let error = ending
-            .result
-            .is_err()
-            .then(|| crate::decode_from_log::<JobReport>(&ending.report).error)
-            .flatten();
         let ended_ms = job.metadata.submitted_ms.saturating_add((ending.seconds * 1e3) as u64);
         // An earlier job's failure leaves a request id open, so the statement's outcome is still its client's to tell.
         let is_left_to_client = self.members.cluster_version() >= FormatVersion::V14

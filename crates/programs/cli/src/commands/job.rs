@@ -45,6 +45,8 @@ async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
     let shown = match cancelled {
         Some(cancelled) => cancelled,
         None => match client.cancel(id).await {
+            // The job may have failed by itself since the first try, and passed its request id on.
+            Ok(_) if client.latest_id(id).await? != id => return Box::pin(cancel(id, target)).await,
             Ok(report) if report.state == JobState::Failed => StatementReport::new(report, None),
             // The job may have ended since the first try, and left its export to a client.
             Ok(_) | Err(tidewater_client::Error::Failed(_)) => match client.cancel_claim(id).await? {

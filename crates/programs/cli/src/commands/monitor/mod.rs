@@ -35,6 +35,8 @@ const QUEUE_NOTE_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct JobMonitor {
     id: JobId,
+    /// The id by which outputs know the job. That of a successor is its request's first.
+    first_id: JobId,
     delivery: DeliveryArgs,
     output: Option<OutputLocation>,
     /// The request, once the output has been found to hold no other under its id.
@@ -72,6 +74,7 @@ impl JobMonitor {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
         let monitor = Self {
             id,
+            first_id: id,
             delivery,
             output: None,
             request: None,
@@ -90,6 +93,13 @@ impl JobMonitor {
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
         Ok(monitor)
+    }
+
+    /// Follows the job to which the request id has passed. The output stays as it was checked, before the input was listed.
+    pub fn pass_to(&mut self, successor: JobId) -> Result<()> {
+        let next = Self::without_output(successor, self.delivery.clone())?;
+        *self = Self { first_id: self.first_id, output: self.output.take(), ..next };
+        Ok(())
     }
 
     /// Follows another job of the query in the place of one that has failed.

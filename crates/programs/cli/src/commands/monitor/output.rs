@@ -22,7 +22,7 @@ impl JobMonitor {
 
     /// The output, if there is one, and the name under which the job writes there.
     pub fn output_with_owner(&self) -> Option<(OutputOptions, String)> {
-        Some((self.delivery.output_options()?, format!("job {}", self.id)))
+        Some((self.delivery.output_options()?, format!("job {}", self.first_id)))
     }
 
     /// See [`OutputLocation::accept_commit_of`].
@@ -148,8 +148,10 @@ impl JobMonitor {
     }
 
     /// See [`OutputOptions::with_those_of_job`]. If that adds any, the output must be checked again.
+    /// It also learns the id by which outputs know the job, so call it before the first check.
     pub async fn adopt_output_options(&mut self, client: &Client) -> Result<()> {
         let Some(given) = self.delivery.output_options() else { return Ok(()) };
+        self.first_id = client.request_state(self.id).await?.first_id.unwrap_or(self.id);
         let options = given.clone().with_those_of_job(client, self.id).await?;
         if options != given {
             note("The output is written with the options of the job's own statement.");

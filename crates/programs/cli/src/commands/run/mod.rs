@@ -274,7 +274,7 @@ impl QueryRun<'_> {
                 (&self.args.cluster, query.kind().target(), query.changed_path())
             {
                 let client = &self.client.insert(self.connect(cluster)?).clone();
-                interrupts.guard(self.follow_successor(client, query)).await?;
+                interrupts.guard(self.follow_successor(client)).await?;
                 match interrupts.guard(query.resolve_names(Some(client))).await {
                     Err(Error::Failed(failure)) if failure.kind == FailureKind::Invalid => {}
                     outcome => outcome?,
@@ -317,8 +317,11 @@ impl QueryRun<'_> {
         };
         let client = self.client.take().map_or_else(|| self.connect(cluster), Ok)?;
         self.client = Some(client.clone());
+        interrupts.guard(self.follow_successor(&client)).await?;
+        let name = self.name;
         let binding = async {
             let mut query = query?;
+            query.set_identity(name);
             query.bind(Some(&client)).await.map(|()| query)
         };
         match interrupts.guard(with_spinner(PLANNING, binding)).await {

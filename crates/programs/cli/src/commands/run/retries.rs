@@ -63,15 +63,14 @@ impl QueryRun<'_> {
     }
 
     /// Takes on the id to which the request id has passed, and returns whether there is one.
-    pub(super) async fn follow_successor(&mut self, client: &Client, query: &CheckedQuery) -> Result<bool> {
+    pub(super) async fn follow_successor(&mut self, client: &Client) -> Result<bool> {
         let id = if self.name.repeatable { client.latest_id(self.name.id).await? } else { self.name.id };
         if id == self.name.id {
             return Ok(false);
         }
         self.name.id = id;
         self.tracker = self.tracker.of_successor(id);
-        self.monitor.restart(id, query).await?;
-        self.tell_monitor_the_time_zone();
+        self.monitor.pass_to(id)?;
         Ok(true)
     }
 

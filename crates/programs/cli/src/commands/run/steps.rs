@@ -78,7 +78,7 @@ impl Frontend for Steps<'_, '_> {
                     .await
                     .map(Some);
             }
-            if run.monitor.has_output() && !interrupts.guard(client.can_close_ids()).await? {
+            if run.monitor.has_output() && !interrupts.guard(client.has_format_14()).await? {
                 run.monitor.record_old_digests();
             }
             run.monitor.bind_to_request(OutputRequest::New(fingerprint))?;
@@ -149,7 +149,7 @@ impl Frontend for Steps<'_, '_> {
         let &mut Self { ref mut run, client, options, interrupts } = self;
         let has_failed_job = run.monitor.report().state == JobState::Failed || query.has_lost_job(failure);
         let is_printing = run.has_begun_rows && run.monitor.format().is_some();
-        let has_successor = interrupts.until_second(run.follow_successor(client, query)).await?;
+        let has_successor = interrupts.until_second(run.follow_successor(client)).await?;
         // A request id keeps the outcome of its job, unless it has passed to another.
         if is_printing || has_failed_job && run.name.repeatable && !has_successor {
             return Ok(false);
@@ -232,7 +232,7 @@ impl QueryRun<'_> {
         if let Some(job) = &mut prepared {
             interrupts.guard(self.monitor.record_origin(client, self.name, job)).await?;
             if !self.args.detach {
-                job.allow_restart();
+                interrupts.guard(job.allow_restart(client, self.name)).await?;
             }
         }
         self.require_claim(client);
