@@ -26,6 +26,10 @@ pub struct History {
     pub writes: BTreeMap<JobId, Write>,
     /// The small queries, which also have their own checks.
     pub queries: BTreeSet<JobId>,
+    /// The outcome of each request that its client publishes, by its first id. Their jobs are among the queries.
+    pub requests: BTreeMap<JobId, crate::requests::Outcome>,
+    /// The jobs whose input files have a new change time.
+    pub touched: BTreeSet<JobId>,
 }
 
 pub struct FileRecord {

@@ -8,7 +8,7 @@
 //! - `marker` models the restart marker.
 //! - `engine` runs attempts on runs with checkable contents, and stores files.
 //! - `clients` submit, retry, cancel, upload, read and drop. `inserts` adds clients that insert and compact,
-//!   and `queries` those that run small queries.
+//!   `queries` those that run small queries, and `requests` those that retry exports and changes to lake tables.
 //! - `faults` crashes, pauses, partitions, wipes and corrupts, and `poison` makes tasks crash their workers.
 //! - `elastic` replaces elastic workers, with and without notice, and loses any share of them at once.
 //! - `slow` slows down processors, disks and links, and `meters` derives each worker's load from its attempts.
@@ -44,6 +44,7 @@ mod poison;
 mod queries;
 mod random_stages;
 mod recorder;
+mod requests;
 mod scenario;
 mod slow;
 mod spill_store;
