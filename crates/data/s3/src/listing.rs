@@ -3,8 +3,9 @@
 //! A page takes a round trip, so 800,000 keys take half a minute in sequence. The keys ahead are unknown, so a range is cut
 //! where a name of its latest page would change next: after `day=17/part-…`, at `day=18` and at `day=2`.
 //!
-//! That relies on S3's order of keys. A store whose pages show any other order, or that ignores `start-after`, is listed in
-//! sequence.
+//! That relies on S3's order of keys, so the order is checked throughout. A range's first page shows only the keys after its
+//! start, and would hide one that is out of place. So the range before it reads on for a whole page past its own end. A store
+//! whose pages show any other order, or that ignores `start-after`, is listed in sequence.
 
 use object_store::list::PaginatedListOptions;
 use parking_lot::{Condvar, Mutex};
@@ -16,6 +17,8 @@ use crate::url::S3Url;
 
 /// Ranges are used only after this many keys have come in order.
 const KEYS_IN_SEQUENCE: usize = 8000;
+/// No page has more keys.
+const MAX_PAGE_KEYS: usize = 1000;
 const THREADS: usize = 16;
 /// This ends a listing that never would. Its keys take a few GB even when packed.
 const MAX_KEYS: usize = 20_000_000;
@@ -37,6 +40,8 @@ pub(crate) struct Cursor {
     until: Option<String>,
     /// The keys so far. An empty page counts as one.
     pub keys: usize,
+    /// How many keys it has seen beyond `until`, only to check their order.
+    keys_beyond: usize,
     is_out_of_order: bool,
     pub has_ended: bool,
 }
@@ -117,13 +122,14 @@ impl Cursor {
         }
         let keys = [self.after.as_str()].into_iter().chain(page.iter().map(|it| it.url.key()));
         self.is_out_of_order |= !keys.is_sorted_by(|one, next| one < next);
-        let listed = page.len();
-        page.retain(|it| self.until.as_deref().is_none_or(|until| it.url.key() <= until));
         if let Some(last) = page.last() {
             self.after = last.url.key().into();
         }
+        let listed = page.len();
+        page.retain(|it| self.until.as_deref().is_none_or(|until| it.url.key() <= until));
+        self.keys_beyond += listed - page.len();
         self.keys += page.len().max(1);
-        self.has_ended = token.is_none() || page.len() < listed;
+        self.has_ended = token.is_none() || self.keys_beyond >= MAX_PAGE_KEYS;
         self.token = token;
         page
     }
@@ -158,7 +164,7 @@ struct Ranges<T> {
     waiting: Vec<Cursor>,
     running: usize,
     keys: usize,
-    /// Each page that has keys, with the last of them.
+    /// Each page that has keys, with the first of them.
     pages: Vec<(String, T)>,
     error: Option<RangeError>,
 }
@@ -191,10 +197,10 @@ fn list_ranges<T: Send>(
                 Ok((keys, first, page)) => {
                     ranges.keys += keys.max(1);
                     if let Some(first) = first {
-                        ranges.pages.push((cursor.after.clone(), page));
                         let idle = THREADS.saturating_sub(1 + ranges.running + ranges.waiting.len());
-                        let count = if cursor.has_ended { 0 } else { idle };
+                        let count = if cursor.has_ended || cursor.keys_beyond > 0 { 0 } else { idle };
                         ranges.waiting.extend(cursor.cut(&first, fixed_bytes, count));
+                        ranges.pages.push((first, page));
                     }
                     ranges.waiting.extend((!cursor.has_ended).then_some(cursor));
                 }
@@ -221,14 +227,18 @@ mod tests {
         let bucket = S3Url::parse("s3://lake").unwrap().unwrap();
         let ranges = AtomicUsize::new(0);
         let next_page = |cursor: &mut Cursor| {
+            let start = cursor.after.clone();
+            let is_hidden = |key: &&String| honours_start && **key <= start;
+            let is_first_page = cursor.token.is_none();
             let first = cursor.token.take().map(|token| token.parse().unwrap()).unwrap_or_else(|| {
                 ranges.fetch_add(1, Relaxed);
-                keys.iter().take_while(|key| honours_start && **key <= cursor.after).count()
+                keys.iter().take_while(is_hidden).count()
             });
             let object =
                 |key: &String| ListedObject { url: bucket.join_path(key).unwrap(), size: 1, etag: None };
             let token = (first + PAGE < keys.len()).then(|| (first + PAGE).to_string());
-            Ok(cursor.advance(keys[first..].iter().take(PAGE).map(object).collect(), token))
+            let page = keys[first..].iter().take(PAGE).filter(|key| !(is_first_page && is_hidden(key)));
+            Ok(cursor.advance(page.map(object).collect(), token))
         };
         let names = |page: Vec<ListedObject>| Vec::from_iter(page.iter().map(|it| it.url.key().to_owned()));
         let pages = list_ranges(Cursor::default(), "t/".len(), &next_page, &names).ok()?;
@@ -262,5 +272,15 @@ mod tests {
         assert_eq!(list(&keys, false), None);
         keys.swap(3000, 4000);
         assert_eq!(list(&keys, true), None);
+    }
+
+    #[test]
+    fn a_key_that_is_listed_late_is_not_hidden_by_the_start_of_a_range() {
+        let sorted = Vec::from_iter((0..9000).map(|n| format!("t/day={}/{n:06}", n / 990)));
+        for late in (990..8000).step_by(990).map(|cut| cut + PAGE - 1) {
+            let mut keys = sorted.clone();
+            keys.insert(late, "t/day=0/late".into());
+            assert!(list(&keys, true).is_none(), "a key at {late} went unnoticed");
+        }
     }
 }
