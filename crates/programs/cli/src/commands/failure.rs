@@ -39,6 +39,8 @@ enum Doubt {
     /// No retry is likely to, but the id cannot be closed, for this reason.
     CannotClose(&'static str),
     OtherAttempt(String),
+    /// No retry can export the result, and another attempt may have.
+    Spent,
 }
 
 /// The error of an attempt that has published nothing, and whose request id stays open.
@@ -91,6 +93,10 @@ impl FailedAttempt<'_> {
             Ok(Some(Doubt::OtherAttempt(found))) => {
                 Error::Unknown(format!("{error}.\nHowever, {found}, so repeat this command for the outcome"))
             }
+            Ok(Some(Doubt::Spent)) => Error::Unknown(format!(
+                "{error}.\nThis attempt published nothing, and a retry would fail in the same way. Another attempt at this \
+                 request has published, or had begun to, so look at the output before you use a new request id"
+            )),
             Err(old @ Error::Failed(Failure { cause: Cause::SavedLongAgo, .. })) => old,
             Err(cause) => Error::Unknown(format!(
                 "{error}.\nWhether another attempt at this request has published is not known: {cause}"
@@ -167,7 +173,9 @@ impl FailedAttempt<'_> {
             Ok(true) => {}
             Ok(false) => return Ok(Some(Doubt::CannotClose("the cluster's upgrade has not been finalized"))),
             Err(tidewater_client::Error::Failed(too_late)) if too_late.cause != Cause::SavedLongAgo => {
-                return Ok(Some(Doubt::OtherAttempt(too_late.message)));
+                let is_spent =
+                    has_result && matches!(failure.cause, Cause::ResultGone | Cause::Undeliverable);
+                return Ok(Some(if is_spent { Doubt::Spent } else { Doubt::OtherAttempt(too_late.message) }));
             }
             Err(error) => return Err(error.into()),
         }
