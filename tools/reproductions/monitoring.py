@@ -369,6 +369,23 @@ def a_statement_that_writes_nothing_does_not_end_an_alert(folder):
 
 
 @case
+def a_change_of_no_rows_leaves_the_alert_of_a_cluster_table(folder):
+    """The alert of a failed insert stays until a statement changes a row.
+
+    Bug: 1530
+    """
+    (folder / "bad.csv").write_text("z\n0\n")
+    with local_cluster(folder, workers=1) as cluster, gateway(folder, cluster) as fetch:
+        ok(run(folder, "CREATE TABLE t AS SELECT 1 AS k", *cluster))
+        assert run(folder, "INSERT INTO t SELECT 1 // z FROM 'bad.csv'", "--request-id", "load", *cluster).returncode == 1
+        assert unwritten(fetch) == ["t"]
+        ok(run(folder, "DELETE FROM t WHERE k = 99; UPDATE t SET k = 0 WHERE k + 1 = 99; INSERT INTO t SELECT 2 WHERE false", *cluster))
+        expect(unwritten(fetch) == ["t"], "no row has changed, and the alert is gone")
+        ok(run(folder, "DELETE FROM t WHERE k = 1", *cluster))
+        assert unwritten(fetch) == []
+
+
+@case
 def the_nightly_script_exports_a_day_whose_saved_table_has_changed(folder):
     """examples/nightly.sh gets a day exported although its saved table was changed between a lost export and the next run.
 

@@ -283,6 +283,9 @@ pub struct Overview {
     pub jobs: Vec<JobSummary>,
     /// Oldest first.
     pub alerts: Vec<Alert>,
+    /// The statements whose missed deadlines and other failures an operator has dismissed.
+    #[serde(with = "OptionalSince::<14>")]
+    pub dismissed: Vec<JobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

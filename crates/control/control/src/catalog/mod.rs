@@ -546,13 +546,26 @@ impl Catalog {
         self.statements.job_ended(id, error.filter(|_| !is_left_to_client), ended_ms, &mut self.jobs);
         if let Some((schema, files)) = result {
             job.destination.table.iter().for_each(|table| self.add_implied_schema(table));
-            job.destination.table.iter().for_each(|table| self.statements.table_written(table));
             let files = files.expect("the staged chunks of an open job are never abandoned");
+            if let Some(table) = &job.destination.table {
+                let is_idle =
+                    self.changes_no_row(id, job.destination.mode, &job.destination.removed_files, &files);
+                self.statements.table_written(table, id, is_idle);
+            }
             let table = TableVersion::new(id, job.destination.replicas, schema, &files, &self.members);
             let OutputDestination { table: name, mode, removed_files, .. } = job.destination;
             self.tables.publish(self.version, name, mode, removed_files, table);
         }
         changes.push(CatalogChange::JobEnded(id));
+    }
+
+    /// Whether the commit of these packed files is that of an insert or a change that has found nothing to do.
+    fn changes_no_row(&self, writer: JobId, mode: SaveMode, removed: &FilePositions, files: &[u8]) -> bool {
+        let is_empty =
+            || *removed == FilePositions::default() && listing::unpack(files).all(|file| file.rows == 0);
+        self.members.cluster_version() >= FormatVersion::V14
+            && matches!(mode, SaveMode::Append { .. } | SaveMode::Swap(_))
+            && (is_empty() || self.statements.find(writer).is_some_and(|it| it.affected_rows == Some(0)))
     }
 
     /// A filter of old request ids grows only while half of the catalog's budget stays free. That is part of format version 13.
@@ -591,7 +604,8 @@ impl Catalog {
         self.check_commit(name.as_deref(), scope, mode, &FilePositions::default(), &schema, &files)?;
         self.jobs.end_upload(id, Ok(()));
         name.iter().for_each(|table| self.add_implied_schema(table));
-        name.iter().for_each(|table| self.statements.table_written(table));
+        let is_idle = self.changes_no_row(id, mode, &FilePositions::default(), &files);
+        name.iter().for_each(|table| self.statements.table_written(table, id, is_idle));
         self.tables.publish(
             self.version,
             name,

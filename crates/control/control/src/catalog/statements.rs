@@ -21,6 +21,7 @@ const MAX_BYTES: usize = 192 << 10;
 /// This keeps a stream of trivial statements from pushing out those that ran jobs.
 const MAX_ENDED_WITHOUT_JOBS: usize = 64;
 const MAX_ALERTS: usize = 64;
+const MAX_DISMISSED: usize = 256;
 /// The destination of the alert that stands for those beyond the limit. Only a dismissal ends it.
 const OTHER_DESTINATIONS: &str = "several more destinations";
 const MAX_MESSAGE_BYTES: usize = 512;
@@ -37,6 +38,9 @@ pub(crate) struct Statements {
     pub(super) has_format_13: bool,
     #[serde(with = "OptionalSince::<14>")]
     pub(super) has_format_14: bool,
+    /// The ended statements that an operator has dismissed. The page raises some alerts from their records alone.
+    #[serde(with = "OptionalSince::<14>")]
+    dismissed: VecDeque<JobId>,
 }
 
 impl Statements {
@@ -46,6 +50,10 @@ impl Statements {
 
     pub fn alerts(&self) -> impl Iterator<Item = &Alert> {
         self.alerts.iter()
+    }
+
+    pub fn dismissed(&self) -> impl Iterator<Item = JobId> {
+        self.dismissed.iter().copied()
     }
 
     /// Finds a statement by its own id, or by that of one of its jobs.
@@ -197,14 +205,26 @@ impl Statements {
             .for_each(|record| record.was_done_before = true);
     }
 
-    pub(super) fn table_written(&mut self, table: &str) {
+    /// `writer` is the job or the upload. One that changes no row ends only the alert of its own request.
+    pub(super) fn table_written(&mut self, table: &str, writer: JobId, is_idle: bool) {
+        let own = self.find(writer).map(request_of);
         let is_same =
             |name: &str| name == table || self.has_format_13 && name.to_lowercase() == table.to_lowercase();
-        self.alerts.retain(|alert| !matches!(&alert.destination, Destination::Table(name) if is_same(name)));
+        self.alerts.retain(|alert| {
+            !matches!(&alert.destination, Destination::Table(name) if is_same(name))
+                || is_idle && alert.request != own
+        });
     }
 
     pub(super) fn dismiss(&mut self, job: JobId) {
         self.alerts.retain(|alert| alert.job != job);
+        let id = self.find(job).map_or(Some(job), |it| it.has_ended().then_some(it.id));
+        if let Some(id) = id.filter(|id| self.has_format_14 && !self.dismissed.contains(id)) {
+            if self.dismissed.len() == MAX_DISMISSED {
+                self.dismissed.pop_front();
+            }
+            self.dismissed.push_back(id);
+        }
     }
 
     fn store(&mut self, record: Statement, jobs: &mut Jobs) {

@@ -134,7 +134,12 @@ pub(super) fn overview(cx: &ControlContext, manager: &JobManager) -> Overview {
             is_append: false,
         }
     }));
-    Overview { jobs, alerts: cx.catalog.statements.alerts().cloned().collect() }
+    let statements = &cx.catalog.statements;
+    Overview {
+        jobs,
+        alerts: statements.alerts().cloned().collect(),
+        dismissed: statements.dismissed().collect(),
+    }
 }
 
 pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSummary> {

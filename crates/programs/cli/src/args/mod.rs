@@ -664,7 +664,7 @@ pub enum JobCommand {
     /// It exits with 0 even if it came too late. `job wait` gives the job's exit code.
     #[command(after_help = examples::JOB_CANCEL)]
     Cancel(JobArgs),
-    /// End the alert for a table or an output that a job failed to write, without writing it
+    /// End a job's alert, for a missed deadline or for a table or an output that it failed to write
     #[command(after_help = examples::JOB_DISMISS)]
     Dismiss(JobArgs),
 }

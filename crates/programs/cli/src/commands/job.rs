@@ -83,7 +83,9 @@ async fn dismiss(job: JobSelector, target: &ClusterArgs) -> Result<()> {
     for job in alerts.iter().map(|alert| alert.job).filter(|&job| job != id).chain([id]) {
         client.dismiss_alerts(job).await?;
     }
+    let was_late = client.statement(id).await?.is_some_and(|it| it.late_by_s().is_some());
     note(match names.is_empty() {
+        true if was_late => format!("Dismissed the missed deadline of job {id}."),
         true => format!("Job {id} has no alert."),
         false => format!("Dismissed the alert for {}.", names.join(" and ")),
     });

@@ -111,6 +111,29 @@ def a_missed_deadline_is_shown(page):
     assert "missed its deadline" in tidewater("job", "show", report["id"])
     page.wait_for(".banner", "late missed its deadline")
     metric("jobs_late_total 1")
+    tidewater("job", "dismiss", report["id"])
+    page.wait_for(".banner", "All is well")
+
+
+def the_page_says_only_what_is_known_of_a_statement(page):
+    """It draws a real job as the last of a statement whose earlier job lost a worker, and whose client was killed."""
+    drawn, titles = page.execute_script("""
+        const [{ jobPage }, { alerts }, { patch }] = await Promise.all(['/job.js', '/alerts.js', '/dom.js'].map(path => import(path)));
+        const get = async path => (await fetch(`/api/${path}`)).json();
+        const real = await get('overview');
+        const ended = real.ended.find(job => job.table === 'late');
+        const job = { ...ended, state: 'unknown', request_id: 'night', due_ms: null };
+        const earlier = { ...job, id: 'earlier', is_last_job: false, lost_workers: 1 };
+        const slow = { ...job, id: 'slow', table: 'slow', request_id: null, statement: null, state: 'running', progress: 0.02, seconds: 600,
+                       seconds_left: 100, due_ms: real.now_ms + 500e3 };
+        const unwritten = [{ destination: 'late', job: job.id, at_ms: real.now_ms, cause: '' }];
+        const cluster = { ...real, open: [slow], ended: [job, earlier], unwritten };
+        const drawn = document.createElement('div');
+        patch(drawn, jobPage(cluster, job, await get(`jobs/${job.id}`), {}));
+        return [drawn.textContent, alerts(cluster).map(alert => alert.title).join('; ')];""")
+    assert "Not written" not in drawn and "Repeat its command with the same request id, night" in drawn, drawn
+    assert "lost nothing" not in drawn and "lost workers or redid tasks: earlier" in drawn, drawn
+    assert "Writing late was not confirmed" in titles and "slow may miss its deadline" in titles, titles
 
 
 def the_gateway_reports_its_own_part():
@@ -134,5 +157,6 @@ with Browser() as page:
     a_detached_job_needs_no_client(page)
     a_statement_without_a_job_has_a_row(page)
     a_missed_deadline_is_shown(page)
+    the_page_says_only_what_is_known_of_a_statement(page)
     assert all("status of 401" in line for line in page.console_messages())
 the_gateway_reports_its_own_part()

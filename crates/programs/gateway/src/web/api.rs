@@ -106,6 +106,7 @@ fn describe(view: &ClusterView, gateway: &Gateway) -> Value {
         "open": Value::from_iter(view.open.iter().map(|job| with_stages(job))),
         "ended": Value::from_iter(view.ended.iter().rev().map(|job| job_summary(job))),
         "unwritten": Value::from_iter(view.alerts.iter().rev().map(alert)),
+        "dismissed": Value::from_iter(view.dismissed.iter().map(ToString::to_string)),
         "tables": Value::from_iter(view.tables.iter().map(table)),
         "external_tables": Value::from_iter(gateway.environment.paths.iter().map(|(name, _)| name.as_str())),
     })
@@ -141,6 +142,7 @@ fn job_summary(job: &JobView) -> Value {
         "error": job.error(),
         "input_rows": report.map(|report| report.input.rows),
         "lost_workers": report.map_or(0, |report| report.redone.lost_workers.len()),
+        "redone_tasks": report.map_or(0, |report| report.redone.tasks),
     })
 }
 

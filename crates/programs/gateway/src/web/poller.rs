@@ -60,7 +60,7 @@ impl ClusterPoller {
 
     async fn poll_once(&self, tables_due: &mut Instant) -> Result<()> {
         let before = self.view();
-        let Overview { jobs: summaries, alerts } = self.client.overview().await?;
+        let Overview { jobs: summaries, alerts, dismissed } = self.client.overview().await?;
         let listed: HashSet<_> = summaries.iter().map(|job| job.id).collect();
         let known: HashMap<_, _> = before.ended.iter().map(|job| (job.summary.id, job.statement())).collect();
         // A retry may deliver the result of a statement that had ended. A record that was evicted has no time.
@@ -106,8 +106,16 @@ impl ClusterPoller {
         let unchanged = before.ended.iter().filter(|job| !changed_ids.contains(&job.summary.id));
         let mut ended = Vec::from_iter(unchanged.cloned().chain(ended));
         ended.sort_by_key(|job| job.ended_ms());
-        let mut view =
-            ClusterView { last_response, open, ended, tables, alerts, error: None, reachable: None };
+        let mut view = ClusterView {
+            last_response,
+            open,
+            ended,
+            tables,
+            alerts,
+            dismissed,
+            error: None,
+            reachable: None,
+        };
         view.evict_unlisted(&listed);
         *self.view.lock() = Arc::new(view);
         Ok(())

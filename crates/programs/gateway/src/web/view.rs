@@ -22,6 +22,7 @@ pub struct ClusterView {
     pub ended: Vec<Arc<JobView>>,
     pub tables: Arc<[TableSummary]>,
     pub alerts: Vec<Alert>,
+    pub dismissed: Vec<JobId>,
     /// While no leader responds, these hold the last error and the workers that are reachable.
     pub error: Option<String>,
     pub reachable: Option<BTreeSet<WorkerId>>,

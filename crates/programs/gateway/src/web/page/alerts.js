@@ -4,7 +4,7 @@ import { h } from './dom.js';
 import { exclusion, isShortOfDisk } from './workers.js';
 import { clock, count, duration, jobName, number, percent, some } from './format.js';
 
-/** A missed deadline, or a failure that has no destination, stays at the top of the page for this long. */
+/** A missed deadline, or a failure that has no destination, stays at the top of the page for this long, or until it is dismissed. */
 const ALERT_LASTS_MS = 12 * 3600e3;
 /** A job may take this long to show progress. */
 const MIN_STALL_S = 10;
@@ -72,10 +72,17 @@ function lateJobs({ open, now_ms }) {
   }));
 }
 
-/** The jobs that have no estimate, and that would be late at their pace so far. */
+/**
+ * The jobs that would be late at their pace so far, and have no estimate that says so. An estimate leaves out the time that
+ * a job has waited, so it is trusted only in the first half of the job's time.
+ */
 function stalledJobs({ open, now_ms }) {
-  const isAtRisk = job => job.due_ms && job.state === 'running' && job.seconds_left == null && job.seconds > MIN_STALL_S
-    && job.due_ms >= now_ms && now_ms + (1000 * job.seconds * (1 - job.progress)) / Math.max(job.progress, 0.01) > job.due_ms;
+  const isAtRisk = job => {
+    const leftS = (job.due_ms - now_ms) / 1000;
+    const hasNoEstimate = job.state === 'running' && job.seconds_left == null && job.seconds > MIN_STALL_S;
+    return job.due_ms && !outlook(job, now_ms).isLate && (hasNoEstimate || job.seconds >= leftS)
+      && (job.seconds * (1 - job.progress)) / Math.max(job.progress, 0.01) > leftS;
+  };
   return open.filter(isAtRisk).map(job => ({
     level: 'warn',
     title: `${jobName(job)} may miss its deadline`,
@@ -84,26 +91,30 @@ function stalledJobs({ open, now_ms }) {
   }));
 }
 
+/** Whether the statement of an alert is known to have written nothing. Its outcome may be unknown, or forgotten. */
+export const hasFailed = ({ ended }, id) => ended.some(job => job.id === id && job.state === 'failed');
+
 /** The cluster keeps these until their destinations have been written. */
-function unwritten({ unwritten, now_ms }) {
-  return unwritten.map(({ destination, job, at_ms, cause }) => ({
+function unwritten(cluster) {
+  return cluster.unwritten.map(({ destination, job, at_ms, cause }) => ({
     level: 'bad',
-    title: `Writing ${destination} failed at ${clock(at_ms, now_ms)}`,
+    title: `Writing ${destination} ${hasFailed(cluster, job) ? 'failed' : 'was not confirmed'} at ${clock(at_ms, cluster.now_ms)}`,
     detail: cause,
     href: `#job/${job}`,
   }));
 }
 
-const isRecent = (job, nowMs) => nowMs - outlook(job, nowMs).endMs < ALERT_LASTS_MS;
+const isCurrent = (job, { now_ms, dismissed }) => now_ms - outlook(job, now_ms).endMs < ALERT_LASTS_MS && !dismissed.includes(job.statement ?? job.id);
 
 /** The failures that the cluster keeps no alert for. Cancelled jobs and mistakes in ad hoc queries raise none. */
-function failedJobs({ ended, now_ms }) {
+function failedJobs(cluster) {
+  const { ended, now_ms } = cluster;
   const purpose = job => job.table ?? job.output ?? job.sql;
   const isMadeGood = (job, index) => ended.slice(0, index).some(later => later.state === 'succeeded' && purpose(later) === purpose(job));
   const matters = (job, index) => job.error && job.error.kind !== 'cancelled'
     && !(job.statement && (job.table || job.output))
     && (job.table || job.due_ms || job.request_id || ['faults', 'internal'].includes(job.error.kind))
-    && isRecent(job, now_ms) && !isMadeGood(job, index);
+    && isCurrent(job, cluster) && !isMadeGood(job, index);
   return ended.filter(matters).map(job => ({
     level: 'bad',
     title: `${jobName(job)} ${job.state === 'unknown' ? 'ended with an unknown outcome' : 'failed'} at ${clock(outlook(job, now_ms).endMs, now_ms)}`,
@@ -112,12 +123,13 @@ function failedJobs({ ended, now_ms }) {
   }));
 }
 
-function missedDeadlines({ ended, now_ms }) {
-  const wasLate = job => job.state === 'succeeded' && outlook(job, now_ms).isLate && isRecent(job, now_ms);
+function missedDeadlines(cluster) {
+  const { ended, now_ms } = cluster;
+  const wasLate = job => job.state === 'succeeded' && outlook(job, now_ms).isLate && isCurrent(job, cluster);
   return ended.filter(wasLate).map(job => ({
     level: 'warn',
     title: `${jobName(job)} missed its deadline`,
-    detail: `It was due at ${clock(job.due_ms, now_ms)}, and was ${outlook(job, now_ms).margin}.`,
+    detail: `It was due at ${clock(job.due_ms, now_ms)}, and was ${outlook(job, now_ms).margin}. To end this alert, run tidewater job dismiss ${job.id}.`,
     href: `#job/${job.id}`,
   }));
 }

@@ -3,7 +3,7 @@
 import { along, card, facts, h, meter } from './dom.js';
 import { graph } from './graph.js';
 import { stages } from './stages.js';
-import { isOpen, outlook } from './alerts.js';
+import { hasFailed, isOpen, outlook } from './alerts.js';
 import { workerMap } from './workers.js';
 import { bytes, clock, count, duration, jobName, number, percent, roughly, some } from './format.js';
 
@@ -17,35 +17,39 @@ export function unknownJobPage(cluster, id) {
   return [back, card('job', 'No such job', null, h('p', text)), alertAdvice(cluster, id)];
 }
 
-function alertAdvice({ unwritten }, id) {
-  const own = unwritten.filter(alert => alert.job.startsWith(id));
-  return own.length > 0 && card('unwritten', 'Not written', null,
+function alertAdvice(cluster, id, requestId) {
+  const own = cluster.unwritten.filter(alert => alert.job.startsWith(id));
+  if (own.length === 0) return false;
+  const isKnown = hasFailed(cluster, own[0].job);
+  return card('unwritten', isKnown ? 'Not written' : 'Not confirmed', null,
+    !isKnown && h('p', requestId
+      ? ['It may have been written. Repeat its command with the same request id, ', h('code', requestId), ', which never writes twice.']
+      : 'It may have been written, or may yet be. Make sure that its client has ended, and look at the rows before you run it again.'),
     h('p', `The alert stays until something writes ${own.map(alert => alert.destination).join(' and ')}. If nothing should, run `,
       h('code', `tidewater job dismiss ${own[0].job}`), '.'));
 }
 
-function otherJobs({ open, ended }, job) {
-  const others = [...open, ...ended].filter(other => job.statement && other.statement === job.statement && other !== job);
-  return others.length > 0 && h('small', 'Other jobs of this statement:', others.map(({ id }) => [' ', h('a', { href: `#job/${id}` }, h('code', id))]));
-}
+const links = jobs => jobs.map(({ id }) => [' ', h('a', { href: `#job/${id}` }, h('code', id))]);
 
 export function jobPage(cluster, job, report, choices) {
   const hasRun = report?.stages.length > 0;
   // The top of the page is about the whole statement, for which its latest job stands.
   const latest = [...cluster.open, ...cluster.ended].find(other => job.statement && other.statement === job.statement && other.is_last_job);
+  const others = [...cluster.open, ...cluster.ended].filter(other => job.statement && other.statement === job.statement && other.id !== job.id);
   const whole = { ...(latest ?? job), id: job.id };
   return [
     back,
     h('section.card.job', headline(whole, cluster),
       // The buttons come before whatever arrives later, so that they do not move under the pointer.
       isOpen(whole) && (!whole.is_in_client || whole.step != null) && cancelling(whole, choices),
-      whole.error && h('p.error', whole.error.message), deadlineBar(whole, cluster), hasRun && figures(job, report), otherJobs(cluster, job)),
-    alertAdvice(cluster, job.id),
+      whole.error && h('p.error', whole.error.message), deadlineBar(whole, cluster), hasRun && figures(job, report),
+      others.length > 0 && h('small', 'Other jobs of this statement:', links(others))),
+    alertAdvice(cluster, job.id, job.request_id),
     hasRun && stages(job, report),
     h('div.columns',
       h('div.column', hasRun && graph(job, report), workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql)),
         report?.plan && card('sql.plan', 'Plan', h('small', 'as EXPLAIN gives it'), h('pre', report.plan))),
-      hasRun && h('div.column', losses(report), excludedWorkers(report), slowWorkers(report), slowestTasks(report), hotKeys(report), receipt(report))),
+      hasRun && h('div.column', losses(report, others), excludedWorkers(report), slowWorkers(report), slowestTasks(report), hotKeys(report), receipt(report))),
   ];
 }
 
@@ -110,13 +114,17 @@ function figures({ affected_rows: affected, step }, { state, job_state: jobState
     state === 'succeeded' && affected != null ? ['Affected', count(affected, 'row'), 'by the whole statement']
       : state === 'succeeded' ? [step ? 'Passed on' : 'Result', `${roughly(output.rows)} ${output.rows === 1 ? 'row' : 'rows'}`, `${bytes(output.bytes)}, ${count(output.copies, 'copy', 'copies')}`]
       : jobState === 'succeeded' ? ['Result', '–', 'computed, but not confirmed as delivered']
-      : ['Result', '–', state === 'failed' ? 'nothing was published' : 'appears whole, at the end'],
+      : ['Result', '–', state === 'failed' ? 'nothing was published' : state === 'unknown' ? 'not confirmed' : 'appears whole, at the end'],
   ]);
 }
 
-function losses({ redone, input, job_state: state, taken_over_at_s: takenOver }) {
+function losses({ redone, input, job_state: state, taken_over_at_s: takenOver }, others) {
   const { lost_workers: lost, lost_at_s: times, tasks, speculative_attempts: backups, input_bytes: again } = redone;
-  if (!lost.length && !tasks && !backups) return card('losses', 'Lost and redone', null, h('small', 'Nothing was lost, and no task ran twice.'));
+  const hit = others.filter(other => other.lost_workers || other.redone_tasks);
+  const elsewhere = hit.length > 0 && h('p', h('b', 'Other jobs of this statement lost workers or redid tasks:'), links(hit));
+  if (!lost.length && !tasks && !backups) {
+    return card('losses', 'Lost and redone', null, elsewhere || h('small', 'This job lost nothing, and ran no task twice.'));
+  }
   const moments = new Map();
   for (const id of lost) {
     const when = id in times ? `after ${duration(Math.round(times[id]))}` : 'at the end';
@@ -130,6 +138,7 @@ function losses({ redone, input, job_state: state, taken_over_at_s: takenOver })
     ]),
     h('ul', [...moments].slice(0, MAX_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids.sort((a, b) => a.slice(1) - b.slice(1)), 12)))),
       moments.size > MAX_LOSSES && h('li', h('small', 'and more later'))),
+    elsewhere,
     takenOver != null && state !== 'succeeded'
       && h('p', h('small', 'Work that was lost together with a leader is not counted until the job has succeeded.')));
 }
