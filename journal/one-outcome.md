@@ -55,15 +55,45 @@ last 8,192 closed ids. The client lost its reading of `/proc/self/stat`, its two
 A closed id is known only to its cluster, and a client of 0.3.1 exports without asking. A `run` without a request id that fails with 1 closes nothing, so that
 `job wait --output` can still rescue its result.
 
-## Designed, and not built
+## How a request writes
 
-- **A touched input (797).** The job with a request id would pass that id to a successor, as after a lost race, and accepting it would create the claim. A separate
-  `Begin` would let a client that is killed during planning block corrected SQL. The catch is that an output's receipts name the job, so a successor must write under the
-  first id, or a retry on another cluster would append twice.
-- **How a request writes (1513).** An output's digests must differ for an append and a replacement, and both must differ from those of 0.3.1, which stay accepted.
-  `job wait` without the flag must accept either.
-- **The bound request** in place of the XORed fingerprints. Old ids can be compared only by computing the old digests, so that code can be set apart, but not deleted.
-- **The simulator** does not run this protocol yet. `scenarios/claims.rs` tests it on the real control plane, and `twins.py` on real processes.
+A retry that added `--replace-partitions` found its receipt, exited with 0 and replaced nothing (1513). One that dropped the flag could append a day that was to be replaced.
+
+| Option | Verdict |
+|---|---|
+| Put the flag among the planner's options | No: a retry may copy its result to any other output, in any way |
+| Keep 0.3.1's second digest, and tag the first | No: a Delta table keeps 31 bits of each, and a tag that cannot be mistaken for an old digest would take half |
+| Hash the digests again, and keep the mode in fixed bits | Chosen. One bit is the flag, and 16 are the partition columns, so `job wait` can leave either out, and the refusal can name the difference |
+
+The cluster records the flag with a digest of the output's path, so it also refuses a retry whose output has no receipt yet. It leaves out `--partition-by`, which a retry may correct until something is written.
+A job without a request id had the same hole in `job wait`, so its append to a Delta table now records the version 1.
+A record of 0.3.1 has no mode, and still counts for any retry. The cost is that 0.3.1 takes a new record for another request's. It refuses, and writes nothing.
+
+## The bound request
+
+Each release had XORed or added what it learnt to compare into a field that older ones ignored: views into the options, declared columns into a count of files, a lake table's columns into the files' digests, inserts into a receipt's low bits.
+`BoundRequest` has a field and a rule for each, and outputs record a plain hash of it. Receipts thereby also cover a lake table's columns.
+
+- **A list with an entry for each table** would name the table that has changed. It was not built: the catalog keeps 9,216 requests, a statement may read hundreds of tables, and a receipt has room for two digests anyway.
+- **Wrong guess: the old digests need only be read.** A cluster that is not finalized drops the bound form, and `job wait` has only what the cluster has kept. So such a request still records the old digests, with its mode.
+- Both forms are sent and kept, so that a client of 0.3.1 can retry. The old ones are in `fingerprint/old.rs` of `control` and of `client`, and in `output/old_digests.rs`.
+- A change to a lake table keeps its digest. It is already one hash of each part, and a new layout would only have made 0.3.1 refuse its retries.
+
+## A touched input
+
+`chmod` beside a large job failed it, and so spent its request id (797). The id now passes to a successor, as after a lost race. Accepting the job creates the claim, since a separate `Begin` would let a client that is killed
+during planning block corrected SQL. Only a job with local files that have no digests asks for this.
+
+- A successor writes under the request's first id, or a retry on another cluster would append twice. The catalog keeps that id with the successor, which can outlast the first job's record.
+- A restarted export is forgotten like any export. Counted among the saves, as restarted changes are, it would have missed the filter that keeps a late repeat from replacing newer partitions.
+- `job cancel` could meet a job that had just failed and passed its id on, and call the request failed. It now follows the successor.
+- Accepting the same id a second time would have needed no successor, but workers name their runs by the job's id.
+
+## Under the simulator
+
+`tools/sim/src/requests.rs` runs overlapping attempts at exports and lake commits, which pause, die or fail between any two steps, beside cancellations, touched inputs and every fault of the cluster. No request may be both published and reported as failed.
+In 1,500 seeds, with 14,035 publications, 42,685 reported failures and 5,225 restarts, none was. CI runs 150 seeds, in about 20 processor seconds. Seed 0 catches both planted bugs: publishing without the claim, and reporting a failure without closing the id.
+The control plane is real, and the client's steps are a model of `failure.rs`, so `twins.py` still tests that file.
 
 ## Two holes that a model tester found
 

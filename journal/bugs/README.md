@@ -1041,3 +1041,5 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1424 | [A recursive glob of one backup added a column](1424-recursive-glob-of-a-backup.md) |
 | 1425 | [A twin publishes a replacement that another attempt has refused](1425-a-refused-replacement-and-its-twin.md) |
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |
+| 1530 to 1533 | [Alerts and pages that said more than was known](alerts-that-said-too-much.md) |
+|  | [A range of a listing could hide a key that came late](a-range-hid-a-late-key.md) |

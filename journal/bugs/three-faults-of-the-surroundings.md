@@ -12,3 +12,4 @@ It is now given 256 TiB in the one function that asks the kernel, and its writes
 **1554.** A member that joined in the last minute counted as a replacement even while it was down. Only live ones count now.
 One part remains: a worker that joins by itself just after `cluster init` counts as the replacement of a founder that dies within that minute.
 Ignoring joins before the first job was considered, but an idle cluster's real replacement would then wait five minutes, against the promise.
+Ignoring those of the first minute has the same fault: `every_member_can_be_replaced_twice_over` starts a replacement 5 s before a founder's loss, and the cluster sees exactly the same events.
