@@ -279,7 +279,7 @@ mod tests {
         let sorted = Vec::from_iter((0..9000).map(|n| format!("t/day={}/{n:06}", n / 990)));
         for late in (990..8000).step_by(990).map(|cut| cut + PAGE - 1) {
             let mut keys = sorted.clone();
-            keys.insert(late, "t/day=0/late".into());
+            keys.insert(late, "t/day=0/000000-late".into());
             assert!(list(&keys, true).is_none(), "a key at {late} went unnoticed");
         }
     }

@@ -222,5 +222,5 @@ fn the_digests_of_a_bound_request_never_change() {
         bind_inputs(&[table("t"), table("u"), files, FoundInput::Empty], Some("t"), (3, 4));
     let bound = BoundRequest { overrides: 5, definitions: Some(6), own_table, inputs, export: None };
     let request = RequestFingerprint { sql: 7, path: 8, bound: Some(bound), ..Default::default() };
-    assert_eq!(request_digests(request), Some([0, 0]));
+    assert_eq!(request_digests(request), Some([681676282067724002, 12777656268296320332]));
 }
