@@ -67,6 +67,7 @@ A retry that added `--replace-partitions` found its receipt, exited with 0 and r
 
 The cluster records the flag with a digest of the output's path, so it also refuses a retry whose output has no receipt yet. It leaves out `--partition-by`, which a retry may correct until something is written.
 A job without a request id had the same hole in `job wait`, so its append to a Delta table now records the version 1.
+The first version also took a rerun into an emptied folder for another request if it added the flag, which it must once other reruns have filled the folder. An existing test showed that. Rows that are gone bind no mode.
 A record of 0.3.1 has no mode, and still counts for any retry. The cost is that 0.3.1 takes a new record for another request's. It refuses, and writes nothing.
 
 ## The bound request

@@ -88,6 +88,10 @@ impl Owner {
         Self { mode, ..self }
     }
 
+    pub fn in_any_mode(&self) -> Self {
+        Self { required_mode: 0, ..self.clone() }
+    }
+
     pub fn bind(&mut self, request: OutputRequest) {
         let (first, retry) = match request {
             OutputRequest::New(new) | OutputRequest::Local(new) => (Some(new), Some(new)),

@@ -317,7 +317,8 @@ impl Receipts {
             |own: &Receipt| self.receipts.iter().any(|it| it.number > own.number && it.state.is_current());
         let mut own = self.receipts.iter().filter(|it| it.owner == owner.name);
         let receipt = own.find(|it| !it.state.is_current() || is_overtaken(it))?;
-        let is_same_request = owner.check(&self.folder.display(), receipt.digests).is_ok();
+        // Its rows are gone, so it may write in another way. It has to, if other reruns have filled the folder first.
+        let is_same_request = owner.in_any_mode().check(&self.folder.display(), receipt.digests).is_ok();
         Some(Rerun { number: receipt.number, is_same_request })
     }
 
