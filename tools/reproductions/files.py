@@ -12,7 +12,7 @@ from fixtures.changing import database, said
 from fixtures.reading import REFUSED, lines, parquet, records, text, value
 from fixtures.retrying import BY_DAY, OSLO, PLAIN_BY_DAY, last_line, rows, run
 from fixtures.services import SLOW, SLOW_ROWS, answer, beside_slow_job, slow_input
-from harness import case, expect, local_cluster, main, ok, open_bug, sh, tidewater
+from harness import case, expect, local_cluster, main, ok, sh, tidewater
 
 
 @case
