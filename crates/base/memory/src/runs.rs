@@ -35,9 +35,9 @@ impl RunBudget {
         (self.bytes / 64).clamp((self.bytes / 2).min(4 << 20), 64 << 20)
     }
 
-    /// Returns how much of `limit` to keep free, so that a spill of `spill` bytes rarely waits for an eviction.
-    pub fn headroom(limit: usize, spill: usize) -> usize {
-        (2 * spill).clamp(limit / 64, limit / 8)
+    /// Returns how much of `limit` to keep free, so that the `expected` bytes of the next spills need not wait for an eviction.
+    pub fn headroom(limit: usize, expected: usize) -> usize {
+        expected.clamp(limit / 64, limit / 2)
     }
 
     /// Decides whether a spill goes to a pool that has `free` of `limit` bytes left. Otherwise its task writes it

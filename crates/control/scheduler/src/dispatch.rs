@@ -27,6 +27,8 @@ use crate::{balance, capacity, redirects, reduce_side};
 const MIN_BACKLOG_TO_QUEUE: f64 = 4.0;
 /// A queued split is read ahead, which is worth a somewhat less even end of the stage.
 const MIN_BACKLOG_TO_QUEUE_SPLIT: f64 = 2.0;
+/// A split of objects that was not queued waits for two requests, while its slot and its link are idle.
+const MIN_BACKLOG_TO_QUEUE_OBJECTS: f64 = 1.0;
 /// A blocked task has no backoff, and must not use up its retries before the leader has noticed what makes it fail.
 const MAX_FAILURES_WITHOUT_BACKOFF: usize = 3;
 
@@ -38,6 +40,7 @@ pub struct Dispatcher<'a> {
     pub worker: WorkerIdx,
     /// Only the tasks of this many stages may start.
     pub open_stages: usize,
+    pub reads_objects: bool,
     pub now: Duration,
 }
 
@@ -145,10 +148,13 @@ impl Dispatcher<'_> {
         if attempts.tasks_on(self.worker).any(|task| attempts.get(task, self.worker).is_queued) {
             // One task hides the round trip for all the slots. More are only for reading their input ahead.
             let open_stages = self.open_stages;
-            let take_split = |stage: usize| {
-                self.execution.graph[stage].is_map().then(|| self.take_map_or_reduce(stage, true))?
+            let take = |stage: usize| {
+                // The readers of merged runs have few sources, or only their own disks.
+                let graph = &self.execution.graph;
+                let reads_ahead = graph[stage].is_map() || graph.producers(stage).any(|it| !it.is_merge());
+                reads_ahead.then(|| self.take_map_or_reduce(stage, true))?
             };
-            return (0..open_stages).find_map(take_split);
+            return (0..open_stages).find_map(take);
         }
         self.take_local(true)
     }
@@ -235,6 +241,9 @@ impl Dispatcher<'_> {
         let membership =
             memberships.max_by(|a, b| backlog(a).total_cmp(&backlog(b)).then(own(a).cmp(&own(b))))?;
         let has_room = match is_queued {
+            true if execution.graph[stage].is_map() && self.reads_objects => {
+                execution.backlog(self.worker, stage) >= MIN_BACKLOG_TO_QUEUE_OBJECTS
+            }
             true if execution.graph[stage].is_map() => {
                 execution.backlog(self.worker, stage) >= MIN_BACKLOG_TO_QUEUE_SPLIT
             }

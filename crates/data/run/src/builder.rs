@@ -16,7 +16,7 @@ use tidewater_types::{Failure, JobId, PassId, StageId, TaskError};
 
 use crate::block::ChecksumSeed;
 use crate::file::RunFile;
-use crate::memory::{RunMemory, RunOwner};
+use crate::memory::{OpenWriter, RunMemory, RunOwner};
 use crate::run::{FileSpill, Run};
 
 /// Receives the spills of one run, in order.
@@ -63,7 +63,7 @@ pub struct SpillSummary {
 pub struct RunBuilder {
     pub(crate) run: Run,
     memory: RunMemory,
-    owner: Option<RunOwner>,
+    writer: Option<OpenWriter>,
     incoming: Option<IncomingSpill>,
     store: Option<Arc<JobFolder>>,
     /// A spill that is being sent to the store.
@@ -92,7 +92,7 @@ impl RunBuilder {
             file_spills: Vec::new(),
             group: None,
         };
-        Self { run, memory, owner: None, incoming: None, store: None, overflowing: None }
+        Self { run, memory, writer: None, incoming: None, store: None, overflowing: None }
     }
 
     /// Lets the run overflow to the spill store.
@@ -102,7 +102,7 @@ impl RunBuilder {
 
     /// Lets the run share bucket logs with the stage's other runs, which will be read together with it.
     pub fn with_stage(self, job: JobId, stage: StageId, pass: Option<PassId>) -> Self {
-        Self { owner: Some(RunOwner { job, stage, pass }), ..self }
+        Self { writer: Some(self.memory.open_writer(RunOwner { job, stage, pass })), ..self }
     }
 
     /// Returns the finished run. Runs are not fsynced, because a lost run is recomputed.
@@ -139,7 +139,8 @@ impl SpillSink for RunBuilder {
         }
         let Run { buckets, file, group, .. } = &mut self.run;
         let current = group.as_ref().map(|(group, _)| group);
-        let Some(admitted) = self.memory.admit(bytes, current, self.owner, &buckets.span, &file.path) else {
+        let owner = self.writer.as_ref().map(|writer| writer.owner);
+        let Some(admitted) = self.memory.admit(bytes, current, owner, &buckets.span, &file.path) else {
             self.overflowing = self.store.as_ref().and_then(|store| store.overflow(&file.path, bytes as u64));
             return Ok(self.overflowing.is_some());
         };
@@ -205,7 +206,7 @@ impl SpillSink for RunBuilder {
                 self.add_spill(Arc::new(file), 0..size, bucket_ends)
             }
             (None, Some(incoming), None) if (incoming.bucket, incoming.received) == (buckets.end, size) => {
-                self.memory.record_spill(size as usize)
+                self.run.group.iter().for_each(|(group, _)| self.memory.record_spill(group, size as usize))
             }
             _ => return Err(inconsistent()),
         }

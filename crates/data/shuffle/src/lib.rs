@@ -40,7 +40,7 @@ mod target;
 #[cfg(test)]
 mod tests;
 
-pub use fetch::{ShuffleFetcher, ShuffleTransfer};
+pub use fetch::{EarlyFetcher, ShuffleFetcher, ShuffleTransfer};
 pub use link_meter::{LinkMeter, LinkWindow};
 pub use protocol::RunSegment;
 pub use reader::AttemptHandle;

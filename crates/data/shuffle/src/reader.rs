@@ -39,6 +39,8 @@ pub(crate) struct AttemptReader {
     pub target: FetchTarget,
     /// How many of the attempt's redirects have been applied to the sources that it reads.
     pub redirects_seen: usize,
+    /// Whether the attempt has yet to start. Nobody would then hear of a lost run, or redirect the reader.
+    pub is_ahead: bool,
 }
 
 impl AttemptReader {
@@ -73,26 +75,30 @@ impl AttemptReader {
         sources: SourceList,
         answers: &Arc<Mutex<SizeAnswers>>,
     ) -> Result<Option<SourceSizes>, TaskError> {
-        let unanswered =
-            Vec::from_iter((0..sources.len()).filter(|&at| !answers.lock().has(sources.get(at))));
-        let requests = futures::stream::iter(unanswered).map({
-            let reader = self.clone();
-            let sources = sources.clone();
-            let answers = answers.clone();
-            move |at| reader.clone().describe(sources.get(at).clone(), answers.clone())
-        });
         // The set aborts the requests when it is dropped.
         let mut in_flight = JoinSet::new();
-        in_flight.spawn_on(
-            requests.buffer_unordered(MAX_REQUESTS_IN_FLIGHT).try_collect::<()>(),
-            &self.client.runtime,
-        );
+        in_flight.spawn_on(self.clone().describe_all(sources.clone(), answers.clone()), &self.client.runtime);
         let Some(joined) = self.unless_redirected(in_flight.join_next(), self.redirects_seen)? else {
             self.client.runtime.block_on(in_flight.shutdown());
             return Ok(None);
         };
         joined.and_then(Result::ok).ok_or(TaskError::Cancelled)??;
         answers.lock().take(self.target, sources).map(Some)
+    }
+
+    pub async fn describe_all(
+        self,
+        sources: SourceList,
+        answers: Arc<Mutex<SizeAnswers>>,
+    ) -> Result<(), TaskError> {
+        let unanswered =
+            Vec::from_iter((0..sources.len()).filter(|&at| !answers.lock().has(sources.get(at))));
+        let describe = move |at| self.clone().describe(sources.get(at).clone(), answers.clone());
+        futures::stream::iter(unanswered)
+            .map(describe)
+            .buffer_unordered(MAX_REQUESTS_IN_FLIGHT)
+            .try_collect()
+            .await
     }
 
     async fn describe(self, source: RunSource, answers: Arc<Mutex<SizeAnswers>>) -> Result<(), TaskError> {
@@ -104,6 +110,7 @@ impl AttemptReader {
                     answers.lock().insert(source, stats);
                     return Ok(());
                 }
+                Err(error) if self.is_ahead => return Err(error),
                 Err(error) => retry.after(error).await?,
             }
         }

@@ -16,7 +16,7 @@ use tidewater_types::{
 use tokio::runtime::Handle;
 
 use crate::client::ShuffleClient;
-use crate::fetch::ShuffleFetcher;
+use crate::fetch::{EarlyFetcher, ShuffleFetcher};
 use crate::link_meter::LinkMeter;
 use crate::probe;
 use crate::reader::{AttemptHandle, AttemptReader};
@@ -60,8 +60,9 @@ impl ShuffleService {
     /// the task says, or hold more than the task's limit. It does not wait for a few sources that are being recomputed. Their
     /// sizes are estimated from the others', and the fetcher checks the coverage.
     ///
-    /// A worker's next task usually reads the next buckets of the same runs, and on a real network a request costs
-    /// as much as a hundred kilobytes. So the buckets up to `ahead` are requested too, and cached.
+    /// In a small cluster, a worker's next task reads nearby buckets of the same runs, and on a real network a request costs
+    /// as much as a hundred kilobytes. So the buckets up to `ahead` are requested too, and cached. An `early` fetcher has
+    /// the sizes already.
     /// The sources' sizes of single buckets are kept only if they fit in `memory` bytes.
     pub fn map_output_stats(
         &self,
@@ -70,6 +71,7 @@ impl ShuffleService {
         ahead: u32,
         memory: usize,
         attempt: &AttemptHandle,
+        early: Option<&EarlyFetcher>,
     ) -> Result<MapOutputStats, TaskError> {
         let max_ahead = (MAX_SIZES_AHEAD / task.sources.len().max(1)) as u32;
         let end = ahead.min(buckets.end.saturating_add(max_ahead)).max(buckets.end);
@@ -88,7 +90,8 @@ impl ShuffleService {
                 reader.report_stall();
             }
             let cached = self.cached_sizes.lock().clone();
-            let mut sizes = cached.filter(|sizes| sizes.include(reader.target, &sources, &buckets));
+            let mut known = early.map(|early| early.sizes.clone()).into_iter().chain(cached);
+            let mut sizes = known.find(|sizes| sizes.include(reader.target, &sources, &buckets));
             if sizes.is_none() {
                 sizes = reader.request_sizes(sources, &answers)?.map(Arc::new);
                 if fits && end > buckets.end {
@@ -171,6 +174,7 @@ impl ShuffleService {
             attempt: attempt.clone(),
             target: FetchTarget::new(task),
             redirects_seen,
+            is_ahead: false,
         }
     }
 }

@@ -158,7 +158,7 @@ impl SourceSizes {
             && self.has_sizes_of(buckets)
     }
 
-    fn has_sizes_of(&self, span: &Range<u32>) -> bool {
+    pub fn has_sizes_of(&self, span: &Range<u32>) -> bool {
         self.totals.is_none() && self.buckets.start <= span.start && span.end <= self.buckets.end
     }
 

@@ -1,5 +1,6 @@
 //! Workers that serve and fetch runs over loopback.
 
+mod ahead;
 mod faults;
 
 use std::collections::BTreeMap;
@@ -131,7 +132,7 @@ impl Cluster {
                 )?;
             }
         } else {
-            let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt)?;
+            let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt, None)?;
             let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
             let mut fetcher = shuffle.fetch_spans(&task, &stats, spans, buffers(memory), &attempt);
             (0..BUCKETS).try_for_each(|bucket| read_span(&mut fetcher, bucket, &mut fetched))?;
@@ -184,7 +185,7 @@ fn a_table_of_sizes_that_does_not_fit_is_not_kept() {
     let (shuffle, task, attempt) = (&cluster.workers[0], cluster.task(20, 0), AttemptHandle::default());
     let spans = Vec::from_iter((0..BUCKETS).map(|bucket| bucket..bucket + 1));
     let table_bytes = 5 * BUCKETS as usize * size_of::<u64>();
-    let stats = |end, memory| shuffle.map_output_stats(&task, 0..end, end, memory, &attempt).unwrap();
+    let stats = |end, memory| shuffle.map_output_stats(&task, 0..end, end, memory, &attempt, None).unwrap();
     assert_eq!(stats(BUCKETS, 0).packed_sizes, stats(BUCKETS, table_bytes).packed_sizes);
     for (end, memory, has_sizes) in
         [(BUCKETS, table_bytes, true), (BUCKETS, table_bytes - 1, false), (1, table_bytes, false)]
@@ -197,7 +198,8 @@ fn a_table_of_sizes_that_does_not_fit_is_not_kept() {
         assert!(fetched == cluster.contents && fetcher.coverage() == Ok(&task.coverage));
     }
     let limited = TaskDescription { max_input_bytes: Some(ByteCount(1000)), ..task.clone() };
-    let refusal = |memory| shuffle.map_output_stats(&limited, 0..BUCKETS, BUCKETS, memory, &attempt).err();
+    let refusal =
+        |memory| shuffle.map_output_stats(&limited, 0..BUCKETS, BUCKETS, memory, &attempt, None).err();
     assert!(
         matches!(refusal(0), Some(TaskError::InputTooLarge { .. })) && refusal(0) == refusal(table_bytes)
     );
@@ -264,7 +266,7 @@ fn a_redirected_reader_keeps_what_it_has_read_and_gets_the_rest_from_the_new_run
     let new = [cluster.add_run(3, 1, 900), cluster.add_run(4, 2, 1100)];
     let shuffle = &cluster.workers[0];
     let attempt = AttemptHandle::default();
-    let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt).unwrap();
+    let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt, None).unwrap();
     let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
     let mut fetcher = shuffle.fetch_spans(&task, &stats, spans, buffers(6000), &attempt);
     let mut fetched = Contents::new();
@@ -340,7 +342,7 @@ fn a_task_is_handed_back_only_if_its_exact_size_is_over_its_limit() {
         let task = TaskDescription { max_input_bytes: Some(ByteCount(limit)), ..cluster.task(3, 3000) };
         let attempt = AttemptHandle::default();
         let with_sizes =
-            cluster.workers[0].map_output_stats(&task, 0..1, BUCKETS, usize::MAX, &attempt).map(drop);
+            cluster.workers[0].map_output_stats(&task, 0..1, BUCKETS, usize::MAX, &attempt, None).map(drop);
         let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(60_000), &attempt);
         for outcome in [with_sizes, read_span(&mut fetcher, 0, &mut Contents::new())] {
             match outcome {

@@ -20,6 +20,12 @@ pub trait WorkerServices {
     /// likely to want the buckets up to `ahead`.
     fn input_stats(&self, buckets: Range<u32>, ahead: u32) -> Result<InputStats, TaskError>;
 
+    /// Joins the task's buckets into spans of up to `bytes`. The slot's next task is expected to do the same, so its first
+    /// transfers may arrive in this task's memory for fetching. This task must not put that memory to any other use.
+    fn plan_spans(&self, input: &InputStats, bytes: u64) -> Vec<Range<u32>> {
+        input.spans(bytes)
+    }
+
     /// Starts fetching the task's buckets into `memory` bytes, as `spans` that must be read in that order.
     /// A task that has not asked for [`WorkerServices::input_stats`] gives all its buckets as one span.
     fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError>;
@@ -60,6 +66,10 @@ pub struct InputStats {
 }
 
 impl InputStats {
+    pub fn spans(&self, bytes: u64) -> Vec<Range<u32>> {
+        tidewater_run::coalesce_buckets(self.buckets.start, &self.packed_sizes, bytes)
+    }
+
     pub(crate) fn bytes_in(&self, span: &Range<u32>) -> u64 {
         self.packed_sizes[(span.start - self.buckets.start) as usize..][..span.len()].iter().sum()
     }

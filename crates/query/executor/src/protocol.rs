@@ -63,8 +63,8 @@ pub enum ExecutorCall {
     /// `(Vec<u64>, u64, bool)`: each bucket's packed size, the number of rows, and whether those are extrapolated.
     InputStats { buckets: Range<u32>, ahead: u32 },
     /// `()`. The worker uses the first `memory` bytes of [`SharedLayout::transfers`]. Without an earlier
-    /// [`ExecutorCall::InputStats`], there must be exactly one span.
-    StartFetch { spans: Vec<Range<u32>>, memory: usize },
+    /// [`ExecutorCall::InputStats`], there must be exactly one span. With `max_span_bytes`, the worker goes on to the next task's.
+    StartFetch { spans: Vec<Range<u32>>, memory: usize, max_span_bytes: Option<u64> },
     /// `Option<Delivery>`. It gives the last delivery's bytes back to the worker.
     NextTransfer,
     /// `PathBuf`: the run's file.

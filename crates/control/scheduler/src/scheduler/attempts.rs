@@ -172,8 +172,16 @@ impl JobScheduler {
 
     fn choose_task(&mut self, worker: WorkerIdx, is_queued: bool, now: Duration) -> Option<TaskId> {
         let open_stages = self.open_stages();
-        let mut dispatcher =
-            Dispatcher { execution: &mut self.execution, balancer: &self.balancer, worker, open_stages, now };
+        let reads_objects =
+            self.job.plan.inputs.iter().any(|it| it.stored_list.is_some() || it.files.has_objects());
+        let mut dispatcher = Dispatcher {
+            execution: &mut self.execution,
+            balancer: &self.balancer,
+            worker,
+            open_stages,
+            reads_objects,
+            now,
+        };
         dispatcher.take(self.faults.crashes(), self.faults.retries(), is_queued)
     }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -43,6 +43,7 @@ pub(crate) struct RunGroup {
     pub owner: Option<RunOwner>,
     pub buckets: Range<u32>,
     pub pool: Arc<PagePool>,
+    pub(super) largest_spill_bytes: AtomicUsize,
     logs: Box<[Mutex<BucketLog>]>,
     index_memory: Mutex<Vec<IndexReservation>>,
     /// The path from which the names of the eviction files are derived.
@@ -87,6 +88,7 @@ impl RunGroup {
             logs: buckets.clone().map(|_| Mutex::default()).collect(),
             buckets,
             pool,
+            largest_spill_bytes: AtomicUsize::new(0),
             index_memory: Mutex::new(vec![reservation]),
             path,
             store: OnceLock::new(),

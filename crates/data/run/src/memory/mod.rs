@@ -7,7 +7,8 @@
 //! effect of Riffle's merge (Zhang et al., EuroSys 2018), without its extra pass over the disk.
 //!
 //! Memory stays nearly full, and every group of ranges has about the same share on disk. Bytes that have been served
-//! are evicted before any others, because only a recovery reads them again.
+//! are evicted before any others, because only a recovery reads them again. Room for a task's next spill is made while
+//! the task still fills its buffer, so that the disk and the task's input are busy at the same time.
 //!
 //! Other uses can take memory from the runs: [`RunMemory::reclaim`] evicts until the requested bytes are free.
 
@@ -54,7 +55,9 @@ struct RunMemoryState {
     /// Held by the one thread that evicts or compacts.
     evicting: Mutex<()>,
     background_thread: OnceLock<SyncSender<()>>,
-    latest_spill_bytes: AtomicUsize,
+    /// The owner of each run that is being written, and the size of all their next spills.
+    writers: Mutex<Vec<RunOwner>>,
+    expected_bytes: AtomicUsize,
 }
 
 impl RunMemory {
@@ -69,7 +72,8 @@ impl RunMemory {
             groups: Mutex::default(),
             evicting: Mutex::default(),
             background_thread: OnceLock::new(),
-            latest_spill_bytes: AtomicUsize::new(0),
+            writers: Mutex::default(),
+            expected_bytes: AtomicUsize::new(0),
         }))
     }
 
@@ -189,9 +193,31 @@ impl RunMemory {
         }
     }
 
-    /// Records the size of the latest spill, which determines how much memory is kept free for the next ones.
-    pub(crate) fn record_spill(&self, bytes: usize) {
-        self.0.latest_spill_bytes.store(bytes, Relaxed);
+    /// Keeps room for one more spill of this owner, until the result is dropped.
+    pub(crate) fn open_writer(&self, owner: RunOwner) -> OpenWriter {
+        self.update_writers(|writers| writers.push(owner));
+        OpenWriter { memory: self.clone(), owner }
+    }
+
+    pub(crate) fn record_spill(&self, group: &RunGroup, bytes: usize) {
+        // A spill that is not worth an eviction gets only the memory that happens to be free.
+        if RunBudget::admits(self.0.pool.limit(), 0, bytes, group.buckets.len()) {
+            group.largest_spill_bytes.fetch_max(bytes, Relaxed);
+            self.update_writers(|_| {});
+        }
+    }
+
+    fn update_writers(&self, change: impl FnOnce(&mut Vec<RunOwner>)) {
+        // Declared before the lock is taken, because dropping a group may wait for the disk.
+        let groups = self.groups();
+        let mut writers = self.0.writers.lock();
+        change(&mut writers);
+        let expected = |group: &Arc<RunGroup>| {
+            let count = writers.iter().filter(|&&owner| group.owner == Some(owner)).count();
+            count * group.largest_spill_bytes.load(Relaxed)
+        };
+        self.0.expected_bytes.store(groups.iter().map(expected).sum(), Relaxed);
+        self.evict_ahead();
     }
 
     pub(crate) fn evict_ahead(&self) {
@@ -202,8 +228,8 @@ impl RunMemory {
     }
 
     fn lacks_headroom(&self) -> bool {
-        let RunMemoryState { pool, latest_spill_bytes, .. } = &*self.0;
-        pool.free_bytes() < RunBudget::headroom(pool.limit(), latest_spill_bytes.load(Relaxed))
+        let RunMemoryState { pool, expected_bytes, .. } = &*self.0;
+        pool.free_bytes() < RunBudget::headroom(pool.limit(), expected_bytes.load(Relaxed))
     }
 
     /// Evicts one batch, and returns whether there was anything to evict. The caller must hold
@@ -241,6 +267,19 @@ impl RunMemory {
             }
             MutexGuard::unlock_fair(evicting);
         }
+    }
+}
+
+pub(crate) struct OpenWriter {
+    memory: RunMemory,
+    pub owner: RunOwner,
+}
+
+impl Drop for OpenWriter {
+    fn drop(&mut self) {
+        self.memory.update_writers(|writers| {
+            writers.swap_remove(writers.iter().position(|&it| it == self.owner).expect("it was added"));
+        });
     }
 }
 

@@ -9,7 +9,10 @@ use tidewater_sys::SharedSlice;
 
 /// Holds the unused parts of one region, by their offsets. Neighbouring parts are always joined.
 #[derive(Clone)]
-pub(crate) struct BufferPool(Arc<Mutex<BTreeMap<usize, SharedSlice>>>);
+pub(crate) struct BufferPool {
+    free: Arc<Mutex<BTreeMap<usize, SharedSlice>>>,
+    pub bytes: usize,
+}
 
 /// A part of the pool's region, which returns to the pool when it is dropped.
 pub struct Buffer {
@@ -20,13 +23,16 @@ pub struct Buffer {
 
 impl BufferPool {
     pub fn new(region: SharedSlice) -> Self {
-        Self(Arc::new(Mutex::new(BTreeMap::from([(region.range().start, region)]))))
+        Self {
+            bytes: region.len(),
+            free: Arc::new(Mutex::new(BTreeMap::from([(region.range().start, region)]))),
+        }
     }
 
     pub fn allocate(&self, bytes: usize) -> Option<Buffer> {
         let mut buffer = Buffer { slice: None, pool: self.clone() };
         if bytes > 0 {
-            let mut free = self.0.lock();
+            let mut free = self.free.lock();
             let (&offset, _) = free.iter().find(|(_, part)| part.len() >= bytes)?;
             buffer.slice = free.remove(&offset);
         }
@@ -38,7 +44,7 @@ impl BufferPool {
         if slice.is_empty() {
             return;
         }
-        let mut free = self.0.lock();
+        let mut free = self.free.lock();
         if let Some(next) = free.remove(&slice.range().end) {
             slice.join(next);
         }

@@ -11,7 +11,10 @@
 //! can change runs between spans, and within a span unless only part of that source has been delivered. A merge has
 //! only one span, so it can also end without a source. Any other task goes on with the other sources while the lost one is
 //! recomputed, and tells the leader when it has *stalled*: its span lacks only what is lost.
+//!
+//! The buffers that a task no longer needs receive the input of its slot's next task (`ahead`).
 
+mod ahead;
 mod buffers;
 mod projection;
 mod queue;
@@ -24,8 +27,11 @@ use std::sync::Arc;
 use tidewater_sys::SharedSlice;
 use tidewater_types::{ByteCount, Coverage, Failure, Redirect, TaskDescription, TaskError, TaskStats};
 
+pub use self::ahead::EarlyFetcher;
+use self::ahead::Lookahead;
+use self::buffers::{Buffer, BufferPool};
 use self::projection::SizeProjection;
-use self::queue::{RequestQueue, TransferId};
+use self::queue::{RequestQueue, TransferId, TransferRequest};
 use self::sources::SourceSet;
 pub use self::window::ShuffleTransfer;
 use self::window::{Response, TransferWindow};
@@ -50,6 +56,7 @@ pub struct ShuffleFetcher {
     delivered: Option<ShuffleTransfer>,
     /// How many redirects the fetcher had followed when it last reported a stall.
     stalled_at: usize,
+    lookahead: Option<Lookahead>,
 }
 
 impl ShuffleFetcher {
@@ -60,8 +67,18 @@ impl ShuffleFetcher {
         spans: Vec<Range<u32>>,
         memory: SharedSlice,
     ) -> Self {
-        let queue = RequestQueue::new(memory.len(), 0.0);
-        Self::start(reader, None, SourceSet::with_sizes(task, stats, &spans), queue, spans, memory)
+        Self::with_pool(reader, task, stats, spans, BufferPool::new(memory))
+    }
+
+    fn with_pool(
+        reader: AttemptReader,
+        task: &TaskDescription,
+        stats: &MapOutputStats,
+        spans: Vec<Range<u32>>,
+        pool: BufferPool,
+    ) -> Self {
+        let queue = RequestQueue::new(pool.bytes, 0.0);
+        Self::start(reader, None, SourceSet::with_sizes(task, stats, &spans), queue, spans, pool)
     }
 
     /// A task that reads all its buckets as one span has no use for their sizes, and asking for them would double
@@ -76,7 +93,7 @@ impl ShuffleFetcher {
         let runs: usize = task.sources.iter().map(|source| source.runs.len()).sum();
         let projection = task.max_input_bytes.map(|limit| SizeProjection::new(limit, runs));
         let queue = RequestQueue::new(memory.len(), task.input_bytes.0 as f64 / runs.max(1) as f64);
-        Self::start(reader, projection, SourceSet::new(task), queue, vec![buckets], memory)
+        Self::start(reader, projection, SourceSet::new(task), queue, vec![buckets], BufferPool::new(memory))
     }
 
     fn start(
@@ -85,9 +102,9 @@ impl ShuffleFetcher {
         sources: SourceSet,
         queue: RequestQueue,
         spans: Vec<Range<u32>>,
-        memory: SharedSlice,
+        pool: BufferPool,
     ) -> Self {
-        let window = TransferWindow::new(reader.client.runtime.clone(), memory);
+        let window = TransferWindow::new(reader.client.runtime.clone(), pool);
         let mut fetcher = Self {
             reader,
             projection,
@@ -99,6 +116,7 @@ impl ShuffleFetcher {
             current_span: 0,
             continuation: None,
             delivered: None,
+            lookahead: None,
         };
         fetcher.request_more();
         fetcher
@@ -136,7 +154,7 @@ impl ShuffleFetcher {
         }
     }
 
-    /// Whether the last span has ended. No buffer is then in use.
+    /// Whether the last span has ended. Only the next task's transfers then use the buffers.
     pub fn is_finished(&self) -> bool {
         self.current_span >= self.spans.len()
     }
@@ -159,17 +177,30 @@ impl ShuffleFetcher {
             && let Some(buffer) = self.window.allocate(bytes)
         {
             let request = self.queue.pop();
-            let source = &self.sources[request.id.source].source;
-            let selection = self.reader.target.select(source, self.spans[request.id.span].clone());
-            self.window.send(&self.reader, source.holder, selection, request, buffer);
+            self.send(request, buffer);
+        }
+        if let Some(lookahead) = &mut self.lookahead {
+            let spare_buffers = self.queue.has_requested_all(self.spans.len()).then_some(&self.window.pool);
+            lookahead.advance(&self.reader, spare_buffers);
         }
     }
 
+    fn send(&mut self, request: TransferRequest, buffer: Buffer) {
+        let source = &self.sources[request.id.source].source;
+        let selection = self.reader.target.select(source, self.spans[request.id.span].clone());
+        self.window.send(&self.reader, source.holder, selection, request, buffer);
+    }
+
     fn record(&mut self, response: Response, stats: &mut TaskStats) -> Result<(), TaskError> {
-        let Response { id, extent, header, mut data } = response;
+        let Response { request, is_ahead, header, mut data } = response;
+        let id = request.id;
         let holder = self.sources[id.source].source.holder;
         let header = match header {
             Ok(header) => header,
+            Err(_) if is_ahead => {
+                self.send(request, data);
+                return Ok(());
+            }
             Err(error) => {
                 // A redirect may have replaced the source since the task last looked.
                 self.window.discard(id);
@@ -181,7 +212,7 @@ impl ShuffleFetcher {
         if holder != self.reader.client.dialer.worker_id() {
             stats.record_transfer(ByteCount(body_bytes));
         }
-        if matches!(extent, TransferExtent::AllIfAtMost(_)) {
+        if matches!(request.extent, TransferExtent::AllIfAtMost(_)) {
             self.sources.set_coverage(id.source, self.reader.target.join(&header.coverage)?);
             if let Some(projection) = &mut self.projection {
                 projection.add_source(header.coverage.len(), header.selection_bytes);
@@ -227,6 +258,8 @@ impl ShuffleFetcher {
         if self.is_finished() || self.reader.attempt.redirects.count() == self.reader.redirects_seen {
             return Ok(());
         }
+        // The replacements need the buffers.
+        self.lookahead = None;
         let span = self.current_span;
         let partly_read = self.continuation.map(|next| next.source);
         for redirect in self.reader.attempt.redirects.since(self.reader.redirects_seen) {

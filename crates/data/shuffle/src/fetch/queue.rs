@@ -110,6 +110,11 @@ impl RequestQueue {
         self.pending.is_empty() || self.queued_spans > span + 1
     }
 
+    /// Whether no more buffers will be needed, unless a source is replaced.
+    pub fn has_requested_all(&self, span_count: usize) -> bool {
+        self.pending.is_empty() && self.unanswered.is_empty() && self.queued_spans >= span_count
+    }
+
     /// Discards what is queued of these sources, and of every span after `span`.
     pub fn give_up(&mut self, sources: &BTreeSet<usize>, span: usize) {
         let is_ahead = self.queued_spans > span + 1;

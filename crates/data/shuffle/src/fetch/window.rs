@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_sys::SharedSlice;
 use tidewater_types::{TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -12,7 +11,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use super::buffers::{Buffer, BufferPool};
 use super::queue::{TransferId, TransferRequest};
 use crate::client::wrong_size;
-use crate::protocol::{RunSegment, RunSelection, TransferExtent, TransferHeader};
+use crate::protocol::{RunSegment, RunSelection, TransferHeader};
 use crate::reader::{AttemptReader, MAX_REQUESTS_IN_FLIGHT};
 
 /// Bounds the bookkeeping when transfers are tiny.
@@ -29,15 +28,16 @@ pub struct ShuffleTransfer {
 }
 
 pub struct Response {
-    pub id: TransferId,
-    pub extent: TransferExtent,
+    pub request: TransferRequest,
+    /// Whether it was requested before its attempt had started, and so was not retried.
+    pub is_ahead: bool,
     pub header: Result<TransferHeader, TaskError>,
     pub data: Buffer,
 }
 
 pub struct TransferWindow {
     runtime: Handle,
-    pool: BufferPool,
+    pub pool: BufferPool,
     permits: Arc<Semaphore>,
     in_flight: JoinSet<Response>,
     /// The responses that arrived while [`TransferWindow::give_up`] waited for other requests.
@@ -52,10 +52,10 @@ enum Undelivered {
 }
 
 impl TransferWindow {
-    pub fn new(runtime: Handle, memory: SharedSlice) -> Self {
+    pub fn new(runtime: Handle, pool: BufferPool) -> Self {
         Self {
             runtime,
-            pool: BufferPool::new(memory),
+            pool,
             permits: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
             in_flight: JoinSet::new(),
             early: Vec::new(),
@@ -68,7 +68,7 @@ impl TransferWindow {
         (self.transfers.len() < MAX_UNDELIVERED).then(|| self.pool.allocate(bytes))?
     }
 
-    /// Sends a request in the background, and retries it if it fails.
+    /// Sends a request in the background, and retries it if it fails and its attempt has started.
     pub fn send(
         &mut self,
         reader: &AttemptReader,
@@ -77,14 +77,16 @@ impl TransferWindow {
         request: TransferRequest,
         mut data: Buffer,
     ) {
-        let TransferRequest { id, extent, reported_bytes } = request;
+        let TransferRequest { id, reported_bytes, .. } = request;
+        let is_ahead = reader.is_ahead;
         let client = reader.client.clone();
         let permits = self.permits.clone();
         let mut retry = reader.new_retry();
         let request = async move {
             let header = loop {
                 let permit = permits.acquire().await;
-                let error = match client.transfer(holder, selection.clone(), &extent, &mut data).await {
+                let error = match client.transfer(holder, selection.clone(), &request.extent, &mut data).await
+                {
                     // Without this check, the task could mistake a part of the source for all of it.
                     Ok(header) if reported_bytes.is_some_and(|bytes| bytes != header.selection_bytes) => {
                         wrong_size(holder)
@@ -93,11 +95,14 @@ impl TransferWindow {
                     Err(error) => error,
                 };
                 drop(permit);
+                if is_ahead {
+                    break Err(error);
+                }
                 if let Err(error) = retry.after(error).await {
                     break Err(error);
                 }
             };
-            Response { id, extent, header, data }
+            Response { request, is_ahead, header, data }
         };
         self.transfers.insert(id, Undelivered::Requested(self.in_flight.spawn_on(request, &self.runtime)));
     }
@@ -158,10 +163,10 @@ impl TransferWindow {
                 outstanding += 1;
             }
         }
-        outstanding -= self.early.extract_if(.., |response| is_unwanted(response.id)).count();
+        outstanding -= self.early.extract_if(.., |response| is_unwanted(response.request.id)).count();
         while outstanding > 0 {
             match self.runtime.block_on(self.in_flight.join_next()) {
-                Some(Ok(response)) if !is_unwanted(response.id) => self.early.push(response),
+                Some(Ok(response)) if !is_unwanted(response.request.id) => self.early.push(response),
                 _ => outstanding -= 1,
             }
         }

@@ -28,7 +28,8 @@ impl Cluster {
 
     /// Starts fetching each bucket as a span of its own.
     fn fetcher(&self, task: &TaskDescription, attempt: &AttemptHandle) -> ShuffleFetcher {
-        let stats = self.workers[0].map_output_stats(task, 0..BUCKETS, BUCKETS, usize::MAX, attempt).unwrap();
+        let stats =
+            self.workers[0].map_output_stats(task, 0..BUCKETS, BUCKETS, usize::MAX, attempt, None).unwrap();
         let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
         self.workers[0].fetch_spans(task, &stats, spans, buffers(BUFFER_BYTES), attempt)
     }
@@ -223,7 +224,7 @@ fn a_reader_keeps_the_sizes_that_it_has_across_a_redirect() {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             cluster.workers[0]
-                .map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt)
+                .map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt, None)
                 .map(drop)
                 .unwrap()
         });
@@ -250,8 +251,11 @@ fn a_reader_reads_the_other_sources_before_it_stalls_and_checks_the_replacement(
             assert_eq!(before_stall.load(Relaxed), 4 * 700);
             redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
         }));
-        let stats =
-            || cluster.workers[0].map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt).unwrap();
+        let stats = || {
+            cluster.workers[0]
+                .map_output_stats(&task, 0..BUCKETS, BUCKETS, usize::MAX, &attempt, None)
+                .unwrap()
+        };
         let early = (!is_lost_at_start).then(stats);
         cluster.workers[1].runs().remove(JOB, |_| true);
         attempt.redirects.add(Redirect::Wait([SOURCE].into()));

@@ -21,7 +21,7 @@ pub struct ReduceContext<'a> {
 impl<'a> ReduceContext<'a> {
     /// The range's buckets, joined into spans of up to `bytes`. Each span is finished before the next.
     pub fn spans(&self, bytes: usize) -> Vec<Range<u32>> {
-        tidewater_run::coalesce_buckets(self.input.buckets.start, &self.input.packed_sizes, bytes as u64)
+        self.attempt.services.plan_spans(self.input, bytes as u64)
     }
 
     pub fn read(&self, spans: &[Range<u32>]) -> Result<ShuffleReader<'a>, TaskError> {

@@ -33,6 +33,8 @@ pub struct RemoteServices {
     allowed: AllowedPaths,
     input_files: Arc<dyn FileOpener>,
     last_progress: Cell<Instant>,
+    /// The limit with which the spans of the coming fetch were planned.
+    max_span_bytes: Cell<Option<u64>>,
     /// Whether the current task unmaps the code that built its expressions, before it runs them.
     pub unmaps_setup_code: Cell<bool>,
 }
@@ -45,6 +47,7 @@ impl RemoteServices {
             files,
             allowed,
             last_progress: Cell::new(Instant::now()),
+            max_span_bytes: Cell::new(None),
             unmaps_setup_code: Cell::new(false),
         }
     }
@@ -61,9 +64,19 @@ impl WorkerServices for RemoteServices {
         Ok(InputStats { buckets, packed_sizes, estimated_rows, is_extrapolated })
     }
 
+    fn plan_spans(&self, input: &InputStats, bytes: u64) -> Vec<Range<u32>> {
+        self.max_span_bytes.set(Some(bytes));
+        input.spans(bytes)
+    }
+
     fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError> {
         let reservation = PageBuffer::sparse(memory);
-        self.channel.call::<()>(&ExecutorCall::StartFetch { spans: spans.to_vec(), memory })?;
+        let max_span_bytes = self.max_span_bytes.take();
+        self.channel.call::<()>(&ExecutorCall::StartFetch {
+            spans: spans.to_vec(),
+            memory,
+            max_span_bytes,
+        })?;
         Ok(Box::new(Fetch { channel: &self.channel, delivered: None, _reservation: reservation }))
     }
 

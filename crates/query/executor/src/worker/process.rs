@@ -59,6 +59,8 @@ pub struct Executor {
     spare_bytes: u64,
     /// What else it kept, within the budget of that job's tasks.
     job_bytes: u64,
+    /// It receives the next attempt's input in the shared memory.
+    pub early_fetcher: Option<tidewater_shuffle::EarlyFetcher>,
 }
 
 impl Executor {
@@ -95,6 +97,7 @@ impl Executor {
             latest: None,
             spare_bytes: 0,
             job_bytes: 0,
+            early_fetcher: None,
         };
         child::send(&mut &executor.socket, setup)?;
         Ok(executor)

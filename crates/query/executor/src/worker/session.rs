@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use tidewater_run::{Buckets, ChecksumSeed, Run, RunBuilder, SpillSink};
-use tidewater_shuffle::{AttemptHandle, MapOutputStats, ShuffleFetcher};
+use tidewater_shuffle::{AttemptHandle, EarlyFetcher, MapOutputStats, ShuffleFetcher};
 use tidewater_storage::ReplicatedWriter;
 use tidewater_sys::{CancellationToken, DirectFile, SharedMemory, SharedSlice};
 use tidewater_types::{
@@ -26,6 +26,7 @@ pub struct AttemptOutput {
     pub run: Option<Run>,
     pub files: Vec<StoredFile>,
     pub stats: TaskStats,
+    pub successor: Option<EarlyFetcher>,
 }
 
 pub struct AttemptSession<'a> {
@@ -38,6 +39,8 @@ pub struct AttemptSession<'a> {
     files: TableFileReader<'a>,
     input: Option<MapOutputStats>,
     fetcher: Option<ShuffleFetcher>,
+    /// What the slot's previous attempt has begun to fetch for this one.
+    early: Option<EarlyFetcher>,
     /// The number and the size of the attempt's shuffle transfers.
     traffic: TaskStats,
     run: Option<RunBuilder>,
@@ -68,8 +71,10 @@ impl<'a> AttemptSession<'a> {
         task: &'a TaskDescription,
         attempt: &'a AttemptHandle,
         shared: SharedMemory,
+        early: Option<EarlyFetcher>,
     ) -> Self {
         Self {
+            early,
             worker,
             plan,
             task,
@@ -92,7 +97,9 @@ impl<'a> AttemptSession<'a> {
         match call {
             ExecutorCall::NextTask => encode(Ok(self.attempt.successor.lock().as_deref())),
             ExecutorCall::InputStats { buckets, ahead } => encode(self.input_stats(buckets, ahead)),
-            ExecutorCall::StartFetch { spans, memory } => encode(self.start_fetch(spans, memory)),
+            ExecutorCall::StartFetch { spans, memory, max_span_bytes } => {
+                encode(self.start_fetch(spans, memory, max_span_bytes))
+            }
             ExecutorCall::NextTransfer => encode(self.next_transfer()),
             ExecutorCall::CreateRun(buckets) => encode(self.create_run(buckets)),
             ExecutorCall::ReserveSpillMemory(bytes) => {
@@ -123,6 +130,7 @@ impl<'a> AttemptSession<'a> {
                 .as_ref()
                 .map_or(Ok(&self.task.coverage), ShuffleFetcher::coverage)?
                 .clone(),
+            successor: self.fetcher.and_then(ShuffleFetcher::into_successor),
             run: self.run.map(RunBuilder::finish),
             files: self.saved_files,
         })
@@ -131,28 +139,56 @@ impl<'a> AttemptSession<'a> {
     fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64, bool), TaskError> {
         require(!self.task.sources.is_empty() && buckets.len() <= self.worker.memory.max_call_bytes())?;
         let memory = self.worker.memory.source_sizes();
-        let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, memory, self.attempt)?;
+        let input = self.worker.shuffle.map_output_stats(
+            self.task,
+            buckets,
+            ahead,
+            memory,
+            self.attempt,
+            self.early.as_ref(),
+        )?;
         let input = self.input.insert(input);
         Ok((input.packed_sizes.clone(), input.estimated_rows, input.is_extrapolated()))
     }
 
-    fn start_fetch(&mut self, spans: Vec<Range<u32>>, memory: usize) -> Result<(), TaskError> {
+    fn start_fetch(
+        &mut self,
+        spans: Vec<Range<u32>>,
+        memory: usize,
+        max_span_bytes: Option<u64>,
+    ) -> Result<(), TaskError> {
         require(!self.task.sources.is_empty() && self.fetcher.take().is_none_or(|last| last.is_finished()))?;
         require((1..=self.layout.transfers.len()).contains(&memory))?;
+        let resume = |early: EarlyFetcher| early.resume(self.input.as_ref()?, &spans, memory, self.attempt);
+        let mut fetcher = match self.early.take().and_then(resume) {
+            Some(fetcher) => fetcher,
+            None => self.new_fetcher(spans, memory)?,
+        };
+        // A small task that writes files needs those pages back.
+        let keeps_pages = !self.worker.memory.is_tight() || self.task.consumer.is_some();
+        if let (Some(input), Some(bytes), None) = (&self.input, max_span_bytes, &self.task.fragment)
+            && keeps_pages
+        {
+            fetcher.look_ahead(input, bytes);
+        }
+        self.fetcher = Some(fetcher);
+        Ok(())
+    }
+
+    fn new_fetcher(&self, spans: Vec<Range<u32>>, memory: usize) -> Result<ShuffleFetcher, TaskError> {
         let start = self.layout.transfers.start;
         // SAFETY: every earlier fetcher of this or another attempt has been dropped. The executor reads only
         // the buffer of the latest delivery, which the fetcher leaves alone until the next.
         let buffers = unsafe { self.shared.slice(start..start + memory) };
         let shuffle = &self.worker.shuffle;
-        self.fetcher = Some(match (&self.input, &spans[..]) {
+        Ok(match (&self.input, &spans[..]) {
             (Some(input), _) => {
                 require(spans.iter().all(|span| span.start <= span.end))?;
                 shuffle.fetch_spans(self.task, input, spans, buffers, self.attempt)
             }
             (None, [buckets]) => shuffle.fetch_all(self.task, buckets.clone(), buffers, self.attempt),
             (None, _) => return Err(invalid_call()),
-        });
-        Ok(())
+        })
     }
 
     fn next_transfer(&mut self) -> Result<Option<Delivery>, TaskError> {
@@ -164,7 +200,7 @@ impl<'a> AttemptSession<'a> {
             buffer: transfer.data.range(),
             is_last_of_source: transfer.is_last_of_source,
         });
-        if fetcher.is_finished() && self.worker.memory.is_tight() {
+        if fetcher.is_finished() && !fetcher.is_fetching_ahead() && self.worker.memory.is_tight() {
             // The task's limit counts these pages only while it fetches, and a sort goes on to write its result.
             // SAFETY: no request is in flight, and the executor gave up its last delivery before this call.
             unsafe { self.shared.release_from(self.layout.transfers.start) };

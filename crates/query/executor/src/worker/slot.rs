@@ -165,7 +165,9 @@ impl TaskSlot {
         }
         let mut executor = self.take_executor(Some(plan))?;
         let worker = &*self.worker;
-        let mut session = AttemptSession::new(worker, plan, task, handle, executor.shared_memory().clone());
+        let early = executor.early_fetcher.take().filter(|early| early.is_for(task));
+        let shared = executor.shared_memory().clone();
+        let mut session = AttemptSession::new(worker, plan, task, handle, shared, early);
         session.has_output_failed = self.failed_output == Some(task.job);
         let outcome = executor.run(plan, task, budget, limit, cancel, |call| session.answer(call));
         if session.has_output_failed {
@@ -173,7 +175,8 @@ impl TaskSlot {
         }
         match outcome {
             Ok(finished) => {
-                let output = session.finish(finished);
+                let mut output = session.finish(finished);
+                executor.early_fetcher = output.as_mut().ok().and_then(|output| output.successor.take());
                 // After a failure, one of the task's threads may still be making calls.
                 self.executor = output.is_ok().then_some(executor);
                 Ok(output)
@@ -226,7 +229,7 @@ impl TaskSlot {
         output: AttemptOutput,
         cancel: &CancellationToken,
     ) -> Result<TaskOutput, TaskError> {
-        let AttemptOutput { coverage, run, files, mut stats } = output;
+        let AttemptOutput { coverage, run, files, mut stats, .. } = output;
         // Evictions belong to no task, so each is reported by the job's next attempt to end.
         stats.spilled_bytes += ByteCount(self.worker.run_memory.take_evicted_bytes(task.job));
         if let Some((run, tag)) = run.zip(task.output_tag()) {
