@@ -4,10 +4,13 @@ Bug 1302, found by an independent model tester of the operator's tools.
 
 **How it showed.** Workers of 256 MiB saved a string of 9 MiB. Queries of that column then failed, and asked for more memory. Larger workers and `table get` return the value.
 
-**Cause.** The input had the value in a dictionary, which is read in place. The saved file has it in a compressed page, from which it is copied, and the scan's 15 MiB must hold both.
+**Cause.** Nearly half of the scan's 15 MiB was its slab for reading ahead. The first guess, that the page and the copy of the value had to fit together, was wrong: the page is streamed.
 
-**Fix.** None: this is open. The limit is now in the SQL reference. Two fixes were weighed and not built. A refusal in the writer would fail saves that work in 0.3.0, and the writer does not know which workers will read. A retry with a larger share for the scan changes the budget of every operator behind it, which is too much risk to the memory cap for a clear error.
+**Fix.** In part. A scan that is refused memory for a value opens its row group again without the slab and with less read-ahead, as it did for a codec's window. Such workers now read 12 MiB, and not 13.
 
-**Test.** `a_saved_long_value_is_readable_or_refused` in `tools/reproductions/long_values.py`. It is expected to fail.
+A longer value can still be saved from a dictionary, which can get memory beyond the scan's own. A refusal in the writer would fail saves that work, and the writer does not know which workers will read.
+What is left to try is to count a table's longest values among its dictionaries when the job is planned.
 
-**Cost.** None.
+**Test.** The last three cases in `tools/reproductions/long_values.py`. The very last is expected to fail.
+
+**Cost.** The rest of that slice is read with less read-ahead.

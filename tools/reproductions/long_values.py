@@ -50,19 +50,46 @@ def a_long_array_beside_a_timestamp_can_be_exported(folder):
         expect(done.returncode == 0, last_line(done))
 
 
-@open_bug
+@case
 def a_saved_long_value_is_readable_or_refused(folder):
     """Workers of 256 MiB either refuse to insert a string of 9 MiB, or can read it afterwards.
 
     Bug: 1302
-    Class: REFUSAL
-    Cause: the input's value is read in place from a dictionary, but the saved one is copied out of its page, and both must fit the scan's memory.
     """
     path = long_string(folder, 9)
     with local_cluster(folder, memory="256MiB") as cluster:
         ok(tidewater("run", f"SELECT * FROM '{long_string(folder, 5)}'", "--save", "control", *cluster))
         ok(tidewater("run", "SELECT length(s) FROM control", *cluster))
         if tidewater("run", f"SELECT * FROM '{path}'", "--save", "t", *cluster).returncode == 0:
+            done = tidewater("run", "SELECT length(s) FROM t", *cluster)
+            expect(done.returncode == 0, f"saved with exit 0, and then: {last_line(done)}")
+
+
+@case
+def a_scan_that_makes_room_for_a_long_value_keeps_its_rows(folder):
+    """The rows around a value of 12 MiB are each read once, although their row group is opened again with less read-ahead.
+
+    Bug: 1302
+    """
+    values = [os.urandom(12 << 19).hex() if n == 20_001 else f"v{n}" for n in range(30_000)]
+    pq.write_table(pa.table({"id": range(30_000), "s": values, "l": [[n] for n in range(30_000)]}), path := folder / "t.parquet")
+    with local_cluster(folder, memory="256MiB", workers=1) as cluster:
+        ok(tidewater("run", f"SELECT * FROM '{path}'", "--save", "t", *cluster))
+        done = tidewater("run", "SELECT count(*), sum(get(l, 0)), sum(id * length(s)) FROM t", "--format", "csv", *cluster)
+    wanted = f"30000,{sum(range(30_000))},{sum(n * len(value) for n, value in enumerate(values))}"
+    expect(done.stdout.splitlines()[1:] == [wanted], f"expected {wanted}, got {done.stdout} {last_line(done)}")
+
+
+@open_bug
+def a_saved_value_beyond_a_scans_memory_is_readable_or_refused(folder):
+    """Workers of 256 MiB either refuse to save a string of 16 MiB, or can read it afterwards.
+
+    Bug: 1302
+    Class: REFUSAL
+    Cause: the input's value is in a dictionary, which can get memory beyond the scan's own. The saved one is in a plain page.
+    """
+    with local_cluster(folder, memory="256MiB", workers=1) as cluster:
+        if tidewater("run", f"SELECT * FROM '{long_string(folder, 16)}'", "--save", "t", *cluster).returncode == 0:
             done = tidewater("run", "SELECT length(s) FROM t", *cluster)
             expect(done.returncode == 0, f"saved with exit 0, and then: {last_line(done)}")
 

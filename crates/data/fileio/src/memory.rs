@@ -95,11 +95,13 @@ impl ScanMemory {
     /// Returns limits with about twice the read-ahead, on huge pages, which makes disk reads about a third faster. It
     /// is for slices whose decoding needs little memory.
     pub fn with_read_slab(&self, slice_bytes: u64) -> Self {
-        let useful = if !self.reads_to_end || slice_bytes < MIN_SLAB_SLICE_BYTES {
-            0
-        } else {
-            1 << slice_bytes.ilog2()
-        };
+        let [(usual_headroom, _), ..] = self.limits.headroom_and_read_ahead();
+        let useful =
+            if !self.reads_to_end || slice_bytes < MIN_SLAB_SLICE_BYTES || self.headroom > usual_headroom {
+                0
+            } else {
+                1 << slice_bytes.ilog2()
+            };
         let bytes = (self.limits.read_slab() / HUGE_PAGE * HUGE_PAGE).min(useful);
         let Some(reserved) = self.all.try_reserve(bytes).filter(|_| bytes > 0) else {
             return self.clone();

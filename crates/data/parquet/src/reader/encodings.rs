@@ -21,6 +21,8 @@ pub(super) enum ValueEncoding {
     Other(Box<dyn Decoder>),
 }
 
+pub(super) const VALUE_MEMORY: &str = "a single value";
+
 pub(super) const PLAIN: u64 = 0;
 pub(super) const PLAIN_DICTIONARY: u64 = 2;
 pub(super) const RLE: u64 = 3;
@@ -96,7 +98,7 @@ impl ValueBuffer {
     pub fn reserve(&mut self, length: usize) -> Result<&mut Vec<u8>> {
         if length > self.max_batch_bytes {
             self.reserved = None;
-            self.reserved = Some(self.budget.reserve(length, "a single value")?);
+            self.reserved = Some(self.budget.reserve(length, VALUE_MEMORY)?);
             self.bytes.reserve_exact(length);
         }
         Ok(&mut self.bytes)

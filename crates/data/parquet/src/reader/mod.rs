@@ -38,6 +38,7 @@ use tidewater_types::ReadOptions;
 pub use self::annotations::{Annotations, DECLARED_TYPE_KEY, PARTITION_TYPE_PREFIX, digits_of};
 use self::codec::{Codec, WINDOW_MEMORY};
 use self::column::ColumnReader;
+use self::encodings::VALUE_MEMORY;
 use self::field::FieldReader;
 use self::footer::ColumnChunk;
 pub use self::footer::{Footer, MAGIC};
@@ -316,7 +317,7 @@ impl SliceReader for ParquetSlice {
                 Ok(batch) => return Ok(Some(batch)),
                 Err(error) => error,
             };
-            let refused = error.bytes_refused_for(WINDOW_MEMORY);
+            let refused = error.bytes_refused_for(WINDOW_MEMORY).or(error.bytes_refused_for(VALUE_MEMORY));
             self.budget = refused.and_then(|bytes| self.budget.with_headroom_for(bytes)).ok_or(error)?;
             self.rows_left_in_pass = 0;
         }

@@ -187,7 +187,7 @@ impl LeafBuffer {
             } else if self.bytes > self.max_bytes {
                 // The values are held twice while they are concatenated.
                 self.long_row = None;
-                self.long_row = Some(self.budget.reserve(2 * self.bytes, "a single value")?);
+                self.long_row = Some(self.budget.reserve(2 * self.bytes, super::encodings::VALUE_MEMORY)?);
             }
             self.decode_more()?;
         }
