@@ -19,14 +19,15 @@ pub const ATTEMPT: AttemptId = AttemptId { term: 0, serial: 0 };
 pub const BUCKETS: u32 = 4;
 const CHECKSUM_BYTES: usize = 8;
 const SEED: u64 = 1;
-/// These kinds have presets. The blocks of the second are sorted.
-const PRESET_KINDS: [RecordKindId; 2] = [RecordKindId(2), RecordKindId(3)];
+/// These kinds have presets. The blocks of the second are sorted, and the last two have blocks of columns, without and with repeats.
+const PRESET_KINDS: [RecordKindId; 4] = [RecordKindId(2), RecordKindId(3), RecordKindId(4), RecordKindId(5)];
 
 static CODEBOOK: LazyLock<Codebook> = LazyLock::new(|| {
     let preset = |kind| {
         let sample = [0, 1 << 20, 1 << 21].map(|first| preset_batch(kind, first, 100));
         let fields = PresetFields::learn(&sample, 0..1, true).expect("no strings");
-        (kind, Preset::new(&fields, 0..1, SEED).expect("valid fields").into())
+        let preset = Preset::new(&fields, 0..1, SEED).expect("valid fields");
+        (kind, if PRESET_KINDS[2..].contains(&kind) { preset.in_words() } else { preset }.into())
     };
     Codebook { presets: PRESET_KINDS.map(preset).into(), uses_classes: true }
 });
@@ -35,9 +36,10 @@ static CODEBOOK: LazyLock<Codebook> = LazyLock::new(|| {
 fn preset_batch(kind: RecordKindId, first: i64, rows: usize) -> ColumnarBatch {
     let vector = |word: &dyn Fn(i64) -> i64| (first..first + rows as i64).map(word).collect::<ColumnVector>();
     let id_bits = if kind == PRESET_KINDS[0] { 40 } else { 20 };
+    let id_rows = if kind == PRESET_KINDS[3] { 3 } else { 1 };
     let plain = vector(&|row| row % 3);
     let vectors = vec![
-        vector(&|row| xxh3_64(&row.to_le_bytes()) as i64 >> (64 - id_bits)),
+        vector(&|row| xxh3_64(&(row / id_rows).to_le_bytes()) as i64 >> (64 - id_bits)),
         vector(&|row| if row % 5 == 0 { (row % 99 - 60) << 29 | 1 } else { 0 }),
         plain.clone(),
         vector(&|row| row * 1000),

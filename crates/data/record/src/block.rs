@@ -4,6 +4,8 @@ use std::rc::Rc;
 
 use tidewater_types::TaskError;
 
+use crate::columns::ColumnCodec;
+use crate::sorted::BlockSorter;
 use crate::{RecordKindId, RowLayout};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,5 +29,30 @@ pub struct RowBlock<'a> {
 impl RowBlock<'_> {
     pub fn is_empty(&self) -> bool {
         self.rows.is_empty()
+    }
+}
+
+/// Converts a block's rows to a denser form, which depends on their layout, and back. It holds only scratch space.
+#[derive(Default)]
+pub struct BlockCodec {
+    columns: ColumnCodec,
+    sorter: BlockSorter,
+}
+
+impl BlockCodec {
+    /// Returns the dense form of some whole rows, or `None` if they have none that is shorter.
+    pub fn pack(&mut self, layout: &RowLayout, rows: &[u8]) -> Option<&[u8]> {
+        match layout.words() {
+            Some(words) => self.columns.pack(words, rows),
+            None => self.sorter.sort(layout, rows),
+        }
+    }
+
+    /// Returns an ordinary block with the rows of a dense one.
+    pub fn unpack<'a>(&'a mut self, block: RowBlock<'a>) -> Result<RowBlock<'a>, CorruptBlock> {
+        match block.layout.words() {
+            Some(words) => self.columns.unpack(words, block),
+            None => self.sorter.expand(block),
+        }
     }
 }

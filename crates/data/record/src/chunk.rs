@@ -51,7 +51,7 @@ fn shift_right(word: u64, count: u64) -> u64 {
 
 /// Looks a class's width up with a shift, which vectorizes.
 #[inline(always)]
-fn width_lookup(widths: [u8; CLASSES]) -> impl Fn(u64) -> u64 {
+pub fn width_lookup(widths: [u8; CLASSES]) -> impl Fn(u64) -> u64 {
     let packed = u64::from(u32::from_le_bytes(widths));
     move |class| packed >> (class * 8) & 0xff
 }
@@ -249,6 +249,9 @@ impl RowChunk {
         let layout = &**blocks[0].layout;
         let bytes = blocks.iter().map(|block| block.rows.len()).sum();
         self.reshape(layout, max_rows.min(Self::capacity(layout)).min(bytes));
+        if layout.has_words() {
+            return self.load_words(blocks);
+        }
         let mut blocks = blocks.iter_mut().map(|block| &mut block.rows).filter(|rows| !rows.is_empty());
         let mut current = blocks.next();
         let mut row = 0;
@@ -272,6 +275,50 @@ impl RowChunk {
         }
         self.rows = row;
         Ok(())
+    }
+
+    #[inline(never)]
+    fn load_words(&mut self, blocks: &mut [RowBlock]) -> Result<(), CorruptBlock> {
+        let (row_bytes, mut row) = (8 * self.row_words, 0);
+        for block in blocks {
+            if !block.rows.len().is_multiple_of(row_bytes) {
+                return Err(TRUNCATED);
+            }
+            let count = (block.rows.len() / row_bytes).min(self.rows - row);
+            let words = block.rows.split_off(..count * row_bytes).expect("whole rows").as_chunks().0;
+            let load = match self.row_words {
+                2 => Self::transpose::<2>,
+                3 => Self::transpose::<3>,
+                4 => Self::transpose::<4>,
+                _ => Self::transpose_any,
+            };
+            // The next chunk takes the rows that follow.
+            (0..block.rows.len().min(count * row_bytes)).step_by(64).for_each(|at| prefetch(block.rows, at));
+            load(self, words, row);
+            row += count;
+        }
+        self.rows = row;
+        Ok(())
+    }
+
+    fn transpose<const WORDS: usize>(&mut self, words: &[[u8; 8]], first_row: usize) {
+        let rows = words.as_chunks::<WORDS>().0;
+        for (word, column) in self.words.chunks_exact_mut(self.stride).take(WORDS).enumerate() {
+            column[first_row..]
+                .iter_mut()
+                .zip(rows)
+                .for_each(|(out, row)| *out = u64::from_le_bytes(row[word]));
+        }
+    }
+
+    fn transpose_any(&mut self, words: &[[u8; 8]], first_row: usize) {
+        for (word, column) in self.words.chunks_exact_mut(self.stride).take(self.row_words).enumerate() {
+            let rows = words.chunks_exact(self.row_words);
+            column[first_row..]
+                .iter_mut()
+                .zip(rows)
+                .for_each(|(out, row)| *out = u64::from_le_bytes(row[word]));
+        }
     }
 
     /// Loads a row of each stream in turn, from `row` on, and returns the next row. It stops when the chunk is nearly

@@ -147,6 +147,12 @@ impl RowEncoder {
         self.codebook.presets.iter().position(|(id, _)| *id == kind)
     }
 
+    /// The layout of a batch's records, if their kind has a preset with rows of words.
+    pub fn word_layout(&self, kind: RecordKindId, batch: &ColumnarBatch) -> Option<&Rc<RowLayout>> {
+        let layout = &self.presets[self.preset_of(kind)?].layout;
+        (layout.has_words() && layout.body.fields.len() == batch.vectors.len()).then_some(layout)
+    }
+
     /// If the kind has a preset, `hashes` must be those of [`Preset::hash`].
     pub fn encode(
         &mut self,
@@ -197,7 +203,7 @@ impl RowEncoder {
     }
 
     /// Rows with strings are slower and have no width classes, so if there are few, they are encoded separately.
-    fn encode_fitted(
+    pub fn encode_fitted(
         &mut self,
         kind: RecordKindId,
         batch: &ColumnarBatch,
@@ -363,7 +369,7 @@ impl PresetState {
 }
 
 /// Returns some rows of a vector of words. A constant is expanded into `repeated`.
-fn words<'a>(vector: &'a ColumnVector, rows: &Range<usize>, repeated: &'a mut Vec<u64>) -> &'a [u64] {
+pub fn words<'a>(vector: &'a ColumnVector, rows: &Range<usize>, repeated: &'a mut Vec<u64>) -> &'a [u64] {
     match vector {
         ColumnVector::Words(words) => &words.inner().typed_data()[rows.clone()],
         ColumnVector::Constant(word) => {

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use tidewater_vector::{FrameOfReference, mask, width_of};
 
+use crate::words::WordLayout;
 use crate::{Buckets, CorruptBlock, Preset};
 
 /// A block that claims more vectors than this is corrupt.
@@ -245,6 +246,8 @@ impl RowLayout {
     }
 
     pub(crate) fn of_preset(preset: &Arc<Preset>, buckets: u32, windows: Vec<Window>) -> Self {
+        // A row of words has its whole hash.
+        let buckets = if preset.words.is_some() { 1 } else { buckets };
         let bucket_size = (1u64 << 32).div_ceil(buckets.into());
         let hash_bits = width_of(bucket_size - 1).into();
         let window_bits: usize = windows.iter().map(|window| usize::from(window.width)).sum();
@@ -292,6 +295,15 @@ impl RowLayout {
     pub fn memory(&self) -> usize {
         let body = size_of_val(&self.body.fields[..]) + size_of_val(&self.body.classed_bits[..]);
         2 * (size_of::<Self>() + self.serialized.len()) + if self.preset.is_some() { 0 } else { body }
+    }
+
+    pub(crate) fn words(&self) -> Option<&WordLayout> {
+        self.preset.as_ref()?.words.as_ref()
+    }
+
+    /// Whether its rows are whole words, which are far longer than their [dense form](crate::BlockCodec).
+    pub fn has_words(&self) -> bool {
+        self.words().is_some()
     }
 
     pub(crate) fn has_strings(&self) -> bool {

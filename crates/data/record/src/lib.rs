@@ -12,14 +12,17 @@
 //! the plan has a [`Preset`] for the kind. Rows in a preset's layout can be partitioned into finer buckets without
 //! being decoded.
 //!
-//! If the network or the disk is the bottleneck, a [`BlockSorter`] sorts each block's rows to make it
-//! smaller. There is no entropy coding. `journal/row-format.md` and `journal/row-bytes.md` explain why.
+//! A compact shuffle's presets have rows of whole words, which a [`BlockCodec`] sorts and packs into columns when they leave
+//! the buffer. It can also sort other rows. There is no entropy coding. `journal/row-format.md`, `journal/row-bytes.md` and
+//! `journal/compact-columns.md` explain why.
 
 #![deny(unsafe_code)]
 
+mod bits;
 mod block;
 mod buffer;
 mod chunk;
+mod columns;
 mod decode;
 mod encode;
 mod fit;
@@ -30,7 +33,9 @@ mod preset;
 mod scatter;
 mod short_strings;
 mod sorted;
+mod words;
 
+pub use block::BlockCodec;
 pub use block::{CorruptBlock, RowBlock};
 pub use buffer::BucketBuffer;
 pub use decode::RowDecoder;
@@ -39,7 +44,6 @@ pub use layout::{RowLayout, width_of};
 pub use partition::{Buckets, HashPartitioner, SpillFn};
 pub use preset::{Codebook, Preset, PresetFields};
 use short_strings::copy_string;
-pub use sorted::BlockSorter;
 use tidewater_vector::Permutation;
 pub use tidewater_vector::{
     BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, all_rows_where,

@@ -8,7 +8,8 @@ use tidewater_types::TaskError;
 use crate::encode::RowEncoder;
 use crate::forward::RowForwarder;
 use crate::scatter::scatter;
-use crate::{BucketBuffer, Codebook, ColumnarBatch, RecordKindId, RowBlock};
+use crate::words::{self, WordEncoder};
+use crate::{BucketBuffer, Codebook, ColumnarBatch, RecordKindId, RowBlock, all_rows_where};
 
 /// Some consecutive buckets of a hash space that is cut into `of` equal ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +46,7 @@ pub type SpillFn<'a> = &'a mut dyn FnMut(&BucketBuffer) -> Result<(), TaskError>
 /// Encodes each record straight into its bucket of a buffer.
 pub struct HashPartitioner {
     encoder: RowEncoder,
+    words: WordEncoder,
     pub buffer: BucketBuffer,
     padded: Vec<u8>,
     targets: Vec<u32>,
@@ -53,7 +55,13 @@ pub struct HashPartitioner {
 impl HashPartitioner {
     pub fn new(buckets: Buckets, memory: usize, codebook: Codebook) -> Self {
         let encoder = RowEncoder::new(codebook, buckets.of, buckets.span.len());
-        Self { encoder, buffer: BucketBuffer::new(buckets, memory), padded: Vec::new(), targets: Vec::new() }
+        Self {
+            encoder,
+            words: WordEncoder::default(),
+            buffer: BucketBuffer::new(buckets, memory),
+            padded: Vec::new(),
+            targets: Vec::new(),
+        }
     }
 
     pub fn codebook(&self) -> &Codebook {
@@ -83,7 +91,36 @@ impl HashPartitioner {
         if batch.rows == 0 {
             return Ok(());
         }
+        if self.encoder.word_layout(kind, batch).is_some() {
+            return self.push_chosen(kind, batch, hashes, &vec![true; batch.rows], spill);
+        }
         self.encoder.encode(kind, batch, hashes, &mut |rows| {
+            scatter(&rows, &mut self.buffer, &mut self.targets, spill)
+        })
+    }
+
+    /// Like [`Self::push`] for some of a batch's records. Rows of words are encoded without a copy of the batch.
+    pub fn push_chosen(
+        &mut self,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
+        hashes: &[u64],
+        is_chosen: &[bool],
+        spill: SpillFn,
+    ) -> Result<(), TaskError> {
+        let take =
+            |rows: &[u32]| (batch.take(rows), Vec::from_iter(rows.iter().map(|&row| hashes[row as usize])));
+        let Some(layout) = self.encoder.word_layout(kind, batch) else {
+            let (batch, hashes) = take(&all_rows_where(is_chosen, |is_chosen| is_chosen));
+            return self.push(kind, &batch, &hashes, spill);
+        };
+        let exceptions =
+            self.words.push((kind, layout), (batch, hashes), is_chosen, &mut self.buffer, spill)?;
+        if exceptions.is_empty() {
+            return Ok(());
+        }
+        let (batch, hashes) = take(&exceptions);
+        self.encoder.encode_fitted(kind, &batch, &hashes, &mut |rows| {
             scatter(&rows, &mut self.buffer, &mut self.targets, spill)
         })
     }
@@ -92,6 +129,9 @@ impl HashPartitioner {
     /// layout of a preset.
     pub fn forward(&mut self, block: RowBlock, spill: SpillFn) -> Result<bool, TaskError> {
         let Some(target) = self.encoder.layout_for(&block) else { return Ok(false) };
+        if target.has_words() {
+            return words::forward(block, target, &mut self.buffer, spill).map(|()| true);
+        }
         let mut source = RowForwarder::new(block, target, self.buffer.buckets().clone(), &mut self.padded);
         let rows = block.rows.len() / block.layout.max_row_bytes() + 1;
         self.buffer.fill(block.kind, target, rows, &mut source, spill)?;

@@ -17,6 +17,7 @@ use crate::layout::{
     BodyLayout, CLASS_BITS, FieldEncoding, FrameOfReference, HASH_HALF_BITS, MAX_CLASSED_FIELDS, MAX_WINDOWS,
     WINDOW_SLACK_BITS, mask, width_of,
 };
+use crate::words::WordLayout;
 use crate::{ColumnVector, ColumnarBatch, Permutation, RecordKindId, hash_vectors, rows_where};
 
 const MAX_SAMPLE_ROWS: usize = 8 << 10;
@@ -46,6 +47,8 @@ pub struct Preset {
     pub(crate) seed: u64,
     /// The routing vector whose field holds the hash, with its frame.
     hashed: (usize, FrameOfReference),
+    /// Present if its rows are whole words.
+    pub(crate) words: Option<WordLayout>,
 }
 
 impl Preset {
@@ -65,7 +68,15 @@ impl Preset {
         let window_bits: usize = body.windowed().map(|(_, width)| usize::from(width)).sum();
         let has_room =
             body.windowed().count() <= MAX_WINDOWS && body.class_bits + window_bits <= MAX_SHARED_HEAD_BITS;
-        has_room.then(|| Self { body: body.into(), routing, seed, hashed })
+        has_room.then(|| Self { body: body.into(), routing, seed, hashed, words: None })
+    }
+
+    /// The same preset with rows of whole words, unless they would be very long. Records keep their hashes.
+    pub fn in_words(self) -> Self {
+        match WordLayout::new(&self.body) {
+            Some((words, body)) => Self { body: body.into(), words: Some(words), ..self },
+            None => self,
+        }
     }
 
     /// Replaces `hashes` with those that route the kind's records, whether or not they fit the preset. Each depends
@@ -129,6 +140,11 @@ struct Candidate {
 }
 
 impl PresetFields {
+    /// The length of a row [in words](Preset::in_words), if it has that form.
+    pub fn word_row_bytes(&self) -> Option<usize> {
+        Some(8 * WordLayout::new(&BodyLayout::new(&self.0)?)?.0.row_words)
+    }
+
     /// Takes the fields of the `routing` vectors from another preset, so that both give a record the same hash.
     pub fn routed_like(mut self, other: &Self, routing: Range<usize>) -> Option<Self> {
         self.0.get_mut(routing.clone())?.copy_from_slice(other.0.get(routing)?);

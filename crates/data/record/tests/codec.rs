@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use proptest::prelude::*;
 use tidewater_record::{
-    BATCH_BYTES, BlockSorter, BucketBuffer, Buckets, Codebook, ColumnVector, ColumnarBatch, HashPartitioner,
+    BATCH_BYTES, BlockCodec, BucketBuffer, Buckets, Codebook, ColumnVector, ColumnarBatch, HashPartitioner,
     Preset, PresetFields, RecordKindId, RowBlock, RowDecoder, RowLayout, hash_vectors,
 };
 use tidewater_types::TaskError;
@@ -26,6 +26,13 @@ fn codebook(sample: &[ColumnarBatch], uses_classes: bool) -> Codebook {
     let fields = PresetFields::learn(sample, 0..2, uses_classes);
     let presets = fields.iter().filter_map(|fields| Preset::new(fields, 0..2, SEED));
     Codebook { presets: presets.map(|preset| (KIND, preset.into())).collect(), uses_classes }
+}
+
+/// The same with rows of words.
+fn word_codebook(sample: &[ColumnarBatch], uses_classes: bool) -> Codebook {
+    let fields = PresetFields::learn(sample, 0..2, uses_classes);
+    let presets = fields.iter().filter_map(|fields| Preset::new(fields, 0..2, SEED));
+    Codebook { presets: presets.map(|preset| (KIND, preset.in_words().into())).collect(), uses_classes }
 }
 
 fn hashes(batch: &ColumnarBatch, codebook: &Codebook) -> Vec<u64> {
@@ -100,14 +107,14 @@ fn merge(input: &[Sent], codebook: &Codebook, buckets: u32, memory: usize) -> (V
 
 /// Sorts and expands each block that has a sorted form. Also returns the bytes that were sent.
 fn through_sorter(input: &[Sent], codebook: &Codebook) -> (Vec<Sent>, usize) {
-    let mut writer = BlockSorter::default();
-    let mut reader = BlockSorter::default();
+    let mut writer = BlockCodec::default();
+    let mut reader = BlockCodec::default();
     let mut output = Vec::new();
     let mut sent_bytes = 0;
     visit(input, codebook, |block| {
-        let sorted = writer.sort(block.layout, block.rows);
+        let sorted = writer.pack(block.layout, block.rows);
         sent_bytes += sorted.unwrap_or(block.rows).len();
-        let block = sorted.map_or(block, |rows| reader.expand(RowBlock { rows, ..block }).unwrap());
+        let block = sorted.map_or(block, |rows| reader.unpack(RowBlock { rows, ..block }).unwrap());
         output.push((block.bucket, [block.layout.serialized(), block.rows].concat()));
     });
     (output, sent_bytes)
@@ -228,7 +235,7 @@ proptest! {
         places in prop::collection::vec((prop_oneof![0..3000i64, 0..1i64 << 24], 1..700usize), 1..8),
         sampled in 0..8usize,
         string_period in prop::sample::select(vec![u64::MAX, u64::MAX, 200, 1]),
-        (uses_classes, sorts_blocks) in any::<(bool, bool)>(),
+        (uses_classes, sorts_blocks, has_words) in any::<(bool, bool, bool)>(),
         (buckets, finer) in (prop_oneof![1..3u32, 1..20u32], 1..5u32),
         max_rows in 1..500usize,
     ) {
@@ -236,7 +243,7 @@ proptest! {
             distributions[1] = plain(0, 0);
         }
         let batches: Vec<_> = places.iter().map(|&(first, rows)| batch(&distributions, first, rows, string_period)).collect();
-        let codebook = codebook(&batches[..sampled.min(batches.len())], uses_classes);
+        let codebook = if has_words { word_codebook } else { codebook }(&batches[..sampled.min(batches.len())], uses_classes);
         let mapped = map(&batches, &codebook, buckets, 32 << 10);
         let mapped = if sorts_blocks { through_sorter(&mapped, &codebook).0 } else { mapped };
         check(&mapped, &codebook, buckets, max_rows, &batches);
@@ -330,17 +337,72 @@ fn sorting_saves_a_byte_of_each_row_with_or_without_a_preset() {
 fn a_sorted_block_that_is_cut_or_changed_gives_rows_or_an_error() {
     let batches = [batch(&SCANS, 0, 200, u64::MAX)];
     let codebook = codebook(&batches, true);
-    let mut sorter = BlockSorter::default();
+    let mut sorter = BlockCodec::default();
     visit(&map(&batches, &codebook, 1, 1 << 20), &codebook, |block| {
-        let sorted = sorter.sort(block.layout, block.rows).unwrap().to_vec();
+        let sorted = sorter.pack(block.layout, block.rows).unwrap().to_vec();
         for at in 0..sorted.len() {
-            assert!(sorter.expand(RowBlock { rows: &sorted[..at], ..block }).is_err(), "cut at {at}");
+            assert!(sorter.unpack(RowBlock { rows: &sorted[..at], ..block }).is_err(), "cut at {at}");
             for byte in [0, 7, 12, 0x55, 0xff] {
                 let changed = [&sorted[..at], &[byte], &sorted[at + 1..]].concat();
-                let _ = sorter.expand(RowBlock { rows: &changed, ..block });
+                let _ = sorter.unpack(RowBlock { rows: &changed, ..block });
             }
         }
     });
+}
+
+#[test]
+fn columns_are_shorter_than_rows_of_bits_and_store_a_repeated_id_once() {
+    let packed_bytes = |batches: &[ColumnarBatch]| {
+        let codebook = word_codebook(batches, true);
+        let (unpacked, sent_bytes) = through_sorter(&map(batches, &codebook, 32, 8 << 20), &codebook);
+        check(&unpacked, &codebook, 32, 2048, batches);
+        check(&merge(&unpacked, &codebook, 96, 1 << 20).0, &codebook, 96, 2048, batches);
+        sent_bytes as f64 / 100_000.0
+    };
+    let mut batches = scans(&SCANS, 0..50, u64::MAX);
+    let of_bits = row_bytes(&map(&batches, &codebook(&batches, true), 32, 8 << 20), &batches);
+    for is_portable in [true, false] {
+        tidewater_sys::force_portable_loops(is_portable);
+        assert!(packed_bytes(&batches) < of_bits - 1.0, "{} against {of_bits}", packed_bytes(&batches));
+    }
+    (10..50).for_each(|at| batches[at].vectors[0] = batches[at % 10].vectors[0].clone());
+    assert!(packed_bytes(&batches) < of_bits - 5.0, "{} against {of_bits}", packed_bytes(&batches));
+}
+
+#[test]
+fn only_the_chosen_rows_are_added_whether_or_not_they_fit() {
+    let batches = scans(&SCANS.map(|it| Distribution { outlier_period: 500, ..it }), 0..1, 300);
+    let is_chosen = Vec::from_iter((0..2000).map(|row| random(row, 50).is_multiple_of(3)));
+    let chosen = batches[0].take(&tidewater_record::all_rows_where(&is_chosen, |it| it));
+    for codebook in [codebook, word_codebook].map(|learn| learn(&scans(&SCANS, 0..1, u64::MAX), true)) {
+        let mut partitioner = HashPartitioner::new(Buckets::all(4), 16 << 10, codebook.clone());
+        let (hashes, mut sent) = (hashes(&batches[0], &codebook), Vec::new());
+        partitioner
+            .push_chosen(KIND, &batches[0], &hashes, &is_chosen, &mut |full| spill(full, &mut sent))
+            .unwrap();
+        spill(&partitioner.buffer, &mut sent).unwrap();
+        check(&sent, &codebook, 4, 2048, std::slice::from_ref(&chosen));
+    }
+}
+
+#[test]
+fn a_block_of_columns_that_is_cut_or_changed_gives_rows_or_an_error() {
+    for id_bits in [64, 6] {
+        let ids = Distribution { step: 0x1234_5678_9abc_def1, ..plain(2, id_bits) };
+        let batches = [batch(&[&[ids], &SCANS[1..]].concat(), 0, 200, u64::MAX)];
+        let codebook = word_codebook(&batches, true);
+        let mut codec = BlockCodec::default();
+        visit(&map(&batches, &codebook, 1, 1 << 20), &codebook, |block| {
+            let packed = codec.pack(block.layout, block.rows).unwrap().to_vec();
+            for at in 0..packed.len() {
+                assert!(codec.unpack(RowBlock { rows: &packed[..at], ..block }).is_err(), "cut at {at}");
+                for byte in [0, 1, 63, 64, 0x55, 0xff] {
+                    let changed = [&packed[..at], &[byte], &packed[at + 1..]].concat();
+                    let _ = codec.unpack(RowBlock { rows: &changed, ..block });
+                }
+            }
+        });
+    }
 }
 
 #[test]

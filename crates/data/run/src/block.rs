@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 
-use tidewater_record::{BlockSorter, Codebook, CorruptBlock, RecordKindId, RowBlock, RowLayout};
+use tidewater_record::{BlockCodec, Codebook, CorruptBlock, RecordKindId, RowBlock, RowLayout};
 use tidewater_types::{AttemptId, JobId};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 /// The header holds the block's whole length, its bucket and its record kind, in four bytes each.
 pub const HEADER_BYTES: usize = 12;
 pub const CHECKSUM_BYTES: usize = 8;
-/// This bit of the record kind's field is set if the rows are in the form of a [`BlockSorter`].
+/// This bit of the record kind's field is set if the rows are in the dense form of a [`BlockCodec`].
 const IS_SORTED: u32 = 1 << 31;
 
 /// A reader caches this many parsed layouts, or fewer if together they exceed this many bytes.
@@ -47,7 +47,7 @@ pub struct BlockReader {
     partial_block: Vec<u8>,
     /// The blocks of a spill share a few layouts, so the latest are kept.
     layouts: VecDeque<(RecordKindId, Rc<RowLayout>)>,
-    sorter: BlockSorter,
+    codec: BlockCodec,
     codebook: Codebook,
     max_block_bytes: usize,
 }
@@ -57,7 +57,7 @@ impl BlockReader {
         Self {
             partial_block: Vec::new(),
             layouts: VecDeque::new(),
-            sorter: BlockSorter::default(),
+            codec: BlockCodec::default(),
             codebook,
             max_block_bytes,
         }
@@ -95,7 +95,7 @@ impl BlockReader {
         let layout = find_layout(&mut self.layouts, &self.codebook, kind, &body[HEADER_BYTES..])?;
         let rows = &body[HEADER_BYTES + layout.serialized().len()..];
         let block = RowBlock { kind, bucket: header_field(block, 1), layout, rows };
-        Ok(Some(if is_sorted { self.sorter.expand(block)? } else { block }))
+        Ok(Some(if is_sorted { self.codec.unpack(block)? } else { block }))
     }
 
     /// Moves bytes from `piece` to the partial block, and returns whether that block is now complete.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidewater_record::{
-    BATCH_ROWS, BlockSorter, BucketBuffer, Buckets, ColumnarBatch, HashPartitioner, RecordKindId, RowBlock,
+    BATCH_ROWS, BlockCodec, BucketBuffer, Buckets, ColumnarBatch, HashPartitioner, RecordKindId, RowBlock,
     all_rows_where,
 };
 use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, PageBuffer, align_down, align_up};
@@ -20,8 +20,19 @@ use crate::run::Run;
 
 /// A block is closed at this size, so that it stays in the processor's cache and a reader needs little room.
 const BLOCK_BYTES: usize = 64 << 10;
+/// Rows of words take about half of this once they are packed, and each doubling of their block saves a bit of each.
+const WORD_BLOCK_BYTES: usize = 2 * BLOCK_BYTES;
 /// Blocks are written out at this size. Even with the block that exceeds it, a write fits in one huge page.
-const WRITE_BYTES: usize = HUGE_PAGE - 2 * BLOCK_BYTES;
+const WRITE_BYTES: usize = HUGE_PAGE - WORD_BLOCK_BYTES - BLOCK_BYTES;
+
+/// Which blocks a writer turns into the dense form of a [`BlockCodec`]. That costs time at both ends.
+#[derive(Clone, Copy)]
+enum SortedBlocks {
+    /// A task that reads its own run back can then tell from its size what fits the buffer.
+    None,
+    OfWords,
+    All,
+}
 
 /// Turns a [`HashPartitioner`]'s records into blocks, and writes them to the run's file or gives them to the sink.
 pub struct RunWriter<S> {
@@ -29,7 +40,8 @@ pub struct RunWriter<S> {
     output: SpillOutput<S>,
     /// How many of the buffer's buckets make one bucket of the run.
     sub_buckets: u32,
-    sorter: Option<BlockSorter>,
+    codec: BlockCodec,
+    sorted: SortedBlocks,
     pass: Option<Arc<Pass>>,
     has_spilled: bool,
 }
@@ -64,7 +76,8 @@ impl<S: SpillSink> RunWriter<S> {
             checksum_seed,
             output: SpillOutput { sink, path, file: None, file_bytes: 0 },
             sub_buckets: 1,
-            sorter: None,
+            codec: BlockCodec::default(),
+            sorted: SortedBlocks::None,
             pass: None,
             has_spilled: false,
         }
@@ -76,9 +89,9 @@ impl<S: SpillSink> RunWriter<S> {
         Self { sub_buckets, ..self }
     }
 
-    /// Chooses whether blocks are sorted, which saves about ten bits of each row and costs time at both ends.
-    pub fn with_sorted_blocks(self, sorts_blocks: bool) -> Self {
-        Self { sorter: sorts_blocks.then(BlockSorter::default), ..self }
+    /// Sorts and packs the blocks of rows of words, and optionally all others, which saves about ten bits of each of their rows.
+    pub fn with_sorted_blocks(self, sorts_all: bool) -> Self {
+        Self { sorted: if sorts_all { SortedBlocks::All } else { SortedBlocks::OfWords }, ..self }
     }
 
     pub fn with_pass(self, pass: Option<Arc<Pass>>) -> Self {
@@ -123,6 +136,22 @@ impl<S: SpillSink> RunWriter<S> {
         })
     }
 
+    /// As [`Self::add`], for those of the chosen records that belong to the run's pass.
+    pub fn add_chosen(
+        &mut self,
+        partitioner: &mut HashPartitioner,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
+        hashes: &[u64],
+        is_chosen: &[bool],
+    ) -> Result<(), TaskError> {
+        let mut is_kept = self.are_in_pass(hashes);
+        is_kept.iter_mut().flatten().zip(is_chosen).for_each(|(is_kept, is_chosen)| *is_kept &= is_chosen);
+        partitioner.push_chosen(kind, batch, hashes, is_kept.as_deref().unwrap_or(is_chosen), &mut |full| {
+            self.write(full)
+        })
+    }
+
     /// As [`HashPartitioner::forward`], spilling whenever the buffer fills.
     pub fn forward(&mut self, partitioner: &mut HashPartitioner, block: RowBlock) -> Result<bool, TaskError> {
         partitioner.forward(block, &mut |full| self.write(full))
@@ -152,7 +181,7 @@ impl<S: SpillSink> RunWriter<S> {
         let write_bytes =
             (WRITE_BYTES + BLOCK_BYTES).saturating_sub(largest_extent).clamp(BLOCK_BYTES, WRITE_BYTES);
         // The last block before a write starts under `write_bytes`, and ends with an extent of any size.
-        let room = max_bytes.min(write_bytes + BLOCK_BYTES + largest_extent + index_bytes);
+        let room = max_bytes.min(write_bytes + WORD_BLOCK_BYTES + largest_extent + index_bytes);
         let bytes = PageBuffer::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
         let output = &mut self.output;
         let mut staging = SpillStaging {
@@ -168,7 +197,7 @@ impl<S: SpillSink> RunWriter<S> {
         };
 
         for bucket in buckets {
-            staging.add_bucket(buffer.blocks(bucket), &mut self.sorter)?;
+            staging.add_bucket(buffer.blocks(bucket), &mut self.codec, self.sorted)?;
             if (bucket + 1).is_multiple_of(self.sub_buckets) {
                 staging.bucket_ends.push(staging.position() as u32);
             }
@@ -226,7 +255,8 @@ impl<S: SpillSink> SpillStaging<'_, S> {
     fn add_bucket<'a>(
         &mut self,
         extents: impl Iterator<Item = RowBlock<'a>>,
-        sorter: &mut Option<BlockSorter>,
+        codec: &mut BlockCodec,
+        sorted: SortedBlocks,
     ) -> Result<(), TaskError> {
         let mut extents = extents.peekable();
         while let Some(first) = extents.next() {
@@ -236,12 +266,18 @@ impl<S: SpillSink> SpillStaging<'_, S> {
             let first_row = self.filled;
             self.add(first.rows);
             let belongs = |next: &RowBlock| next.kind == first.kind && Rc::ptr_eq(next.layout, first.layout);
-            while let Some(next) = extents.next_if(|next| self.filled - start < BLOCK_BYTES && belongs(next))
+            let block_bytes = if first.layout.has_words() { WORD_BLOCK_BYTES } else { BLOCK_BYTES };
+            while let Some(next) = extents.next_if(|next| self.filled - start < block_bytes && belongs(next))
             {
                 self.add(next.rows);
             }
+            let sorts = match sorted {
+                SortedBlocks::None => false,
+                SortedBlocks::OfWords => first.layout.has_words(),
+                SortedBlocks::All => true,
+            };
             let sorted =
-                sorter.as_mut().and_then(|it| it.sort(first.layout, &self.bytes[first_row..self.filled]));
+                if sorts { codec.pack(first.layout, &self.bytes[first_row..self.filled]) } else { None };
             if let Some(sorted) = sorted {
                 self.filled = first_row;
                 self.add(sorted);

@@ -7,11 +7,13 @@
 #![deny(unsafe_code)]
 
 mod batch;
+mod counting_sort;
 mod frame;
 mod hash;
 mod select;
 
 pub use batch::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId};
+pub use counting_sort::CountingSort;
 pub use frame::{FrameOfReference, ValueRange, mask, width_of};
 pub use hash::{Permutation, hash_vectors, inverse, random_seed, sum_other_terms};
-pub use select::{all_rows_where, rows_where};
+pub use select::{all_rows_where, append_set_bits, rows_where};

@@ -18,6 +18,16 @@ static POSITIONS: [[u8; 8]; 256] = {
     table
 };
 
+/// Appends the positions of a bitmap's set bits, counted from `first`.
+#[inline(always)]
+pub fn append_set_bits(bitmap: &[u8], first: u32, positions: &mut Vec<u32>) {
+    for (first, &byte) in (first..).step_by(8).zip(bitmap) {
+        let end = positions.len() + byte.count_ones() as usize;
+        positions.extend_from_slice(&POSITIONS[usize::from(byte)].map(|at| first + u32::from(at)));
+        positions.truncate(end);
+    }
+}
+
 /// Returns the positions of the values that match, or `None` if there are more than `max`.
 #[inline(always)]
 pub fn rows_where<T: Copy>(values: &[T], max: usize, matches: impl Fn(T) -> bool) -> Option<Vec<u32>> {
@@ -33,11 +43,7 @@ pub fn rows_where<T: Copy>(values: &[T], max: usize, matches: impl Fn(T) -> bool
         if rows.is_empty() {
             rows.reserve_exact(max.min(values.len()) + 2 * BLOCK);
         }
-        for (first, byte) in ((index * BLOCK) as u32..).step_by(8).zip(flags.to_le_bytes()) {
-            let end = rows.len() + byte.count_ones() as usize;
-            rows.extend_from_slice(&POSITIONS[usize::from(byte)].map(|at| first + u32::from(at)));
-            rows.truncate(end);
-        }
+        append_set_bits(&flags.to_le_bytes(), (index * BLOCK) as u32, &mut rows);
         if rows.len() > max {
             return None;
         }

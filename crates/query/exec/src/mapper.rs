@@ -166,7 +166,7 @@ impl<'a> Mapper<'a> {
             let mut others = [&by_pair[..], &null[..]].concat();
             if let Some(common) = self.common.as_mut().filter(|_| physical.measure_carrier == Some(column)) {
                 let is_rare = common.add(encoded, &mut |id, it| self.output.add(grouping.kind(id), &it))?;
-                self.send_in_two_forms(column, [&rows, &encoded.bare_rows(column)], &is_rare, &others)?;
+                self.send_in_two_forms(column, [&rows, &encoded.bare_rows(column)], is_rare, &others)?;
             } else if others.len() < rows.rows {
                 others.sort();
                 self.output.add(RecordKind::Rows { column, is_bare: false }, &rows.without(&others))?;
@@ -191,17 +191,17 @@ impl<'a> Mapper<'a> {
         &mut self,
         column: usize,
         [full, bare]: [&ColumnarBatch; 2],
-        is_rare: &[bool],
+        mut is_full: Vec<bool>,
         others: &[u32],
     ) -> Result<(), TaskError> {
-        const BARE: u8 = 0;
-        const FULL: u8 = 1;
-        let mut forms = Vec::from_iter(is_rare.iter().map(|&is_rare| if is_rare { FULL } else { BARE }));
-        others.iter().for_each(|&row| forms[row as usize] = u8::MAX);
-        let bare = bare.without(&all_rows_where(&forms, |form| form != BARE));
-        self.output.add(RecordKind::Rows { column, is_bare: true }, &bare)?;
-        let full = full.take(&all_rows_where(&forms, |form| form == FULL));
-        self.output.add(RecordKind::Rows { column, is_bare: false }, &full)
+        let mut is_bare = Vec::from_iter(is_full.iter().map(|is_full| !is_full));
+        for &row in others {
+            (is_bare[row as usize], is_full[row as usize]) = (false, false);
+        }
+        let kind = |is_bare| self.attempt.aggregation.grouping.id(RecordKind::Rows { column, is_bare });
+        self.output
+            .partition_writer
+            .push_forms(&[(kind(true), bare, &is_bare), (kind(false), full, &is_full)])
     }
 
     fn route_rows_set_aside(&mut self) -> Result<(), TaskError> {

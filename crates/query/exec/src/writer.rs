@@ -6,7 +6,7 @@ use tidewater_aggregate::{
     CascadingCombiner, ColumnVector, ColumnarBatch, RecordKind, RecordKindId, hash_vectors,
 };
 use tidewater_memory::OperatorBudgets;
-use tidewater_record::{BATCH_BYTES, BATCH_ROWS, HashPartitioner, RowBlock, RowDecoder};
+use tidewater_record::{BATCH_BYTES, BATCH_ROWS, HashPartitioner, RowBlock, RowDecoder, all_rows_where};
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
 use tidewater_types::{HashRanges, Partitioning, TaskError};
 
@@ -59,7 +59,7 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
         let context = &attempt.aggregation.exchanges[exchange];
         let buckets = context.split_buckets(attempt.task.ranges, partitioning);
         let partitioner = HashPartitioner::new(buckets.clone(), memory, context.output_codebook(0));
-        let writer = attempt.start_output_run(buckets)?;
+        let writer = attempt.start_output_run(buckets)?.with_sorted_blocks(false);
         let depth = if partitioning.spreads_values { SPREAD_DEPTH } else { 0 };
         Ok(Self { attempt, partitioner, writer, exchange, depth, whole_buckets: None, hashes: Vec::new() })
     }
@@ -137,6 +137,23 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         preset.hash(batch, &mut self.hashes);
         let batch = &self.writer.select(batch, &mut self.hashes);
         self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
+    }
+
+    /// Adds the chosen records of each form of some rows. All forms have the same rows, and so the same hashes.
+    pub fn push_forms(&mut self, forms: &[(RecordKindId, &ColumnarBatch, &[bool])]) -> Result<(), TaskError> {
+        let codebook = self.partitioner.codebook();
+        let Some((preset, rows)) =
+            forms.iter().find_map(|&(kind, rows, _)| Some((codebook.preset(kind)?, rows)))
+        else {
+            return forms.iter().try_for_each(|&(kind, rows, is_chosen)| {
+                self.push(kind, &rows.take(&all_rows_where(is_chosen, |is_chosen| is_chosen)))
+            });
+        };
+        self.attempt.report_progress();
+        preset.hash(rows, &mut self.hashes);
+        forms.iter().try_for_each(|&(kind, rows, is_chosen)| {
+            self.writer.add_chosen(&mut self.partitioner, kind, rows, &self.hashes, is_chosen)
+        })
     }
 
     fn push_by_form(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {

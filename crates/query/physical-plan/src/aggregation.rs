@@ -204,6 +204,11 @@ impl AggregationPlan {
         Preset::new(fields, grouping.value_range(column), self.seed(0, 0, kind))
     }
 
+    /// Whether presets have rows of whole words in buffers, and blocks of columns in runs.
+    pub fn has_word_rows(&self) -> bool {
+        self.compact.is_some()
+    }
+
     pub fn codebook(&self, grouping: &Grouping) -> Codebook {
         let mut presets = Vec::new();
         for (column, fields) in (0..grouping.distinct_columns()).zip(&self.presets) {
@@ -218,6 +223,7 @@ impl AggregationPlan {
             };
             for (is_bare, fields) in [(false, full), (true, bare)] {
                 let preset = fields.and_then(|fields| self.preset(grouping, column, &fields));
+                let preset = preset.map(|it| if self.has_word_rows() { it.in_words() } else { it });
                 presets
                     .extend(preset.map(|it| (grouping.id(RecordKind::Rows { column, is_bare }), it.into())));
             }

@@ -136,10 +136,10 @@ impl CompactPlanner<'_> {
         let records_per_row = stats.columns[column].with_measures.records_per_row;
         let split_records = (split_rows * records_per_row).max(1.0);
         let mut carried = RowEncoding { records_per_row, ..forms.mean() };
-        carried.row_bytes += partial_bytes * PARTIAL_GROWTH / split_records;
+        carried.stored_bytes += partial_bytes * PARTIAL_GROWTH / split_records;
         let plain_bytes = stats.columns[column].with_measures.row_bytes;
         let max_share = if is_bound_by_bytes { MAX_BYTES_SHARE } else { MAX_BYTES_SHARE_FOR_CORES };
-        let pays = carried.row_bytes <= plain_bytes * max_share
+        let pays = carried.stored_bytes <= plain_bytes * max_share
             && partials.iter().sum::<f64>() * MIN_ROWS_PER_GROUP <= split_records
             && (plain.measure_carrier.is_some() || forms.are_nearly_all_bare());
         if !pays && !self.is_forced {
@@ -148,7 +148,7 @@ impl CompactPlanner<'_> {
         *room = room.checked_sub(encode_oldest(&compact.key_dictionaries).len())?;
 
         for (at, other) in stats.columns.iter_mut().enumerate().filter(|(at, _)| *at != column) {
-            other.without_measures = RowEncoding::learn(&compact, &grouping, at, &encoded, false);
+            other.without_measures = RowEncoding::learn(&compact, &grouping, at, &encoded, false).in_words();
         }
         stats.columns[column].with_measures = carried;
         let groups = sizes.iter().map(|&size| size as usize + 1).sum::<usize>();

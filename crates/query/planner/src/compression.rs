@@ -12,12 +12,18 @@ const MIN_BLOCK_ROWS: f64 = 400.0;
 /// Sorting a block saves the same bits that finer buckets would. So sorted blocks can be longer, as long as
 /// their rows fit the processor's cache.
 const MIN_SORTED_BLOCK_ROWS: f64 = 1200.0;
+/// The rows of a compact shuffle's bucket, of both forms. Fewer buckets are faster to fill, until a block leaves the cache.
+const COMPACT_BUCKET_ROWS: f64 = 8192.0;
+/// What a block of columns saves, against a row of bits.
+const COLUMNS_SAVING_BYTES: f64 = 1.3;
 
 /// The encoding of one DISTINCT column's rows, with or without the measures, and their resulting size.
 #[derive(Clone)]
 pub struct RowEncoding {
     pub preset: Option<PresetFields>,
+    /// The size of a row in a buffer, and in a run.
     pub row_bytes: f64,
+    pub stored_bytes: f64,
     /// The records for each input row. There are fewer if the map merges neighbours.
     pub records_per_row: f64,
 }
@@ -31,8 +37,14 @@ pub struct RowForms {
 impl RowForms {
     /// The mean size of both forms, with the preset of the full one.
     pub fn mean(&self) -> RowEncoding {
-        let row_bytes = self.bare_share * self.bare.row_bytes + (1.0 - self.bare_share) * self.full.row_bytes;
-        RowEncoding { row_bytes, ..self.full.clone() }
+        let mean = |of: fn(&RowEncoding) -> f64| {
+            self.bare_share * of(&self.bare) + (1.0 - self.bare_share) * of(&self.full)
+        };
+        RowEncoding {
+            row_bytes: mean(|it| it.row_bytes),
+            stored_bytes: mean(|it| it.stored_bytes),
+            ..self.full.clone()
+        }
     }
 
     pub fn are_nearly_all_bare(&self) -> bool {
@@ -86,9 +98,19 @@ impl RowEncoding {
         let [bare_rows, full_rows] = [&bare, &full].map(|form| form.iter().map(|it| it.rows).sum::<usize>());
         let [bare, full] = [bare, full].map(|mut form| {
             form.retain(|batch| batch.rows > 0);
-            Self::of(physical, grouping, column, &form)
+            Self::of(physical, grouping, column, &form).in_words()
         });
         RowForms { bare, full, bare_share: bare_rows as f64 / (bare_rows + full_rows).max(1) as f64 }
+    }
+
+    /// The sizes that its rows have in a compact shuffle.
+    pub fn in_words(self) -> Self {
+        let Some(bytes) = self.preset.as_ref().and_then(PresetFields::word_row_bytes) else { return self };
+        Self {
+            row_bytes: bytes as f64,
+            stored_bytes: (self.stored_bytes - COLUMNS_SAVING_BYTES).max(1.0),
+            ..self
+        }
     }
 
     fn of(physical: &AggregationPlan, grouping: &Grouping, column: usize, batches: &[ColumnarBatch]) -> Self {
@@ -107,7 +129,8 @@ impl RowEncoding {
         });
         let bytes = encoded_bytes(kind, hashed, &codebook, MAX_MAP_BUCKETS);
         let rows: usize = batches.iter().map(|batch| batch.rows).sum();
-        Self { preset, row_bytes: bytes as f64 / rows.max(1) as f64, records_per_row: 1.0 }
+        let row_bytes = bytes as f64 / rows.max(1) as f64;
+        Self { preset, row_bytes, stored_bytes: row_bytes, records_per_row: 1.0 }
     }
 }
 
@@ -127,9 +150,13 @@ pub fn subdivide_map_buckets(
     let bare = physical.compact.iter().map(|compact| &compact.bare_preset);
     if physical.presets.iter().chain(bare).any(Option::is_some) {
         let spill_rows = rows_per_split.min(physical.map_budget().buffer as f64 / row_bytes);
+        if physical.has_word_rows() {
+            let wanted = ((spill_rows / COMPACT_BUCKET_ROWS) as u32).clamp(1, MAX_MAP_BUCKETS);
+            physical.map_sub_buckets = wanted.div_ceil(buckets);
+            return;
+        }
         let block_rows = if physical.sorts_blocks { MIN_SORTED_BLOCK_ROWS } else { MIN_BLOCK_ROWS };
-        let forms = if physical.compact.is_some() { 2 } else { 1 };
-        let limit = ((spill_rows / block_rows) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3 / forms);
+        let limit = ((spill_rows / block_rows) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
         // A bit is saved only when the count passes a power of two.
         let count = (1 << ((limit / buckets).max(1) * buckets).ilog2()) as u32;
         physical.map_sub_buckets = count.div_ceil(buckets);

@@ -189,6 +189,7 @@ impl Strategy {
                 &column.without_measures
             };
             physical.presets.push(encoding.preset.clone());
+            rows.compression_ratio = (encoding.stored_bytes + 0.5) / (encoding.row_bytes + 0.5);
             first.push(rows);
         }
         if physical.measure_carrier.is_none() {

@@ -9,7 +9,7 @@ use tidewater_vector::all_rows_where;
 
 use super::accumulators::{Accumulators, Addends, MAX_GROUP_ROWS};
 use super::only_opaque_states;
-use super::update::{LANES, MAX_SETS, STEP_ROWS};
+use super::update::{LANES, MAX_SETS, STEP_ROWS, Update};
 use crate::common_groups::{CommonGroups, RARE};
 use crate::{
     BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, EncodedInput, Grouping, RecordKind,
@@ -107,6 +107,12 @@ impl<'a> CommonMeasures<'a> {
         }
         let updates = self.accumulators.measure_updates(addends);
         let groups = self.accumulators.words().as_chunks_mut::<LANES>().0;
+        if let [sums @ Update { at: 0, adds: true, .. }, extremes @ Update { at: 1, adds: false, .. }] =
+            &updates[..]
+        {
+            let positions = Vec::from_iter(sets.map(|set| &self.positions[set % MAX_SETS][..]));
+            return sums.run_with(extremes, groups, &positions);
+        }
         let mut starts = [[0; STEP_ROWS]; MAX_SETS];
         for step in (0..rows).step_by(STEP_ROWS).map(|first| first..rows.min(first + STEP_ROWS)) {
             for (set, starts) in sets.clone().zip(&mut starts) {

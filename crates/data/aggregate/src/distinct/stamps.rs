@@ -3,18 +3,21 @@
 //! A batch's rows are put in order of their values, once for all grouping sets, and each value gets a number: its *stamp*. A group
 //! remembers the last stamp that it saw, and counts one whenever it sees another. The rows of rare groups go to a [`DistinctCounter`].
 
+use std::hint::select_unpredictable;
+
 use tidewater_sys::{PageBuffer, prefetch_to_l2, vectorized};
 use tidewater_types::TaskError;
-use tidewater_vector::all_rows_where;
+use tidewater_vector::{CountingSort, all_rows_where, mask, width_of};
 
 use super::DistinctCounter;
-use super::duplicates::DuplicateFinder;
+use super::duplicates::{DuplicateFinder, MAX_ROWS};
 use crate::common_groups::{CommonGroups, RARE};
 use crate::{BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind};
 
 /// A group's word has its stamp in the high half, and its count in the low.
 const HALF_BITS: u32 = 32;
 const LOW_HALF: i64 = (1 << HALF_BITS) - 1;
+const NAME_BITS: u32 = MAX_ROWS.ilog2();
 const MAX_STAMP: usize = 1 << 30;
 
 pub struct StampCounter<'a> {
@@ -27,9 +30,13 @@ pub struct StampCounter<'a> {
     /// No group has a later stamp.
     last_stamp: usize,
     duplicates: DuplicateFinder,
-    /// The batch's rows in order of their values, and the stamp of each.
-    order: Vec<u16>,
-    stamps: Vec<u32>,
+    sorter: CountingSort,
+    /// For each row of the batch, its place in the order of values, and a word with its value's name and its positions in some sets.
+    places: Vec<u16>,
+    entries: Vec<u64>,
+    sorted: Vec<u64>,
+    are_first: Vec<bool>,
+    visits: Vec<u64>,
     positions: Vec<u32>,
 }
 
@@ -55,8 +62,12 @@ impl<'a> StampCounter<'a> {
             set_starts: starts.collect(),
             last_stamp: 0,
             duplicates: DuplicateFinder::new(),
-            order: Vec::new(),
-            stamps: Vec::new(),
+            sorter: CountingSort::default(),
+            places: Vec::new(),
+            entries: Vec::new(),
+            sorted: Vec::new(),
+            are_first: Vec::new(),
+            visits: Vec::new(),
             positions: Vec::new(),
         })
     }
@@ -73,86 +84,152 @@ impl<'a> StampCounter<'a> {
         if self.last_stamp > MAX_STAMP {
             self.flush(emit)?;
         }
+        let (grouping, common) = (self.grouping, self.common);
         self.order_by_value(column, batches);
-        for set in 0..self.grouping.sets() {
-            self.positions.clear();
-            for rows in batches {
-                let first = self.positions.len();
-                self.common.locate(set, &rows.vectors, rows.rows, &mut self.positions);
-                let rare = all_rows_where(&self.positions[first..], |position| position == RARE);
-                if !rare.is_empty() {
-                    rare_groups.count_in(column, set..set + 1, &rows.take(&rare), emit)?;
+        let counts =
+            Vec::from_iter(batches.iter().map(|rows| grouping.carried_measures(column, rows).first()));
+        let are_single = counts.iter().all(|counts| matches!(counts, Some(ColumnVector::Constant(1))));
+        let mut sets = 0..0;
+        while sets.end < grouping.sets() {
+            // As many sets as fit one word are moved together.
+            let mut shifts = vec![NAME_BITS];
+            sets.start = sets.end;
+            while let Some(end) = common.sizes().get(sets.end).map(|&size| shifts[sets.len()] + width(size))
+                && end <= u64::BITS
+            {
+                self.locate(column, sets.end, batches, rare_groups, emit)?;
+                if sets.end == common.checked_set && !are_single {
+                    self.take_back_rows(batches, &counts);
                 }
-                if set == self.common.checked_set
-                    && let Some(counts) = self.grouping.carried_measures(column, rows).first()
-                {
-                    let checked = self.grouping.distinct_columns() * self.common.total();
-                    let totals = &mut self.groups.words_mut()[checked..][..self.common.sizes()[set] as usize];
-                    let counts = counts.words(rows.rows);
-                    let counts = &counts[..];
-                    for_each_loaded(&self.positions[first..], |row, position| {
-                        if let Some(total) = totals.get_mut(position as usize) {
-                            *total += counts[row];
-                        }
-                    });
-                }
+                self.add_positions(common.sizes()[sets.end], shifts[sets.len()]);
+                shifts.push(end);
+                sets.end += 1;
             }
-            self.visit_groups(column, set);
+            self.sorted.resize(self.places.len(), 0);
+            let sorted = &mut self.sorted[..];
+            self.places
+                .iter()
+                .zip(&self.entries)
+                .for_each(|(&place, &entry)| sorted[usize::from(place)] = entry);
+            for (set, shift) in sets.clone().zip(shifts) {
+                self.visit_groups(column, set, shift, are_single && set == common.checked_set);
+            }
         }
+        self.last_stamp += self.places.len();
         Ok(())
     }
 
-    /// A counting sort by the first row of each value.
+    /// A counting sort by the first row of each value, which is its *name*.
+    #[inline(never)]
     fn order_by_value(&mut self, column: usize, batches: &[ColumnarBatch]) {
         let values = |rows: &ColumnarBatch| ColumnarBatch {
             rows: rows.rows,
             vectors: self.grouping.value_vectors(column, rows).to_vec(),
         };
         let values = ColumnarBatch::concat(&Vec::from_iter(batches.iter().map(values)));
-        let first_of = self.duplicates.find_values(&values.vectors, values.rows).first_of;
-        let mut cursors = vec![0u16; values.rows];
-        for_each_loaded(first_of, |_, first| cursors[usize::from(first)] += 1);
-        cursors.iter_mut().fold(0, |start, cursor| start + std::mem::replace(cursor, start));
-        let mut places = vec![0; values.rows];
-        for_each_loaded(first_of, |row, first| {
-            places[row] = cursors[usize::from(first)];
-            cursors[usize::from(first)] += 1;
-        });
-        self.order.resize(values.rows, 0);
-        let order = &mut self.order[..];
-        for_each_loaded(&places, |row, place| order[usize::from(place)] = row as u16);
-        let first_stamp = self.last_stamp as u32 + 1;
-        self.stamps.clear();
-        self.stamps.extend(order.iter().map(|&row| first_stamp + u32::from(first_of[usize::from(row)])));
-        self.last_stamp += values.rows;
+        let names = self.duplicates.find_values(&values.vectors, values.rows).first_of;
+        self.entries.clear();
+        self.entries.extend(names.iter().map(|&name| u64::from(name)));
+        self.sorter.places(names, values.rows, &mut self.places);
     }
 
-    /// Neighbours often have the same group. They are dropped first, or each would wait for the other's store.
-    #[inline(never)]
-    fn visit_groups(&mut self, column: usize, set: usize) {
-        let (positions, stamps) = (&self.positions[..], &self.stamps[..]);
-        let sorted = Vec::from_iter(self.order.iter().map(|&row| positions[usize::from(row)]));
-        let Some(&first) = sorted.first() else { return };
-        let sorted = &sorted[..];
-        let mut is_visited = vec![first != RARE; sorted.len()];
-        let visited = vectorized!(&mut is_visited[..], |is_visited| {
-            let (rows, previous) = (sorted[1..].iter().zip(&stamps[1..]), sorted.iter().zip(stamps));
-            for ((is_visited, row), previous) in is_visited[1..].iter_mut().zip(rows).zip(previous) {
-                *is_visited = (*row.0 != RARE) & ((row.0 != previous.0) | (row.1 != previous.1));
+    /// Finds the rows' positions in one set, and counts those that are rare.
+    fn locate(
+        &mut self,
+        column: usize,
+        set: usize,
+        batches: &[ColumnarBatch],
+        rare_groups: &mut DistinctCounter,
+        emit: BatchSink,
+    ) -> Result<(), TaskError> {
+        self.positions.clear();
+        for rows in batches {
+            let first = self.positions.len();
+            self.common.locate(set, &rows.vectors, rows.rows, &mut self.positions);
+            let rare = all_rows_where(&self.positions[first..], |position| position == RARE);
+            if !rare.is_empty() {
+                let mut needed = rows.clone();
+                let keys = &mut needed.vectors[..self.grouping.value_range(column).start];
+                keys.fill(ColumnVector::ZERO);
+                self.grouping.vectors_of_set(set).for_each(|at| keys[at] = rows.vectors[at].clone());
+                rare_groups.count_in(column, set..set + 1, &needed.take(&rare), emit)?;
             }
-            all_rows_where(is_visited, |is_visited| is_visited)
+        }
+        Ok(())
+    }
+
+    /// Replaces each entry's bits from `shift` on by its position. That of a rare group becomes the set's `size`.
+    fn add_positions(&mut self, size: u32, shift: u32) {
+        let (positions, kept) = (&self.positions[..], mask(shift as usize));
+        vectorized!(&mut self.entries[..], |entries| for (entry, &position) in
+            entries.iter_mut().zip(positions)
+        {
+            *entry = *entry & kept | u64::from(position.min(size)) << shift;
         });
-        let groups = &mut self.groups.words_mut()[column * self.common.total() + self.set_starts[set]..];
-        let visits = Vec::from_iter(visited.iter().map(|&row| {
-            let position = sorted[row as usize];
-            prefetch_to_l2(groups, position as usize);
-            i64::from(stamps[row as usize]) << HALF_BITS | i64::from(position)
+    }
+
+    /// Adds up the input rows of the checked set's groups.
+    fn take_back_rows(&mut self, batches: &[ColumnarBatch], counts: &[Option<&ColumnVector>]) {
+        let checked = self.grouping.distinct_columns() * self.common.total();
+        let totals =
+            &mut self.groups.words_mut()[checked..][..self.common.sizes()[self.common.checked_set] as usize];
+        let mut positions = &self.positions[..];
+        for (rows, counts) in batches.iter().zip(counts) {
+            let positions = positions.split_off(..rows.rows).expect("one for each row");
+            let Some(counts) = counts.map(|counts| counts.words(rows.rows)) else { continue };
+            for (&position, count) in positions.iter().zip(&counts[..]) {
+                if let Some(total) = totals.get_mut(position as usize) {
+                    *total += count;
+                }
+            }
+        }
+    }
+
+    /// Neighbours often have the same group, so only the first of each such run visits it. If every record is one input row, the
+    /// lengths of the runs are also what the checked set `takes_back`.
+    #[inline(never)]
+    fn visit_groups(&mut self, column: usize, set: usize, shift: u32, takes_back: bool) {
+        let (sorted, size) = (&self.sorted[..], self.common.sizes()[set]);
+        let (positions, rows) = (mask(width(size) as usize), sorted.len());
+        let compared = positions << shift | mask(NAME_BITS as usize);
+        self.are_first.resize(rows, true);
+        let firsts = vectorized!(&mut self.are_first[..], |are_first| {
+            for ((is_first, entry), previous) in
+                are_first[rows.min(1)..].iter_mut().zip(&sorted[rows.min(1)..]).zip(sorted)
+            {
+                *is_first = (entry ^ previous) & compared != 0;
+            }
+            all_rows_where(are_first, |is_first| is_first)
+        });
+        let (groups, totals) =
+            self.groups.words_mut().split_at_mut(self.grouping.distinct_columns() * self.common.total());
+        let groups = &mut groups[column * self.common.total() + self.set_starts[set]..][..size as usize];
+        let Some(last) = groups.len().checked_sub(1) else { return };
+        let position_of = move |entry: u64| (entry >> shift & positions) as usize;
+        self.visits.clear();
+        let fetched = &*groups;
+        self.visits.extend(firsts.iter().map(move |&row| {
+            prefetch_to_l2(fetched, position_of(sorted[row as usize]));
+            sorted[row as usize]
         }));
-        for_each_loaded(&visits, |_, visit| {
-            let group = &mut groups[(visit & LOW_HALF) as usize];
-            let is_new = (*group ^ visit) >> HALF_BITS != 0;
-            *group = visit & !LOW_HALF | ((*group & LOW_HALF) + i64::from(is_new));
-        });
+        let first_stamp = self.last_stamp as i64 + 1;
+        // Whether a group is rare is hard to predict, so those rows visit a spare word.
+        let mut spare = 0;
+        for &entry in &self.visits {
+            let stamp = (first_stamp + (entry & mask(NAME_BITS as usize)) as i64) << HALF_BITS;
+            let position = position_of(entry);
+            let group = select_unpredictable(position <= last, &mut groups[position.min(last)], &mut spare);
+            *group = stamp | ((*group & LOW_HALF) + i64::from(*group < stamp));
+        }
+        if let (true, [.., final_first]) = (takes_back, &firsts[..]) {
+            let totals = &mut totals[..size as usize];
+            let mut add =
+                |entry: u64, rows: u32| totals.get_mut(position_of(entry)).map(|it| *it += i64::from(rows));
+            for (&entry, run) in self.visits.iter().zip(firsts.windows(2)) {
+                add(entry, run[1] - run[0]);
+            }
+            add(sorted[rows - 1], rows as u32 - final_first);
+        }
     }
 
     /// Emits a partial for each group that it has seen. Its measures are all identities, apart from the rows that are taken back.
@@ -194,14 +271,7 @@ impl<'a> StampCounter<'a> {
     }
 }
 
-/// Visits each item with its index. A load may have to wait for the addresses of all earlier stores. Those come from the items,
-/// so several items are loaded before the first of them is visited.
-#[inline(always)]
-fn for_each_loaded<T: Copy>(items: &[T], mut visit: impl FnMut(usize, T)) {
-    const STEP: usize = 8;
-    let (steps, rest) = items.as_chunks::<STEP>();
-    for (number, &step) in steps.iter().enumerate() {
-        (number * STEP..).zip(step).for_each(|(index, item)| visit(index, item));
-    }
-    (steps.len() * STEP..).zip(rest).for_each(|(index, &item)| visit(index, item));
+/// The bits for a position among this many groups, or for the one after them.
+fn width(size: u32) -> u32 {
+    width_of(size.into()).into()
 }
