@@ -226,6 +226,7 @@ impl World {
         // The memory of the smallest member limits the fleet.
         let (memory, cores) =
             if self.chance(0.25) || self.scenario.elastic > 2100 { (512, 3) } else { (64, 1) };
+        let memory = if self.scenario.has_large_workers { 512 * u64::from(cores) } else { memory };
         let failure_domain = self.scenario.racks.map_or(at, |racks| at % racks).to_string();
         self.machines.add(Member {
             id: WorkerId(0),
@@ -477,11 +478,16 @@ impl World {
                 let (call, _) = process.call_ids.remove(&call_id).expect("one reply to a request");
                 self.transmit(pid.at, || SimEvent::Reply { call, reply: Box::new(reply.clone()) });
             }
-            ControlAction::StartAttempt { plan, task, accepted, .. } => {
+            ControlAction::StartAttempt { plan, task, accepted, is_extra, .. } => {
                 let cancel = Rc::<Cell<bool>>::default();
                 let is_new = process.attempts.insert((task.job, task.attempt), cancel.clone()).is_none();
                 let count = process.attempts.len();
-                if !is_new || count > tidewater_memory::slots(&self.machines[pid.at].member) as usize {
+                let Member { memory, cores, .. } = self.machines[pid.at].member;
+                let budget = tidewater_memory::WorkerBudget::new(memory, cores);
+                if is_extra {
+                    self.recorder.count("attempts in extra slots", task.attempt);
+                }
+                if !is_new || count > (budget.slots + tidewater_control::ExtraSlots::of(&budget).count) as usize {
                     self.recorder.violate(
                         Invariant::AtMostOnce,
                         format!("machine {} was given too many attempts", pid.at),

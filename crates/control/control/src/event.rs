@@ -150,7 +150,8 @@ pub enum ControlAction {
         call_id: CallId,
         reply: ClientReply,
     },
-    /// Run an attempt now. The number of running attempts never exceeds the worker's slots.
+    /// Run an attempt now. The number of running attempts never exceeds the worker's slots, nor that of the extra ones its
+    /// [`crate::ExtraSlots`].
     StartAttempt {
         plan: Arc<JobPlan>,
         /// The total size of the plans that this worker holds, and of those that would take as much memory as its
@@ -161,6 +162,7 @@ pub enum ControlAction {
         /// See [`ControlEvent::RunFound`].
         accepted: CatalogVersion,
         task: TaskDescription,
+        is_extra: bool,
     },
     /// Tell a running attempt which task is likely to get its slot next, so that it can read ahead.
     AnnounceSuccessor {

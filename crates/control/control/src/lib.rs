@@ -47,6 +47,8 @@ use tidewater_types::{ByteCount, ClusterId, WorkerId};
 
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
+pub use tidewater_scheduler::ExtraSlots;
+
 pub use crate::crash::CrashCause;
 pub use crate::event::{CallId, ControlAction, ControlEvent, LINK_CHECK_TIMEOUT};
 use crate::leader::Leader;

@@ -227,6 +227,9 @@ pub(crate) enum WorkerCommand {
         counts: AttemptCounts,
         /// How often to send a heartbeat while the worker has a job.
         heartbeat_interval: Duration,
+        /// Whether it runs in one of the worker's [`tidewater_scheduler::ExtraSlots`].
+        #[serde(with = "Since::<14>")]
+        is_extra: bool,
     },
     Cancel(JobId, AttemptId),
     Redirect(JobId, AttemptId, Redirect),

@@ -32,6 +32,16 @@ const MIN_BACKLOG_TO_QUEUE_OBJECTS: f64 = 1.0;
 /// A blocked task has no backoff, and must not use up its retries before the leader has noticed what makes it fail.
 const MAX_FAILURES_WITHOUT_BACKOFF: usize = 3;
 
+/// Where a task is to run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Slot {
+    Free,
+    /// Behind a running task.
+    Queued,
+    /// See [`crate::extra_slots`].
+    Extra,
+}
+
 /// One worker's request for a task. A task that it returns has left its queue, and the caller must start
 /// it or hold it.
 pub struct Dispatcher<'a> {
@@ -45,24 +55,24 @@ pub struct Dispatcher<'a> {
 }
 
 impl Dispatcher<'_> {
-    /// Takes the worker's next task. `is_queued` says that the task would wait behind a running one.
     pub fn take(
         &mut self,
         crashes: &CrashTracker,
         retries: &RetryTracker,
-        is_queued: bool,
+        slot: Slot,
     ) -> Option<TaskId> {
         let id = self.execution.workers[self.worker].id;
         let takes_only_retries = crashes.awaits_retry(self.execution, id);
         loop {
-            let task = match (takes_only_retries, is_queued) {
-                (false, false) => match self.take_for_free_slot() {
+            let task = match (takes_only_retries, slot) {
+                (false, Slot::Free) => match self.take_for_free_slot() {
                     Some(task) => task,
                     None => return self.take_blocked(crashes, retries),
                 },
-                (false, true) => self.take_for_queue()?,
-                (true, false) => self.execution.pop_pinned(self.worker)?,
-                (true, true) => return None,
+                (false, Slot::Extra) => self.take_for_free_slot()?,
+                (false, Slot::Queued) => self.take_for_queue()?,
+                (true, Slot::Free) => self.execution.pop_pinned(self.worker)?,
+                (true, _) => return None,
             };
             // A task that is not ready was pinned, so this worker has been chosen for it.
             let needs_another_reader = retries.failed_turns(task, self.worker) > 0

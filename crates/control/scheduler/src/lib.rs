@@ -27,6 +27,7 @@
 //! | | `execution` | The graph, the workers, the runs, and the running attempts that connect them |
 //! | Data flow | `execution::batching` | Which batch an accepted run joins, and when its readers can start |
 //! | | `execution::materialized` | When the readers of a stage's files can start |
+//! | | `extra_slots` | Which waiting readers keep their progress while their worker recomputes |
 //! | | `preemption` | Which attempt gives up its slot |
 //! | | `redirects` | What running attempts are told of lost inputs |
 //! | | `execution::lineage` | What is recomputed after a loss |
@@ -60,6 +61,7 @@ mod crashes;
 mod dispatch;
 mod exclusion;
 mod execution;
+mod extra_slots;
 mod faults;
 mod graph;
 mod ids;
@@ -88,6 +90,7 @@ mod workers;
 pub use action::SchedulerAction;
 pub use capacity::Weakness;
 pub use crashes::CrashRecord;
+pub use extra_slots::ExtraSlots;
 pub use placement::ReplicaPlacement;
 pub use scheduler::{CompletedJob, JobScheduler};
 pub use work::StepBudget;

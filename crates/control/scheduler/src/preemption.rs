@@ -2,19 +2,20 @@
 //! priority.
 //!
 //! An attempt that lacks an input has a lower priority than any ready task. It holds its slot's memory, so it cannot lend
-//! the slot and keep its progress. But most such readers still have other input to read, and some end without the lost one. So
+//! the slot and keep its progress, unless its worker has [extra slots](crate::extra_slots). But most such readers still have other input to read, and some end without the lost one. So
 //! a recomputation gets the slots that become free, and the readers that have done least give up theirs only for as long as
 //! that saves the others more time in stalls than it throws away. An attempt that
 //! is working yields only to another job, and only while its own job has more than its share of the slots. The oldest
 //! attempts, which make up that share, yield at most once for each task. So every job has attempts that finish.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_types::WorkerId;
 
 use crate::containers::BitSet;
 use crate::execution::{Execution, State};
+use crate::extra_slots;
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::work::{self, StepBudget};
 
@@ -31,6 +32,7 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
         worker,
         worked: attempt.time_worked(now),
         stall: if attempt.is_stalled() { 1.0 } else { STALL_RISK },
+        is_paused: extra_slots::stands_in_for(execution, task, worker, now),
     }));
     if waiting.is_empty() {
         return;
@@ -38,16 +40,25 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
     waiting.sort_by_key(|it| it.worked);
     let timeout = execution.absence_timeout();
     let budget = StepBudget::begin();
+    let lenders = waiting.iter().filter(|it| it.is_paused).map(|it| it.worker);
+    let lenders = BTreeSet::from_iter(lenders).into_iter();
+    let mut extra = BTreeMap::from_iter(lenders.map(|it| (it, extra_slots::free(execution, it, now))));
     for demand in demand(execution, now) {
         // The next tick goes on where this has stopped.
         if budget.is_spent() {
             return;
         }
         work::count(waiting.len());
-        let free_slots =
+        let mut free_slots: usize =
             demand.workers.iter().map(|&worker| free_slots(execution, worker, timeout, now)).sum();
+        for &worker in &demand.workers {
+            if let Some(free) = extra.get_mut(&worker).filter(|free| **free > 0 && free_slots < demand.ready) {
+                free_slots += std::mem::take(free);
+                execution.wake_for_extra_slots(worker);
+            }
+        }
         let workers = BitSet::from_iter(demand.workers.iter().map(|&worker| worker.into()));
-        let is_candidate = |it: &WaitingReader| workers.contains(it.worker.into());
+        let is_candidate = |it: &WaitingReader| !it.is_paused && workers.contains(it.worker.into());
         let candidates = waiting.iter().filter(|it| is_candidate(it)).map(|it| (it.worked, it.stall));
         let count = demand.worth_preempting(free_slots, waiting.iter().map(|it| it.stall).sum(), candidates);
         for it in waiting.extract_if(.., |it| is_candidate(it)).take(count).take_while(|_| !budget.is_spent())
@@ -63,6 +74,7 @@ struct WaitingReader {
     worked: Duration,
     /// The share of a recomputation's time for which it is expected to stall.
     stall: f64,
+    is_paused: bool,
 }
 
 /// Some ready tasks that the same workers could run.
@@ -118,7 +130,7 @@ pub fn yield_slot(
     let may_yield = |&(task, worker): &(TaskId, WorkerIdx)| {
         let attempt = attempts.get(task, worker);
         let is_spare = |&first_spare: &u64| attempt.sequence >= first_spare || !yielded.contains(&task);
-        !attempt.is_queued && (attempt.is_waiting() || sequences.get(share).is_some_and(is_spare))
+        !attempt.is_queued && !attempt.is_extra && (attempt.is_waiting() || sequences.get(share).is_some_and(is_spare))
     };
     let workers = workers.iter().filter_map(|&worker| execution.workers.find(worker));
     let victim = workers
@@ -175,7 +187,7 @@ fn demand(execution: &Execution, now: Duration) -> Vec<Demand> {
 }
 
 fn free_slots(execution: &Execution, worker: WorkerIdx, absence_timeout: Duration, now: Duration) -> usize {
-    let running = execution.attempts.count_on(worker);
+    let running = execution.attempts.count_on(worker) - execution.attempts.extras_on(worker);
     let worker = &execution.workers[worker];
     let is_absent = worker.is_absent(now, absence_timeout);
     if is_absent { 0 } else { (worker.slots() as usize).saturating_sub(running) }

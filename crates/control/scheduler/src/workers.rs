@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
+use tidewater_memory::WorkerBudget;
 use tidewater_types::{ByteCount, Member, TaskStats, WorkerId};
 
 use crate::backoff::backoff;
+use crate::extra_slots::ExtraSlots;
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::work;
 
@@ -69,6 +71,9 @@ pub struct WorkerInfo {
     /// When its disk last refused one of the job's writes.
     pub filled_disk_at: Option<Duration>,
     pub store: tidewater_types::SpillStoreUse,
+    pub extra_slots: ExtraSlots,
+    /// The count of workers' changes at which it last got no task for an extra slot, although some were ready.
+    pub extra_refused_at: Option<u64>,
     /// This is `None` for a worker that the job knows only as a holder of input, and not as a member.
     failure_domain: Option<String>,
     /// The memory of one task, and then the whole cap.
@@ -108,6 +113,8 @@ impl WorkerInfo {
             free_disk: None,
             filled_disk_at: None,
             store: Default::default(),
+            extra_slots: ExtraSlots::default(),
+            extra_refused_at: None,
             failure_domain: None,
             memory: Default::default(),
             slots: 1,
@@ -127,6 +134,7 @@ impl WorkerInfo {
     /// its failure domain has changed.
     pub fn update_member(&mut self, member: &Member) -> bool {
         self.memory = tidewater_memory::memory_rank(member);
+        self.extra_slots = ExtraSlots::of(&WorkerBudget::new(member.memory, member.cores));
         self.normal_state = WorkerState::Up;
         self.is_leaving = false;
         self.keeps_being_lost = false;

@@ -79,6 +79,14 @@ fn slow_readers_make_no_good_run_be_mapped_again() {
     assert!(night.maps < u64::from(settings.splits) * 14 / 10, "{} maps", night.maps);
 }
 
+#[test]
+fn readers_of_large_workers_keep_their_progress_through_steady_losses() {
+    let settings = Settings { workers: 50, splits: 28_000, ranges: 4400, ..Settings::default() };
+    let clean_s = model::run_clean(&settings).seconds;
+    let night = run(&settings, Night::Churn { share: 0.6 }, clean_s);
+    assert!(night.cancelled_s < 0.05 * clean_s, "{} s of each slot were thrown away", night.cancelled_s);
+}
+
 /// Without copies of the partials, a late loss needs the distinct tasks again, and so every lost run of the map.
 #[test]
 fn a_stage_of_25568_tasks_gets_copies_under_a_large_leader() {

@@ -177,9 +177,9 @@ impl Driver {
             ControlAction::AnnounceSuccessor { job, attempt, next } => {
                 self.blocking.announce(job, attempt, next)
             }
-            ControlAction::StartAttempt { plan, plans, tables, accepted, task } => {
+            ControlAction::StartAttempt { plan, plans, tables, accepted, task, is_extra } => {
                 self.dialer.prefetch_addresses(task.sources.iter().map(|source| source.holder));
-                self.blocking.run(plan, plans, tables, accepted, task)
+                self.blocking.run(plan, plans, tables, accepted, task, is_extra)
             }
             ControlAction::CancelAttempt { job, attempt } => self.blocking.cancel(job, attempt),
             ControlAction::Redirect { job, attempt, redirect } => {

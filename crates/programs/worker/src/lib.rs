@@ -233,6 +233,8 @@ async fn serve(
     let io_limits = rate_limit.or(config.io_limits);
     let blocking = WorkerThreads::start(
         memory.slots,
+        // The leader knows only the cap and the cores.
+        tidewater_control::ExtraSlots::of(&WorkerBudget::new(me.memory, me.cores)).count,
         executors.clone(),
         store.clone(),
         log,

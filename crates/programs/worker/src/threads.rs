@@ -72,6 +72,7 @@ struct ThreadContext {
 pub(crate) struct WorkerThreads {
     shared: Arc<ThreadContext>,
     attempts: crossbeam_channel::Sender<SlotWork>,
+    extra_attempts: crossbeam_channel::Sender<SlotWork>,
     cleanups: Sender<CleanupTask>,
     writes: Sender<LogWrite>,
     data_runtime: Handle,
@@ -81,6 +82,7 @@ impl WorkerThreads {
     #[expect(clippy::too_many_arguments, reason = "each is a resource that some thread needs")]
     pub fn start(
         slots: u32,
+        extra_slots: u32,
         executors: Arc<ExecutorPool>,
         store: Arc<ReplicaStore>,
         log: Option<MarkedLog>,
@@ -100,13 +102,18 @@ impl WorkerThreads {
         shared.report_vitals();
         let named = |name: &str| thread::Builder::new().name(name.into());
 
-        let (attempts, waiting) = crossbeam_channel::unbounded();
-        for number in 0..slots {
-            let slot = TaskSlot::new(shared.executors.clone(), number);
-            let shared = shared.clone();
-            let waiting = waiting.clone();
-            named("slot").spawn(move || shared.run_attempts(slot, &waiting))?;
-        }
+        let start_slots = |numbers: std::ops::Range<u32>| {
+            let (attempts, waiting) = crossbeam_channel::unbounded();
+            for number in numbers {
+                let slot = TaskSlot::new(shared.executors.clone(), number);
+                let shared = shared.clone();
+                let waiting = waiting.clone();
+                named("slot").spawn(move || shared.run_attempts(slot, &waiting))?;
+            }
+            io::Result::Ok(attempts)
+        };
+        let attempts = start_slots(0..slots)?;
+        let extra_attempts = start_slots(slots..slots + extra_slots)?;
 
         let (cleanups, waiting) = mpsc::channel();
         let for_cleanup = shared.clone();
@@ -118,7 +125,7 @@ impl WorkerThreads {
             named("log").spawn(move || write_log(log, &waiting, &events))?;
         }
 
-        Ok(Self { shared, attempts, cleanups, writes, data_runtime })
+        Ok(Self { shared, attempts, extra_attempts, cleanups, writes, data_runtime })
     }
 
     pub fn run(
@@ -128,6 +135,7 @@ impl WorkerThreads {
         tables: ByteCount,
         accepted: CatalogVersion,
         task: TaskDescription,
+        is_extra: bool,
     ) {
         let TaskDescription { job, attempt, .. } = task;
         let events = self.shared.events.clone();
@@ -140,7 +148,8 @@ impl WorkerThreads {
             ..AttemptHandle::default()
         };
         self.shared.running.lock().insert((task.job, task.attempt), handle.clone());
-        self.attempts
+        let queue = if is_extra { &self.extra_attempts } else { &self.attempts };
+        queue
             .send(SlotWork::Attempt(QueuedAttempt { plan, plans, tables, accepted, task, handle }))
             .expect("task threads outlive their queue");
     }

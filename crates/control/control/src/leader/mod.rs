@@ -429,6 +429,7 @@ impl Leader {
             }
             WorkerEvent::Ended { job, attempt, result } => {
                 let Some(session) = self.sessions.get_mut(worker) else { return };
+                session.extras.remove(&(job, attempt));
                 if !session.stopping.remove(&(job, attempt)) && session.attempts.remove(&(job, attempt)) {
                     self.jobs.attempt_ended(
                         cx,
@@ -441,8 +442,9 @@ impl Leader {
                 }
                 self.jobs.offer(worker);
             }
-            WorkerEvent::InputLost { error: TaskError::Peer { peer, .. }, .. } => {
-                self.sessions.record_refusal(peer)
+            WorkerEvent::InputLost { job, attempt, error: TaskError::Peer { peer, .. } } => {
+                self.sessions.record_refusal(peer);
+                self.jobs.source_refused(cx, worker, job, attempt, peer)
             }
             WorkerEvent::InputLost { job, attempt, error } => {
                 self.jobs.input_lost(cx, worker, job, attempt, &error)

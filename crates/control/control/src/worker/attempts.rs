@@ -6,6 +6,7 @@ use std::mem;
 use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
+use tidewater_scheduler::ExtraSlots;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     AttemptId, JobId, JobPlan, Member, OngoingAttempt, Pass, Redirect, StageId, TaskDescription, TaskError,
@@ -22,6 +23,7 @@ use crate::protocol::CatalogVersion;
 
 pub(super) struct LocalAttempts {
     slots: usize,
+    extra_slots: usize,
     /// Jobs are planned to leave fewer on each worker, but the loss of elastic workers may leave a few with all the tasks.
     max_outputs: usize,
     /// The attempts that wait for a slot, or for the plan of their job. The leader sends one more
@@ -46,6 +48,7 @@ struct WaitingAttempt {
     /// The attempt of the same job that may read ahead for this one, and whose slot this one should get.
     predecessor: Option<AttemptId>,
     redirects: Vec<Redirect>,
+    is_extra: bool,
 }
 
 struct LocalAttempt {
@@ -54,8 +57,9 @@ struct LocalAttempt {
     accepted: CatalogVersion,
     /// Present if another leader could continue it.
     ongoing: Option<OngoingAttempt>,
-    /// Whether it waits for a redirect that only its present leader knows it owes.
+    /// Whether it waits for a redirect that only its present leader knows it owes, or has been asked for.
     is_waiting: bool,
+    is_extra: bool,
 }
 
 impl LocalAttempt {
@@ -94,6 +98,7 @@ impl LocalAttempts {
     pub fn new(me: &Member) -> Self {
         Self {
             slots: tidewater_memory::slots(me) as usize,
+            extra_slots: ExtraSlots::of(&WorkerBudget::new(me.memory, me.cores)).count as usize,
             max_outputs: WorkerBudget::max_finished_tasks(me.memory, 1) as usize / 4 * 5,
             waiting: VecDeque::new(),
             running: BTreeMap::new(),
@@ -167,9 +172,9 @@ impl LocalAttempts {
         !self.jobs.is_empty()
     }
 
-    pub fn enqueue(&mut self, task: Arc<TaskDescription>, accepted: CatalogVersion, counts: AttemptCounts) {
+    pub fn enqueue(&mut self, task: Arc<TaskDescription>, accepted: CatalogVersion, counts: AttemptCounts, is_extra: bool) {
         self.jobs.entry(task.job).and_modify(|job| job.counts = counts);
-        self.waiting.push_back(WaitingAttempt { task, accepted, predecessor: None, redirects: Vec::new() });
+        self.waiting.push_back(WaitingAttempt { task, accepted, predecessor: None, redirects: Vec::new(), is_extra });
     }
 
     /// The tasks that would be suspected if this process crashed now.
@@ -178,14 +183,25 @@ impl LocalAttempts {
         running.map(|(&(job, _), it)| Suspect { job, accepted: it.accepted, task: it.key }).collect()
     }
 
-    /// Whether the next attempt must wait, because it would run beside another job's attempt and one of the
+    /// Takes the next attempt that has a slot of its kind, and may start.
+    fn pop_startable(&mut self, cx: &ControlContext) -> Option<WaitingAttempt> {
+        let at = [(false, self.slots), (true, self.extra_slots)].into_iter().find_map(|(is_extra, slots)| {
+            let at = self.waiting.iter().position(|it| it.is_extra == is_extra)?;
+            let WaitingAttempt { task, accepted, .. } = &self.waiting[at];
+            let may_start = self.running.values().filter(|it| it.is_extra == is_extra).count() < slots
+                && !self.is_isolating(cx, task)
+                && cx.known_jobs().has_caught_up_with(task.job, *accepted);
+            may_start.then_some(at)
+        })?;
+        self.waiting.remove(at)
+    }
+
+    /// Whether an attempt must wait, because it would run beside another job's attempt and one of the
     /// two tasks is suspected of crashing a worker.
-    fn is_isolating(&self, cx: &ControlContext) -> bool {
+    fn is_isolating(&self, cx: &ControlContext, task: &TaskDescription) -> bool {
         let is_suspect = |job, key| cx.known_jobs().is_crash_suspect(job, key);
-        self.waiting.front().is_some_and(|WaitingAttempt { task, .. }| {
             let mut others = self.running.iter().filter(|((job, _), _)| *job != task.job);
             others.any(|(&(job, _), other)| is_suspect(job, other.key) || is_suspect(task.job, task.key()))
-        })
     }
 
     /// Fills the free slots, and returns the actions that start those attempts.
@@ -199,12 +215,7 @@ impl LocalAttempts {
             self.copy_ended(cx, events, job, output.attempt, Some(output));
         }
         let mut starting = Vec::new();
-        while self.running.len() < self.slots
-            && !self.is_isolating(cx)
-            && let Some(WaitingAttempt { task, accepted, redirects, .. }) = self
-                .waiting
-                .pop_front_if(|next| cx.known_jobs().has_caught_up_with(next.task.job, next.accepted))
-        {
+        while let Some(WaitingAttempt { task, accepted, redirects, is_extra, .. }) = self.pop_startable(cx) {
             let finished = self.jobs.values().map(|job| job.outputs.len()).sum();
             let plan = match finished < self.max_outputs {
                 true => self.plan(cx, task.job, accepted),
@@ -218,8 +229,9 @@ impl LocalAttempts {
                         status: AttemptStatus::Active,
                         key: task.key(),
                         accepted,
-                        ongoing: OngoingAttempt::of(&task),
+                        ongoing: OngoingAttempt::of(&task).filter(|_| !is_extra),
                         is_waiting: false,
+                        is_extra,
                     };
                     redirects.iter().for_each(|redirect| attempt.follow(redirect));
                     self.running.insert((task.job, task.attempt), attempt);
@@ -237,6 +249,7 @@ impl LocalAttempts {
                         tables: cx.catalog.tables.footprint(0),
                         accepted,
                         task: Arc::unwrap_or_clone(task),
+                        is_extra,
                     });
                     starting.extend(redirects.into_iter().map(|redirect| ControlAction::Redirect {
                         job,
@@ -261,10 +274,11 @@ impl LocalAttempts {
     /// Names each waiting attempt to the oldest running attempt of its job that has no successor yet.
     fn pair_waiting_attempts(&mut self, actions: &mut Vec<ControlAction>) {
         for at in 0..self.waiting.len() {
-            let WaitingAttempt { task, predecessor: None, .. } = &self.waiting[at] else { continue };
-            let is_free =
-                |&&(job, attempt): &&_| job == task.job && self.successor_of(job, attempt).is_none();
-            if let Some(&(job, attempt)) = self.running.keys().find(is_free) {
+            let WaitingAttempt { task, predecessor: None, is_extra: false, .. } = &self.waiting[at] else { continue };
+            let is_free = |&(&(job, attempt), running): &(&_, &LocalAttempt)| {
+                job == task.job && !running.is_extra && self.successor_of(job, attempt).is_none()
+            };
+            if let Some((&(job, attempt), _)) = self.running.iter().find(is_free) {
                 actions.push(ControlAction::AnnounceSuccessor { job, attempt, next: task.clone() });
                 self.waiting[at].predecessor = Some(attempt);
             }
@@ -324,6 +338,10 @@ impl LocalAttempts {
             Some(waiting) => waiting.redirects.push(redirect),
             None => cx.act(ControlAction::Redirect { job, attempt, redirect }),
         }
+    }
+
+    pub fn input_lost(&mut self, job: JobId, attempt: AttemptId) {
+        self.running.entry((job, attempt)).and_modify(|running| running.is_waiting = true);
     }
 
     pub fn copy_run(

@@ -121,10 +121,10 @@ impl Worker {
                 WorkerCommand::Liveness { changes } => {
                     changes.iter().for_each(|&(worker, alive)| self.set_alive(cx, worker, alive));
                 }
-                WorkerCommand::Run { mut task, repeats_sources, accepted, counts, heartbeat_interval } => {
+                WorkerCommand::Run { mut task, repeats_sources, accepted, counts, heartbeat_interval, is_extra } => {
                     self.busy_interval = heartbeat_interval.min(HEARTBEAT_INTERVAL);
                     self.sources.restore(&mut Arc::make_mut(&mut task).sources, repeats_sources);
-                    self.attempts.enqueue(task, accepted, counts)
+                    self.attempts.enqueue(task, accepted, counts, is_extra)
                 }
                 WorkerCommand::Cancel(job, attempt) => {
                     self.attempts.cancel(cx, &mut self.channel, job, attempt)
@@ -248,6 +248,7 @@ impl Worker {
     }
 
     pub fn report_lost_input(&mut self, job: JobId, attempt: AttemptId, error: TaskError) {
+        self.attempts.input_lost(job, attempt);
         self.channel.push(WorkerEvent::InputLost { job, attempt, error });
     }
 

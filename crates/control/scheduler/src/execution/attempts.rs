@@ -25,6 +25,8 @@ pub struct RunningAttempt {
     /// Whether it waits behind another attempt. If so, `started` is reset when one of its worker's attempts
     /// ends.
     pub is_queued: bool,
+    /// Whether it runs in an [extra slot](crate::extra_slots).
+    pub is_extra: bool,
     pub started: Duration,
     /// How many speculative attempts it has caused. Each doubles the wait for the next.
     pub speculations: u32,
@@ -114,6 +116,14 @@ impl Attempts {
         self.of_worker(worker).len()
     }
 
+    pub fn extras_on(&self, worker: WorkerIdx) -> usize {
+        self.tasks_on(worker).filter(|&task| self.get(task, worker).is_extra).count()
+    }
+
+    pub(super) fn mark_extra(&mut self, task: TaskId, worker: WorkerIdx) {
+        self.by_task.entry((task, worker)).and_modify(|attempt| attempt.is_extra = true);
+    }
+
     pub fn is_stage_running(&self, stage: usize) -> bool {
         self.at_tasks(TaskId::whole(stage, 0)..TaskId::whole(stage + 1, 0)).next().is_some()
     }
@@ -179,6 +189,7 @@ impl Attempts {
             group,
             replicas,
             is_queued,
+            is_extra: false,
             started: now,
             speculations: 0,
             may_skip: false,
@@ -198,7 +209,7 @@ impl Attempts {
         let attempt = self.by_task.remove(&(task, worker)).expect("only a running attempt is ended");
         let others = &mut self.by_worker[usize::from(worker)];
         others.retain(|&(id, _)| id != attempt.id);
-        for &(_, other) in others.iter().filter(|_| !attempt.is_queued) {
+        for &(_, other) in others.iter().filter(|_| !attempt.is_queued && !attempt.is_extra) {
             if let Some(next) = self.by_task.get_mut(&(other, worker)).filter(|next| next.is_queued) {
                 next.is_queued = false;
                 next.started = now;

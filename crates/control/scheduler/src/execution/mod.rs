@@ -531,6 +531,11 @@ impl Execution {
         }
     }
 
+    /// Tells the caller to request tasks for a worker that is not idle, but has extra slots.
+    pub fn wake_for_extra_slots(&mut self, worker: WorkerIdx) {
+        self.actions.push_back(SchedulerAction::Wake(self.state.workers[worker].id));
+    }
+
     pub fn wake_group(&mut self, stage: usize, group: usize, now: Duration) {
         if self.workers.has_idle() && self.graph[stage].groups[group].ready() > 0 {
             for member in 0..self.state.graph[stage].groups[group].members().len() {

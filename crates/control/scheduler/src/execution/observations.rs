@@ -45,6 +45,21 @@ impl Execution {
         self.state.workers.record_request(worker, is_queued, got_task, now);
     }
 
+    /// Records what a worker got for an extra slot.
+    pub fn record_extra_request(&mut self, worker: WorkerIdx, task: Option<TaskId>, open_stages: usize) {
+        match task {
+            Some(task) => self.state.attempts.mark_extra(task, worker),
+            None if self.graph.has_ready_tasks(open_stages) => {
+                self.state.workers[worker].extra_refused_at = Some(self.worker_changes)
+            }
+            None => {}
+        }
+    }
+
+    pub fn give_up_extra_slots(&mut self, worker: WorkerIdx) {
+        self.state.workers[worker].extra_slots = Default::default();
+    }
+
     pub fn back_off(&mut self, worker: WorkerIdx, now: Duration) {
         self.state.workers[worker].back_off(now);
     }

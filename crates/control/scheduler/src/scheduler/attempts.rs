@@ -8,13 +8,14 @@ use tidewater_types::{
 };
 
 use super::JobScheduler;
-use crate::dispatch::Dispatcher;
+use crate::dispatch::{Dispatcher, Slot};
 use crate::execution::adoption::AdoptionDecision;
-use crate::execution::{batching, lineage};
+use crate::execution::{RunningAttempt, batching, lineage};
 use crate::faults::FailedAttempt;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{preemption, redirects, speculation, splitting, work};
+use crate::workers::WorkerState;
+use crate::{extra_slots, preemption, redirects, speculation, splitting, work};
 
 /// Even a refused request looks at a worker's groups in every stage.
 const OPERATIONS_PER_REQUEST: usize = 256;
@@ -66,18 +67,35 @@ impl JobScheduler {
         let index = self.execution.workers.find(worker)?;
         // A job that has succeeded still records who is idle, because a loss before its commit makes it run again.
         let can_take_task = self.outcome.is_none() && self.execution.workers[index].can_take_task(now);
-        let mut task = can_take_task.then(|| self.choose_task(index, is_queued, now)).flatten();
-        while let Some(whole) = task
-            && splitting::split_for_idle_slots(&mut self.execution, whole, now)
-        {
-            self.metrics.count_start(&self.job, &mut self.execution, whole, now);
-            self.execution.stage_metrics(whole.stage).mark_started(whole.index);
-            task = self.choose_task(index, is_queued, now);
-        }
+        let slot = if is_queued { Slot::Queued } else { Slot::Free };
+        let task = can_take_task.then(|| self.choose_and_split(index, slot, now)).flatten();
         self.execution.record_request(index, is_queued, task.is_some(), now);
-        let description = self.start_attempt(task?, index, is_queued, now);
-        redirects::attempt_started(&mut self.execution, task?, index, now);
-        Some(description)
+        Some(self.start_attempt(task?, index, is_queued, now))
+    }
+
+    /// Returns a task for one of a worker's [`crate::ExtraSlots`]. Ask whenever [`Self::next_task`] has filled its other slots.
+    pub fn next_extra_task(&mut self, worker: WorkerId, now: Duration) -> Option<TaskDescription> {
+        let has_room = |&it: &WorkerIdx| extra_slots::free(&self.execution, it, now) > 0;
+        let index = self.find_if_running(worker).filter(has_room)?;
+        work::count(OPERATIONS_PER_REQUEST);
+        lineage::settle(&mut self.execution);
+        let can_take_task = self.execution.workers[index].can_take_task(now);
+        let task = can_take_task.then(|| self.choose_and_split(index, Slot::Extra, now)).flatten();
+        let description = task.map(|task| self.start_attempt(task, index, false, now));
+        let open_stages = self.open_stages();
+        self.execution.record_extra_request(index, task, open_stages);
+        description
+    }
+
+    fn choose_and_split(&mut self, worker: WorkerIdx, slot: Slot, now: Duration) -> Option<TaskId> {
+        loop {
+            let task = self.choose_task(worker, slot, now)?;
+            if !splitting::split_for_idle_slots(&mut self.execution, task, now) {
+                return Some(task);
+            }
+            self.metrics.count_start(&self.job, &mut self.execution, task, now);
+            self.execution.stage_metrics(task.stage).mark_started(task.index);
+        }
     }
 
     /// Records a successful attempt. It is safe to repeat a report, and to report an attempt that was
@@ -96,7 +114,11 @@ impl JobScheduler {
         let Some(worker) = self.find_if_running(worker) else { return };
         self.adoption.attempt_ended(attempt);
         let Some(task) = self.execution.attempts.task_of(worker, attempt) else { return };
-        let started = self.execution.end_attempt(task, worker, now).started;
+        let RunningAttempt { started, is_extra, .. } = self.execution.end_attempt(task, worker, now);
+        // This is how a worker says that it could not borrow the memory.
+        if is_extra && error == TaskError::Cancelled {
+            self.execution.give_up_extra_slots(worker);
+        }
         if let TaskError::InputTooLarge { bytes_by_holder, received } = &error
             && splitting::max_input_bytes(&self.execution, task).is_some()
         {
@@ -130,6 +152,26 @@ impl JobScheduler {
         let Some(task) = self.execution.attempts.task_of(worker, attempt) else { return };
         if let Err(failure) = self.faults.input_lost(&mut self.execution, task, worker, error, now) {
             self.fail(failure);
+        }
+    }
+
+    /// Records that a running attempt cannot reach a source. If that was lost with an earlier leader, nobody knows which runs it
+    /// had, so no redirect can come. The attempt is then cancelled, because the recomputation needs its slot.
+    pub fn source_refused(&mut self, worker: WorkerId, attempt: AttemptId, source: WorkerId, now: Duration) {
+        let Some(index) = self.find_if_running(worker) else { return };
+        let execution = &mut self.execution;
+        let workers = &execution.workers;
+        let was_lost_before = workers.find(source).is_none_or(|it| workers[it].state() == WorkerState::Dead)
+            && workers.lost(false).all(|&it| it != source);
+        if !was_lost_before || execution.runs().age_of(attempt) == Some(0) {
+            return;
+        }
+        if let Some(task) = execution.attempts.task_of(index, attempt) {
+            execution.cancel(task, index, now);
+            execution.requeue_if_stopped(task, now);
+        } else {
+            self.adoption.attempt_ended(attempt);
+            execution.decline_attempt(worker, attempt);
         }
     }
 
@@ -170,7 +212,7 @@ impl JobScheduler {
         }
     }
 
-    fn choose_task(&mut self, worker: WorkerIdx, is_queued: bool, now: Duration) -> Option<TaskId> {
+    fn choose_task(&mut self, worker: WorkerIdx, slot: Slot, now: Duration) -> Option<TaskId> {
         let open_stages = self.open_stages();
         let reads_objects =
             self.job.plan.inputs.iter().any(|it| it.stored_list.is_some() || it.files.has_objects());
@@ -182,7 +224,7 @@ impl JobScheduler {
             reads_objects,
             now,
         };
-        dispatcher.take(self.faults.crashes(), self.faults.retries(), is_queued)
+        dispatcher.take(self.faults.crashes(), self.faults.retries(), slot)
     }
 
     fn start_attempt(
@@ -204,7 +246,7 @@ impl JobScheduler {
         let attempt = execution.start_attempt(task, worker, replicas.clone(), is_queued, now);
         let node = execution.graph[task.stage].node();
         let fragment = execution.graph.fragments().describe(task);
-        TaskDescription {
+        let description = TaskDescription {
             input_pass: execution.graph.input_pass(task.stage).map(|pass| pass.id),
             output_pass: execution.graph.output_pass(task.stage, &fragment).cloned(),
             materialized: self.result.input_of(node, task.index),
@@ -223,7 +265,9 @@ impl JobScheduler {
             max_input_bytes: splitting::max_input_bytes(execution, task)
                 .filter(|_| execution.graph.has_inputs(task)),
             replica_targets: replicas,
-        }
+        };
+        redirects::attempt_started(execution, task, worker, now);
+        description
     }
 
     /// Handles the output of a running attempt. Output that is not exactly what was asked for fails the job.
@@ -254,9 +298,9 @@ impl JobScheduler {
             true => metrics.record_end(task.index, worker, elapsed, now),
             false => metrics.record_task_time(task.index, worker, elapsed, now),
         }
-        // A remote read says nothing about its worker's speed.
+        // A remote read says nothing about its worker's speed, and nor does a task that has shared a core.
         let group = execution.graph.group_of(task);
-        if execution.workers[worker].is_in(task.stage, group) {
+        if execution.workers[worker].is_in(task.stage, group) && !attempt.is_extra {
             execution.record_pace(task, worker, output.stats.run_bytes.0, elapsed);
         }
         let stalled = speculation::stalled_attempts(execution, task, elapsed, now);

@@ -75,6 +75,34 @@ fn a_reduce_task_goes_on_although_the_old_leader_held_an_input_and_a_replica() {
     }
 }
 
+#[test]
+fn a_reader_of_runs_that_were_lost_with_the_old_leader_gives_up_its_slot() {
+    let members = Vec::from_iter((0..3).map(|id| member(id, id, 1)));
+    let [old_leader, reader, other] = [0, 1, 2].map(WorkerId);
+    let plan = Arc::new(plan(external_table(&members, 1), vec![exchange(1, &[])]));
+    let now = Duration::ZERO;
+    let mut first = JobScheduler::new(JobId(1), 1, plan.clone(), &members, now);
+    let map = first.next_task(old_leader, false, now).unwrap();
+    first.attempt_succeeded(old_leader, succeed(old_leader, map, TaskStats::default()), now);
+    let reduce = first.next_task(reader, false, now).unwrap();
+
+    for is_mapped_again_first in [false, true] {
+        let mut second = JobScheduler::new(JobId(1), 2, plan.clone(), &members, now);
+        second.worker_lost(old_leader, now);
+        second.resume(reader, OngoingAttempt::of(&reduce).unwrap(), now);
+        let map = second.next_task(other, false, now).unwrap();
+        if is_mapped_again_first {
+            second.attempt_succeeded(other, succeed(other, map, TaskStats::default()), now);
+        }
+        let mut is_cancelled_after_refusal_of = |source| {
+            second.source_refused(reader, reduce.attempt, source, now);
+            std::iter::from_fn(|| second.poll_action()).any(|it| it == SchedulerAction::Cancel(reader, reduce.attempt))
+        };
+        assert!(!is_cancelled_after_refusal_of(other));
+        assert!(is_cancelled_after_refusal_of(old_leader));
+    }
+}
+
 /// Bug 833: a new leader dropped the runs of an earlier leader's pass.
 #[test]
 fn a_pass_that_outlasts_each_leader_ends() {

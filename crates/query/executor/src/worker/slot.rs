@@ -25,12 +25,17 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
 const LOAN_STEPS: usize = 32;
 
 /// Runs one attempt at a time. Its executor is started on demand, and dies with the thread that started it.
+///
+/// A slot whose number is beyond those of the worker's budget is an *extra slot*. It borrows its memory from the runs. If that fails or
+/// is too little, its attempt ends as cancelled.
 pub struct TaskSlot {
     worker: Arc<ExecutorPool>,
     number: u32,
     executor: Option<Executor>,
     /// This permit is held whenever there is an executor, and is dropped after it.
     permit: Option<MemoryPermit>,
+    /// What an extra slot holds in place of a permit.
+    loans: Vec<PagePoolReservation>,
     idle_since: Instant,
     /// The latest job whose output could not be written. Its tasks store their rows instead.
     failed_output: Option<JobId>,
@@ -38,7 +43,7 @@ pub struct TaskSlot {
 
 impl TaskSlot {
     pub fn new(worker: Arc<ExecutorPool>, number: u32) -> Self {
-        Self { worker, number, executor: None, permit: None, idle_since: Instant::now(), failed_output: None }
+        Self { worker, number, executor: None, permit: None, loans: Vec::new(), idle_since: Instant::now(), failed_output: None }
     }
 
     /// Call this while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has
@@ -47,12 +52,17 @@ impl TaskSlot {
         if self.idle_since.elapsed() >= IDLE_TIMEOUT || self.worker.slot_memory.is_claimed() {
             self.release_memory();
         }
-        self.permit.as_ref().map(|_| CLAIM_CHECK_INTERVAL)
+        (self.permit.is_some() || !self.loans.is_empty()).then_some(CLAIM_CHECK_INTERVAL)
     }
 
     fn release_memory(&mut self) {
         self.executor = None;
         self.permit = None;
+        self.loans.clear();
+    }
+
+    fn is_extra(&self) -> bool {
+        self.number >= self.worker.memory.slots
     }
 
     /// Runs one attempt. Its run is served from then on, until it is dropped. `plans` is the size of all
@@ -110,6 +120,9 @@ impl TaskSlot {
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
             outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
         }
+        if matches!(outcome, Err(ExecutorLoss::OutOfMemory)) && self.is_extra() {
+            return Err(TaskError::Cancelled);
+        }
         if matches!(outcome, Err(ExecutorLoss::OutOfMemory)) && memory.has_memory_to_lend() {
             let _loans;
             (limit, _loans) = self.claim_whole_worker(memory, &handle.cancel)?;
@@ -121,7 +134,13 @@ impl TaskSlot {
     }
 
     fn acquire_own_share(&mut self, cancel: &CancellationToken) -> Result<(), TaskError> {
-        if self.permit.is_none() || self.worker.slot_memory.is_claimed() {
+        if self.is_extra() {
+            if self.loans.is_empty() {
+                let step = self.worker.memory.task.as_usize().div_ceil(LOAN_STEPS);
+                let loans = self.borrow(step, cancel);
+                self.loans = (loans.len() == LOAN_STEPS).then_some(loans).ok_or(TaskError::Cancelled)?;
+            }
+        } else if self.permit.is_none() || self.worker.slot_memory.is_claimed() {
             self.release_memory();
             self.permit = Some(self.worker.shuffle.block_on(self.worker.slot_memory.own_share(), cancel)?);
         }
@@ -137,7 +156,7 @@ impl TaskSlot {
     ) -> Result<(ByteCount, Vec<PagePoolReservation>), TaskError> {
         // Release first, because two slots that each kept their share would deadlock.
         self.release_memory();
-        let ExecutorPool { slot_memory, run_memory, shuffle, .. } = &*self.worker;
+        let ExecutorPool { slot_memory, shuffle, .. } = &*self.worker;
         let claim = async {
             match tokio::time::timeout(CLAIM_TIMEOUT, slot_memory.claim(memory.slots)).await {
                 Ok(all) => all,
@@ -146,9 +165,14 @@ impl TaskSlot {
         };
         let slots = self.permit.insert(shuffle.block_on(claim, cancel)?).num_permits();
         let step = memory.runs.as_usize() / LOAN_STEPS;
-        let borrow = |_| (!cancel.is_cancelled()).then(|| run_memory.reclaim(step)).flatten();
-        let loans: Vec<_> = (0..LOAN_STEPS).map_while(borrow).collect();
+        let loans = self.borrow(step, cancel);
         Ok((ByteCount(memory.task.0 * slots as u64 + (step * loans.len()) as u64), loans))
+    }
+
+    /// Borrows [`LOAN_STEPS`] times `step` bytes from the runs, or as many steps as they can give.
+    fn borrow(&self, step: usize, cancel: &CancellationToken) -> Vec<PagePoolReservation> {
+        let borrow = |_| (!cancel.is_cancelled()).then(|| self.worker.run_memory.reclaim(step)).flatten();
+        (0..LOAN_STEPS).map_while(borrow).collect()
     }
 
     fn launch(

@@ -126,6 +126,12 @@ impl JobManager {
         }
     }
 
+    pub fn source_refused(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, attempt: AttemptId, source: WorkerId) {
+        if let Some(job) = self.running.get_mut(&id) {
+            job.schedule.source_refused(worker, attempt, source, cx.uptime);
+        }
+    }
+
     pub fn attempt_stalled(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, attempt: AttemptId) {
         tracing::trace!(job = %id, %attempt, %worker, "attempt stalled");
         if let Some(job) = self.running.get_mut(&id) {

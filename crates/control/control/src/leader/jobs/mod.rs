@@ -21,7 +21,6 @@ mod weak_workers;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::mem;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
@@ -42,7 +41,7 @@ use self::pools::Pools;
 use self::running::{RunningJob, RunningJobs, saves};
 use self::waiters::Waiters;
 use self::weak_workers::WeakWorkers;
-use super::sessions::{Session, Sessions, busy_heartbeat_interval};
+use super::sessions::{Session, Sessions};
 
 use crate::catalog::{CatalogCommand, OpenJob, PlanSize};
 use crate::context::ControlContext;
@@ -553,36 +552,29 @@ impl JobManager {
         let slots = tidewater_memory::slots(member) as usize;
         let room = if self.running.len() == 1 { 2 * slots } else { slots };
         let mut jobs = may_start_tasks(&mut self.running, &self.ending);
-        while let Some(session) = sessions.get_mut(worker).filter(|session| session.is_ready())
-            && let busy = session.attempts.len() + session.stopping.len()
+        while let Some(session) = sessions.get(worker).filter(|session| session.is_ready())
+            && let busy = session.attempts.len() + session.stopping.len() - session.extras.len()
             && busy < room
         {
             jobs.sort_by_cached_key(|job| Reverse(sharing::rank(&self.pools, job)));
-            let (job, mut task) = loop {
-                let Some(job) = jobs.last_mut() else { return };
+            let next = loop {
+                let Some(job) = jobs.last_mut() else { break None };
                 job.schedule.set_free_disk(worker, session.disk_for_queries());
                 match job.schedule.next_task(worker, busy >= slots, cx.uptime) {
-                    Some(task) => break (job, task),
+                    Some(task) => break Some((job, task)),
                     None => jobs.pop(),
                 };
             };
+            let Some((job, task)) = next else { break };
             self.pools.count_attempts(job.share.pool, 1.0);
-            tracing::trace!(job = %task.job, attempt = %task.attempt, %worker, stage = task.stage.0, fragment = ?task.fragment, "attempt assigned");
-            job.attempts += 1;
-            job.share.attempt_started(cx.uptime);
-            session.attempts.insert((task.job, task.attempt));
-            let repeats_sources = session.sources.omit(&mut task.sources);
-            sessions.brief(cx, worker, task.job);
-            sessions.send(
-                worker,
-                WorkerCommand::Run {
-                    task: Arc::new(task),
-                    repeats_sources,
-                    accepted: job.accepted,
-                    counts: job.counts(),
-                    heartbeat_interval: busy_heartbeat_interval(cx.worker_count()),
-                },
-            );
+            job.assign(cx, sessions, worker, task, false);
+        }
+        if sessions.get(worker).is_some_and(|session| session.is_ready() && !session.attempts.is_empty()) {
+            for job in may_start_tasks(&mut self.running, &self.ending) {
+                while let Some(task) = job.schedule.next_extra_task(worker, cx.uptime) {
+                    job.assign(cx, sessions, worker, task, true);
+                }
+            }
         }
     }
 }

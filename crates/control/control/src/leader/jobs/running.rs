@@ -1,11 +1,12 @@
 //! One running job: its scheduler, its history under earlier leaders, and the last steps before it ends.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_scheduler::{CompletedJob, JobScheduler};
 use tidewater_types::{
-    ByteCount, Failure, JobId, JobPlan, JobReport, RedoneReport, SlowWorkerReport, WorkerId,
+    ByteCount, Failure, JobId, JobPlan, JobReport, RedoneReport, SlowWorkerReport, TaskDescription, WorkerId,
 };
 
 use super::crowding::Crowding;
@@ -15,7 +16,8 @@ use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
 use crate::leader::chunked_proposal;
 use crate::leader::replica_check::ReplicaCheck;
-use crate::leader::sessions::Sessions;
+use crate::leader::sessions::{Sessions, busy_heartbeat_interval};
+use crate::message::WorkerCommand;
 use crate::protocol::CatalogVersion;
 
 /// The report goes into the log, so it lists only this many slow workers.
@@ -86,6 +88,27 @@ impl RunningJob {
         sharing::choose_lane(&mut job, cx.age(id));
         job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
         job
+    }
+
+    /// Sends a task that the scheduler has started to its worker.
+    pub fn assign(&mut self, cx: &ControlContext, sessions: &mut Sessions, worker: WorkerId, mut task: TaskDescription, is_extra: bool) {
+        let Some(session) = sessions.get_mut(worker) else { return };
+        tracing::trace!(job = %task.job, attempt = %task.attempt, %worker, stage = task.stage.0, fragment = ?task.fragment, is_extra, "attempt assigned");
+        self.attempts += 1;
+        self.share.attempt_started(cx.uptime);
+        session.attempts.insert((task.job, task.attempt));
+        session.extras.extend(is_extra.then_some((task.job, task.attempt)));
+        let repeats_sources = session.sources.omit(&mut task.sources);
+        sessions.brief(cx, worker, task.job);
+        let command = WorkerCommand::Run {
+            task: Arc::new(task),
+            repeats_sources,
+            accepted: self.accepted,
+            counts: self.counts(),
+            heartbeat_interval: busy_heartbeat_interval(cx.worker_count()),
+            is_extra,
+        };
+        sessions.send(worker, command);
     }
 
     pub fn sync_slow_workers(&mut self, cx: &ControlContext, sessions: &Sessions, age_s: f64) {

@@ -490,6 +490,7 @@ impl Sessions {
             resources: WorkerResources::default(),
             disk_reserve: DiskReserve::for_cap(cap),
             attempts: BTreeSet::new(),
+            extras: BTreeSet::new(),
             stopping: BTreeSet::new(),
             missing: Vec::new(),
             unverified_for: Vec::new(),

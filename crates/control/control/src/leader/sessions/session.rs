@@ -47,6 +47,8 @@ pub(in crate::leader) struct Session {
     pub(super) disk_reserve: DiskReserve,
     /// The attempts that were started or resumed in this session and have not ended.
     pub attempts: BTreeSet<(JobId, AttemptId)>,
+    /// Those of them that are in extra slots.
+    pub extras: BTreeSet<(JobId, AttemptId)>,
     /// The cancelled attempts from an earlier session that still occupy slots.
     pub stopping: BTreeSet<(JobId, AttemptId)>,
     /// The files that the worker should hold and does not, sorted by id.

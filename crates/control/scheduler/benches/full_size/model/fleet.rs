@@ -22,7 +22,11 @@ const BUCKETS_PER_RANGE: f64 = 10.0;
 /// A copy asks for this share of its holder's disk.
 const COPY_SHARE: f64 = 0.4;
 /// A reader that lacks a source fails if it hears nothing of that for so long.
-const REDIRECT_TIMEOUT_S: f64 = 5.0;
+const REDIRECT_TIMEOUT_S: f64 = 6.0;
+/// It reports the source when it learns of its death.
+const REFUSAL_S: f64 = 2.0;
+/// An extra slot waits this long for each loan before its own and for that, unless its worker has just had one.
+const LOAN_S: f64 = 920e6 / DISK_BYTES_PER_S;
 const TASK_OVERHEAD_S: f64 = 0.02;
 
 pub struct Attempt {
@@ -37,19 +41,34 @@ pub struct Attempt {
     is_waiting: bool,
     has_stalled: bool,
     may_skip: bool,
+    /// In an extra slot, how long it has yet to wait for its memory.
+    loan_s: Option<f64>,
 }
 
 #[derive(Default)]
 pub struct Machine {
     pub speed: f64,
     pub is_dead: bool,
-    /// The first [`SLOTS`] of these run.
+    /// Those in extra slots come first. They and the next [`SLOTS`] run.
     pub attempts: Vec<Attempt>,
+    /// The last step in which an extra slot had its memory.
+    pub last_loan: u64,
     /// What it holds, and the bytes of each run.
     pub outputs: BTreeMap<AttemptId, (TaskOutput, f64)>,
     pub free_disk: f64,
     /// The latest pass that each stage has written for here.
     pub passes: BTreeMap<StageId, Arc<Pass>>,
+}
+
+impl Machine {
+    pub fn extras(&self) -> usize {
+        self.attempts.iter().take_while(|it| it.loan_s.is_some()).count()
+    }
+
+    fn running(&mut self) -> impl Iterator<Item = &mut Attempt> {
+        let count = SLOTS + self.extras();
+        self.attempts.iter_mut().take(count)
+    }
 }
 
 struct Copy {
@@ -90,11 +109,15 @@ impl Fleet {
         }
     }
 
-    pub fn start(&mut self, worker: usize, task: TaskDescription) {
+    pub fn start(&mut self, worker: usize, task: TaskDescription, is_extra: bool) {
         let sources = self.costs.sources(&task.sources);
         let mut cost = self.costs.of(&task, &sources);
         cost.seconds = TASK_OVERHEAD_S + cost.seconds * self.random.random_range(0.9..1.1);
-        self.machines[worker].attempts.push(Attempt {
+        let machine = &mut self.machines[worker];
+        let loans = if machine.last_loan + 1 >= self.step { 0 } else { machine.extras() + 1 };
+        let at = if is_extra { 0 } else { machine.attempts.len() };
+        machine.attempts.insert(at, Attempt {
+            loan_s: is_extra.then_some(loans as f64 * LOAN_S),
             task,
             sources,
             cost,
@@ -147,8 +170,10 @@ impl Fleet {
     pub fn begin_session(&mut self, worker: usize) -> Vec<OngoingAttempt> {
         let mut ongoing = Vec::new();
         let mut cancelled = Vec::new();
+        let extras = self.machines[worker].extras();
         for (position, it) in self.machines[worker].attempts.iter().enumerate() {
-            match OngoingAttempt::of(&it.task).filter(|_| position < SLOTS && !it.is_waiting && !it.may_skip)
+            let has_slot = (extras..extras + SLOTS).contains(&position);
+            match OngoingAttempt::of(&it.task).filter(|_| has_slot && !it.is_waiting && !it.may_skip)
             {
                 Some(attempt) => ongoing.push(attempt),
                 None => cancelled.push(it.task.attempt),
@@ -165,8 +190,20 @@ impl Fleet {
         let mut messages = Vec::new();
         let mut ended = Vec::new();
         for (worker, machine) in self.machines.iter_mut().enumerate().filter(|it| !it.1.is_dead) {
-            for it in machine.attempts.iter_mut().take(SLOTS) {
+            let working = machine.running().filter(|it| !it.is_stalled() && it.loan_s <= Some(0.0)).count();
+            let speed = machine.speed * SLOTS as f64 / working.max(SLOTS) as f64;
+            if machine.attempts.iter().any(|it| it.loan_s.is_some_and(|wait| wait <= 0.0)) {
+                machine.last_loan = self.step;
+            }
+            for it in machine.running() {
+                if let Some(wait) = it.loan_s.as_mut().filter(|wait| **wait > 0.0) {
+                    *wait -= STEP_S;
+                    continue;
+                }
                 if it.is_stalled() {
+                    if it.seconds_untold < REFUSAL_S && it.seconds_untold + STEP_S >= REFUSAL_S {
+                        messages.push(Message::Refused(worker, it.task.attempt, it.sources.clone()));
+                    }
                     self.stalled_s += STEP_S;
                     it.seconds_untold = if it.is_waiting { 0.0 } else { it.seconds_untold + STEP_S };
                     if it.is_waiting && !std::mem::replace(&mut it.has_stalled, true) {
@@ -174,7 +211,7 @@ impl Fleet {
                     }
                     continue;
                 }
-                let done = machine.speed / it.sources.slowdown.get() * STEP_S / it.cost.seconds;
+                let done = speed / it.sources.slowdown.get() * STEP_S / it.cost.seconds;
                 it.left = (it.left - done).max(it.stalls_at.unwrap_or(0.0));
                 it.seconds_in_slot += STEP_S;
             }
@@ -193,7 +230,8 @@ impl Fleet {
         let is_dead = Vec::from_iter(self.machines.iter().map(|it| it.is_dead));
         let mut lists = Vec::new();
         for machine in self.machines.iter_mut().filter(|it| !it.is_dead) {
-            for it in machine.attempts.iter_mut().take(SLOTS) {
+            let speed = machine.speed;
+            for it in machine.running() {
                 let sources = &it.sources;
                 if sources.step.replace(self.step) != self.step {
                     sources.demand.set(0.0);
@@ -204,7 +242,7 @@ impl Fleet {
                 it.stalls_at =
                     sources.lacks_holder.get().then(|| it.stalls_at.unwrap_or(end_of_bucket.max(0.01)));
                 if !it.is_stalled() {
-                    sources.demand.update(|demand| demand + it.cost.ranges * machine.speed / it.cost.seconds);
+                    sources.demand.update(|demand| demand + it.cost.ranges * speed / it.cost.seconds);
                 }
             }
         }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::mem;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tidewater_types::{
     AttemptId, ByteCount, JobId, JobPlan, Redirect, RunRedirect, TaskError, TaskOutput, WorkerId,
 };
 
+use super::costs::Sources;
 use super::fleet::Fleet;
 use super::{SLOTS, STEP_S, id_of, index_of, member};
 
@@ -22,6 +24,7 @@ pub enum Message {
     Tick,
     Ended(usize, AttemptId, Box<Result<TaskOutput, TaskError>>),
     Stalled(usize, AttemptId),
+    Refused(usize, AttemptId, Rc<Sources>),
     CopyEnded(usize, AttemptId, bool),
     Joined(usize),
     Leaving(usize),
@@ -190,6 +193,11 @@ impl Leader {
             Message::Stalled(worker, attempt) => {
                 self.call(|it, now| it.attempt_stalled(id_of(worker), attempt, now))
             }
+            Message::Refused(worker, attempt, sources) => {
+                if let Some(&(dead, _)) = sources.holders.iter().find(|it| fleet.machines[it.0].is_dead) {
+                    self.call(|it, now| it.source_refused(id_of(worker), attempt, id_of(dead), now))
+                }
+            }
             Message::CopyEnded(target, run, has_succeeded) => {
                 self.call(|it, now| it.copy_ended(id_of(target), run, has_succeeded, now))
             }
@@ -239,7 +247,7 @@ impl Leader {
             && let Some(worker) = self.offers.pop_first()
         {
             // A job that runs alone queues a task behind each slot.
-            while let count = fleet.machines[worker].attempts.len()
+            while let count = fleet.machines[worker].attempts.len() - fleet.machines[worker].extras()
                 && count < 2 * SLOTS
                 && let free_disk = ByteCount(fleet.machines[worker].free_disk as u64)
                 && let Some(task) = self.call(|it, now| {
@@ -247,7 +255,10 @@ impl Leader {
                     it.next_task(id_of(worker), count >= SLOTS, now)
                 })
             {
-                fleet.start(worker, task);
+                fleet.start(worker, task, false);
+            }
+            while let Some(task) = self.call(|it, now| it.next_extra_task(id_of(worker), now)) {
+                fleet.start(worker, task, true);
             }
             self.apply_actions(fleet, budget);
         }
