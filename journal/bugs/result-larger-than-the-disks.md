@@ -13,4 +13,7 @@ A stage that reads ranges of a hash is projected sooner, from the smallest of 16
 
 **Cost.** The disks still fill for a moment if the result nearly fits, has few tasks, or comes from a scan or a sort. The first tasks of those say nothing certain about the rest: a filter may match only the first files.
 
+**A result that nearly fits.** The first files took three replicas, and left the last no room for two. Now, once the rest of the result needs all the remaining space in two replicas,
+new files get only two. `a_result_that_nearly_fits_does_not_fill_the_disks` shows that. A result that does not fit in two still fills the disks, unless it can be projected as above.
+
 **What failed.** Refusing from the planner's estimate was ruled out: a sample does not bound the number of groups, so jobs that fit would be refused.

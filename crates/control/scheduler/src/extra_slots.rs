@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
 
-use crate::execution::Execution;
-use crate::ids::{TaskId, WorkerIdx};
+use crate::execution::{Execution, RunningAttempt};
+use crate::ids::WorkerIdx;
+use crate::workers::WorkerInfo;
 
 /// The rate at which a worker is assumed to evict runs.
 const EVICTED_BYTES_PER_S: f64 = 250e6;
@@ -30,28 +31,27 @@ impl ExtraSlots {
     }
 }
 
-/// Returns the readers on a worker for each of which it may fill an extra slot.
-fn paused_readers(execution: &Execution, worker: WorkerIdx, now: Duration) -> impl Iterator<Item = TaskId> {
-    let ExtraSlots { count, eviction_time } = execution.workers[worker].extra_slots;
-    let is_worth_keeping = move |&task: &TaskId| {
-        let attempt = execution.attempts.get(task, worker);
-        attempt.is_waiting() && !attempt.is_extra && attempt.time_worked(now) >= eviction_time
-    };
-    let tasks = execution.attempts.tasks_on(worker).filter(is_worth_keeping);
-    tasks.take(if execution.workers[worker].is_usable() { count as usize } else { 0 })
+/// Whether an attempt is a waiting reader for which its worker may fill an extra slot.
+pub fn is_worth_keeping(attempt: &RunningAttempt, worker: &WorkerInfo, now: Duration) -> bool {
+    attempt.is_waiting()
+        && !attempt.is_extra
+        && worker.is_usable()
+        && attempt.time_worked(now) >= worker.extra_slots.eviction_time
 }
 
 /// Returns how many more attempts a worker may start in extra slots.
 pub fn free(execution: &Execution, worker: WorkerIdx, now: Duration) -> usize {
-    paused_readers(execution, worker, now).count().saturating_sub(execution.attempts.extras_on(worker))
+    let info = &execution.workers[worker];
+    if info.extra_slots.count == 0 || execution.runs().stale().is_empty() {
+        return 0;
+    }
+    let attempts = execution.attempts.tasks_on(worker).map(|task| execution.attempts.get(task, worker));
+    let readers = attempts.filter(|attempt| is_worth_keeping(attempt, info, now));
+    readers.take(info.extra_slots.count as usize).count().saturating_sub(execution.attempts.extras_on(worker))
 }
 
-/// Whether a ready task can count on this worker's extra slots. Some tasks go only to idle workers, so after a refusal it cannot.
-pub fn are_dependable(execution: &Execution, worker: WorkerIdx) -> bool {
-    execution.workers[worker].extra_refused_at != Some(execution.worker_changes)
-}
-
-/// Whether an extra slot stands in for this reader's, so that preempting it would gain nothing.
-pub fn stands_in_for(execution: &Execution, task: TaskId, worker: WorkerIdx, now: Duration) -> bool {
-    are_dependable(execution, worker) && paused_readers(execution, worker, now).any(|it| it == task)
+/// Returns how many extra slots a ready task can count on. Some tasks go only to idle workers, so after a refusal there are none.
+pub fn dependable(execution: &Execution, worker: WorkerIdx) -> usize {
+    let worker = &execution.workers[worker];
+    if worker.extra_refused_at == Some(execution.worker_changes) { 0 } else { worker.extra_slots.count as usize }
 }

@@ -27,7 +27,7 @@ use crate::result::ResultTracker;
 /// A pass is sized to fill this share of the space. The rest is for the tasks' own spills, and for errors.
 const TARGET_FILL: f64 = 0.85;
 const MAX_FILL: f64 = 0.94;
-/// The passes may together exceed their target by this share of the space, so that each has one more range.
+/// The passes may together exceed their target by this share of the space, so that there are fewer.
 const MAX_ROUNDING: f64 = (MAX_FILL - TARGET_FILL) / 2.0;
 /// The first tasks may be unlike the others, so nothing is done until the job holds this share of its space.
 const MIN_FILL_TO_PROJECT: f64 = 0.1;
@@ -253,6 +253,17 @@ impl DiskSpace {
         Ok(())
     }
 
+    /// Whether the rest of the result needs all the space that is left, even in the fewest replicas. The files that are written
+    /// meanwhile get no more than those, and repair adds the others if there is room.
+    pub fn is_reserved_for_result(&self, graph: &TaskGraph, files: &ResultTracker) -> bool {
+        let (Some(space), Some(stage)) = (self.max_space, graph.stages().last()) else { return false };
+        let stored = files.stored_bytes(0..graph.stage_count()).0 as f64;
+        let each = files.iter().map(|file| file.size.0 as f64).sum::<f64>() / f64::from(stage.done().max(1));
+        let running: u32 = stage.groups.iter().map(|group| group.running()).sum();
+        let replicas = 2 * u64::from(stage.expected_tasks().saturating_sub(stage.done())) + u64::from(running);
+        stored >= MIN_FILL_TO_PROJECT * space.0 as f64 && stored + each * replicas as f64 > MAX_FILL * space.0 as f64
+    }
+
     fn tasks_that_fit_no_disk(&self, execution: &Execution) -> impl Iterator<Item = TaskId> {
         let fits_no_disk = |full: &[WorkerIdx]| {
             let workers = execution.workers.iter().filter(|it| it.state().serves_runs()).count();
@@ -394,10 +405,13 @@ impl DiskSpace {
         let unused = if is_first { TARGET_FILL * space - (expected - size.expected) } else { 0.0 };
         let mut count = (allotment / size.whole * ranges).max(unused / (size.whole / ranges + output_bytes));
         // With few ranges, rounding down can halve a pass, and so double the work of all the stages before it.
-        let rounding = (count.ceil() - count) * (size.whole / ranges + output_bytes);
-        if rounding * divided.len() as f64 <= MAX_ROUNDING * space {
-            count = count.ceil();
-        }
+        // With many, a few more in each pass can save the last.
+        let left = f64::from(stage.batches().iter().map(|batch| batch.wanted).sum::<u32>());
+        let in_fewer_passes = (left / (left / count).floor().max(1.0)).ceil();
+        let fits = |&more: &f64| {
+            (more - count) * (size.whole / ranges + output_bytes) * divided.len() as f64 <= MAX_ROUNDING * space
+        };
+        count = [in_fewer_passes.max(count.ceil()), count.ceil()].into_iter().find(fits).unwrap_or(count);
         match ended {
             Some(_) => self.trust = (self.trust / MAX_FILL).min(1.0),
             None => count = count.min(MAX_NARROWED_SHARE * stage.pass_share() * ranges),

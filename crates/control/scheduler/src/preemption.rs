@@ -8,7 +8,7 @@
 //! is working yields only to another job, and only while its own job has more than its share of the slots. The oldest
 //! attempts, which make up that share, yield at most once for each task. So every job has attempts that finish.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_types::WorkerId;
@@ -32,7 +32,7 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
         worker,
         worked: attempt.time_worked(now),
         stall: if attempt.is_stalled() { 1.0 } else { STALL_RISK },
-        is_paused: extra_slots::stands_in_for(execution, task, worker, now),
+        is_kept: extra_slots::is_worth_keeping(attempt, &execution.workers[worker], now),
     }));
     if waiting.is_empty() {
         return;
@@ -40,9 +40,13 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
     waiting.sort_by_key(|it| it.worked);
     let timeout = execution.absence_timeout();
     let budget = StepBudget::begin();
-    let lenders = waiting.iter().filter(|it| it.is_paused).map(|it| it.worker);
-    let lenders = BTreeSet::from_iter(lenders).into_iter();
-    let mut extra = BTreeMap::from_iter(lenders.map(|it| (it, extra_slots::free(execution, it, now))));
+    // An extra slot stands in for each of these readers' own, so preempting them would gain nothing.
+    let mut kept = vec![0usize; execution.workers.all().len()];
+    for it in waiting.iter_mut().rev().filter(|it| it.is_kept) {
+        let kept = &mut kept[usize::from(it.worker)];
+        it.is_kept = *kept < extra_slots::dependable(execution, it.worker);
+        *kept += usize::from(it.is_kept);
+    }
     for demand in demand(execution, now) {
         // The next tick goes on where this has stopped.
         if budget.is_spent() {
@@ -52,13 +56,17 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
         let mut free_slots: usize =
             demand.workers.iter().map(|&worker| free_slots(execution, worker, timeout, now)).sum();
         for &worker in &demand.workers {
-            if let Some(free) = extra.get_mut(&worker).filter(|free| **free > 0 && free_slots < demand.ready) {
-                free_slots += std::mem::take(free);
+            if free_slots >= demand.ready {
+                break;
+            }
+            let kept = std::mem::take(&mut kept[usize::from(worker)]);
+            if let free @ 1.. = kept.saturating_sub(execution.attempts.extras_on(worker)) {
+                free_slots += free;
                 execution.wake_for_extra_slots(worker);
             }
         }
         let workers = BitSet::from_iter(demand.workers.iter().map(|&worker| worker.into()));
-        let is_candidate = |it: &WaitingReader| !it.is_paused && workers.contains(it.worker.into());
+        let is_candidate = |it: &WaitingReader| !it.is_kept && workers.contains(it.worker.into());
         let candidates = waiting.iter().filter(|it| is_candidate(it)).map(|it| (it.worked, it.stall));
         let count = demand.worth_preempting(free_slots, waiting.iter().map(|it| it.stall).sum(), candidates);
         for it in waiting.extract_if(.., |it| is_candidate(it)).take(count).take_while(|_| !budget.is_spent())
@@ -74,7 +82,7 @@ struct WaitingReader {
     worked: Duration,
     /// The share of a recomputation's time for which it is expected to stall.
     stall: f64,
-    is_paused: bool,
+    is_kept: bool,
 }
 
 /// Some ready tasks that the same workers could run.

@@ -30,6 +30,8 @@ pub struct ResultTracker {
     last_stage: usize,
     max_files: usize,
     replicas_wanted: usize,
+    /// Whether new files get at most two replicas.
+    pub is_short_of_space: bool,
     is_saved: bool,
     /// This is rebuilt on first use after a worker's failure domain has changed.
     placement: Option<ReplicaPlacement>,
@@ -55,6 +57,7 @@ impl ResultTracker {
             replicas_wanted: usize::from(destination.replicas)
                 .max(2 * usize::from(destination.table.is_some())),
             is_saved: destination.table.is_some(),
+            is_short_of_space: false,
             placement: None,
             has_two_domains: false,
             has_two_live_domains: false,
@@ -195,12 +198,13 @@ impl ResultTracker {
         let has_room = |it: &WorkerInfo| {
             it.is_usable() && !it.is_disk_full(now) && it.free_disk.is_none_or(|free| free > bytes)
         };
-        add(self.replicas_wanted, &|it| has_room(&workers[it]) && !execution.speed(it).has_weak_link());
-        add(self.replicas_wanted, &|it| has_room(&workers[it]));
-        add(self.replicas_wanted, &|it| workers[it].is_usable() && workers[it].filled_disk_at.is_none());
-        add(self.replicas_wanted, &|worker| exclusions.may_have_recovered(workers, worker));
-        add(self.replicas_wanted.min(2), &|worker| workers[worker].is_usable());
-        add(self.replicas_wanted.min(2), &|worker| is_live_member(&workers[worker]));
+        let wanted = if self.is_short_of_space { self.replicas_wanted.min(2) } else { self.replicas_wanted };
+        add(wanted, &|it| has_room(&workers[it]) && !execution.speed(it).has_weak_link());
+        add(wanted, &|it| has_room(&workers[it]));
+        add(wanted, &|it| workers[it].is_usable() && workers[it].filled_disk_at.is_none());
+        add(wanted, &|worker| exclusions.may_have_recovered(workers, worker));
+        add(wanted.min(2), &|worker| workers[worker].is_usable());
+        add(wanted.min(2), &|worker| is_live_member(&workers[worker]));
         holders.split_off(local_replicas)
     }
 

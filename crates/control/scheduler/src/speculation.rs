@@ -14,6 +14,7 @@ use crate::graph::TaskGraph;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::{JobInfo, time_for};
 use crate::retry::{FailureCause, RetryTracker};
+use crate::work::StepBudget;
 
 /// An attempt must exceed [`STRAGGLER_FACTOR`] times its expected time by this much to be a straggler.
 const STRAGGLER_MARGIN: Duration = Duration::from_secs(1);
@@ -101,7 +102,8 @@ pub fn speculate(
         (workers[worker].is_idle() || has_stalled(worker)) && workers[worker].pinned.is_empty()
     };
     let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
-    for &(task, slow) in stragglers {
+    let budget = StepBudget::begin();
+    for &(task, slow) in stragglers.iter().take_while(|_| !budget.is_spent()) {
         let running: Vec<WorkerIdx> = execution.attempts.workers_running(task).collect();
         let youngest = running.iter().max_by_key(|&&worker| execution.attempts.get(task, worker).sequence);
         if free.is_empty() || running.len() >= MAX_CONCURRENT_ATTEMPTS || youngest != Some(&slow) {

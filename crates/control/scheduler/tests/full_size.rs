@@ -140,7 +140,7 @@ fn disks_for_a_tenth_of_the_shuffle_need_no_nested_passes() {
     };
     let night = run(&settings, Night::Clean, model::run_clean(&settings).seconds);
     assert!(
-        night.passes <= 16 && night.full_disks == 0,
+        night.passes <= 15 && night.full_disks == 0,
         "{} passes, {} full disks",
         night.passes,
         night.full_disks

@@ -250,6 +250,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext, elapsed: Duration) {
+        let budget = StepBudget::begin();
         // Workers that died with the previous leader have no session to close, but their replicas need repair
         // too.
         if self.sessions.liveness.awaits_anyone() {
@@ -258,7 +259,6 @@ impl Leader {
         for (worker, session) in self.sessions.tick(cx, elapsed) {
             self.handle_session_lost(cx, worker, &session);
         }
-        let budget = StepBudget::begin();
         while !budget.is_spent()
             && let Some((worker, session)) = self.sessions.close_dead_elastic(cx)
         {
@@ -289,7 +289,7 @@ impl Leader {
         self.jobs.sync_suspects(cx, &mut self.sessions);
         self.jobs.check_links(cx, &mut self.sessions);
         self.review_slow_workers(cx);
-        self.jobs.tick(cx, &self.sessions);
+        self.jobs.tick(cx, &self.sessions, budget);
         let has_new_absence = self.repair.review_absences(cx, &self.sessions);
         let is_maintenance_due = has_new_absence || cx.uptime >= self.next_maintenance;
         if is_maintenance_due {
@@ -333,7 +333,7 @@ impl Leader {
             self.jobs.sync_slow_workers(cx, &self.sessions);
             // Start the jobs first, so that waiting clients see their real progress and not that of a new
             // job.
-            self.jobs.tick(cx, &self.sessions);
+            self.jobs.tick(cx, &self.sessions, StepBudget::begin());
             self.jobs.advance(cx, &mut self.sessions);
         }
         if self.sync_deadline.is_none() {

@@ -18,7 +18,7 @@ use crate::execution::{Execution, lineage};
 use crate::graph::{InputRun, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
-use crate::redirects;
+use crate::{redirects, work};
 
 const MAX_COPIES_PER_HOLDER: usize = 3;
 /// A run of this size fills a link by itself. Several at once would all end late, and all be lost if the holder is.
@@ -167,6 +167,7 @@ impl Copier {
     }
 
     fn give_up(&mut self, is_hopeless: impl Fn(&Transfer) -> bool) {
+        work::count(self.in_flight.len());
         for (_, transfer) in self.in_flight.extract_if(.., |_, transfer| is_hopeless(transfer)) {
             self.outgoing.entry(transfer.holder).or_default().in_flight -= 1;
         }

@@ -58,6 +58,8 @@ pub struct Attempts {
     by_task: BTreeMap<(TaskId, WorkerIdx), RunningAttempt>,
     /// Each worker's attempts, oldest first.
     by_worker: Vec<Vec<(AttemptId, TaskId)>>,
+    /// How many of those are in extra slots.
+    extras: BTreeMap<WorkerIdx, usize>,
     started: u64,
     ids: AttemptIds,
 }
@@ -65,13 +67,13 @@ pub struct Attempts {
 fn entry<'a>(
     (&(task, worker), attempt): (&(TaskId, WorkerIdx), &'a RunningAttempt),
 ) -> (TaskId, WorkerIdx, &'a RunningAttempt) {
-    work::count(2);
+    work::count(work::TREE_OPERATION);
     (task, worker, attempt)
 }
 
 impl Attempts {
     pub(super) fn new(term: u32) -> Self {
-        Self { by_task: BTreeMap::new(), by_worker: Vec::new(), started: 0, ids: AttemptIds::new(term) }
+        Self { by_task: BTreeMap::new(), by_worker: Vec::new(), extras: BTreeMap::new(), started: 0, ids: AttemptIds::new(term) }
     }
 
     /// Returns how many attempts have ever been started.
@@ -117,11 +119,12 @@ impl Attempts {
     }
 
     pub fn extras_on(&self, worker: WorkerIdx) -> usize {
-        self.tasks_on(worker).filter(|&task| self.get(task, worker).is_extra).count()
+        self.extras.get(&worker).copied().unwrap_or(0)
     }
 
     pub(super) fn mark_extra(&mut self, task: TaskId, worker: WorkerIdx) {
         self.by_task.entry((task, worker)).and_modify(|attempt| attempt.is_extra = true);
+        *self.extras.entry(worker).or_default() += 1;
     }
 
     pub fn is_stage_running(&self, stage: usize) -> bool {
@@ -207,6 +210,7 @@ impl Attempts {
     pub(super) fn end(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) -> RunningAttempt {
         work::count(OPERATIONS_PER_ATTEMPT);
         let attempt = self.by_task.remove(&(task, worker)).expect("only a running attempt is ended");
+        self.extras.entry(worker).and_modify(|count| *count -= usize::from(attempt.is_extra));
         let others = &mut self.by_worker[usize::from(worker)];
         others.retain(|&(id, _)| id != attempt.id);
         for &(_, other) in others.iter().filter(|_| !attempt.is_queued && !attempt.is_extra) {

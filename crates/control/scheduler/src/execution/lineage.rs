@@ -13,6 +13,7 @@ use super::{Execution, batching, materialized};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::runs::Staleness;
+use crate::work::StepBudget;
 use crate::{preemption, redirects};
 
 /// Invalidates a worker that cannot be read. Its runs are remembered until it is dead, since it may return.
@@ -40,9 +41,13 @@ pub fn invalidate_worker(
 /// come before the next task is started, the next action is taken, or a worker returns.
 pub fn settle(execution: &mut Execution) {
     if let Some(now) = execution.unsettled_at.take() {
+        let budget = StepBudget::begin();
         execution.runs.release_spares_of_dead(&execution.state.workers);
         redirects::update_all(execution, now);
-        preemption::preempt_waiting_readers(execution, now);
+        // A later tick preempts too.
+        if !budget.is_spent() {
+            preemption::preempt_waiting_readers(execution, now);
+        }
     }
 }
 

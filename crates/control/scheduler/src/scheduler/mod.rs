@@ -34,7 +34,25 @@ use crate::result::ResultTracker;
 use crate::result_room::ResultRoom;
 use crate::runs::InvariantChecks;
 use crate::slow::SlowExclusions;
+use crate::work::StepBudget;
 use crate::{preemption, redirects};
+
+/// The parts of a tick. Each may look at every attempt or run, so a very large job takes several ticks for them all.
+const REVIEWS: [fn(&mut JobScheduler, Duration); 9] = [
+    JobScheduler::review_attempts,
+    JobScheduler::make_room,
+    |it, now| it.remapper.tick(&mut it.execution, now),
+    |it, now| it.copier.tick(&mut it.execution, now),
+    |it, now| it.restorer.start_fetches(&mut it.execution, &mut it.result, now),
+    |it, now| redirects::update_all(&mut it.execution, now),
+    |it, now| preemption::preempt_waiting_readers(&mut it.execution, now),
+    JobScheduler::review_idle_workers,
+    |it, now| it.metrics.update_progress(&it.job, &it.execution, now),
+];
+/// A small job is not held up by a large one.
+const MIN_OPERATIONS_PER_TICK: u64 = StepBudget::OPERATIONS / 32;
+/// Steady losses may use up every tick's budget.
+const MAX_TICKS_WITHOUT_REVIEW: u32 = 10;
 
 /// The result of a job that has passed every check and is ready to commit.
 #[derive(Clone, Debug, PartialEq)]
@@ -67,6 +85,8 @@ pub struct JobScheduler {
     yielded: BTreeSet<TaskId>,
     /// The time that does not count towards the bound.
     extension: Duration,
+    next_review: usize,
+    ticks_without_review: u32,
     checks: InvariantChecks,
     outcome: Option<Result<CompletedJob, Failure>>,
 }
@@ -106,6 +126,8 @@ impl JobScheduler {
             metrics: JobMetrics::new(&job.plan.inputs),
             yielded: BTreeSet::new(),
             extension: Duration::ZERO,
+            next_review: 0,
+            ticks_without_review: 0,
             checks: InvariantChecks::default(),
             job,
             outcome,
@@ -225,31 +247,33 @@ impl JobScheduler {
     /// Checks timeouts, and assigns retries, speculative attempts and remote workers. Call it about every
     /// 100 ms.
     pub fn tick(&mut self, now: Duration) {
+        self.tick_within(StepBudget::begin(), now);
+    }
+
+    /// Like [`Self::tick`], but leaves to the next ticks the reviews for which `budget` has no room.
+    pub fn tick_within(&mut self, budget: StepBudget, now: Duration) {
         self.start(now);
         if self.outcome.is_some() {
             return;
         }
+        let own = StepBudget::begin();
+        self.ticks_without_review += 1;
+        let may_wait = |ticks| budget.is_spent() && ticks <= MAX_TICKS_WITHOUT_REVIEW;
+        // The next step settles the losses, when it polls the actions.
+        if may_wait(self.ticks_without_review) && !self.execution.is_settled() {
+            return;
+        }
         lineage::settle(&mut self.execution);
-        if let Err(failure) = self.faults.tick(&mut self.execution, now) {
-            return self.fail_after_faults(failure);
+        for _ in 0..REVIEWS.len() {
+            if may_wait(self.ticks_without_review) && own.used() > MIN_OPERATIONS_PER_TICK {
+                break;
+            }
+            REVIEWS[self.next_review](self, now);
+            (self.next_review, self.ticks_without_review) = ((self.next_review + 1) % REVIEWS.len(), 0);
+            if self.outcome.is_some() {
+                return;
+            }
         }
-        self.adoption.resume_attempts(&mut self.execution, now);
-        self.assign_retries(now);
-        batching::close_idle_batches(&mut self.execution, now);
-        self.make_room(now);
-        self.remapper.tick(&mut self.execution, now);
-        self.copier.tick(&mut self.execution, now);
-        self.restorer.start_fetches(&mut self.execution, &mut self.result, now);
-        redirects::update_all(&mut self.execution, now);
-        preemption::preempt_waiting_readers(&mut self.execution, now);
-        let open_stages = self.open_stages();
-        self.balancer.rebalance(&mut self.execution, open_stages, now);
-        if !self.execution.graph.fragments().ready().is_empty()
-            || redirects::startable_tasks(&self.execution, open_stages).flatten().next().is_some()
-        {
-            self.execution.wake_idle(usize::MAX, now);
-        }
-        self.metrics.update_progress(&self.job, &self.execution, now);
         if let Err(failure) =
             self.result.check_stall(&self.execution.workers, now).and(self.result.check_count())
         {
@@ -366,6 +390,25 @@ impl JobScheduler {
         self.finish_if_complete();
     }
 
+    fn review_attempts(&mut self, now: Duration) {
+        if let Err(failure) = self.faults.tick(&mut self.execution, now) {
+            return self.fail_after_faults(failure);
+        }
+        self.adoption.resume_attempts(&mut self.execution, now);
+        self.assign_retries(now);
+        batching::close_idle_batches(&mut self.execution, now);
+    }
+
+    fn review_idle_workers(&mut self, now: Duration) {
+        let open_stages = self.open_stages();
+        self.balancer.rebalance(&mut self.execution, open_stages, now);
+        if !self.execution.graph.fragments().ready().is_empty()
+            || redirects::startable_tasks(&self.execution, open_stages).flatten().next().is_some()
+        {
+            self.execution.wake_idle(usize::MAX, now);
+        }
+    }
+
     fn fail_after_faults(&mut self, failure: Failure) {
         self.fail(self.space.with_sizes(failure, &self.execution.graph, &self.result));
     }
@@ -376,6 +419,7 @@ impl JobScheduler {
         {
             return self.fail(failure);
         }
+        self.result.is_short_of_space = self.space.is_reserved_for_result(&self.execution.graph, &self.result);
         self.result_room.review(&mut self.execution, self.result.replicas_wanted(), now);
         let was_full = self.space.is_full(&self.execution);
         let deleted = self.space.review(&mut self.execution, &self.result, now);

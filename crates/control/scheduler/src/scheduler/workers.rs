@@ -8,6 +8,7 @@ use tidewater_types::{ByteCount, ExcludedWorkerReport, FileId, Member, Slowdown,
 use super::JobScheduler;
 use crate::capacity::Weakness;
 use crate::execution::{State, lineage, transitions};
+use crate::work;
 
 impl JobScheduler {
     /// Records that a worker has joined, has returned after being lost, or has stopped draining.
@@ -91,6 +92,8 @@ impl JobScheduler {
     pub fn worker_lost(&mut self, worker: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         if transitions::mark_dead(&mut self.execution, worker, now) {
+            // It is looked up in the lists of the suspects and of the lost.
+            work::count(self.execution.workers.all().len());
             self.adoption.forget_holder(worker);
             self.copier.worker_lost(worker);
             self.faults.worker_lost(worker);

@@ -144,7 +144,6 @@ fn a_result_that_cannot_fit_fails_before_it_has_filled_the_disks() {
 
 /// Bug 846.
 #[test]
-#[should_panic(expected = "it filled the disks")]
-fn expected_failure_a_result_that_nearly_fits_does_not_fill_the_disks() {
+fn a_result_that_nearly_fits_does_not_fill_the_disks() {
     assert!(write_result_within(500).1 < ByteCount::mib(500), "it filled the disks");
 }

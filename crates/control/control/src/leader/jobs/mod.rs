@@ -350,7 +350,7 @@ impl JobManager {
         cx.propose(&CatalogCommand::End { id, ending }).is_some() && self.ending.insert(id)
     }
 
-    pub fn tick(&mut self, cx: &mut ControlContext, sessions: &Sessions) {
+    pub fn tick(&mut self, cx: &mut ControlContext, sessions: &Sessions, budget: StepBudget) {
         self.crash_reports.propose(cx);
         // A job that can start now is not overdue in the queue.
         self.admit(cx, sessions);
@@ -361,7 +361,9 @@ impl JobManager {
         self.weak_workers.review(cx, sessions, &mut self.running);
         admission::offer_space(cx, sessions, &mut self.running, self.admission.track_retired_space(cx));
         self.running.iter_mut().for_each(|(&id, job)| set_store_uses(cx, sessions, id, &mut job.schedule));
-        self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
+        self.running.values_mut().for_each(|job| job.schedule.tick_within(budget, cx.uptime));
+        self.is_step_spent |= budget.is_spent();
+        self.has_backlog |= self.is_step_spent;
         self.running.iter_mut().for_each(|(&id, job)| sharing::choose_lane(job, cx.age(id)));
         sharing::rebalance(&mut self.pools, &mut may_start_tasks(&mut self.running, &self.ending), cx.uptime);
         self.record_redone(cx);

@@ -121,8 +121,13 @@ impl Leader {
             && self.busy_until < now + Duration::from_secs_f64(STEP_S)
             && (self.has_backlog || !self.inbox.is_empty())
         {
-            self.inbox.pop_front().into_iter().for_each(|message| self.handle(fleet, message));
-            self.assign_tasks(fleet);
+            let message = self.inbox.pop_front();
+            let is_tick = matches!(message, Some(Message::Tick));
+            message.into_iter().for_each(|message| self.handle(fleet, message));
+            match is_tick && self.operations.is_spent() {
+                true => self.has_backlog = true,
+                false => self.assign_tasks(fleet),
+            }
             self.end_step();
         }
     }
@@ -225,8 +230,8 @@ impl Leader {
                 it.worker_lost(id_of(worker), now)
             });
         }
-        let budget = StepBudget::begin();
-        while !budget.is_spent()
+        let for_suspects = StepBudget::begin();
+        while !for_suspects.is_spent()
             && let Some(worker) = self.silent.pop()
         {
             self.call(|it, now| it.worker_suspected(id_of(worker), now));
@@ -236,7 +241,7 @@ impl Leader {
             it.set_slow_workers(&[], now);
             it.set_max_space(ByteCount(free as u64) + it.held_space(), ByteCount(0));
             it.offer_space(ByteCount(free as u64));
-            it.tick(now)
+            it.tick_within(budget, now)
         });
     }
 
