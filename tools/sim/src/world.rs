@@ -487,7 +487,9 @@ impl World {
                 if is_extra {
                     self.recorder.count("attempts in extra slots", task.attempt);
                 }
-                if !is_new || count > (budget.slots + tidewater_control::ExtraSlots::of(&budget).count) as usize {
+                if !is_new
+                    || count > (budget.slots + tidewater_control::ExtraSlots::of(&budget).count) as usize
+                {
                     self.recorder.violate(
                         Invariant::AtMostOnce,
                         format!("machine {} was given too many attempts", pid.at),

@@ -55,12 +55,7 @@ pub struct Dispatcher<'a> {
 }
 
 impl Dispatcher<'_> {
-    pub fn take(
-        &mut self,
-        crashes: &CrashTracker,
-        retries: &RetryTracker,
-        slot: Slot,
-    ) -> Option<TaskId> {
+    pub fn take(&mut self, crashes: &CrashTracker, retries: &RetryTracker, slot: Slot) -> Option<TaskId> {
         let id = self.execution.workers[self.worker].id;
         let takes_only_retries = crashes.awaits_retry(self.execution, id);
         loop {

@@ -53,5 +53,9 @@ pub fn free(execution: &Execution, worker: WorkerIdx, now: Duration) -> usize {
 /// Returns how many extra slots a ready task can count on. Some tasks go only to idle workers, so after a refusal there are none.
 pub fn dependable(execution: &Execution, worker: WorkerIdx) -> usize {
     let worker = &execution.workers[worker];
-    if worker.extra_refused_at == Some(execution.worker_changes) { 0 } else { worker.extra_slots.count as usize }
+    if worker.extra_refused_at == Some(execution.worker_changes) {
+        0
+    } else {
+        worker.extra_slots.count as usize
+    }
 }

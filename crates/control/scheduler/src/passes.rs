@@ -260,8 +260,10 @@ impl DiskSpace {
         let stored = files.stored_bytes(0..graph.stage_count()).0 as f64;
         let each = files.iter().map(|file| file.size.0 as f64).sum::<f64>() / f64::from(stage.done().max(1));
         let running: u32 = stage.groups.iter().map(|group| group.running()).sum();
-        let replicas = 2 * u64::from(stage.expected_tasks().saturating_sub(stage.done())) + u64::from(running);
-        stored >= MIN_FILL_TO_PROJECT * space.0 as f64 && stored + each * replicas as f64 > MAX_FILL * space.0 as f64
+        let replicas =
+            2 * u64::from(stage.expected_tasks().saturating_sub(stage.done())) + u64::from(running);
+        stored >= MIN_FILL_TO_PROJECT * space.0 as f64
+            && stored + each * replicas as f64 > MAX_FILL * space.0 as f64
     }
 
     fn tasks_that_fit_no_disk(&self, execution: &Execution) -> impl Iterator<Item = TaskId> {
@@ -409,7 +411,8 @@ impl DiskSpace {
         let left = f64::from(stage.batches().iter().map(|batch| batch.wanted).sum::<u32>());
         let in_fewer_passes = (left / (left / count).floor().max(1.0)).ceil();
         let fits = |&more: &f64| {
-            (more - count) * (size.whole / ranges + output_bytes) * divided.len() as f64 <= MAX_ROUNDING * space
+            (more - count) * (size.whole / ranges + output_bytes) * divided.len() as f64
+                <= MAX_ROUNDING * space
         };
         count = [in_fewer_passes.max(count.ceil()), count.ceil()].into_iter().find(fits).unwrap_or(count);
         match ended {

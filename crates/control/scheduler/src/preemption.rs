@@ -138,7 +138,9 @@ pub fn yield_slot(
     let may_yield = |&(task, worker): &(TaskId, WorkerIdx)| {
         let attempt = attempts.get(task, worker);
         let is_spare = |&first_spare: &u64| attempt.sequence >= first_spare || !yielded.contains(&task);
-        !attempt.is_queued && !attempt.is_extra && (attempt.is_waiting() || sequences.get(share).is_some_and(is_spare))
+        !attempt.is_queued
+            && !attempt.is_extra
+            && (attempt.is_waiting() || sequences.get(share).is_some_and(is_spare))
     };
     let workers = workers.iter().filter_map(|&worker| execution.workers.find(worker));
     let victim = workers

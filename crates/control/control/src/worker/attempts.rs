@@ -172,9 +172,21 @@ impl LocalAttempts {
         !self.jobs.is_empty()
     }
 
-    pub fn enqueue(&mut self, task: Arc<TaskDescription>, accepted: CatalogVersion, counts: AttemptCounts, is_extra: bool) {
+    pub fn enqueue(
+        &mut self,
+        task: Arc<TaskDescription>,
+        accepted: CatalogVersion,
+        counts: AttemptCounts,
+        is_extra: bool,
+    ) {
         self.jobs.entry(task.job).and_modify(|job| job.counts = counts);
-        self.waiting.push_back(WaitingAttempt { task, accepted, predecessor: None, redirects: Vec::new(), is_extra });
+        self.waiting.push_back(WaitingAttempt {
+            task,
+            accepted,
+            predecessor: None,
+            redirects: Vec::new(),
+            is_extra,
+        });
     }
 
     /// The tasks that would be suspected if this process crashed now.
@@ -185,14 +197,15 @@ impl LocalAttempts {
 
     /// Takes the next attempt that has a slot of its kind, and may start.
     fn pop_startable(&mut self, cx: &ControlContext) -> Option<WaitingAttempt> {
-        let at = [(false, self.slots), (true, self.extra_slots)].into_iter().find_map(|(is_extra, slots)| {
-            let at = self.waiting.iter().position(|it| it.is_extra == is_extra)?;
-            let WaitingAttempt { task, accepted, .. } = &self.waiting[at];
-            let may_start = self.running.values().filter(|it| it.is_extra == is_extra).count() < slots
-                && !self.is_isolating(cx, task)
-                && cx.known_jobs().has_caught_up_with(task.job, *accepted);
-            may_start.then_some(at)
-        })?;
+        let at =
+            [(false, self.slots), (true, self.extra_slots)].into_iter().find_map(|(is_extra, slots)| {
+                let at = self.waiting.iter().position(|it| it.is_extra == is_extra)?;
+                let WaitingAttempt { task, accepted, .. } = &self.waiting[at];
+                let may_start = self.running.values().filter(|it| it.is_extra == is_extra).count() < slots
+                    && !self.is_isolating(cx, task)
+                    && cx.known_jobs().has_caught_up_with(task.job, *accepted);
+                may_start.then_some(at)
+            })?;
         self.waiting.remove(at)
     }
 
@@ -200,8 +213,8 @@ impl LocalAttempts {
     /// two tasks is suspected of crashing a worker.
     fn is_isolating(&self, cx: &ControlContext, task: &TaskDescription) -> bool {
         let is_suspect = |job, key| cx.known_jobs().is_crash_suspect(job, key);
-            let mut others = self.running.iter().filter(|((job, _), _)| *job != task.job);
-            others.any(|(&(job, _), other)| is_suspect(job, other.key) || is_suspect(task.job, task.key()))
+        let mut others = self.running.iter().filter(|((job, _), _)| *job != task.job);
+        others.any(|(&(job, _), other)| is_suspect(job, other.key) || is_suspect(task.job, task.key()))
     }
 
     /// Fills the free slots, and returns the actions that start those attempts.
@@ -274,7 +287,9 @@ impl LocalAttempts {
     /// Names each waiting attempt to the oldest running attempt of its job that has no successor yet.
     fn pair_waiting_attempts(&mut self, actions: &mut Vec<ControlAction>) {
         for at in 0..self.waiting.len() {
-            let WaitingAttempt { task, predecessor: None, is_extra: false, .. } = &self.waiting[at] else { continue };
+            let WaitingAttempt { task, predecessor: None, is_extra: false, .. } = &self.waiting[at] else {
+                continue;
+            };
             let is_free = |&(&(job, attempt), running): &(&_, &LocalAttempt)| {
                 job == task.job && !running.is_extra && self.successor_of(job, attempt).is_none()
             };

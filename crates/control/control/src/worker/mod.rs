@@ -121,7 +121,14 @@ impl Worker {
                 WorkerCommand::Liveness { changes } => {
                     changes.iter().for_each(|&(worker, alive)| self.set_alive(cx, worker, alive));
                 }
-                WorkerCommand::Run { mut task, repeats_sources, accepted, counts, heartbeat_interval, is_extra } => {
+                WorkerCommand::Run {
+                    mut task,
+                    repeats_sources,
+                    accepted,
+                    counts,
+                    heartbeat_interval,
+                    is_extra,
+                } => {
                     self.busy_interval = heartbeat_interval.min(HEARTBEAT_INTERVAL);
                     self.sources.restore(&mut Arc::make_mut(&mut task).sources, repeats_sources);
                     self.attempts.enqueue(task, accepted, counts, is_extra)

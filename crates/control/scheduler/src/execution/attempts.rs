@@ -73,7 +73,13 @@ fn entry<'a>(
 
 impl Attempts {
     pub(super) fn new(term: u32) -> Self {
-        Self { by_task: BTreeMap::new(), by_worker: Vec::new(), extras: BTreeMap::new(), started: 0, ids: AttemptIds::new(term) }
+        Self {
+            by_task: BTreeMap::new(),
+            by_worker: Vec::new(),
+            extras: BTreeMap::new(),
+            started: 0,
+            ids: AttemptIds::new(term),
+        }
     }
 
     /// Returns how many attempts have ever been started.

@@ -419,7 +419,8 @@ impl JobScheduler {
         {
             return self.fail(failure);
         }
-        self.result.is_short_of_space = self.space.is_reserved_for_result(&self.execution.graph, &self.result);
+        self.result.is_short_of_space =
+            self.space.is_reserved_for_result(&self.execution.graph, &self.result);
         self.result_room.review(&mut self.execution, self.result.replicas_wanted(), now);
         let was_full = self.space.is_full(&self.execution);
         let deleted = self.space.review(&mut self.execution, &self.result, now);

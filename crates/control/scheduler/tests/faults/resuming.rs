@@ -96,7 +96,8 @@ fn a_reader_of_runs_that_were_lost_with_the_old_leader_gives_up_its_slot() {
         }
         let mut is_cancelled_after_refusal_of = |source| {
             second.source_refused(reader, reduce.attempt, source, now);
-            std::iter::from_fn(|| second.poll_action()).any(|it| it == SchedulerAction::Cancel(reader, reduce.attempt))
+            std::iter::from_fn(|| second.poll_action())
+                .any(|it| it == SchedulerAction::Cancel(reader, reduce.attempt))
         };
         assert!(!is_cancelled_after_refusal_of(other));
         assert!(is_cancelled_after_refusal_of(old_leader));

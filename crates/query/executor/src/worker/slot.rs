@@ -43,7 +43,15 @@ pub struct TaskSlot {
 
 impl TaskSlot {
     pub fn new(worker: Arc<ExecutorPool>, number: u32) -> Self {
-        Self { worker, number, executor: None, permit: None, loans: Vec::new(), idle_since: Instant::now(), failed_output: None }
+        Self {
+            worker,
+            number,
+            executor: None,
+            permit: None,
+            loans: Vec::new(),
+            idle_since: Instant::now(),
+            failed_output: None,
+        }
     }
 
     /// Call this while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has

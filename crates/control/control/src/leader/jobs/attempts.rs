@@ -126,7 +126,14 @@ impl JobManager {
         }
     }
 
-    pub fn source_refused(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, attempt: AttemptId, source: WorkerId) {
+    pub fn source_refused(
+        &mut self,
+        cx: &ControlContext,
+        worker: WorkerId,
+        id: JobId,
+        attempt: AttemptId,
+        source: WorkerId,
+    ) {
         if let Some(job) = self.running.get_mut(&id) {
             job.schedule.source_refused(worker, attempt, source, cx.uptime);
         }

@@ -91,7 +91,14 @@ impl RunningJob {
     }
 
     /// Sends a task that the scheduler has started to its worker.
-    pub fn assign(&mut self, cx: &ControlContext, sessions: &mut Sessions, worker: WorkerId, mut task: TaskDescription, is_extra: bool) {
+    pub fn assign(
+        &mut self,
+        cx: &ControlContext,
+        sessions: &mut Sessions,
+        worker: WorkerId,
+        mut task: TaskDescription,
+        is_extra: bool,
+    ) {
         let Some(session) = sessions.get_mut(worker) else { return };
         tracing::trace!(job = %task.job, attempt = %task.attempt, %worker, stage = task.stage.0, fragment = ?task.fragment, is_extra, "attempt assigned");
         self.attempts += 1;

@@ -116,19 +116,22 @@ impl Fleet {
         let machine = &mut self.machines[worker];
         let loans = if machine.last_loan + 1 >= self.step { 0 } else { machine.extras() + 1 };
         let at = if is_extra { 0 } else { machine.attempts.len() };
-        machine.attempts.insert(at, Attempt {
-            loan_s: is_extra.then_some(loans as f64 * LOAN_S),
-            task,
-            sources,
-            cost,
-            left: 1.0,
-            stalls_at: None,
-            seconds_in_slot: 0.0,
-            seconds_untold: 0.0,
-            is_waiting: false,
-            has_stalled: false,
-            may_skip: false,
-        });
+        machine.attempts.insert(
+            at,
+            Attempt {
+                loan_s: is_extra.then_some(loans as f64 * LOAN_S),
+                task,
+                sources,
+                cost,
+                left: 1.0,
+                stalls_at: None,
+                seconds_in_slot: 0.0,
+                seconds_untold: 0.0,
+                is_waiting: false,
+                has_stalled: false,
+                may_skip: false,
+            },
+        );
     }
 
     pub fn cancel(&mut self, worker: usize, attempt: AttemptId) {
@@ -173,8 +176,7 @@ impl Fleet {
         let extras = self.machines[worker].extras();
         for (position, it) in self.machines[worker].attempts.iter().enumerate() {
             let has_slot = (extras..extras + SLOTS).contains(&position);
-            match OngoingAttempt::of(&it.task).filter(|_| has_slot && !it.is_waiting && !it.may_skip)
-            {
+            match OngoingAttempt::of(&it.task).filter(|_| has_slot && !it.is_waiting && !it.may_skip) {
                 Some(attempt) => ongoing.push(attempt),
                 None => cancelled.push(it.task.attempt),
             }
