@@ -10,7 +10,7 @@ made that worse. A rented machine's link is saturated for most of a night.
 | **Shrink the data sockets' buffers while heartbeats are late** | Chosen. The queue holds only what is in flight. TCP's own clock keeps the link busy, so a false alarm costs little |
 
 Lateness is the age of a control message that the peer's *kernel* has not acknowledged, so a paused or busy process causes none. The window is what the link
-carries in 2 to 512 ms, by its recent peak. Control connections also retransmit without exponential backoff. That part is unmeasured, since this kernel has no `netem`.
+carries in 2 to 512 ms, by its recent peak.
 
 Twelve workers of 64 MiB ran the rollup twice, each behind a token bucket in both directions. Each row is one trial on a busy machine, and the new build was only lightly optimised.
 A job was stopped after 100 s.
@@ -26,7 +26,26 @@ A job was stopped after 100 s.
 | 1 Mbit/s, 2 s, BBR, the same rows | 35, 20, 1; exit 4, no end | **13,** 10, 0; 92, no end |
 | 400 kbit/s, 1 s | 51, 20, 0; exit 4 twice | **62,** 21, 0; exit 4 twice |
 
-**What is left.**
+## Loss, where the queue is short
+
+On 16 separate machines with queues of 50 ms, 0.3.1 declared workers dead during the *map*. Downloads from S3 overflowed the queue, a quarter of all packets were lost, and the
+control connection's retransmissions backed off beyond 3 s. No window helps there.
+
+A script sent ten messages a second on 40 connections of each kind for a minute, through a firewall rule that dropped 25% of their packets. These are the gaps that the reader saw.
+
+| Control socket | Over 0.5 s (a suspicion) | Over 1 s (an election) | Over 3 s (a death) |
+|---|---|---|---|
+| BBR, the default here | 276 | 50 | 8 |
+| CUBIC | 261 | 64 | 13 |
+| BBR with `TCP_THIN_LINEAR_TIMEOUTS`, **our first fix** | 280 | 46 | 11 |
+| BBR with a least timeout of 50 ms | 38 | 13 | 4 |
+| Reno with linear timeouts | 315 | 18 | 0 |
+| **Reno with both** | 4 | 0 | 0 |
+
+The kernel applies linear timeouts only after slow start, which a thin BBR connection apparently never leaves. The shorter timeout needs Linux 6.15.
+
+## What is left
+
 
 - At 1 Mbit/s and below, the *control* traffic fills the leader's link. At 2 Mbit/s it took 1.7 s to send this job's entry to eleven members, and at 400 kbit/s hardly any data ever flowed.
 - At 2 and 3 Mbit/s equal links are still called slow now and then. A probe lasts half a second, which is less than one transfer takes there.

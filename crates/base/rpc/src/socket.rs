@@ -3,7 +3,7 @@
 //! Every method is cancellation safe: dropping its future loses no bytes.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -25,6 +25,8 @@ const UNSENT_OTHER_BYTES: u32 = 16 << 10;
 /// After a network partition, TCP's exponential backoff would keep a connection silent for about as long as the
 /// partition lasted. So control connections time out instead, and are opened again.
 const CONTROL_USER_TIMEOUT: Duration = Duration::from_secs(3);
+/// This is just above the usual delay of an acknowledgement.
+const CONTROL_RETRANSMISSION_TIME: Duration = Duration::from_millis(50);
 
 /// A data connection that waits for an answer sends nothing else, and so would not notice that it has died. It cannot have a
 /// user timeout, which also ends a connection whose reader is only slow.
@@ -84,8 +86,10 @@ impl Transport {
         if service == Service::Control {
             socket.set_tcp_user_timeout(Some(CONTROL_USER_TIMEOUT))?;
             // A full queue drops heartbeats too, and with exponential backoff four losses in a row would be a death.
-            // A kernel without this option still works.
+            // Linear timeouts never apply under BBR. A kernel without these options still works.
+            let _ = socket.set_tcp_congestion(b"reno");
             let _ = socket.set_tcp_thin_linear_timeouts(true);
+            tidewater_sys::set_min_retransmission_time(socket.as_raw_fd(), CONTROL_RETRANSMISSION_TIME);
         } else if service.is_data() {
             socket.set_tcp_keepalive(&KEEPALIVE)?;
         } else if side == Side::Dialer {

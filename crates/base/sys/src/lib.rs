@@ -47,5 +47,5 @@ pub use private::{make_private_folder, set_private_umask};
 pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
 pub use simd::{force_portable_loops, run_vectorized};
-pub use tcp::{SendProgress, acknowledged_bytes, send_progress, unanswered_for};
+pub use tcp::{SendProgress, acknowledged_bytes, send_progress, set_min_retransmission_time, unanswered_for};
 pub use uring::{DirectRead, check_io_uring, read_batch};

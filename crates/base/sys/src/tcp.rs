@@ -38,6 +38,15 @@ pub fn send_progress(socket: RawFd) -> Option<SendProgress> {
     })
 }
 
+/// Lets the kernel retransmit sooner than its usual 200 ms. This does nothing before Linux 6.15.
+pub fn set_min_retransmission_time(socket: RawFd, time: Duration) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let micros = time.as_micros() as libc::c_int;
+    let size = size_of_val(&micros) as libc::socklen_t;
+    // SAFETY: the kernel reads `size` bytes of a local.
+    unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, (&raw const micros).cast(), size) };
+}
+
 fn info_of(socket: RawFd) -> Option<libc::tcp_info> {
     let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: an all-zero `tcp_info` is valid, and the kernel writes at most `size` bytes to it.
