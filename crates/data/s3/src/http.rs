@@ -81,6 +81,7 @@ impl Client {
         let is_listing =
             request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
         let notes = request.extensions().get().cloned();
+        crate::pace::turn().await;
         if request.method() == http::Method::GET && request.headers().contains_key(http::header::RANGE) {
             crate::traffic::count_request();
         }
@@ -89,6 +90,7 @@ impl Client {
             bytes => unless_silent(self.inner.execute(request), bytes, max_silence).await,
         };
         let (mut head, body) = response.ok_or_else(|| silent_for(max_silence))??.into_parts();
+        crate::pace::record(head.status);
         let mut body = HttpResponseBody::new(TimedBody { body, max_silence, timer: None });
 
         // The library fails at a header that is not ASCII, such as a file name in `Content-Disposition`.

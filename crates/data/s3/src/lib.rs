@@ -15,6 +15,7 @@ mod hedge;
 mod http;
 mod listing;
 mod listing_page;
+mod pace;
 mod read;
 mod redact;
 mod renewal;
