@@ -40,6 +40,8 @@ struct Queue {
     /// The segments that are requested even if they will have to be spilled.
     urgent: Range<SegmentId>,
     requests: usize,
+    /// Those whose responses have begun.
+    receiving: usize,
     concurrency: Concurrency,
     /// The size of the blocks that have been requested and not yet read.
     outstanding_bytes: u64,
@@ -283,7 +285,7 @@ struct SegmentSink {
 
 impl SegmentSink {
     fn store(&self, bytes: Range<u64>, pages: PageBuffer) -> Result<(), TaskError> {
-        let Window { memory, queue, arrived, budget } = &*self.window.0;
+        let Window { memory, queue, arrived, .. } = &*self.window.0;
         let data = match memory.try_reserve(pages.len()) {
             Some(reserved) => BlockData::Memory(pages, reserved),
             None => BlockData::Spilled(self.spill.write(&pages)?),
@@ -297,9 +299,9 @@ impl SegmentSink {
         if overlaps(&segment.unread, &bytes) {
             segment.blocks.push(Arc::new(Block { bytes, data }));
         }
-        if queue.concurrency.observe_block(self.block_began.elapsed(), budget.requests) {
-            self.window.request_more(&mut queue);
-        }
+        let receiving = queue.receiving;
+        queue.concurrency.observe_block(self.block_began.elapsed(), receiving);
+        self.window.request_more(&mut queue);
         Ok(())
     }
 }
@@ -307,7 +309,9 @@ impl SegmentSink {
 impl DownloadSink for SegmentSink {
     fn receive(&mut self, mut bytes: &[u8]) -> Result<(), TaskError> {
         if let Some(sent) = self.sent.take() {
-            self.window.0.queue.lock().turnover.observe_latency(sent.elapsed());
+            let mut queue = self.window.0.queue.lock();
+            queue.turnover.observe_latency(sent.elapsed());
+            queue.receiving += 1;
             self.block_began = Instant::now();
         }
         while !bytes.is_empty() {
@@ -333,6 +337,7 @@ impl DownloadSink for SegmentSink {
     fn finish(self: Box<Self>, outcome: Result<(), TaskError>) {
         let mut queue = self.window.0.queue.lock();
         queue.requests -= 1;
+        queue.receiving -= usize::from(self.sent.is_none());
         if let (Some(segment), Err(failure)) = (queue.segments.get_mut(&self.id), outcome) {
             segment.failure = Some(failure);
             self.window.0.arrived.notify_all();
