@@ -35,7 +35,8 @@ pub struct PlannerProcess {
 impl PlannerProcess {
     pub fn start(memory: ByteCount) -> Result<Self, Failure> {
         let start = || {
-            let (command, socket, stderr) = child::command(PLANNER_ARGUMENT)?;
+            let (mut command, socket, stderr) = child::command(PLANNER_ARGUMENT)?;
+            command.env("MALLOC_TOP_PAD_", super::child::ARENA_PADDING_BYTES.to_string());
             socket.set_nonblocking(true)?;
             let child = Command::from(command).kill_on_drop(true).spawn()?;
             Ok(Self {

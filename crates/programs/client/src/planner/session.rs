@@ -37,7 +37,9 @@ use tidewater_control::protocol::InputFingerprint;
 
 /// Limits the process's memory. The planning thread's stack is mostly untouched, but all of it counts against the limit.
 pub fn limit_memory(memory: ByteCount) {
-    process::limit_private_memory(memory.0.saturating_add(PLANNING_STACK_BYTES as u64))
+    let untouched =
+        PLANNING_STACK_BYTES as u64 + u64::from(super::child::ARENAS * super::child::ARENA_PADDING_BYTES);
+    process::limit_private_memory(memory.0.saturating_add(untouched))
         .expect("a process may change its own soft limit");
 }
 
