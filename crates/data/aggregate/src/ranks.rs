@@ -46,18 +46,16 @@ pub struct CommonWords {
 impl CommonWords {
     /// Ranks the words that occur `min_count` times in a `sample`, other than in its part `held_out`. A burst of one word counts once.
     pub fn learn_many(sample: &[i64], held_out: &[i64], min_count: i32, max_words: usize) -> Option<Self> {
-        /// A table for this share of the sample seldom has to grow.
-        const EXPECTED_WORDS_DIVISOR: usize = 8;
         /// If the different words are at most this fraction of the sample, even the rarest costs little, and gets a rank.
         const FEW_WORDS_DIVISOR: usize = 64;
-        let mut counts: HashMap<i64, i32> = HashMap::with_capacity(sample.len() / EXPECTED_WORDS_DIVISOR);
-        for (words, change) in [(sample, 1), (held_out, -1)] {
-            words.chunk_by(i64::eq).for_each(|burst| *counts.entry(burst[0]).or_default() += change);
-        }
+        let mut counts = count_bursts(sample, held_out);
         let min_count = if counts.len() * FEW_WORDS_DIVISOR <= sample.len() { i32::MIN } else { min_count };
-        let base = ValueRange { step: 1, ..ValueRange::of(&inliers(counts.keys().copied().collect())?) };
+        let base = ValueRange {
+            step: 1,
+            ..ValueRange::of(&inliers(counts.iter().map(|&(word, _)| word).collect())?)
+        };
         let base = base.frame(0, true).map_or(base.min, |frame| frame.base);
-        let mut counts = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count >= min_count));
+        counts.retain(|&(_, count)| count >= min_count);
         counts.sort_unstable_by_key(|&(word, count)| (std::cmp::Reverse(count), word));
         counts.truncate(max_words);
         let steps = counts.windows(2).map(|pair| pair[1].0.wrapping_sub(pair[0].0)).collect();
@@ -114,6 +112,33 @@ impl CommonWords {
             ranks: Arc::default(),
         })
     }
+}
+
+/// Counts each word's bursts in `added`, less those in `subtracted`. Each thread takes the words of some hashes.
+fn count_bursts(added: &[i64], subtracted: &[i64]) -> Vec<(i64, i32)> {
+    const THREAD_BITS: u32 = 2;
+    const CHUNK_WORDS: usize = 1024;
+    let count_part = |part: u64| {
+        let (mut counts, mut own) = (HashMap::<i64, i32>::new(), [0; CHUNK_WORDS]);
+        for (words, change) in [(added, 1), (subtracted, -1)] {
+            let mut previous = words.first().map_or(0, |first| !first);
+            for chunk in words.chunks(CHUNK_WORDS) {
+                // A branch on the hash would be mispredicted.
+                let mut filled = 0;
+                for &word in chunk {
+                    let is_own = (word as u64).wrapping_mul(MULTIPLIER) >> (u64::BITS - THREAD_BITS) == part;
+                    own[filled] = word;
+                    filled += usize::from(is_own & (word != std::mem::replace(&mut previous, word)));
+                }
+                own[..filled].iter().for_each(|&word| *counts.entry(word).or_default() += change);
+            }
+        }
+        Vec::from_iter(counts)
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..1 << THREAD_BITS).map(|part| scope.spawn(move || count_part(part))));
+        threads.into_iter().flat_map(|thread| thread.join().expect("a panic ends the process")).collect()
+    })
 }
 
 /// Leaves out the few words that are far from all the others.

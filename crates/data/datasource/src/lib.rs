@@ -54,7 +54,7 @@ pub use prefetch::prefetch_files;
 pub use read_ahead::ReadAhead;
 pub use read_files::have_same_written_types;
 pub use resolve::{columns_of_files, open_files, resolve_table};
-pub use sample::{InputSample, columns_fit_in_memory, sample};
+pub use sample::{InputSample, columns_fit_in_memory, sample, sample_until};
 pub use scan::{FooterCache, SplitScan, scan, scan_file};
 pub use schema::{decode_schema, encode_schema, leaf_count, without_null_types};
 pub use spark_schema::collated_columns;

@@ -4,12 +4,14 @@
 //! can afford more common groups, and those need a larger sample. It reads only the keys' columns. The ordinary sample is held out
 //! of it, and shows what the plan will save on rows that it has not seen. See journal/compact-shuffle.md.
 
+use std::sync::Arc;
+
 use arrow::array::ArrayRef;
 use tidewater_aggregate::{
     ColumnVector, CommonGroups, CommonMeasures, EncodedInput, Grouping, InputEncoder, KeyDictionary,
 };
 use tidewater_datasource::{FileOpener, InputTable};
-use tidewater_expr::{AggregateQuery, EvaluatedRows, NamedExpr, RowEvaluator, schema_of};
+use tidewater_expr::{EvaluatedRows, RowEvaluator};
 use tidewater_memory::TaskBudget;
 use tidewater_physical_plan::{AggregationPlan, CompactShuffle, DistinctRoute};
 use tidewater_types::format::encode_oldest;
@@ -18,6 +20,7 @@ use tidewater_types::{ByteCount, InputFormat};
 use crate::compression::RowEncoding;
 use crate::cost::ClusterModel;
 use crate::input_sample::RowSample;
+use crate::key_sample::LargeSample;
 use crate::sample::SampleStats;
 use crate::strategy::Strategy;
 
@@ -55,9 +58,8 @@ const MIN_DISK_BOUND_TASK: ByteCount = ByteCount::mib(100);
 /// What the choice depends on.
 pub struct CompactPlanner<'a> {
     pub sample: &'a RowSample,
-    /// The table that the aggregation reads, if no operator is between them.
-    pub table: Option<&'a InputTable>,
-    pub open: &'a dyn FileOpener,
+    /// The result of [`CompactPlanner::start_large_sample`].
+    pub large_sample: Option<LargeSample>,
     pub cluster: ClusterModel,
     pub task_memory: ByteCount,
     /// That of the smallest worker, which must hold the dictionaries too.
@@ -168,7 +170,27 @@ impl CompactPlanner<'_> {
         spills || !self.cluster.shares_one_host || self.cluster.is_short_of_bandwidth()
     }
 
-    /// Ranks the words of each key, from a large sample if the table allows one.
+    /// Starts a large sample of the `table` that the aggregation reads, if the shuffle may turn out compact.
+    pub fn start_large_sample(
+        &mut self,
+        plan: &AggregationPlan,
+        table: &InputTable,
+        open: &Arc<dyn FileOpener>,
+    ) {
+        let rows_per_slot = self.sample.total_rows / f64::from(self.cluster.slots);
+        let split_rows = self
+            .fixed_split_share
+            .map_or(rows_per_slot / MIN_SPLITS_PER_SLOT, |share| self.sample.total_rows * share.min(1.0));
+        let rows = split_rows.min(MAX_SAMPLE_ROWS) as usize;
+        let may_be_compact = plan.compresses
+            && plan.query.aggregates().iter().any(|aggregate| aggregate.distinct)
+            && (rows_per_slot >= MIN_ROWS_PER_SLOT || self.is_forced);
+        if may_be_compact && table.format == InputFormat::Parquet && rows > 2 * self.sample.rows() {
+            self.large_sample = LargeSample::start(&plan.query, table, rows, open);
+        }
+    }
+
+    /// Ranks the words of each key, from the large sample if there is one.
     fn learn_words(
         &self,
         plan: &mut AggregationPlan,
@@ -176,11 +198,8 @@ impl CompactPlanner<'_> {
         split_rows: f64,
         max_words: usize,
     ) -> Option<()> {
-        let rows = split_rows.min(MAX_SAMPLE_ROWS) as usize;
-        let table =
-            self.table.filter(|table| table.format == InputFormat::Parquet && rows > 2 * self.sample.rows());
-        let large = match table {
-            Some(table) => Some(sample_keys(&plan.query, table, rows, self.open)?),
+        let large = match &self.large_sample {
+            Some(large) => Some(large.take()?),
             None => None,
         };
         let (sample, held_out) = large.as_deref().map_or((ordinary, &[][..]), |large| (large, ordinary));
@@ -212,29 +231,6 @@ const MAX_THREADS: usize = 3;
 fn encode<'a>(grouping: &'a Grouping, sample: &[EvaluatedRows]) -> Vec<EncodedInput<'a>> {
     let mut encoder = InputEncoder::new(grouping, usize::MAX);
     sample.iter().filter_map(|rows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok()).collect()
-}
-
-/// Evaluates the keys of about this many rows. An error is left for the job to report.
-fn sample_keys(
-    query: &AggregateQuery,
-    table: &InputTable,
-    rows: usize,
-    open: &dyn FileOpener,
-) -> Option<Vec<EvaluatedRows>> {
-    let (mut filter, mut keys) = (query.filter.clone(), query.keys.clone());
-    let mut is_read = vec![false; query.columns.len()];
-    filter.iter().chain(&keys).for_each(|expression| expression.scalar.mark_columns(&mut is_read));
-    let read = Vec::from_iter((0..is_read.len()).filter(|&at| is_read[at]));
-    for NamedExpr { scalar, .. } in filter.iter_mut().chain(&mut keys) {
-        *scalar = scalar.map_columns(&|at| read.binary_search(&at).ok())?;
-    }
-    if read.is_empty() {
-        return Some(Vec::new());
-    }
-    let columns = Vec::from_iter(read.iter().map(|&at| query.columns[at].clone()));
-    let evaluator = RowEvaluator::projecting(&columns, filter.as_ref(), &keys).ok()?;
-    let sample = tidewater_datasource::sample(table, &schema_of(&columns), rows, open).ok()?;
-    Some(sample.batches.into_iter().filter_map(|batch| evaluator.evaluate(&batch).ok()).collect())
 }
 
 /// Returns how many codes of each key are common. The longest dictionaries are cut until the limits hold.

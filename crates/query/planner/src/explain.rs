@@ -40,7 +40,9 @@ impl PlanDescription<'_> {
         let mut lines = self.summary();
         let input = self.job.scans().map(DraftScan::size).sum();
         lines.extend(
-            self.prices.into_iter().flat_map(|it| it.describe(self.job.cluster, self.estimate, input)),
+            self.prices
+                .into_iter()
+                .flat_map(|it| it.describe(self.job.cluster, self.estimate, input, self.max_request_bytes())),
         );
         lines.extend(self.object_store());
         // The limit follows the real files, so it says nothing about an input of a stated size.
@@ -84,14 +86,16 @@ impl PlanDescription<'_> {
         ]
     }
 
+    fn max_request_bytes(&self) -> usize {
+        tidewater_memory::DownloadBudget::new(self.job.physical.budget.max_downloads()).large_request_bytes
+    }
+
     /// Each object takes a request for its footer or its start, and no request is larger than a task's largest.
     fn object_store(&self) -> Option<String> {
         let scans = self.job.scans().filter(|scan| scan.table.files.has_objects());
         let objects: f64 = scans.clone().map(|scan| scan.table.files.len() as f64 * scan.scale).sum();
         let bytes: f64 = scans.map(|scan| scan.estimate.column_bytes).sum();
-        let downloads = self.job.physical.budget.max_downloads();
-        let request_bytes = tidewater_memory::DownloadBudget::new(downloads).large_request_bytes;
-        let requests = format_count(objects + (bytes / request_bytes as f64).floor());
+        let requests = format_count(objects + (bytes / self.max_request_bytes() as f64).floor());
         (objects > 0.0)
             .then(|| format!("It reads about {} from S3 in at least {requests} requests.", size(bytes)))
     }
@@ -170,7 +174,7 @@ impl PlanDescription<'_> {
         let broadcasts = &self.job.physical.broadcasts;
         let mut lines = Vec::new();
         if let Source::Table(input) = branch.source {
-            let PlannedInput { scan, input } = &self.job.inputs[input];
+            let PlannedInput { scan, input, .. } = &self.job.inputs[input];
             let DraftScan { name, read, .. } = &self.job.draft.scans[*scan];
             lines.extend((self.plan.inputs.len() > 1).then(|| format!("It scans {name}.")));
             lines.extend(inferred_types(input, read).into_iter().chain(pruning(input, read)));

@@ -46,6 +46,14 @@ pub struct PlannedInput {
     /// A position in [`DraftJob::scans`].
     pub scan: usize,
     pub input: JobInput,
+    /// Counting them reads the whole list of files.
+    splits: u32,
+}
+
+impl PlannedInput {
+    fn new(scan: usize, input: JobInput) -> Self {
+        Self { scan, splits: InputSplits::new(&input).count(), input }
+    }
 }
 
 /// A shape for each of a job's exchanges.
@@ -163,9 +171,11 @@ impl StagedJob {
     /// Makes the job's splits and merges this many times larger.
     pub fn enlarge_tasks(&mut self, factor: f64, open: &dyn FileOpener) -> Result<(), Failure> {
         self.cluster.merge_scale *= factor;
-        for PlannedInput { scan, input } in &mut self.inputs {
-            let split_size = ByteCount((input.split_size.0 as f64 * factor) as u64);
-            *input = build_input(&self.draft.scans[*scan].table, split_size.min(WHOLE_FILES), open)?;
+        for planned in &mut self.inputs {
+            let split_size = ByteCount((planned.input.split_size.0 as f64 * factor) as u64);
+            let input =
+                build_input(&self.draft.scans[planned.scan].table, split_size.min(WHOLE_FILES), open)?;
+            *planned = PlannedInput::new(planned.scan, input);
         }
         Ok(())
     }
@@ -181,10 +191,10 @@ impl StagedJob {
     }
 
     fn scan_phase(&self, inputs: &[PlannedInput]) -> Phase {
-        let phase = |PlannedInput { scan, input }: &PlannedInput| {
+        let phase = |PlannedInput { scan, input, splits }: &PlannedInput| {
             let scan = &self.draft.scans[*scan];
             let tasks = match scan.scale {
-                1.0 => InputSplits::new(input).count(),
+                1.0 => *splits,
                 _ => scan.size().0.div_ceil(input.split_size.0).clamp(1, u32::MAX.into()) as u32,
             };
             let values = scan.estimate.rows * scan.read.columns.fields().len() as f64;
@@ -406,10 +416,8 @@ fn add_input(
 ) -> Result<(), Failure> {
     if let Source::Table(number) = &mut branch.source {
         let scan = std::mem::replace(number, inputs.len());
-        inputs.push(PlannedInput {
-            scan,
-            input: build_input(&scans[scan].table, split_size(&scans[scan]), open)?,
-        });
+        inputs
+            .push(PlannedInput::new(scan, build_input(&scans[scan].table, split_size(&scans[scan]), open)?));
     }
     Ok(())
 }

@@ -8,8 +8,8 @@ use tidewater_types::ByteCount;
 
 use crate::cost::{ClusterModel, CostEstimate};
 
-/// The mean size of a request for the rollup's Parquet input, as measured on workers of 16 GB.
-const DEFAULT_INPUT_READ_MB: f64 = 2.26;
+/// The mean request for the rollup's Parquet input, with those for footers, is about this share of a task's largest.
+const MEAN_REQUEST_SHARE: f64 = 0.55;
 const STORE_READ_BYTES: f64 = (1 << 20) as f64;
 
 /// All are in one currency. A price that is not given is zero.
@@ -20,6 +20,7 @@ pub struct Prices {
     million_writes: f64,
     gb_between_zones: f64,
     zones: f64,
+    /// If this is zero, it follows from the workers' memory.
     input_read_mb: f64,
 }
 
@@ -27,7 +28,7 @@ impl FromStr for Prices {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let mut prices = Self { zones: 1.0, input_read_mb: DEFAULT_INPUT_READ_MB, ..Self::default() };
+        let mut prices = Self { zones: 1.0, ..Self::default() };
         for setting in text.split(',') {
             let (name, value) = setting.split_once('=').unwrap_or((setting, ""));
             let (field, min) = match name.trim() {
@@ -59,6 +60,7 @@ impl Prices {
         cluster: ClusterModel,
         estimate: CostEstimate,
         input: ByteCount,
+        max_request_bytes: usize,
     ) -> Vec<String> {
         let workers = f64::from(cluster.workers);
         let shuffled = estimate.network_bytes as f64;
@@ -70,7 +72,11 @@ impl Prices {
         };
         let machines = |seconds: f64| workers * seconds / 3600.0 * self.machine_hour;
         let seconds = seconds_with(0.0);
-        let reads = downloaded / (self.input_read_mb * 1e6) / 1e6 * self.million_reads;
+        let request_bytes = match self.input_read_mb {
+            0.0 => max_request_bytes as f64 * MEAN_REQUEST_SHARE,
+            stated => stated * 1e6,
+        };
+        let reads = downloaded / request_bytes / 1e6 * self.million_reads;
         let traffic = shuffled / 1e9 * (1.0 - 1.0 / self.zones) * self.gb_between_zones;
         let mut lines = vec![format!(
             "At your prices it costs about {:.2}: {:.2} for {:.0} minutes of machines, {reads:.2} to read the input, and \

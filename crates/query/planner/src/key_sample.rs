@@ -1,0 +1,72 @@
+//! The large sample of an aggregation's keys, from which a compact shuffle takes its common groups.
+//!
+//! Only the analysis of the ordinary sample shows whether it is needed. That analysis computes, and this sample mostly waits
+//! for its reads, so the two run at the same time. A sample that is not needed is cancelled.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use tidewater_datasource::{FileOpener, InputTable};
+use tidewater_expr::{AggregateQuery, EvaluatedRows, NamedExpr, RowEvaluator, schema_of};
+use tidewater_sys::CancellationToken;
+
+/// Expressions are evaluated by recursion. This is twice what a task has.
+const STACK_BYTES: usize = 8 << 20;
+
+pub struct LargeSample {
+    reading: Cell<Option<JoinHandle<Option<Vec<EvaluatedRows>>>>>,
+    cancel: CancellationToken,
+}
+
+impl LargeSample {
+    /// Starts to read about this many rows, unless there is no thread for that.
+    pub fn start(
+        query: &AggregateQuery,
+        table: &InputTable,
+        rows: usize,
+        open: &Arc<dyn FileOpener>,
+    ) -> Option<Self> {
+        let cancel = CancellationToken::default();
+        let (query, table, open, own) = (query.clone(), table.clone(), open.clone(), cancel.clone());
+        let read = move || sample_keys(&query, &table, rows, &*open, &own);
+        let reading = thread::Builder::new().stack_size(STACK_BYTES).spawn(read).ok()?;
+        Some(Self { reading: Cell::new(Some(reading)), cancel })
+    }
+
+    /// Waits for the rows, which can be taken once.
+    pub fn take(&self) -> Option<Vec<EvaluatedRows>> {
+        self.reading.take()?.join().expect("a panic ends the process")
+    }
+}
+
+impl Drop for LargeSample {
+    fn drop(&mut self) {
+        self.cancel.cancel();
+        self.take();
+    }
+}
+
+/// Evaluates the keys of about this many rows. An error is left for the job to report.
+fn sample_keys(
+    query: &AggregateQuery,
+    table: &InputTable,
+    rows: usize,
+    open: &dyn FileOpener,
+    cancel: &CancellationToken,
+) -> Option<Vec<EvaluatedRows>> {
+    let (mut filter, mut keys) = (query.filter.clone(), query.keys.clone());
+    let mut is_read = vec![false; query.columns.len()];
+    filter.iter().chain(&keys).for_each(|expression| expression.scalar.mark_columns(&mut is_read));
+    let read = Vec::from_iter((0..is_read.len()).filter(|&at| is_read[at]));
+    for NamedExpr { scalar, .. } in filter.iter_mut().chain(&mut keys) {
+        *scalar = scalar.map_columns(&|at| read.binary_search(&at).ok())?;
+    }
+    if read.is_empty() {
+        return Some(Vec::new());
+    }
+    let columns = Vec::from_iter(read.iter().map(|&at| query.columns[at].clone()));
+    let evaluator = RowEvaluator::projecting(&columns, filter.as_ref(), &keys).ok()?;
+    let sample = tidewater_datasource::sample_until(table, &schema_of(&columns), rows, open, cancel).ok()?;
+    Some(sample.batches.into_iter().filter_map(|batch| evaluator.evaluate(&batch).ok()).collect())
+}
