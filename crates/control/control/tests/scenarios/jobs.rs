@@ -498,6 +498,22 @@ fn a_suspect_that_wakes_keeps_its_runs() {
 }
 
 #[test]
+fn a_worker_that_falls_silent_twice_on_a_long_night_keeps_its_runs() {
+    let mut cluster = TestCluster::new(5);
+    let job = cluster.submit(plan(4500, 100, None));
+    let index = cluster.follower();
+    for calm in [5, 70] {
+        cluster.run_for(calm * SECOND);
+        cluster.machines[index].is_paused = true;
+        cluster.run_for(3500 * MS);
+        cluster.machines[index].is_paused = false;
+    }
+    let report = cluster.finish(job);
+    assert_eq!(report.excluded_workers.len(), 1);
+    assert!(report.redone.tasks < 200, "it held about 700 runs: {:?}", report.redone);
+}
+
+#[test]
 fn a_long_list_of_files_is_published_whole_whoever_dies_while_it_is_sent() {
     const FILES: usize = 9000;
     for (delay, lose_the_leader) in (0..12).flat_map(|ms| [(ms * MS, false), (ms * MS, true)]) {

@@ -39,10 +39,18 @@ impl JobScheduler {
     }
 
     /// Excludes a worker that has returned after repeated losses, if it gets tasks and enough others do. The runs that
-    /// it has returned with are not adopted. It is safe to repeat the call.
-    pub fn worker_keeps_being_lost(&mut self, worker: WorkerId, until: Duration, now: Duration) {
+    /// it has returned with are adopted only if it `stays_up` for long enough to serve them. It is safe to repeat the call.
+    pub fn worker_keeps_being_lost(
+        &mut self,
+        worker: WorkerId,
+        until: Duration,
+        stays_up: bool,
+        now: Duration,
+    ) {
         let Some(worker) = self.find_if_running(worker) else { return };
-        self.execution.record_repeated_losses(worker);
+        if !stays_up {
+            self.execution.record_repeated_losses(worker);
+        }
         self.faults.exclusions.exclude_for_restarts(&mut self.execution, worker, until, now);
     }
 

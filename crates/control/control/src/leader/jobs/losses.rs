@@ -4,6 +4,8 @@
 //! its readers had finished. Jobs therefore exclude such a worker until it has stayed up for a while. The leader keeps the
 //! record, so that each job need not find the worker anew.
 //!
+//! Its runs are recomputed only if it stays up too briefly to serve them. On a long night, they may be hours of work.
+//!
 //! If most workers are lost in turn, none is worse than the others. So a worker is excluded only for its losses beyond the median.
 
 use std::collections::BTreeMap;
@@ -28,6 +30,8 @@ struct LossRecord {
     losses: u32,
     lost_at: Duration,
     returned_at: Option<Duration>,
+    /// Whether it had been back for at least [`MIN_EXCLUSION`] before its last loss.
+    had_stayed_up: bool,
 }
 
 impl LossRecord {
@@ -50,7 +54,7 @@ impl LossHistory {
             let record = self.0.entry(worker).or_default();
             record.losses += u32::from(!is_excluded);
             record.lost_at = now;
-            record.returned_at = None;
+            record.had_stayed_up = record.returned_at.take().is_some_and(|it| now >= it + MIN_EXCLUSION);
         }
     }
 
@@ -65,7 +69,7 @@ impl LossHistory {
         let median = self.median_losses(workers);
         for (&worker, record) in &self.0 {
             if let Some(until) = record.excluded_until(median, now) {
-                schedule.worker_keeps_being_lost(worker, until, now);
+                schedule.worker_keeps_being_lost(worker, until, record.had_stayed_up, now);
             }
         }
     }
