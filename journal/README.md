@@ -323,6 +323,8 @@ The notes on single bugs are in [bugs/](bugs/README.md). These decisions each re
 - [How dbt publishes without transactions](dbt-publication.md)
 - [Keeping a value's type](keeping-types.md)
 - [The outcome of a lake commit, and what it checks](lake-commits.md)
+- [Managing lake tables in SQL](own-lake.md)
+- [VACUUM](vacuum.md)
 - [One outcome for a statement](one-outcome.md)
 - [The order of requests](order-of-requests.md)
 - [Breaking ties](breaking-ties.md)

@@ -507,3 +507,10 @@ The same independent model reader judged the existing tests that changed between
 
 An independent model reader found this as strict. `a_late_retry_does_not_change_a_delta_table_that_is_made_while_it_runs` required exit code 1 of a retry whose request had been published. Code 1 now means that nothing of the request was
 ever published, so the case requires 4. Its steps, its check of the rows and its check of the message are unchanged. That message also advises repeating the command, which cannot help there.
+
+## A catalog that answers commits with 503
+
+Not yet judged by a second reader. The table of faults in `changes_cases.py` required exit code 4 after three 503s, which is bug 1564. It now requires one commit after four 503s and
+four 429s. Exit code 4, with the same checks of jobs and rows, is required after 503s that outlast the 45 s of retries.
+
+`a_rest_catalog_is_retried_while_it_is_unavailable` required exit code 1 after a 403, which is bug 1560. It now requires 2.

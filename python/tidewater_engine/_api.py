@@ -18,6 +18,7 @@ StrPath = Union[str, "os.PathLike[str]"]
 
 
 class _CommonOptions(TypedDict, total=False):
+    catalogs: Mapping[str, StrPath]
     output: StrPath
     output_format: Literal["parquet", "delta"]
     partition_by: Sequence[str]
@@ -51,6 +52,7 @@ class QueryOptions(_CommonOptions, total=False):
 class ClusterOptions(TypedDict, total=False):
     """The options of a connection."""
 
+    catalogs: Mapping[str, StrPath]
     credentials: StrPath
     cluster_id: str
     leader_timeout: str
@@ -119,6 +121,8 @@ def _run(
     if not isinstance(query, str):
         raise InvalidQueryError(f"the query must be a string, not {query!r}")
     arguments = [_to_table_flag(name, path) for name, path in (tables or {}).items()]
+    options = dict(options)
+    arguments += [f"--catalog={name}={_to_text(location)}" for name, location in (options.pop("catalogs", None) or {}).items()]
     for name, value in options.items():
         if name == "variables":
             name, value = "var", [f"{variable}={text}" for variable, text in (value or {}).items()]

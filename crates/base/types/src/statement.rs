@@ -307,16 +307,3 @@ pub fn abbreviated(text: &str, max_bytes: usize) -> String {
         false => text.into(),
     }
 }
-
-/// What a statement does to a table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TableOperation {
-    Create,
-    AddColumns,
-    Insert,
-    Overwrite,
-    Delete,
-    Update,
-    Merge,
-    Optimize,
-}

@@ -12,7 +12,7 @@ use tidewater_s3::without_passwords;
 use tidewater_types::{Failure, StatisticsPolicy};
 
 /// A `#` starts the options only if one of these follows it, so a file's name may contain the character.
-const OPTION_NAMES: [&str; 23] = [
+const OPTION_NAMES: [&str; 24] = [
     "catalog",
     "columns",
     "date_format",
@@ -31,6 +31,7 @@ const OPTION_NAMES: [&str; 23] = [
     "snapshot",
     "statistics",
     "thousands",
+    "timestamp",
     "totals",
     "types",
     "version",

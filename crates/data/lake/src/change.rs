@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 
 use arrow::datatypes::Schema;
 use tidewater_datasource::{AllowedPaths, LakeVersion, TableSpec};
-use tidewater_types::{Failure, FailureKind, TableOperation};
+use tidewater_types::{Alteration, Failure, FailureKind, TableDescription, TableOperation};
 
 use crate::commit::{CommitOutcome, CommitRecord, Rejection, Reply, TableHistory, commit};
-use crate::delta::{DataFile, DeltaWriter};
-use crate::iceberg::IcebergWriter;
+use crate::delta::{DataFile, DeltaVacuum, DeltaWriter};
+use crate::iceberg::{IcebergVacuum, IcebergWriter};
 use crate::written_statistics::WrittenStatistics;
-use crate::{TableFormat, detect_format};
+use crate::{TableFormat, Vacuum, detect_format};
 
 /// A table that may not exist yet, as it was when it was opened.
 #[derive(Clone)]
@@ -38,10 +38,45 @@ pub struct ChangeIntent {
     pub operation: TableOperation,
     /// The columns of the rows that it writes, or those that it adds to the table.
     pub columns: Schema,
-    /// For a new table, each partition's column and transform.
+    /// Each partition's column and transform: those of a new table, or those that an overwrite of partitions takes the table to have.
     pub partition_by: Vec<(String, String)>,
     /// Whether it inserts rows without giving every column a value.
     pub needs_defaults: bool,
+    /// The comments and the properties of a new table, or the comments of new columns.
+    pub description: TableDescription,
+    /// It has one if its operation is [`TableOperation::Alter`].
+    pub alteration: Option<Alteration>,
+    /// Where a catalog is to put a new table.
+    pub location: Option<String>,
+}
+
+impl ChangeIntent {
+    /// Whether it changes the table even if it has no rows.
+    pub fn defines_table(&self) -> bool {
+        matches!(self.operation, TableOperation::Create | TableOperation::Replace | TableOperation::Alter)
+    }
+
+    /// An overwrite of partitions would erase other rows than its user expects, if its columns were not those of the table's partitions.
+    pub(crate) fn check_overwritten(&self, partitions: &[(String, String)]) -> Result<(), String> {
+        let folded = |fields: &[(String, String)]| {
+            BTreeSet::from_iter(fields.iter().map(|(column, it)| (column.to_lowercase(), it.clone())))
+        };
+        if self.operation != TableOperation::Overwrite
+            || self.partition_by.is_empty()
+            || folded(&self.partition_by) == folded(partitions)
+        {
+            return Ok(());
+        }
+        let describe = |(column, transform): &(String, String)| match transform.as_str() {
+            "identity" => column.clone(),
+            _ => format!("{transform}({column})"),
+        };
+        Err(format!(
+            "is partitioned by ({}). If a column in PARTITION has no value, that clause must name exactly the plain columns that \
+             partition the table. Give each a value, or use MERGE",
+            Vec::from_iter(partitions.iter().map(describe)).join(", ")
+        ))
+    }
 }
 
 pub struct FileSwap {
@@ -109,8 +144,26 @@ impl LakeWriter {
 
     pub fn exists(&self) -> bool {
         match self {
-            Self::Delta(table) => table.exists(),
+            Self::Delta(table) => table.exists() && !table.is_dropped(),
             Self::Iceberg(table) => table.exists(),
+        }
+    }
+
+    /// Returns `None` if it has no history, which a dropped Delta table still has.
+    pub fn version(&self) -> Option<LakeVersion> {
+        match self {
+            Self::Delta(table) => {
+                Some(LakeVersion { uuid: table.uuid()?, snapshot: Some(table.next_version() - 1) })
+            }
+            Self::Iceberg(table) => Some(LakeVersion { uuid: table.uuid()?, snapshot: table.snapshot_id() }),
+        }
+    }
+
+    /// Lists the table's files and reads its history, and changes nothing.
+    pub fn plan_vacuum(self, retain_s: Option<u64>, allowed: &AllowedPaths) -> Result<Vacuum, Failure> {
+        match self {
+            Self::Delta(table) => Vacuum::plan(Box::new(DeltaVacuum::new(*table)), retain_s, allowed),
+            Self::Iceberg(table) => Vacuum::plan(Box::new(IcebergVacuum::new(*table)?), retain_s, allowed),
         }
     }
 

@@ -4,15 +4,16 @@
 //! can take a position. Unless the reply confirms the commit, the history says who has taken it, and nothing is sent for a later
 //! position before that is known. A recorded id is no substitute, because a table may forget ids.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_types::{Failure, FailureKind};
 
 /// A lost race means that another writer has made progress, so many are tolerated.
 const MAX_LOST_RACES: u32 = 100;
-/// Each failure of the storage has already been retried by its client.
+/// A failure has been retried by the storage's client already, or else is by [`TableHistory::RETRY_WINDOW`].
 const MAX_STORAGE_FAILURES: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 #[must_use]
 #[derive(Debug, PartialEq)]
@@ -86,6 +87,8 @@ pub(crate) enum Position {
 pub(crate) trait TableHistory: Sized {
     /// Whether a table can take another name and keep its files, so that its absence does not show that it was never created.
     const CAN_BE_RENAMED: bool = false;
+    /// For how long a commit that has failed is sent again, whatever the number of tries.
+    const RETRY_WINDOW: Duration = Duration::ZERO;
 
     /// Returns the latest version of whichever table has this one's name.
     fn reopened(&self) -> Result<Self, Failure>;
@@ -129,14 +132,14 @@ pub(crate) fn commit<T: TableHistory>(
             }
             Ok(Reply::Failed(sent, failure)) => {
                 tries.add(sent);
-                tries.count_failure(Failure::new(FailureKind::Faults, failure.message));
+                tries.count_failure(Failure::new(FailureKind::Faults, failure.message), T::RETRY_WINDOW);
             }
             Err(Rejection::Failed(failure))
                 if failure.kind == FailureKind::Faults
                     && !is_last_look
                     && tries.storage_failures + 1 < MAX_STORAGE_FAILURES =>
             {
-                tries.count_failure(failure)
+                tries.count_failure(failure, Duration::ZERO)
             }
             Err(rejection) => return tries.outcome_of(rejection),
         }
@@ -150,6 +153,7 @@ struct Tries {
     was_sent: bool,
     lost_races: u32,
     storage_failures: u32,
+    first_failure: Option<Instant>,
     /// Once this is set nothing more is sent, and the table is looked at one last time.
     final_failure: Option<Failure>,
 }
@@ -169,10 +173,11 @@ impl Tries {
         }
     }
 
-    fn count_failure(&mut self, failure: Failure) {
+    fn count_failure(&mut self, failure: Failure, window: Duration) {
         self.storage_failures += 1;
-        match self.storage_failures < MAX_STORAGE_FAILURES {
-            true => std::thread::sleep(RETRY_DELAY),
+        let has_time = self.first_failure.get_or_insert_with(Instant::now).elapsed() < window;
+        match self.storage_failures < MAX_STORAGE_FAILURES || has_time {
+            true => std::thread::sleep(MAX_RETRY_DELAY.min(RETRY_DELAY * self.storage_failures)),
             false => self.final_failure = Some(failure),
         }
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{self, Path};
 
+use object_store::ObjectStore;
 use tidewater_datasource::AllowedPaths;
 use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{ByteCount, Failure, FailureKind, FileLocation, InputFile};
@@ -54,6 +55,54 @@ pub(crate) fn read(
     let file = allowed.with_path(Path::new(&path), |path| File::open(path))?.map_err(failed)?;
     let (offset, mut bytes) = buffer_for(file.metadata().map_err(failed)?.len())?;
     file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(failed)
+}
+
+pub(crate) fn exists(allowed: &AllowedPaths, location: &str) -> Result<bool, Failure> {
+    let path = normalize(location)?;
+    allowed.check(&path)?;
+    match S3Url::parse(&path)?.map(|url| url.head()) {
+        Some(Err(error)) if error.kind == S3ErrorKind::NotFound => Ok(false),
+        Some(found) => found.map(|_| true).map_err(S3Error::into_client_failure),
+        None => Path::new(&path).try_exists().map_err(|error| unreadable(&path, &error)),
+    }
+}
+
+/// A random UUID, of version 4.
+pub(crate) fn new_uuid() -> String {
+    let digits = format!("{:032x}", rand::random::<u128>());
+    format!("{}-{}-4{}-a{}-{}", &digits[..8], &digits[8..12], &digits[13..16], &digits[17..20], &digits[20..])
+}
+
+/// Runs a library's work, which needs a runtime for its timers.
+pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> Result<T, Failure> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    Ok(runtime
+        .map_err(|error| Failure::new(FailureKind::Faults, format!("no thread: {error}")))?
+        .block_on(work))
+}
+
+/// S3 has no empty folders.
+pub(crate) fn create_folder(allowed: &AllowedPaths, path: &str) -> Result<(), Failure> {
+    allowed.check(path)?;
+    match S3Url::parse(path)? {
+        Some(_) => Ok(()),
+        None => fs::create_dir_all(path)
+            .map_err(|error| Failure::invalid(format!("cannot create {path}: {error}"))),
+    }
+}
+
+/// Returns the names of the folders in a folder, which need not exist.
+pub(crate) fn subfolders(allowed: &AllowedPaths, path: &str) -> Result<Vec<String>, Failure> {
+    allowed.check(path)?;
+    let Some(url) = S3Url::parse(path)? else {
+        let names = if Path::new(path).is_dir() { all_names(allowed, path, ".")? } else { Vec::new() };
+        return Ok(names.into_iter().filter(|name| Path::new(path).join(name).is_dir()).collect());
+    };
+    let store = url.object_store().map_err(S3Error::into_client_failure)?;
+    let folder = object_store::path::Path::parse(url.key()).expect("the key has been parsed before");
+    let listed = block_on(store.list_with_delimiter(Some(&folder)))?;
+    let listed = listed.map_err(|error| S3Error::from_store(&error, &url).into_client_failure())?;
+    Ok(listed.common_prefixes.iter().filter_map(|it| Some(it.filename()?.into())).collect())
 }
 
 /// Durably creates a file whose name nobody else uses.

@@ -7,10 +7,10 @@ use futures::future::BoxFuture;
 use tidewater_control::protocol::IntendedExport;
 use tidewater_control::protocol::{CatalogEntry, ReadTarget};
 use tidewater_datasource::AllowedPaths;
-use tidewater_sql::TableName;
+use tidewater_sql::{CurrentSchema, TableName};
 use tidewater_types::{Definition, Failure, JobReport};
 
-use crate::names::{NewName, Resolver};
+use crate::names::{AttachedCatalog, NewName, Resolver};
 use crate::table_names::find_path;
 use crate::{CheckedQuery, Client, Planner, Result, TableSnapshot, TemporarySchema, no_table};
 
@@ -39,6 +39,9 @@ pub fn time_zone_of(job: &JobReport) -> Option<&str> {
 pub struct QueryEnvironment {
     /// Tables by name and path. They hide any cluster table of the same name.
     pub paths: Vec<(String, String)>,
+    pub catalogs: Vec<AttachedCatalog>,
+    /// What USE has chosen. See [`Self::in_current_schema`].
+    pub current: CurrentSchema,
     /// Where those tables' files may be.
     pub allowed: AllowedPaths,
     /// The zone in which timestamps are read and written. `None` means UTC.
@@ -67,6 +70,8 @@ impl QueryEnvironment {
     pub fn unrestricted(paths: Vec<(String, String)>) -> Self {
         Self {
             paths,
+            catalogs: Vec::new(),
+            current: CurrentSchema::default(),
             allowed: AllowedPaths::unrestricted(),
             time_zone: None,
             path_access: PathAccess::Any,
@@ -123,8 +128,11 @@ impl QueryEnvironment {
 
     /// Returns the columns of a table of any kind, or of a view.
     pub async fn table_schema(&self, client: &Client, name: &str, planner: &Planner) -> Result<SchemaRef> {
-        if let Some(path) = find_path(&self.paths, name)? {
-            return planner.describe_path(path, &self.allowed).await;
+        if let Some(path) = find_path(&self.paths, name)?
+            .map(String::from)
+            .map_or_else(|| self.given_path(&TableName::from_key(name)), |it| Ok(Some(it)))?
+        {
+            return planner.describe_path(&path, &self.allowed).await;
         }
         let mut names = Resolver::new(self);
         names.learn(client, vec![name.into()]).await?;

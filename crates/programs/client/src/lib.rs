@@ -46,7 +46,7 @@ pub use client::Client;
 pub use environment::{PathAccess, QueryEnvironment, UTC, time_zone_of};
 pub use error::{Error, Result, run_blocking};
 pub use founding::InitializedCluster;
-pub use names::{Listing, Relation, TemporarySchema};
+pub use names::{AttachedCatalog, Listing, Relation, TemporarySchema};
 pub use options::JobOptions;
 pub use output::{ExportSummary, JobStaging, OutputFormat, OutputLocation, OutputOptions, OutputRequest};
 pub use planner::{
@@ -65,8 +65,8 @@ pub use tidewater_control::protocol::{
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides, Prices};
 pub use tidewater_sql::{
-    ExplainMode, ScalarFunction, SparkSession, StatementKind, Step, creates_temporary, defines_names,
-    is_complete_script, is_complete_spark_script, is_in_transaction_after, is_plainly_a_query,
+    CurrentSchema, ExplainMode, ScalarFunction, SparkSession, StatementKind, Step, creates_temporary,
+    defines_names, is_complete_script, is_complete_spark_script, is_in_transaction_after, is_plainly_a_query,
     spark_statements_of, split_script, sql_type_name, statements_of,
 };
 pub use tracker::{StatementTracker, request_label};

@@ -28,6 +28,7 @@ use tidewater_types::{
 };
 
 use crate::open_upload::OpenUpload;
+use crate::written_types::{description_in, with_description};
 
 use crate::{Client, Error, Result, backup_names, run_blocking};
 
@@ -192,7 +193,7 @@ fn stored_schema(schema: &Schema, declared: &Schema) -> Bytes {
     for (field, declared) in fields.iter_mut().zip(declared.fields()) {
         declare_like(Arc::make_mut(field), declared);
     }
-    encode_schema(&Schema::new(fields))
+    encode_schema(&with_description(&Schema::new(fields), &description_in(declared)))
 }
 
 /// The files record each `CHAR` too, so that a backup of them keeps it.

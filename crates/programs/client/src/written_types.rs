@@ -5,7 +5,22 @@ use std::collections::HashMap;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use tidewater_datasource::{StoredAs, StringLength, ambiguous_name};
 use tidewater_sql::{ColumnOrigins, DeclaredType, PlanningCatalog, StatementPlan};
-use tidewater_types::Failure;
+use tidewater_types::{Failure, TableDescription};
+
+/// Under this key, the schema of a cluster table has its comments and its properties.
+const DESCRIPTION_KEY: &str = "tidewater.description";
+
+pub(crate) fn with_description(schema: &Schema, description: &TableDescription) -> Schema {
+    let mut schema = schema.clone();
+    if *description != TableDescription::default() {
+        schema.metadata.insert(DESCRIPTION_KEY, serde_json::json!(description).to_string());
+    }
+    schema
+}
+
+pub(crate) fn description_in(schema: &Schema) -> TableDescription {
+    schema.metadata.get(DESCRIPTION_KEY).and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
+}
 
 /// The result's columns, each of which is to be stored as its values were in the tables.
 pub(crate) fn result_schema(plan: &StatementPlan, catalog: &PlanningCatalog) -> SchemaRef {

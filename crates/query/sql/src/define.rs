@@ -11,6 +11,7 @@ use tidewater_types::{Definition, NameAction, NameChange, ObjectKind, TEMPORARY_
 use crate::expand::{is_callable_as_macro, parameter_uses};
 use crate::parse::{parse_query, refuse, syntax_error, table_name};
 use crate::statement::StatementKind;
+use crate::table_ref::{is_in_catalog, plain_parts};
 use crate::text::Offsets;
 use crate::tokens;
 
@@ -19,6 +20,7 @@ pub const INFORMATION_SCHEMA: &str = "information_schema";
 /// Whether a script creates something for its later statements, so that they must all use one cluster.
 pub fn defines_names(sql: &str) -> bool {
     creates(sql, &[TEMP, TEMPORARY, VIEW, MACRO, FUNCTION, SCHEMA])
+        || creates(sql, &[TABLE, EXTERNAL]) && sql.to_uppercase().contains("LOCATION")
 }
 
 /// Whether a statement's words alone show that it is a query, so that this is known even if it cannot be planned.
@@ -52,14 +54,22 @@ pub struct Defining {
     pub is_temporary: bool,
     /// The query that must be valid for the definition to be accepted.
     pub check: Option<ast::Query>,
-    /// The name, as it was written, of what is dropped or renamed.
-    pub subject: Option<ast::ObjectName>,
+    /// As it was written.
+    pub name: ast::ObjectName,
+    /// Whether that is the name of a table or a view that is dropped or renamed.
+    pub is_subject: bool,
+    /// Where the query of a view is in the text.
+    pub query_range: Option<std::ops::Range<usize>>,
 }
 
 /// Returns `None` for any other statement.
 pub fn parse(sql: &str) -> Result<Option<Defining>> {
     let tokens = tokens::tokenize(sql).map_err(|error| syntax_error(error.into()))?;
-    let mut reader = Reader { sql, parser: Parser::new(&GenericDialect).with_tokens_with_locations(tokens) };
+    let mut reader = Reader {
+        sql,
+        query_range: None,
+        parser: Parser::new(&GenericDialect).with_tokens_with_locations(tokens),
+    };
     let parsed = match reader.parser.parse_one_of_keywords(&[CREATE, DROP, ALTER]) {
         Some(CREATE) => reader.create()?,
         Some(DROP) => reader.drop()?,
@@ -73,9 +83,22 @@ pub fn parse(sql: &str) -> Result<Option<Defining>> {
     Ok(parsed)
 }
 
-fn defining(name: String, action: NameAction, is_optional: bool) -> Defining {
-    let kind = StatementKind::Define { change: NameChange { name, action }, is_optional };
-    Defining { kind, is_temporary: false, check: None, subject: None }
+fn defining(whole: &ast::ObjectName, action: NameAction, is_optional: bool) -> Result<Defining> {
+    let name = name_of(action.kind(), whole)?;
+    let is_in_catalog = is_in_catalog(whole) || action.kind() == ObjectKind::Schema && name.contains('.');
+    let change = NameChange { name, action };
+    let kind = match is_in_catalog {
+        true => StatementKind::DefineInCatalog { change, is_optional },
+        false => StatementKind::Define { change, is_optional },
+    };
+    Ok(Defining {
+        kind,
+        is_temporary: false,
+        check: None,
+        name: whole.clone(),
+        is_subject: false,
+        query_range: None,
+    })
 }
 
 fn name_of(kind: ObjectKind, whole: &ast::ObjectName) -> Result<String> {
@@ -83,6 +106,9 @@ fn name_of(kind: ObjectKind, whole: &ast::ObjectName) -> Result<String> {
     let name = match (kind, &parts[..]) {
         (ObjectKind::Table | ObjectKind::View, _) => return table_name(whole),
         (ObjectKind::Schema, [catalog, name]) if catalog == crate::CATALOG => name,
+        (ObjectKind::Schema, [catalog, _, ..]) if catalog != crate::CATALOG => {
+            return Ok(format!("{catalog}.{}", plain_parts(whole)?[1..].join(".")));
+        }
         (_, [name]) => name,
         _ => return plan_err!("{whole} is not the name of a {}", kind.word()),
     };
@@ -95,6 +121,7 @@ fn name_of(kind: ObjectKind, whole: &ast::ObjectName) -> Result<String> {
 struct Reader<'a> {
     sql: &'a str,
     parser: Parser<'a>,
+    query_range: Option<std::ops::Range<usize>>,
 }
 
 impl Reader<'_> {
@@ -133,18 +160,21 @@ impl Reader<'_> {
         }
         refuse(&[(is_temporary && kind != ObjectKind::View, "a temporary macro, schema or LOCATION")])?;
         let action = NameAction::Define { definition, replaces };
-        Ok(Some(Defining { is_temporary, check, ..defining(name, action, is_optional) }))
+        let query_range = self.query_range.take().filter(|_| kind == ObjectKind::View);
+        Ok(Some(Defining { is_temporary, check, query_range, ..defining(&whole, action, is_optional)? }))
     }
 
     fn drop(&mut self) -> Result<Option<Defining>> {
         let Some(kind) = self.kind().filter(|&kind| kind != ObjectKind::Table) else { return Ok(None) };
         let is_optional = self.takes(&[IF, EXISTS]);
         let whole = self.object_name()?;
-        let name = name_of(kind, &whole)?;
         let cascades = !self.takes(&[RESTRICT]) && self.takes(&[CASCADE]);
         refuse(&[(cascades && kind != ObjectKind::Schema, "CASCADE for a view or a macro")])?;
-        let subject = (kind == ObjectKind::View).then_some(whole);
-        Ok(Some(Defining { subject, ..defining(name, NameAction::Drop { kind, cascades }, is_optional) }))
+        let is_subject = kind == ObjectKind::View;
+        Ok(Some(Defining {
+            is_subject,
+            ..defining(&whole, NameAction::Drop { kind, cascades }, is_optional)?
+        }))
     }
 
     fn rename(&mut self) -> Result<Option<Defining>> {
@@ -165,8 +195,11 @@ impl Reader<'_> {
             key if has_schema && !key.contains('.') => format!("{}.{key}", crate::SCHEMA),
             key => key,
         };
-        let rename = defining(table_name(&old)?, NameAction::Rename { to }, is_optional);
-        Ok(Some(Defining { subject: Some(old), ..rename }))
+        refuse(&[(
+            is_in_catalog(&new) && !is_in_catalog(&old),
+            "a move to another catalog; use CREATE TABLE … AS SELECT",
+        )])?;
+        Ok(Some(Defining { is_subject: true, ..defining(&old, NameAction::Rename { to }, is_optional)? }))
     }
 
     fn takes(&mut self, keywords: &[Keyword]) -> bool {
@@ -174,6 +207,9 @@ impl Reader<'_> {
     }
 
     fn kind(&mut self) -> Option<ObjectKind> {
+        if tokens::take_word(&mut self.parser, "NAMESPACE") {
+            return Some(ObjectKind::Schema);
+        }
         Some(match self.parser.parse_one_of_keywords(&[TABLE, VIEW, SCHEMA, MACRO, FUNCTION])? {
             TABLE => ObjectKind::Table,
             VIEW => ObjectKind::View,
@@ -194,7 +230,9 @@ impl Reader<'_> {
         if !self.takes(&[LOCATION]) {
             return Ok(None);
         }
-        self.parser.parse_literal_string().map(Some).map_err(syntax_error)
+        let path = self.parser.parse_literal_string().map_err(syntax_error)?;
+        // With more clauses, the statement creates the table.
+        Ok(Some(path).filter(|_| matches!(self.parser.peek_token().token, Token::EOF | Token::SemiColon)))
     }
 
     fn view(&mut self) -> Result<String> {
@@ -222,6 +260,6 @@ impl Reader<'_> {
         while !matches!(self.parser.peek_token().token, Token::EOF | Token::SemiColon) {
             span.end = self.parser.next_token().span.end;
         }
-        Ok(self.sql[Offsets::of(self.sql).range(span)?].into())
+        Ok(self.sql[self.query_range.insert(Offsets::of(self.sql).range(span)?).clone()].into())
     }
 }

@@ -14,6 +14,7 @@ use crate::context::{Context, WITHOUT_ZONE};
 use crate::declared::DeclaredType;
 use crate::names::column;
 use crate::rules::renamed_field;
+use crate::statement::TargetColumns;
 use crate::typed::TypedExpr;
 use crate::{origins, time_zone};
 
@@ -34,14 +35,20 @@ const ROW_NUMBER: &str = "row of VALUES";
 const AMBIGUOUS_OFFSET: &str = " has an offset from UTC, but its column has no zone: CAST it to TIMESTAMP to apply the \
                                 offset, or to TIMESTAMP_NTZ to drop it";
 
-/// Returns a plan that has exactly the table's columns. The query's columns go, by position, to the `named` ones,
-/// or else to all of them. Each is cast to its column's type, and a column that gets no value is NULL.
+/// Returns a plan that has exactly the table's columns. The query's columns, which have these `names`, go to the
+/// `columns`. Each is cast to its column's type, and a column that gets no value is NULL.
 pub fn conform(
     context: &Context,
     mut query: LogicalPlan,
     table: &SchemaRef,
-    named: &[String],
+    columns: &TargetColumns,
+    names: &[String],
 ) -> Result<LogicalPlan> {
+    let (named, matching) = match columns {
+        TargetColumns::All => (&[][..], Matching::ByPosition),
+        TargetColumns::Listed(listed) => (&listed[..], Matching::ByPosition),
+        TargetColumns::ByName => (names, Matching::ByName),
+    };
     let mut targets = named.iter().map(|name| position_of(table, name)).collect::<Result<Vec<_>>>()?;
     if named.is_empty() {
         targets.extend(0..table.fields().len());
@@ -63,7 +70,8 @@ pub fn conform(
         }
     }
     let cast = |(value, column): (Option<Expr>, &FieldRef)| {
-        let value = cast_to_column(value.unwrap_or(lit(ScalarValue::Null)), column);
+        let value = value.unwrap_or(lit(ScalarValue::Null));
+        let value = Expr::Cast(Cast::new_from_field(value.into(), cast_target(column, matching)));
         // An instant loses its zone only here, since a later cast would take it for a local time.
         match DeclaredType::instant_of(column) {
             Some(_) => {

@@ -2,10 +2,11 @@
 
 use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, CharColumn, NameChange, TableOperation};
+use tidewater_types::{Alteration, ByteCount, CharColumn, NameChange, TableDescription, TableOperation};
 
 use crate::change::{ChangeStep, PartitionField};
 use crate::declared::DeclaredType;
+use crate::shown::Shown;
 
 /// What can be known about a statement without looking at any table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +17,8 @@ pub struct StatementSummary {
     pub tables: Vec<String>,
     /// The keys of those tables, and of the one that it changes, which it names with the default schema.
     pub named_in_public: Vec<String>,
+    /// The keys of the tables that it names with another catalog than the cluster's.
+    pub named_in_catalogs: Vec<String>,
     /// Whether the table that it changes is among those only for its columns, as in a plain INSERT.
     pub lists_unread_target: bool,
     /// Whether it calls `partitions(t)`.
@@ -26,8 +29,13 @@ pub struct StatementSummary {
     pub is_temporary: bool,
     /// For each column that a CREATE TABLE declares, what its stored type may fail to say.
     pub declared_types: Vec<Option<DeclaredType>>,
-    /// The PARTITIONED BY of a CREATE TABLE.
+    /// The PARTITIONED BY of a CREATE TABLE, or the PARTITION of an overwrite that [replaces partitions](StatementKind::Change).
     pub partition_by: Vec<PartitionField>,
+    /// The comments and the properties of a new table, or the comments of new columns.
+    pub description: TableDescription,
+    /// The USING of a CREATE TABLE: `delta` or `iceberg`.
+    pub format: Option<String>,
+    pub location: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,17 +52,19 @@ pub enum StatementKind {
     Query,
     /// Lists the columns of a table or a query.
     Describe,
-    ShowTables,
+    Show(Shown),
+    /// Chooses the schema for the rest of a script, by the parts of its name.
+    Use(Vec<String>),
     /// Sets the zone for the rest of a script.
     SetTimeZone(String),
     CreateTable {
         name: String,
         if_exists: IfExists,
     },
-    /// The table is also among the [`StatementSummary::tables`]. `columns` is empty if the statement names none.
+    /// The table is also among the [`StatementSummary::tables`].
     Insert {
         name: String,
-        columns: Vec<String>,
+        columns: TargetColumns,
     },
     /// See [`crate::change`]. The table is also among the [`StatementSummary::tables`].
     Change {
@@ -64,12 +74,19 @@ pub enum StatementKind {
         takes_all_files: bool,
         /// Whether it is a MERGE that updates rows from their matches.
         updates_matches: bool,
+        /// Whether it is an overwrite of the partitions that its rows are in.
+        replaces_partitions: bool,
         /// The length of its shortest list of columns to insert, or 0 if a value is DEFAULT.
         listed_columns: Option<usize>,
     },
-    /// Its result has the new columns, and no rows.
-    AddColumns {
+    /// Its result has any columns that it adds or widens, and no rows.
+    Alter {
         name: String,
+        alteration: Alteration,
+    },
+    Vacuum {
+        name: String,
+        retain_s: Option<u64>,
     },
     DropTable {
         name: String,
@@ -80,6 +97,31 @@ pub enum StatementKind {
         change: NameChange,
         is_optional: bool,
     },
+    /// Like [`Self::Define`], for a name in an attached catalog.
+    DefineInCatalog {
+        change: NameChange,
+        is_optional: bool,
+    },
+}
+
+/// The columns of a table that an INSERT's values go to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TargetColumns {
+    All,
+    Listed(Vec<String>),
+    /// Those that have the names of the query's columns.
+    ByName,
+}
+
+impl TargetColumns {
+    /// The fewest that may get a value, unless all do.
+    pub fn count(&self) -> Option<usize> {
+        match self {
+            Self::All => None,
+            Self::Listed(names) => Some(names.len()),
+            Self::ByName => Some(0),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,10 +143,12 @@ impl StatementKind {
             Self::CreateTable { name, .. }
             | Self::Insert { name, .. }
             | Self::Change { name, .. }
-            | Self::AddColumns { name }
+            | Self::Alter { name, .. }
+            | Self::Vacuum { name, .. }
+            | Self::DefineInCatalog { change: NameChange { name, .. }, .. }
             | Self::Define { change: NameChange { name, .. }, .. }
             | Self::DropTable { name, .. } => Some(name),
-            Self::Query | Self::Describe | Self::ShowTables | Self::SetTimeZone(_) => None,
+            Self::Query | Self::Describe | Self::Show(_) | Self::Use(_) | Self::SetTimeZone(_) => None,
         }
     }
 }
@@ -118,8 +162,6 @@ pub struct PlanningCatalog {
     pub partitions: Vec<(String, arrow::array::RecordBatch)>,
     /// The rows of each call of [`LISTED_ROWS`](crate::LISTED_ROWS), by its argument.
     pub listed_rows: Vec<(String, arrow::array::RecordBatch)>,
-    /// The names that SHOW TABLES lists.
-    pub listing: Vec<String>,
     /// The session's time zone. `None` means UTC.
     pub time_zone: Option<String>,
     /// What `now()` gives, if the statement is planned more than once.

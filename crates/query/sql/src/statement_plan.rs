@@ -173,7 +173,6 @@ impl UntypedStatement {
     fn new(sql: &str, catalog: PlanningCatalog) -> Result<Self> {
         let ParsedStatement { summary, query, change } = parse(sql)?;
         time_zone::set(catalog.time_zone.as_deref())?;
-        let listing = Vec::from_iter(catalog.listing.iter().map(|name| vec![name.clone()]));
         let mut context =
             Context::new(catalog.tables, catalog.now.unwrap_or_else(std::time::SystemTime::now));
         for (function, calls) in [(PARTITIONS, catalog.partitions), (LISTED_ROWS, catalog.listed_rows)] {
@@ -182,12 +181,7 @@ impl UntypedStatement {
                 context.add_known_table(name.to_string(), rows);
             }
         }
-        let Some(mut query) = query else {
-            return match summary.kind {
-                StatementKind::ShowTables => Self::of_text(context, &["name"], listing),
-                _ => Self::of_text(context, &["rows"], Vec::new()),
-            };
-        };
+        let Some(mut query) = query else { return Self::of_text(context, &["rows"], Vec::new()) };
         let mut target = match &summary.kind {
             StatementKind::Insert { name, columns } => Some((name.as_str(), columns.clone())),
             _ => None,
@@ -200,12 +194,13 @@ impl UntypedStatement {
         let dialect = Dialect::of_statement(sql);
         context.dialect = dialect.of_operators(&query);
         let _dialect = dialect.enter();
-        let (mut result_names, char_lengths) = bind::bind(&context, &mut query)?.into_iter().unzip();
+        let (mut result_names, char_lengths): (Vec<_>, _) =
+            bind::bind(&context, &mut query)?.into_iter().unzip();
         let mut plan = deferred::expand(context.plan_query(query)?)?;
         let mut inserted_into = None;
         if let Some((name, columns)) = &target {
             let table = &*inserted_into.insert(tidewater_nested::top_level(&context.table(name)?.schema));
-            plan = insert::conform(&context, plan, table, columns)?;
+            plan = insert::conform(&context, plan, table, columns, &result_names)?;
             result_names = table.fields().iter().map(|field| field.name().clone()).collect();
         }
         let statement = Self {

@@ -1,7 +1,7 @@
 //! Divides SQL text into tokens, and refuses the sequences that the parser would misread.
 
 use datafusion_sql::sqlparser::keywords::Keyword;
-use datafusion_sql::sqlparser::parser::ParserError;
+use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, TokenizerError, Whitespace};
 
 use crate::dialect::SqlDialect;
@@ -18,6 +18,12 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, TokenizerError> {
         }
     }
     Ok(tokens)
+}
+
+/// Takes the next token if it is this word, which need not be one of the parser's keywords.
+pub fn take_word(parser: &mut Parser, wanted: &str) -> bool {
+    let is_next = matches!(&parser.peek_token_ref().token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(wanted));
+    is_next.then(|| parser.advance_token()).is_some()
 }
 
 /// In a list of columns, the parser would take a name such as `index` or `key` for the start of MySQL's definition of an index.

@@ -232,7 +232,7 @@ fn refusals_explain_the_reason() {
         &[
             ("SELEKT 1", "syntax error"),
             ("", "one statement"),
-            ("VACUUM t", "VACUUM"),
+            ("GRANT SELECT ON t TO ann", "GRANT"),
             ("SELECT count(i)", "no FROM"),
             ("SELECT sum(nope) FROM t", "unknown column \"nope\""),
             ("SELECT i, count(*) FROM t", "\"i\" must be in GROUP BY"),

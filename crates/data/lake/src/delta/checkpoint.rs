@@ -84,7 +84,7 @@ fn with_plain_settings(snapshot: &Snapshot) -> KernelResult<Arc<Snapshot>> {
 }
 
 /// Parses an interval such as `30 days` or `INTERVAL 1 WEEK 12 HOURS`, and rounds it up.
-fn interval_seconds(text: &str) -> Option<u64> {
+pub(super) fn interval_seconds(text: &str) -> Option<u64> {
     let text = text.trim().to_lowercase();
     let words = Vec::from_iter(text.strip_prefix("interval ").unwrap_or(&text).split_whitespace());
     let part = |part: &[&str]| {

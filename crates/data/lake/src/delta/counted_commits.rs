@@ -44,7 +44,7 @@ fn with_count(commit: &[u8]) -> Option<Vec<u8>> {
     Some([action.to_string().as_bytes(), &commit[first.len()..]].concat())
 }
 
-fn check_count(commit: &[u8], version: u64) -> Result<(), Failure> {
+pub(super) fn check_count(commit: &[u8], version: u64) -> Result<(), Failure> {
     let first = lines_of(commit).next().and_then(|line| serde_json::from_slice::<Value>(line).ok());
     let found = lines_of(commit).count() as u64;
     match first.and_then(|action| action["commitInfo"][LINES].as_u64()) {

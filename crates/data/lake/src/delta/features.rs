@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use delta_kernel::actions::Protocol;
+use delta_kernel::actions::{Metadata, Protocol};
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_configuration::TableConfiguration;
 use delta_kernel::table_features::TableFeature::{self, *};
@@ -60,20 +60,35 @@ pub(super) fn unsupported_feature(snapshot: &Snapshot) -> Option<String> {
 }
 
 pub(super) fn without_unused_features(snapshot: SnapshotRef) -> KernelResult<SnapshotRef> {
-    let table = snapshot.table_configuration();
-    let protocol = table.protocol();
-    let implied = Vec::from_iter(IMPLIED.into_iter().filter(|feature| table.is_feature_supported(feature)));
-    let allowed = protocol.writer_features().unwrap_or(&implied);
-    let schema = table.metadata().schema_string().to_lowercase();
-    let is_constraint = |key: &String| key.to_lowercase().starts_with("delta.constraints.");
-    let matters = |feature: &&TableFeature| match feature {
-        CheckConstraints => table.metadata().configuration().keys().any(is_constraint),
+    let metadata = snapshot.table_configuration().metadata();
+    let schema = metadata.schema_string().to_lowercase();
+    let has_constraints =
+        metadata.configuration().keys().any(|key| key.to_lowercase().starts_with("delta.constraints."));
+    with_features_that(snapshot, |feature| match feature {
+        CheckConstraints => has_constraints,
         GeneratedColumns => schema.contains("\"delta.generationexpression\""),
         IdentityColumns => schema.contains("\"delta.identity."),
         // A statement that would need a default is refused.
         AllowColumnDefaults => false,
         _ => true,
-    };
+    })
+}
+
+/// For a commit that has no files.
+pub(super) fn without_rules_for_rows(snapshot: SnapshotRef) -> KernelResult<SnapshotRef> {
+    with_features_that(snapshot, |feature| {
+        !matches!(feature, CheckConstraints | GeneratedColumns | IdentityColumns)
+    })
+}
+
+fn with_features_that(
+    snapshot: SnapshotRef,
+    matters: impl Fn(&&TableFeature) -> bool,
+) -> KernelResult<SnapshotRef> {
+    let table = snapshot.table_configuration();
+    let protocol = table.protocol();
+    let implied = Vec::from_iter(IMPLIED.into_iter().filter(|feature| table.is_feature_supported(feature)));
+    let allowed = protocol.writer_features().unwrap_or(&implied);
     let used = Vec::from_iter(allowed.iter().filter(matters).cloned());
     if used.len() == allowed.len() || protocol.min_writer_version() > LISTING_VERSION {
         return Ok(snapshot);
@@ -85,13 +100,16 @@ pub(super) fn without_unused_features(snapshot: SnapshotRef) -> KernelResult<Sna
 }
 
 pub(super) fn with_protocol(snapshot: &Snapshot, protocol: Protocol) -> KernelResult<SnapshotRef> {
+    with_definition(snapshot, snapshot.table_configuration().metadata().clone(), protocol)
+}
+
+pub(super) fn with_definition(
+    snapshot: &Snapshot,
+    metadata: Metadata,
+    protocol: Protocol,
+) -> KernelResult<SnapshotRef> {
     let table = snapshot.table_configuration();
-    let table = TableConfiguration::try_new(
-        table.metadata().clone(),
-        protocol,
-        table.table_root().clone(),
-        table.version(),
-    )?;
+    let table = TableConfiguration::try_new(metadata, protocol, table.table_root().clone(), table.version())?;
     Snapshot::new(snapshot.log_segment().clone(), table).map(Arc::new)
 }
 
@@ -101,13 +119,19 @@ pub(super) fn needs_local_times(snapshot: &Snapshot, column: &Field) -> bool {
         && !snapshot.table_configuration().is_feature_supported(&TimestampWithoutTimezone)
 }
 
-/// Returns the table's protocol with the feature `timestampNtz`.
-pub(super) fn protocol_with_local_times(snapshot: &Snapshot) -> KernelResult<Protocol> {
-    let table = snapshot.table_configuration();
+/// Returns the table's protocol with more features. All but `appendOnly` concern readers too.
+pub(super) fn protocol_with(table: &TableConfiguration, features: &[TableFeature]) -> KernelResult<Protocol> {
     let implied = Vec::from_iter(IMPLIED.into_iter().filter(|feature| table.is_feature_supported(feature)));
     let implied_for_readers = Vec::from_iter(implied.contains(&ColumnMapping).then_some(ColumnMapping));
-    let readers = table.protocol().reader_features().unwrap_or(&implied_for_readers);
-    let writers = table.protocol().writer_features().unwrap_or(&implied);
-    let [readers, writers] = [readers, writers].map(|it| Some([it, &[TimestampWithoutTimezone]].concat()));
-    Protocol::try_new(LISTING_READER_VERSION, LISTING_VERSION, readers, writers)
+    let protocol = table.protocol();
+    let writers = [protocol.writer_features().unwrap_or(&implied), features].concat();
+    let for_readers = Vec::from_iter(features.iter().filter(|it| **it != AppendOnly).cloned());
+    let (version, readers) = match for_readers.is_empty() {
+        true => (protocol.min_reader_version(), protocol.reader_features().map(<[_]>::to_vec)),
+        false => (
+            LISTING_READER_VERSION,
+            Some([protocol.reader_features().unwrap_or(&implied_for_readers), &for_readers].concat()),
+        ),
+    };
+    Protocol::try_new(version, LISTING_VERSION, readers, Some(writers))
 }

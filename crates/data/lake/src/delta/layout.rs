@@ -134,22 +134,29 @@ impl DeltaWriter {
         }
         kernel_schema(&layout.schema).map_err(|error| self.table.failure(error))?;
         if let Some(snapshot) = &self.snapshot {
-            // A table of ours would have had the feature if it had begun with the column. Another's is its owner's decision.
-            if let Some(field) = result.fields().iter().find(|it| needs_local_times(snapshot, it))
-                && !self.was_created_by_us()
-            {
-                return Err(self.refuse(&format!(
-                    "lacks the feature timestampNtz, which the local times of \"{}\" need and older readers refuse. Cast \
-                     them to TIMESTAMPTZ, or set delta.feature.timestampNtz to supported in Spark",
-                    field.name()
-                )));
-            }
+            self.check_local_time_feature(result)?;
             let kind = UpdateKind { columns: Some(&layout.schema), ..UpdateKind::WRITE };
             self.begin_update(snapshot, kind, &CountingCommitter::dry_run())
                 .map(drop)
                 .map_err(|error| self.table.failure(error))?;
         }
         Ok(layout)
+    }
+
+    /// A table of ours would have had the feature if it had begun with the column. Another's is its owner's decision.
+    pub(super) fn check_local_time_feature(&self, columns: &Schema) -> Result<(), Failure> {
+        let lacking = self
+            .snapshot
+            .as_ref()
+            .and_then(|snapshot| columns.fields().iter().find(|it| needs_local_times(snapshot, it)));
+        match lacking.filter(|_| !self.was_created_by_us()) {
+            Some(field) => Err(self.refuse(&format!(
+                "lacks the feature timestampNtz, which the local times of \"{}\" need and older readers refuse. Cast \
+                 them to TIMESTAMPTZ, or set delta.feature.timestampNtz to supported in Spark",
+                field.name()
+            ))),
+            None => Ok(()),
+        }
     }
 }
 

@@ -45,15 +45,20 @@ pub(crate) fn open_table(
     open: &Arc<dyn FileOpener>,
     must_be_uniform: bool,
 ) -> Result<InputTable, Failure> {
-    let version = spec.take_parsed("version", "a number", |value| value.parse().ok())?;
+    let moment = crate::take_moment(&mut spec, None)?;
     let stated = spec.take_columns("types")?;
     let writer_zone = TimeOptions::take_from(&mut spec)?.writer_zone;
     spec.finish("a Delta table")?;
     let table = DeltaEngine::open(&spec.path, allowed)?;
-    let snapshot = match version {
-        Some(version) => table.snapshot_at(version)?,
+    let snapshot = match &moment {
+        Some(moment) => table.snapshot_at(table.version_at(moment)?)?,
         None => table.latest_snapshot()?.ok_or_else(|| spec.invalid("it has no Delta log"))?,
     };
+    if super::redefine::is_dropped(&snapshot) {
+        return Err(
+            spec.invalid("the table has been dropped. DESCRIBE HISTORY and RESTORE can bring it back")
+        );
+    }
     if must_be_uniform && !is_uniform(&snapshot) {
         return Err(spec.invalid(
             "it has both a Delta log and Iceberg metadata, and either may be out of date: choose one with \
@@ -131,6 +136,16 @@ pub(crate) fn open_table(
         columns.into_iter().map(|column| (column.field.name().clone(), column.physical_path)).collect();
     input.statistics = Some(LoggedStatistics::new(DeltaStatistics { table, snapshot, paths }, open));
     Ok(input)
+}
+
+pub(crate) fn history(
+    spec: &TableSpec,
+    allowed: &AllowedPaths,
+    limit: usize,
+) -> Result<Vec<crate::HistoryEntry>, Failure> {
+    let table = DeltaEngine::open(&spec.path, allowed)?;
+    table.latest_snapshot()?.ok_or_else(|| spec.invalid("it has no Delta log"))?;
+    table.history(limit)
 }
 
 pub(super) fn uuid_of(snapshot: &SnapshotRef) -> String {

@@ -6,7 +6,7 @@ use arrow::datatypes::Schema;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::transaction::UpdateTableOperation;
-use tidewater_types::{Failure, TableOperation};
+use tidewater_types::{Alteration, Cause, Failure, TableOperation};
 
 use super::add_actions::NewFiles;
 use super::committer::CountingCommitter;
@@ -18,11 +18,26 @@ use crate::{ChangeIntent, FileSwap, LakeLayout};
 
 impl SwapTarget for DeltaWriter {
     fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure> {
-        use TableOperation::{AddColumns, Create, Insert};
-        self.removes_files = !matches!(intent.operation, Create | Insert | AddColumns);
-        self.copies_rows = self.removes_files && intent.operation != TableOperation::Overwrite;
+        use TableOperation::{Alter, Create, Delete, Insert, Merge, Optimize, Overwrite, Replace, Update};
+        let restores = matches!(intent.alteration, Some(Alteration::Restore(_)));
+        self.removes_files = match intent.operation {
+            Create | Insert => false,
+            Alter => restores || matches!(intent.alteration, Some(Alteration::Drop { .. })),
+            Replace | Overwrite | Delete | Update | Merge | Optimize => true,
+        };
+        self.copies_rows = matches!(intent.operation, Delete | Update | Merge | Optimize);
         self.table.allowed.check(&self.table.name)?;
-        self.check_features()?;
+        if intent.operation == Create && self.exists() && !self.is_dropped() {
+            return Err(self.refuse("exists already").because(Cause::Exists));
+        } else if self.is_dropped() && !restores && !matches!(intent.operation, Create | Replace) {
+            return Err(self.refuse("has been dropped"));
+        }
+        match &intent.alteration {
+            Some(alteration) if !self.removes_files && *alteration != Alteration::AddColumns => {
+                self.check_protocol()?
+            }
+            _ => self.check_features()?,
+        }
         self.rehearse_removal()?;
         if let Some((column, transform)) = intent.partition_by.iter().find(|(_, it)| it != "identity") {
             return Err(self.refuse(&format!(
@@ -36,23 +51,26 @@ impl SwapTarget for DeltaWriter {
                 return Err(self.refuse(&format!(
                     "has a DEFAULT for \"{name}\", which is not supported: give every column a value"
                 )));
-            } else if intent.operation == AddColumns
-                && super::layout::find_column(&intent.columns, name).is_some()
-            {
-                return Err(self.refuse(&format!("has a column \"{name}\" already")));
             }
         }
-        let partition_by = Vec::from_iter(intent.partition_by.iter().map(|(column, _)| column.clone()));
-        match intent.operation {
-            AddColumns => self.layout_of_new_table(&intent.columns, &[]),
-            _ => self.layout(&intent.columns, &partition_by),
+        if !intent.defines_table() {
+            let layout = self.layout(&intent.columns, &[])?;
+            let partitions =
+                Vec::from_iter(layout.partition_by.iter().map(|name| (name.clone(), "identity".into())));
+            return intent.check_overwritten(&partitions).map(|()| layout).map_err(|why| self.refuse(&why));
         }
+        let partition_by = Vec::from_iter(intent.partition_by.iter().map(|(column, _)| column.clone()));
+        let layout =
+            Self { snapshot: None, ..self.clone() }.layout_of_new_table(&intent.columns, &partition_by)?;
+        self.check_local_time_feature(&intent.columns)?;
+        self.definition_after(intent, &layout).map(|_| layout)
     }
 
-    fn has_only_appends_since(&self, read: Option<i64>, _: TableOperation) -> bool {
+    fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> bool {
         let Some((latest, read)) = self.snapshot.as_ref().zip(read) else { return false };
         let read = read as u64;
-        read <= latest.version() && (read + 1..=latest.version()).all(|it| self.is_passable_append(it))
+        let is_passable = |version| operation != TableOperation::Replace && self.is_passable_append(version);
+        read <= latest.version() && (read + 1..=latest.version()).all(is_passable)
     }
 
     fn send_swap(&self, swap: &FileSwap, _: &Self) -> Result<Reply, Failure> {
@@ -62,7 +80,16 @@ impl SwapTarget for DeltaWriter {
             statistics: &swap.statistics,
             local_times: LocalTimes::stated_by(self.times),
         };
-        let Some(snapshot) = &self.snapshot else { return self.send_creation(swap.record(), &added) };
+        let Some(snapshot) = &self.snapshot else {
+            return self.send_creation(
+                swap.record(),
+                &added,
+                Some(self.definition_after(&swap.intent, &swap.layout)?),
+            );
+        };
+        if swap.intent.defines_table() {
+            return self.send_redefinition(snapshot, swap, &added);
+        }
         let committer = CountingCommitter::default();
         let kind = update_kind(swap, &swap.layout.schema);
         let mut update =
@@ -108,14 +135,14 @@ impl DeltaWriter {
 
 fn update_kind<'a>(swap: &FileSwap, columns: &'a Schema) -> UpdateKind<'a> {
     let operation = match swap.intent.operation {
-        TableOperation::Create | TableOperation::Insert | TableOperation::Overwrite => {
-            UpdateTableOperation::Write
-        }
+        TableOperation::Insert | TableOperation::Overwrite => UpdateTableOperation::Write,
         TableOperation::Delete => UpdateTableOperation::Delete,
         TableOperation::Update => UpdateTableOperation::Update,
         TableOperation::Merge => UpdateTableOperation::Merge,
         TableOperation::Optimize => UpdateTableOperation::Optimize,
-        TableOperation::AddColumns => UpdateTableOperation::AlterTable,
+        TableOperation::Create | TableOperation::Replace | TableOperation::Alter => {
+            unreachable!("these redefine the table")
+        }
     };
     UpdateKind {
         operation,

@@ -12,7 +12,7 @@ use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
 use delta_kernel::snapshot::SnapshotRef;
-use delta_kernel::table_features::ColumnMappingMode;
+use delta_kernel::table_features::{ColumnMappingMode, TableFeature};
 use delta_kernel::transaction::create_table::{CreateTableTransaction, create_table};
 use delta_kernel::transaction::data_layout::DataLayout;
 use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation};
@@ -22,8 +22,9 @@ use tidewater_types::{Failure, TableOperation};
 
 use super::add_actions::{NewFiles, is_lost_by_vacuum};
 use super::committer::CountingCommitter;
+use super::definition::Definition;
 use super::engine::DeltaEngine;
-use super::features::{needs_local_times, protocol_with_local_times, unsupported_feature, with_protocol};
+use super::features::{needs_local_times, protocol_with, unsupported_feature, with_protocol};
 use super::layout::kernel_schema;
 use super::local_times::TimeOptions;
 use super::partition_set::PartitionSet;
@@ -31,7 +32,7 @@ use crate::change::SwapTarget;
 use crate::commit::{self, CommitOutcome, CommitRecord, Rejection, Reply, SentCommit, TableHistory};
 use crate::{LakeLayout, WrittenStatistics};
 
-const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
+pub(super) const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
 /// The settings that change what any commit must contain.
 const COMMIT_SETTINGS: [&str; 6] = [
     super::COLUMN_MAPPING_SETTING,
@@ -45,6 +46,8 @@ const COMMIT_SETTINGS: [&str; 6] = [
 const CHANGE_FEED_SETTINGS: [&str; 2] = ["delta.enableChangeDataFeed", "delta.enableChangeDataCapture"];
 /// The settings that forbid replacing partitions.
 const REMOVAL_SETTINGS: [&str; 2] = ["delta.appendOnly", "delta.enableChangeDataFeed"];
+
+const LOCAL_TIMES: [TableFeature; 1] = [TableFeature::TimestampWithoutTimezone];
 
 /// The path of each data file, with its deletion vector and its modification time.
 pub(super) type LiveFiles = BTreeMap<String, (DvInfo, i64)>;
@@ -116,6 +119,9 @@ impl DeltaWriter {
             removes_files: replaces_partitions,
             ..Self::open_unchecked(path, &AllowedPaths::unrestricted())?
         };
+        if writer.is_dropped() {
+            return Err(writer.refuse("has been dropped: create it again with CREATE TABLE, or use RESTORE"));
+        }
         writer.check_features()?;
         writer.rehearse_removal()?;
         Ok(writer)
@@ -138,7 +144,7 @@ impl DeltaWriter {
         Ok(self.table.locate(".")?.trim_end_matches('/').into())
     }
 
-    pub(super) fn next_version(&self) -> i64 {
+    pub(crate) fn next_version(&self) -> i64 {
         self.snapshot.as_ref().map_or(0, |snapshot| snapshot.version() as i64 + 1)
     }
 
@@ -162,9 +168,18 @@ impl DeltaWriter {
         rehearse().map_err(|error| self.table.failure(error))
     }
 
-    pub(super) fn check_features(&self) -> Result<(), Failure> {
+    /// Refuses a table to which no commit can be made, even one without files.
+    pub(super) fn check_protocol(&self) -> Result<(), Failure> {
         let Some(snapshot) = &self.snapshot else { return Ok(()) };
         self.table.check_settings(snapshot, &COMMIT_SETTINGS)?;
+        let refusal =
+            |feature| self.refuse(&format!("has the writer feature {feature}, which is not supported"));
+        unsupported_feature(snapshot).map(refusal).map_or(Ok(()), Err)
+    }
+
+    pub(super) fn check_features(&self) -> Result<(), Failure> {
+        let Some(snapshot) = &self.snapshot else { return Ok(()) };
+        self.check_protocol()?;
         if self.removes_files {
             self.table.check_settings(snapshot, &REMOVAL_SETTINGS)?;
         }
@@ -173,9 +188,7 @@ impl DeltaWriter {
             CHANGE_FEED_SETTINGS.iter().any(|it| it.eq_ignore_ascii_case(key))
                 && value.eq_ignore_ascii_case("true")
         });
-        if let Some(feature) = unsupported_feature(snapshot) {
-            return Err(self.refuse(&format!("has the writer feature {feature}, which is not supported")));
-        } else if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
+        if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
             return Err(self.refuse("uses column mapping, which Tidewater cannot write"));
         } else if self.removes_files && properties.append_only == Some(true) {
             return Err(self.refuse("is append-only, so none of its rows can be replaced or deleted"));
@@ -242,7 +255,7 @@ impl DeltaWriter {
             local_times: Default::default(),
         };
         let failure = |error| self.table.failure(error);
-        let Some(snapshot) = &latest.snapshot else { return latest.send_creation(record, &added) };
+        let Some(snapshot) = &latest.snapshot else { return latest.send_creation(record, &added, None) };
         let committer = &CountingCommitter::default();
         let is_blind_append = !self.removes_files && !commit.appends_to_input && !commit.files.is_empty();
         let kind = UpdateKind { is_blind_append, columns: Some(&commit.layout.schema), ..UpdateKind::WRITE };
@@ -293,9 +306,17 @@ impl DeltaWriter {
         )))
     }
 
-    pub(super) fn send_creation(&self, record: CommitRecord, added: &NewFiles) -> Result<Reply, Failure> {
+    /// Without a `definition`, the table has only what its layout says.
+    pub(super) fn send_creation(
+        &self,
+        record: CommitRecord,
+        added: &NewFiles,
+        definition: Option<Definition>,
+    ) -> Result<Reply, Failure> {
         let committer = CountingCommitter::default();
-        match self.begin_create(added.layout, &committer) {
+        let features = definition.as_ref().map(Definition::features).unwrap_or_default();
+        definition.into_iter().for_each(|it| committer.set_metadata(it.into_action()));
+        match self.begin_create(added.layout, &features, &committer) {
             Ok(create) => self.send(create, &committer, record, added),
             Err(_) if self.table.latest_snapshot()?.is_some() => Ok(Reply::Conflict(self.sent_commit())),
             Err(error) => Err(self.table.failure(error)),
@@ -315,17 +336,29 @@ impl DeltaWriter {
     /// The transaction must have been begun on this version, with this committer.
     pub(super) fn send<STATE>(
         &self,
-        transaction: Transaction<STATE>,
+        mut transaction: Transaction<STATE>,
         committer: &CountingCommitter,
         record: CommitRecord,
         added: &NewFiles,
     ) -> Result<Reply, Failure> {
-        let mut transaction = transaction.with_transaction_id(record.id.into(), record.digest);
         if !added.files.is_empty() {
             let actions = added.actions(&transaction.stats_columns()).map_err(|why| self.refuse(&why))?;
             transaction.add_files(Box::new(ArrowEngineData::new(actions)));
         }
-        let error = match transaction.commit(&*self.table.engine) {
+        self.send_without_files(transaction, committer, record)
+    }
+
+    /// Like [`Self::send`], for a transaction that needs no more files.
+    pub(super) fn send_without_files<STATE>(
+        &self,
+        transaction: Transaction<STATE>,
+        committer: &CountingCommitter,
+        record: CommitRecord,
+    ) -> Result<Reply, Failure> {
+        let error = match transaction
+            .with_transaction_id(record.id.into(), record.digest)
+            .commit(&*self.table.engine)
+        {
             Ok(CommitResult::Committed(commit)) => {
                 // The commit stands without it, and the next one tries again.
                 _ = self.table.write_checkpoint_if_due(&commit);
@@ -342,10 +375,13 @@ impl DeltaWriter {
     fn begin_create(
         &self,
         layout: &LakeLayout,
+        features: &[TableFeature],
         committer: &CountingCommitter,
     ) -> KernelResult<CreateTableTransaction> {
         let mut builder =
             create_table(&self.table.url, Arc::new(kernel_schema(&layout.schema)?), ENGINE_INFO, true);
+        builder = builder
+            .with_table_properties(features.iter().map(|it| (format!("delta.feature.{it}"), "supported")));
         if !layout.partition_by.is_empty() {
             builder = builder.with_data_layout(DataLayout::partitioned(&layout.partition_by));
         }
@@ -358,8 +394,7 @@ impl DeltaWriter {
         kind: UpdateKind,
         committer: &CountingCommitter,
     ) -> KernelResult<Transaction> {
-        let changes_rows =
-            !matches!(kind.operation, UpdateTableOperation::Optimize | UpdateTableOperation::AlterTable);
+        let changes_rows = kind.operation != UpdateTableOperation::Optimize;
         let columns = kind.columns.into_iter().flat_map(|columns| columns.fields().iter());
         let missing =
             Vec::from_iter(columns.filter(|it| snapshot.schema().field(it.name()).is_none()).cloned());
@@ -367,8 +402,9 @@ impl DeltaWriter {
         if missing.iter().any(|column| needs_local_times(&snapshot, column)) {
             // The writer's own snapshot lacks the features that the table does not use.
             let logged = self.table.snapshot_at(snapshot.version()).map_err(KernelError::generic)?;
-            committer.set_protocol(protocol_with_local_times(&logged)?);
-            snapshot = with_protocol(&snapshot, protocol_with_local_times(&snapshot)?)?;
+            committer.set_protocol(protocol_with(logged.table_configuration(), &LOCAL_TIMES)?);
+            snapshot =
+                with_protocol(&snapshot, protocol_with(snapshot.table_configuration(), &LOCAL_TIMES)?)?;
         }
         let mut builder = snapshot.update_table(kind.operation, ENGINE_INFO, changes_rows);
         if kind.is_blind_append && missing.is_empty() {

@@ -21,7 +21,7 @@ const MAX_CONCURRENT_BYTES: i64 = 16 << 20;
 
 #[derive(Debug)]
 pub(super) struct Manifests {
-    files: Vec<ManifestFile>,
+    pub files: Vec<ManifestFile>,
     specs: HashMap<i32, PartitionSpecRef>,
     pub columns: IcebergColumns,
     pub allowed: AllowedPaths,

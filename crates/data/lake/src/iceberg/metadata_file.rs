@@ -85,13 +85,25 @@ fn invalid(location: &str, error: impl Display) -> Failure {
     Failure::invalid(format!("{location} is not valid Iceberg metadata: {error}"))
 }
 
-/// Parses a table with what the library refuses: snapshots with no sequence number, dropped partition fields whose
-/// column has been dropped too, and types and transforms that it lacks.
+/// Parses a table with what the library refuses: snapshots with no sequence number or operation, logs that are out of order,
+/// no sort orders, dropped partition fields whose column has been dropped too, and types and transforms that it lacks.
 fn parse_leniently(json: &[u8]) -> serde_json::Result<TableMetadata> {
     let mut metadata: Value = serde_json::from_slice(json)?;
     let snapshots = metadata.get_mut("snapshots").and_then(Value::as_array_mut);
     for snapshot in snapshots.into_iter().flatten().filter_map(Value::as_object_mut) {
         snapshot.entry("sequence-number").or_insert(0.into());
+        // No change passes over such a snapshot, as it would over an append.
+        let summary = snapshot.entry("summary").or_insert(Value::Null);
+        if summary.is_null() || summary.get("operation").is_none() && summary.is_object() {
+            summary["operation"] = "overwrite".into();
+        }
+    }
+    if metadata.is_object() {
+        put_logs_in_order(&mut metadata);
+        if metadata["sort-orders"].as_array().is_none_or(Vec::is_empty) {
+            metadata["sort-orders"] = serde_json::json!([{"order-id": 0, "fields": []}]);
+            metadata["default-sort-order-id"] = 0.into();
+        }
     }
     replace_void_sources(&mut metadata);
     replace_unknown_transforms(&mut metadata);
@@ -105,6 +117,21 @@ fn parse_leniently(json: &[u8]) -> serde_json::Result<TableMetadata> {
         });
     }
     serde_json::from_value(metadata)
+}
+
+/// Gives an entry whose writer's clock was behind the time of the entry before it.
+fn put_logs_in_order(metadata: &mut Value) {
+    let mut updated_ms = metadata["last-updated-ms"].as_i64();
+    for log in ["snapshot-log", "metadata-log"] {
+        let mut latest_ms = None;
+        let entries = metadata.get_mut(log).and_then(Value::as_array_mut).into_iter().flatten();
+        for time in entries.filter_map(|entry| entry.get_mut("timestamp-ms")) {
+            latest_ms = latest_ms.max(time.as_i64());
+            *time = latest_ms.into();
+        }
+        updated_ms = updated_ms.max(latest_ms);
+    }
+    metadata["last-updated-ms"] = updated_ms.into();
 }
 
 /// A reader must ignore a transform that it does not know, which may have several arguments.
@@ -170,5 +197,24 @@ fn unsupported_in(json: &[u8]) -> Option<String> {
     const MAX_FORMAT_VERSION: u64 = 3;
     let metadata: Value = serde_json::from_slice(json).ok()?;
     let version = metadata["format-version"].as_u64()?;
-    (version > MAX_FORMAT_VERSION).then(|| format!("format version {version} is not supported"))
+    if version > MAX_FORMAT_VERSION {
+        return Some(format!("format version {version} is not supported"));
+    }
+    let since_version_2 = [
+        "table-uuid",
+        "last-sequence-number",
+        "schemas",
+        "current-schema-id",
+        "partition-specs",
+        "default-spec-id",
+    ];
+    let required = ["location", "last-updated-ms", "last-column-id"]
+        .into_iter()
+        .chain(since_version_2.into_iter().filter(|_| version > 1));
+    let mut snapshots = metadata["snapshots"].as_array().into_iter().flatten();
+    let of_snapshot = snapshots.find_map(|it| {
+        ["snapshot-id", "timestamp-ms", "manifest-list"].into_iter().find(|key| it[key].is_null())
+    });
+    let missing = required.filter(|key| metadata[key].is_null()).map(|key| format!("it has no {key}"));
+    missing.chain(of_snapshot.map(|key| format!("a snapshot has no {key}"))).next()
 }

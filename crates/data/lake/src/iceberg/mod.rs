@@ -12,27 +12,32 @@ mod manifest_file;
 mod manifests;
 mod metadata_file;
 mod new_snapshot;
+mod redefine;
 mod rest;
+mod rest_catalog;
 mod schema;
+mod vacuum;
+mod versions;
 mod write;
 mod written_schema;
 
 use std::sync::Arc;
 
 use iceberg::spec::{
-    DataContentType, MAIN_BRANCH, ManifestContentType, SnapshotRef, TableMetadata, Transform,
+    DataContentType, MAIN_BRANCH, ManifestContentType, TableMetadata, TableMetadataRef, Transform,
 };
 use tidewater_datasource::{
     AllowedPaths, DeferredChecks, FileOpener, InputTable, LakeVersion, LoggedStatistics, TableSpec,
     encode_partition_values,
 };
-use tidewater_types::{Failure, InputFile, InputFormat};
+use tidewater_types::{Failure, InputFile, InputFormat, Moment, TableDescription};
 
 use self::deletes::DeleteIndex;
 use self::manifests::{Manifests, parquet_file};
 pub(crate) use self::metadata_file::{has_metadata, is_metadata_file};
-pub(crate) use self::rest::is_rest_catalog;
+pub(crate) use self::rest::{RestCatalog, is_rest_catalog};
 use self::schema::IcebergColumns;
+pub(crate) use self::vacuum::IcebergVacuum;
 pub(crate) use self::write::IcebergWriter;
 
 pub(crate) fn open_table(
@@ -41,25 +46,23 @@ pub(crate) fn open_table(
     open: &Arc<dyn FileOpener>,
 ) -> Result<InputTable, Failure> {
     let reference = spec.take("snapshot");
-    let catalog = spec.take("catalog");
-    let warehouse = catalog.as_ref().and_then(|_| spec.take("warehouse"));
+    let moment = crate::take_moment(&mut spec, reference)?;
+    let reference =
+        if let Some(Moment::Version(reference)) = &moment { Some(reference.as_str()) } else { None };
+    let mut location = spec.clone();
+    spec.take("catalog").inspect(|_| _ = spec.take("warehouse"));
     spec.finish("an Iceberg table")?;
-    let metadata = match catalog {
-        Some(uri) => catalog::load_table(allowed, &uri, warehouse, &spec.path, reference.as_deref())?,
-        None => {
-            let location = current_version::find(allowed, &spec.path)?;
-            metadata_file::read(allowed, &location, reference.as_deref())?.into()
-        }
-    };
+    let metadata = load(&mut location, allowed, reference)?;
     let invalid = |error: iceberg::Error| spec.invalid(error.to_string());
-    let (snapshot, schema) = match reference {
+    let (snapshot, schema) = match &moment {
         None => (metadata.current_snapshot(), metadata.current_schema().clone()),
-        Some(reference) => {
-            let missing =
-                || spec.invalid(format!("the Iceberg table has no snapshot, tag or branch {reference}"));
-            let snapshot = find_snapshot(&metadata, &reference).ok_or_else(missing)?;
+        Some(moment) => {
+            let snapshot = versions::snapshot_at(&metadata, moment)
+                .map_err(|why| spec.invalid(format!("the Iceberg table {why}")))?;
             // A branch can still be written to, so it has the table's schema. A tag has that of its snapshot.
-            match is_branch(&metadata, &reference).map_err(|error| spec.invalid(error.to_string()))? {
+            match is_branch(&metadata, reference.unwrap_or_default())
+                .map_err(|error| spec.invalid(error.to_string()))?
+            {
                 true => (Some(snapshot), metadata.current_schema().clone()),
                 false => (Some(snapshot), snapshot.schema(&metadata).map_err(invalid)?),
             }
@@ -98,8 +101,30 @@ pub(crate) fn open_table(
     Ok(table)
 }
 
-fn find_snapshot<'a>(metadata: &'a TableMetadata, reference: &str) -> Option<&'a SnapshotRef> {
-    metadata.snapshot_for_ref(reference).or_else(|| metadata.snapshot_by_id(reference.parse().ok()?))
+/// `reference` is the tag or the branch that will be looked up, if any.
+fn load(
+    spec: &mut TableSpec,
+    allowed: &AllowedPaths,
+    reference: Option<&str>,
+) -> Result<TableMetadataRef, Failure> {
+    match spec.take("catalog") {
+        Some(uri) => catalog::load_table(allowed, &uri, spec.take("warehouse"), &spec.path, reference),
+        None => {
+            Ok(metadata_file::read(allowed, &current_version::find(allowed, &spec.path)?, reference)?.into())
+        }
+    }
+}
+
+pub(crate) fn describe(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<TableDescription, Failure> {
+    Ok(redefine::description_of(&*load(spec, allowed, None)?))
+}
+
+pub(crate) fn history(
+    spec: &mut TableSpec,
+    allowed: &AllowedPaths,
+    limit: usize,
+) -> Result<Vec<crate::HistoryEntry>, Failure> {
+    Ok(versions::history(&*load(spec, allowed, None)?, limit))
 }
 
 /// The library shows the kind of a reference only in the metadata's JSON.

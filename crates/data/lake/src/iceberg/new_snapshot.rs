@@ -4,7 +4,6 @@
 //! stay listed, and apply to none of the new files, whose sequence number is higher.
 
 use std::collections::HashMap;
-use std::time::UNIX_EPOCH;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
@@ -13,8 +12,8 @@ use futures::executor::block_on;
 use iceberg::io::FileIO;
 use iceberg::spec::{
     DataContentType, DataFileBuilder, DataFileFormat, Datum, Literal, ManifestContentType, ManifestFile,
-    ManifestListWriter, ManifestWriterBuilder, PartitionSpec, PrimitiveType, Struct, TableMetadata,
-    Transform,
+    ManifestListWriter, ManifestWriterBuilder, PartitionSpec, PrimitiveType, SnapshotRef, Struct,
+    TableMetadata, Transform,
 };
 use serde_json::{Value, json};
 use tidewater_datasource::{AllowedPaths, parallel_map_with};
@@ -29,17 +28,28 @@ const INHERITED: i64 = -1;
 
 pub(super) struct NewSnapshot<'a> {
     table: &'a TableMetadata,
+    /// The snapshot whose files it starts from.
+    parent: Option<&'a SnapshotRef>,
     metadata_location: String,
+    /// It is a part of the name of each file, in the pattern that some catalogs insist on.
+    uuid: String,
     allowed: &'a AllowedPaths,
     id: i64,
     sequence_number: i64,
 }
 
 impl<'a> NewSnapshot<'a> {
-    pub fn new(table: &'a TableMetadata, metadata_location: String, allowed: &'a AllowedPaths) -> Self {
+    pub fn new(
+        table: &'a TableMetadata,
+        parent: Option<&'a SnapshotRef>,
+        metadata_location: String,
+        allowed: &'a AllowedPaths,
+    ) -> Self {
         Self {
             table,
+            parent,
             metadata_location,
+            uuid: storage::new_uuid(),
             allowed,
             id: rand::random_range(1..i64::MAX),
             sequence_number: table.next_sequence_number(),
@@ -58,8 +68,8 @@ impl<'a> NewSnapshot<'a> {
             manifests.insert(0, self.add_files(swap, data_location, &memory).map_err(failed)?);
             store(&manifests[0].manifest_path)?;
         }
-        let list = format!("{}/snap-{}.avro", self.metadata_location, self.id);
-        let parent = self.table.current_snapshot_id();
+        let list = format!("{}/snap-{}-1-{}.avro", self.metadata_location, self.id, self.uuid);
+        let parent = self.parent.map(|it| it.snapshot_id());
         let written = block_on(async {
             let mut writer = ManifestListWriter::v2(
                 memory.new_output(&list)?.writer().await?,
@@ -72,8 +82,7 @@ impl<'a> NewSnapshot<'a> {
         });
         written.map_err(failed).and_then(|_| store(&list))?;
         // A table whose history runs backwards is refused.
-        let now_ms =
-            (UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64).max(self.table.last_updated_ms());
+        let now_ms = crate::description::now_ms().max(self.table.last_updated_ms());
         let mut snapshot = json!({
             "snapshot-id": self.id,
             "sequence-number": self.sequence_number,
@@ -89,13 +98,13 @@ impl<'a> NewSnapshot<'a> {
     }
 
     fn manifest_location(&self, number: usize) -> String {
-        format!("{}/{:016x}-m{number}.avro", self.metadata_location, self.id)
+        format!("{}/{}-m{number}.avro", self.metadata_location, self.uuid)
     }
 
-    /// Returns the current snapshot's manifests, without the removed files.
+    /// Returns the parent's manifests, without the removed files.
     fn remove_files(&self, swap: &FileSwap) -> Result<Vec<ManifestFile>, Failure> {
         let mut current = Vec::new();
-        if let Some(snapshot) = self.table.current_snapshot() {
+        if let Some(snapshot) = self.parent {
             current = read_list(self.allowed, snapshot, self.table)?;
             check_complete(self.allowed, snapshot, &current, self.table)?;
         }
@@ -231,6 +240,7 @@ impl<'a> NewSnapshot<'a> {
         let files = |it: &ManifestFile| Some(u64::from(it.added_files_count? + it.existing_files_count?));
         let operation = match (swap.removed.is_empty(), swap.added.is_empty()) {
             _ if swap.intent.operation == TableOperation::Optimize => "replace",
+            _ if swap.intent.operation == TableOperation::Replace => "overwrite",
             (true, _) => "append",
             (false, true) => "delete",
             (false, false) => "overwrite",

@@ -282,7 +282,7 @@ pub(super) fn arrow_field(field: &NestedField) -> Field {
         Some(&PrimitiveType::Fixed(length)) => length.try_into().ok().map(StoredAs::FixedBinary),
         _ => None,
     };
-    let declared = field.doc.as_deref().and_then(sum_type::in_comment);
+    let declared = field.doc.as_deref().and_then(|it| sum_type::in_comment(it).1);
     sum_type::record(StoredAs::mark(Field::new(&field.name, data_type, true), stored_as), declared)
 }
 

@@ -5,18 +5,22 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use iceberg::spec::{FormatVersion, MAIN_BRANCH, Operation, TableMetadata};
+use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestContentType, Operation, SnapshotRef, TableMetadata};
 use serde_json::{Value, json};
 use tidewater_datasource::AllowedPaths;
-use tidewater_types::{Failure, TableOperation};
+use tidewater_types::{Alteration, Failure, TableOperation};
 
+use super::manifests::{LiveFile, Manifests, read_list};
 use super::new_snapshot::NewSnapshot;
+use super::redefine::{LAST_ADDED, Redefinition};
 use super::rest::{CommitReply, RestTable};
-use super::schema::NAME_MAPPING;
+use super::schema::IcebergColumns;
+use super::versions::{OPERATION_KEY, snapshot_at};
 use super::written_schema;
 use crate::change::SwapTarget;
-use crate::commit::{CommitRecord, Position, Reply, SentCommit, TableHistory};
-use crate::{ChangeIntent, FileSwap, LakeLayout, storage};
+use crate::commit::{CommitRecord, Position, Rejection, Reply, SentCommit, TableHistory};
+use crate::schema_edits::operation_name;
+use crate::{ChangeIntent, CommitOutcome, FileSwap, LakeLayout, storage};
 
 /// Both in a summary and among the properties, this is a list like `ID=DIGEST,ID=DIGEST`, with the latest first.
 const COMMITS_KEY: &str = "tidewater.commits";
@@ -27,11 +31,13 @@ const READS_TABLE_KEY: &str = "tidewater.reads-table";
 
 #[derive(Clone)]
 pub struct IcebergWriter {
-    catalog: RestTable,
-    allowed: AllowedPaths,
-    current: Option<Arc<TableMetadata>>,
+    pub(super) catalog: RestTable,
+    pub(super) allowed: AllowedPaths,
+    pub(super) current: Option<Arc<TableMetadata>>,
     /// What a new table will be.
     staged: Option<Arc<TableMetadata>>,
+    /// What the current table will be, if the change redefines it, and the updates that make it so.
+    redefined: Option<(Arc<TableMetadata>, Vec<Value>)>,
 }
 
 impl IcebergWriter {
@@ -46,6 +52,7 @@ impl IcebergWriter {
             allowed: allowed.clone(),
             current: None,
             staged: None,
+            redefined: None,
         }
         .reopened()
     }
@@ -54,8 +61,103 @@ impl IcebergWriter {
         self.current.is_some()
     }
 
+    pub(crate) fn snapshot_id(&self) -> Option<i64> {
+        self.current.as_ref()?.current_snapshot_id()
+    }
+
+    /// Takes the table out of its catalog, or gives it another name there. Its files stay.
+    pub fn drop_or_rename(&self, to: Option<&str>) -> CommitOutcome {
+        let failure = match to.map_or_else(|| self.catalog.drop(), |name| self.catalog.rename(name)) {
+            Ok(CommitReply::Confirmed) => return CommitOutcome::Applied,
+            Ok(CommitReply::Unconfirmed(failure)) => Err(failure),
+            Ok(CommitReply::Conflict) => Ok(self.refuse("cannot take a name that another table has")),
+            Ok(CommitReply::Refused(failure)) | Err(failure) => Ok(failure),
+        };
+        // Something on the way may have sent the request twice, so even a refusal proves nothing by itself.
+        match (self.reopened().map(|latest| latest.uuid() == self.uuid()), failure) {
+            (Ok(false), _) if to.is_none_or(|name| self.is_named(name)) => CommitOutcome::Applied,
+            (Ok(true), Ok(failure)) => CommitOutcome::NotApplied(Rejection::Failed(failure)),
+            (_, Ok(failure) | Err(failure)) => CommitOutcome::Unknown(failure),
+        }
+    }
+
+    fn is_named(&self, name: &str) -> bool {
+        let catalog = RestTable { name: name.into(), ..self.catalog.clone() };
+        Self { catalog, ..self.clone() }.reopened().is_ok_and(|it| it.uuid() == self.uuid())
+    }
+
+    pub(super) fn check_changeable(&self, table: &TableMetadata) -> Result<(), Failure> {
+        if table.format_version() != FormatVersion::V2 {
+            let version = table.format_version() as u8;
+            Err(self
+                .refuse(&format!("has format version {version}, and Tidewater can change only version 2")))
+        } else if table.properties().contains_key("encryption.key-id") {
+            Err(self.refuse("is encrypted, which is not supported"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The snapshot whose files the change starts from. As in Spark, a replacement has none.
+    fn parent(&self, intent: &ChangeIntent) -> Result<Option<&SnapshotRef>, Failure> {
+        match (&self.current, &intent.alteration) {
+            (Some(table), Some(Alteration::Restore(moment))) => {
+                snapshot_at(table, moment).map(Some).map_err(|why| self.refuse(&why))
+            }
+            (table, _) => Ok(table
+                .as_ref()
+                .and_then(|it| it.current_snapshot())
+                .filter(|_| intent.operation != TableOperation::Replace)),
+        }
+    }
+
+    fn redefinition(&self, table: &TableMetadata, intent: &ChangeIntent) -> Result<Redefinition, Failure> {
+        let refused = |why: String| self.refuse(&why);
+        let mut redefinition = Redefinition::new(table);
+        match (&intent.alteration, self.parent(intent)?) {
+            (None, _) => redefinition.replace(table, intent).map_err(refused)?,
+            (Some(Alteration::Restore(_)), Some(snapshot)) => {
+                let latest = read_list(&self.allowed, snapshot, table)?
+                    .into_iter()
+                    .max_by_key(|it| it.sequence_number);
+                redefinition
+                    .restore(table, snapshot, latest.map(|it| it.partition_spec_id))
+                    .map_err(refused)?
+            }
+            (Some(alteration), _) => {
+                self.check_not_keys(table, &redefinition.alter(table, intent, alteration).map_err(refused)?)?
+            }
+        }
+        Ok(redefinition)
+    }
+
+    /// Few engines can apply equality deletes on a column that has been dropped.
+    fn check_not_keys(&self, table: &TableMetadata, dropped: &[i32]) -> Result<(), Failure> {
+        let columns = IcebergColumns::new(table.current_schema(), table)
+            .map_err(|error| self.refuse(&error.to_string()))?;
+        let manifests = Manifests::of(
+            &self.allowed,
+            table.current_snapshot().filter(|_| !dropped.is_empty()),
+            table,
+            columns,
+        )?;
+        let check =
+            |entry: LiveFile| match entry.file.equality_ids.iter().any(|id| dropped.contains(id)) {
+                true => Err(self
+                    .refuse("has equality deletes on that column: use CREATE OR REPLACE TABLE … AS SELECT")),
+                false => Ok(None::<()>),
+            };
+        manifests.map_entries(ManifestContentType::Deletes, check, drop)
+    }
+
+    /// The table as the change leaves it, apart from its snapshots.
     fn metadata(&self) -> &TableMetadata {
-        self.current.as_ref().or(self.staged.as_ref()).expect("the change has been prepared")
+        self.redefined
+            .as_ref()
+            .map(|(table, _)| table)
+            .or(self.current.as_ref())
+            .or(self.staged.as_ref())
+            .expect("the change has been prepared")
     }
 
     pub(crate) fn data_location(&self) -> String {
@@ -70,16 +172,17 @@ impl IcebergWriter {
         }
     }
 
-    fn refuse(&self, why: &str) -> Failure {
+    pub(super) fn refuse(&self, why: &str) -> Failure {
         Failure::invalid(format!("the Iceberg table {} {why}", self.catalog.name))
     }
 }
 
 impl TableHistory for IcebergWriter {
     const CAN_BE_RENAMED: bool = true;
+    const RETRY_WINDOW: std::time::Duration = tidewater_s3::RETRY_WINDOW;
 
     fn reopened(&self) -> Result<Self, Failure> {
-        Ok(Self { current: self.catalog.load(None)?, ..self.clone() })
+        Ok(Self { current: self.catalog.load(None)?, redefined: None, ..self.clone() })
     }
 
     fn uuid(&self) -> Option<String> {
@@ -112,24 +215,19 @@ impl SwapTarget for IcebergWriter {
             let request = written_schema::new_table(intent).map_err(|why| self.refuse(&why))?;
             self.staged = Some(self.catalog.stage(request)?);
         }
-        let table = self.metadata();
-        if table.format_version() != FormatVersion::V2 {
-            return Err(self.refuse(&format!(
-                "has format version {}, and Tidewater can change only version 2",
-                table.format_version() as u8
-            )));
-        } else if table.properties().contains_key("encryption.key-id") {
-            return Err(self.refuse("is encrypted, which is not supported"));
+        self.check_changeable(self.metadata())?;
+        if let Some(table) = self.current.as_ref().filter(|_| intent.defines_table()) {
+            let redefinition = self.redefinition(table, intent)?;
+            self.redefined =
+                Some((redefinition.outcome().map_err(|why| self.refuse(&why))?, redefinition.updates));
         }
         for location in [self.data_location(), self.location_of("metadata")] {
             self.allowed.check(storage::normalize(&location)?)?;
         }
-        if intent.operation == TableOperation::AddColumns {
-            written_schema::with_columns(table, &intent.columns)
-                .and_then(|schema| written_schema::extended_name_mapping(table, &schema))
-                .map_err(|why| self.refuse(&why))?;
+        if intent.operation == TableOperation::Alter {
+            return Ok(LakeLayout { schema: intent.columns.clone(), partition_by: Vec::new() });
         }
-        written_schema::layout(table, intent).map_err(|why| self.refuse(&why))
+        written_schema::layout(self.metadata(), intent).map_err(|why| self.refuse(&why))
     }
 
     fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> bool {
@@ -154,27 +252,19 @@ impl SwapTarget for IcebergWriter {
     fn send_swap(&self, swap: &FileSwap, opened: &Self) -> Result<Reply, Failure> {
         let table = self.metadata();
         let record = format!("{}={}", swap.id, swap.digest);
-        let mut snapshot = NewSnapshot::new(table, self.location_of("metadata"), &self.allowed)
-            .write(swap, &opened.data_location())?;
+        let mut snapshot =
+            NewSnapshot::new(table, self.parent(&swap.intent)?, self.location_of("metadata"), &self.allowed)
+                .write(swap, &opened.data_location())?;
         snapshot["summary"][COMMITS_KEY] = record.as_str().into();
         if swap.reads_table {
             snapshot["summary"][READS_TABLE_KEY] = "true".into();
         }
         let (requirements, mut updates) =
-            if self.exists() { (unchanged(table), Vec::new()) } else { creation(table) };
-        if swap.intent.operation == TableOperation::AddColumns {
-            let schema =
-                written_schema::with_columns(table, &swap.intent.columns).map_err(|why| self.refuse(&why))?;
-            snapshot["schema-id"] = schema["schema-id"].clone();
-            if let Some(mapping) =
-                written_schema::extended_name_mapping(table, &schema).map_err(|why| self.refuse(&why))?
-            {
-                updates.push(json!({"action": "set-properties", "updates": {NAME_MAPPING: mapping}}));
-            }
-            updates.extend([
-                json!({"action": "add-schema", "schema": schema}),
-                json!({"action": "set-current-schema", "schema-id": LAST_ADDED}),
-            ]);
+            self.current.as_ref().map_or_else(|| creation(table), |it| (unchanged(it), Vec::new()));
+        if let Some((_, redefinition)) = &self.redefined {
+            snapshot["summary"][OPERATION_KEY] =
+                swap.intent.alteration.as_ref().map_or("REPLACE TABLE", operation_name).into();
+            updates.extend(redefinition.iter().cloned());
         }
         let id = &snapshot["snapshot-id"];
         let mut branch = json!({"action": "set-snapshot-ref", "ref-name": MAIN_BRANCH, "type": "branch", "snapshot-id": id});
@@ -185,7 +275,12 @@ impl SwapTarget for IcebergWriter {
         {
             branch[key] = value.clone();
         }
-        updates.extend([json!({"action": "add-snapshot", "snapshot": snapshot}), branch]);
+        updates.push(json!({"action": "add-snapshot", "snapshot": snapshot}));
+        if let Some(Alteration::Restore(_)) = swap.intent.alteration {
+            // The catalog refuses this step if the old snapshot has just expired, and its files may be gone.
+            updates.push_mut(branch.clone())["snapshot-id"] = snapshot["parent-snapshot-id"].clone();
+        }
+        updates.push(branch);
         if swap.digest != 0 {
             let earlier = table.properties().get(COMMITS_KEY).into_iter().flat_map(|list| list.split(','));
             let records =
@@ -198,12 +293,14 @@ impl SwapTarget for IcebergWriter {
             may_be_in_flight,
             is_remote: true,
         };
-        Ok(match self.catalog.commit(&json!({"requirements": requirements, "updates": updates}), id)? {
-            CommitReply::Confirmed => Reply::Confirmed,
-            CommitReply::Conflict => Reply::Conflict(sent(false)),
-            CommitReply::Refused(failure) => Reply::Refused(sent(false), failure),
-            CommitReply::Unconfirmed(failure) => Reply::Failed(sent(true), failure),
-        })
+        Ok(
+            match self.catalog.commit(&json!({"requirements": requirements, "updates": updates}), Some(id))? {
+                CommitReply::Confirmed => Reply::Confirmed,
+                CommitReply::Conflict => Reply::Conflict(sent(false)),
+                CommitReply::Refused(failure) => Reply::Refused(sent(false), failure),
+                CommitReply::Unconfirmed(failure) => Reply::Failed(sent(true), failure),
+            },
+        )
     }
 }
 
@@ -220,6 +317,7 @@ fn is_serializable(table: &TableMetadata, operation: TableOperation) -> bool {
         level.map(|level| !level.eq_ignore_ascii_case("snapshot"))
     };
     match operation {
+        TableOperation::Replace => true,
         TableOperation::Delete => setting("delete").unwrap_or(true),
         TableOperation::Update => setting("update").unwrap_or(true),
         TableOperation::Merge => setting("merge").unwrap_or(true),
@@ -227,15 +325,13 @@ fn is_serializable(table: &TableMetadata, operation: TableOperation) -> bool {
     }
 }
 
-/// In an update, this id stands for what an earlier update of the same commit has added.
-const LAST_ADDED: i32 = -1;
-
 fn unchanged(table: &TableMetadata) -> Vec<Value> {
     vec![
         json!({"type": "assert-table-uuid", "uuid": table.uuid()}),
         json!({"type": "assert-ref-snapshot-id", "ref": MAIN_BRANCH, "snapshot-id": table.current_snapshot_id()}),
         json!({"type": "assert-current-schema-id", "current-schema-id": table.current_schema_id()}),
         json!({"type": "assert-last-assigned-field-id", "last-assigned-field-id": table.last_column_id()}),
+        json!({"type": "assert-default-spec-id", "default-spec-id": table.default_partition_spec_id()}),
     ]
 }
 

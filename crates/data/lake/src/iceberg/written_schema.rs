@@ -7,13 +7,13 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde_json::{Value, json};
 use tidewater_datasource::StoredAs;
 use tidewater_export::computed_column;
-use tidewater_types::TableOperation;
 
 use super::schema::{NAME_MAPPING, arrow_field};
 use crate::delta::delta_type;
+use crate::schema_edits::has_name;
 use crate::{ChangeIntent, LakeLayout, sum_type};
 
-const FIRST_PARTITION_FIELD_ID: i32 = 1000;
+pub(super) const FIRST_PARTITION_FIELD_ID: i32 = 1000;
 
 /// The rows of a change have the table's columns in its own order.
 pub(super) fn layout(table: &TableMetadata, intent: &ChangeIntent) -> Result<LakeLayout, String> {
@@ -21,7 +21,7 @@ pub(super) fn layout(table: &TableMetadata, intent: &ChangeIntent) -> Result<Lak
     let mut fields = Vec::from_iter(columns.iter().map(|column| written_field(column)));
     let has_same_names =
         fields.iter().map(Field::name).eq(intent.columns.fields().iter().map(|it| it.name()));
-    if intent.operation != TableOperation::AddColumns && !has_same_names {
+    if !has_same_names {
         return Err("has just been given other columns: run the statement again".into());
     }
     if intent.needs_defaults
@@ -33,6 +33,7 @@ pub(super) fn layout(table: &TableMetadata, intent: &ChangeIntent) -> Result<Lak
         ));
     }
     let mut partition_by = Vec::new();
+    let mut sources = Vec::new();
     for partition in
         table.default_partition_spec().fields().iter().filter(|it| it.transform != Transform::Void)
     {
@@ -41,8 +42,9 @@ pub(super) fn layout(table: &TableMetadata, intent: &ChangeIntent) -> Result<Lak
         let computed = position.and_then(|at| {
             computed_column(&name, at, fields[at].data_type(), &partition.transform.to_string())
         });
+        let source = table.current_schema().name_by_field_id(partition.source_id).unwrap_or_default();
+        sources.push((source.into(), partition.transform.to_string()));
         fields.push(computed.ok_or_else(|| {
-            let source = table.current_schema().name_by_field_id(partition.source_id).unwrap_or_default();
             format!(
                 "is partitioned by the {} of \"{source}\", which Tidewater cannot compute for such a column",
                 partition.transform
@@ -50,6 +52,7 @@ pub(super) fn layout(table: &TableMetadata, intent: &ChangeIntent) -> Result<Lak
         })?);
         partition_by.push(name);
     }
+    intent.check_overwritten(&sources)?;
     Ok(LakeLayout { schema: tidewater_export::with_plain_folder_names(Schema::new(fields)), partition_by })
 }
 
@@ -73,7 +76,20 @@ fn written_field(column: &NestedField) -> Field {
 
 /// The request that creates a table.
 pub(super) fn new_table(intent: &ChangeIntent) -> Result<Value, String> {
-    let fields = iceberg_fields(intent.columns.fields(), &mut 0)?;
+    let mut ids = 1..;
+    let fields = described_fields(intent, &mut |_| ids.next().expect("the range has no end"))?;
+    let mut properties = super::redefine::properties_of(&intent.description)?;
+    properties.insert("format-version".into(), "2".into());
+    let mut request = json!({
+        "schema": {"type": "struct", "schema-id": 0, "fields": fields},
+        "partition-spec": {"spec-id": 0, "fields": partition_fields(intent, &fields)?},
+        "properties": properties,
+    });
+    intent.location.iter().for_each(|location| request["location"] = location.as_str().into());
+    Ok(request)
+}
+
+pub(super) fn partition_fields(intent: &ChangeIntent, fields: &[Value]) -> Result<Vec<Value>, String> {
     let partition = |((column, transform), id): (&(String, String), i32)| {
         let source = fields
             .iter()
@@ -85,46 +101,27 @@ pub(super) fn new_table(intent: &ChangeIntent) -> Result<Value, String> {
         };
         Ok(json!({"name": name, "transform": transform, "source-id": source["id"], "field-id": id}))
     };
-    let partitions: Result<Vec<_>, String> =
-        intent.partition_by.iter().zip(FIRST_PARTITION_FIELD_ID..).map(partition).collect();
-    Ok(json!({
-        "schema": {"type": "struct", "schema-id": 0, "fields": fields},
-        "partition-spec": {"spec-id": 0, "fields": partitions?},
-        "properties": {"format-version": "2"},
-    }))
+    intent.partition_by.iter().zip(FIRST_PARTITION_FIELD_ID..).map(partition).collect()
 }
 
-/// The table's schema with more columns at its end.
-pub(super) fn with_columns(table: &TableMetadata, added: &Schema) -> Result<Value, String> {
-    let mut schema = json!(**table.current_schema());
-    let fields = schema["fields"].as_array_mut().expect("a schema has fields");
-    if let Some(column) =
-        added.fields().iter().find(|it| fields.iter().any(|field| has_name(field, it.name())))
-    {
-        return Err(format!("has a column \"{}\" already", column.name()));
-    }
-    fields.extend(iceberg_fields(added.fields(), &mut table.last_column_id())?);
-    schema["schema-id"] = table.schemas_iter().map(|it| it.schema_id() + 1).max().into();
-    Ok(schema)
-}
-
-/// If the table has a name mapping, returns it with the columns that only `schema` has.
-pub(super) fn extended_name_mapping(table: &TableMetadata, schema: &Value) -> Result<Option<String>, String> {
-    let Some(mapping) = table.properties().get(NAME_MAPPING) else { return Ok(None) };
+/// Returns a name mapping that also has this column, under its present name.
+pub(super) fn extended_name_mapping(mapping: &str, column: &Value) -> Result<String, String> {
     let mut mapping: Vec<Value> =
         serde_json::from_str(mapping).map_err(|error| format!("has an invalid {NAME_MAPPING}: {error}"))?;
-    let columns = schema["fields"].as_array().expect("a schema has fields");
-    for column in &columns[table.current_schema().as_struct().fields().len()..] {
-        let name = &column["name"];
-        if mapping.iter().filter_map(|entry| entry["names"].as_array()).any(|names| names.contains(name)) {
-            return Err(format!(
-                "had another column named {name}, which its imported files may still have. Choose another name, or take \
-                 this one out of {NAME_MAPPING}"
-            ));
-        }
-        mapping.push(mapped_field(name, &column["id"], &column["type"]));
+    let name = &column["name"];
+    let is_named = |entry: &Value| entry["names"].as_array().is_some_and(|names| names.contains(name));
+    if mapping.iter().any(|entry| is_named(entry) && entry["field-id"] != column["id"]) {
+        return Err(format!(
+            "had another column named {name}, which its imported files may still have. Choose another name, or take \
+             this one out of {NAME_MAPPING}"
+        ));
     }
-    Ok(Some(json!(mapping).to_string()))
+    match mapping.iter_mut().find(|entry| entry["field-id"] == column["id"]) {
+        Some(entry) if is_named(entry) => {}
+        Some(entry) => entry["names"].as_array_mut().into_iter().for_each(|names| names.push(name.clone())),
+        None => mapping.push(mapped_field(name, &column["id"], &column["type"])),
+    }
+    Ok(json!(mapping).to_string())
 }
 
 fn mapped_field(name: &Value, id: &Value, field_type: &Value) -> Value {
@@ -141,26 +138,32 @@ fn mapped_field(name: &Value, id: &Value, field_type: &Value) -> Value {
     json!({"field-id": id, "names": [name], "fields": fields})
 }
 
-fn has_name(field: &Value, name: &str) -> bool {
-    field["name"].as_str().is_some_and(|own| own.to_lowercase() == name.to_lowercase())
+/// Gives a field its id, by its path.
+type FieldIds<'a> = &'a mut dyn FnMut(&str) -> i32;
+
+/// The statement's columns, with their comments.
+pub(super) fn described_fields(intent: &ChangeIntent, id_of: FieldIds) -> Result<Vec<Value>, String> {
+    let mut fields = iceberg_fields(intent.columns.fields(), "", id_of)?;
+    for (described, column) in fields.iter_mut().zip(intent.columns.fields()) {
+        let text = intent.description.column_comments.get(&column.name().to_lowercase());
+        sum_type::as_comment(text.map(String::as_str), sum_type::of(column))
+            .into_iter()
+            .for_each(|it| described["doc"] = it.into());
+    }
+    Ok(fields)
 }
 
-fn iceberg_fields(fields: &[FieldRef], last_id: &mut i32) -> Result<Vec<Value>, String> {
+fn iceberg_fields(fields: &[FieldRef], prefix: &str, id_of: FieldIds) -> Result<Vec<Value>, String> {
     let describe = |field: &FieldRef| {
-        let (id, iceberg_type) = iceberg_type(field, last_id)?;
-        let mut described = json!({"id": id, "name": field.name(), "required": false, "type": iceberg_type});
-        if let Some(comment) = sum_type::as_comment(field) {
-            described["doc"] = comment.into();
-        }
-        Ok(described)
+        let (id, iceberg_type) = iceberg_type(field, &format!("{prefix}{}", field.name()), id_of)?;
+        Ok(json!({"id": id, "name": field.name(), "required": false, "type": iceberg_type}))
     };
     fields.iter().map(describe).collect()
 }
 
-/// Returns a new id for the field, and its type.
-fn iceberg_type(field: &Field, last_id: &mut i32) -> Result<(i32, Value), String> {
-    *last_id += 1;
-    let id = *last_id;
+/// Returns the field's id and its type.
+fn iceberg_type(field: &Field, path: &str, id_of: FieldIds) -> Result<(i32, Value), String> {
+    let id = id_of(path);
     let lacking =
         |name: &dyn std::fmt::Display| format!("has no type for the {name} \"{}\". Cast it", field.name());
     let inner = tidewater_nested::children(field.data_type());
@@ -182,14 +185,16 @@ fn iceberg_type(field: &Field, last_id: &mut i32) -> Result<(i32, Value), String
         (_, DataType::Timestamp(_, Some(_))) => "timestamptz".into(),
         (_, DataType::Utf8) => "string".into(),
         (_, DataType::Binary) => "binary".into(),
-        (_, DataType::Struct(_)) => json!({"type": "struct", "fields": iceberg_fields(inner, last_id)?}),
+        (_, DataType::Struct(_)) => {
+            json!({"type": "struct", "fields": iceberg_fields(inner, &format!("{path}."), id_of)?})
+        }
         (_, DataType::List(_)) => {
-            let (id, element) = iceberg_type(&inner[0], last_id)?;
+            let (id, element) = iceberg_type(&inner[0], &format!("{path}.element"), id_of)?;
             json!({"type": "list", "element-id": id, "element-required": false, "element": element})
         }
         (_, DataType::Map(..)) => {
-            let (key_id, key) = iceberg_type(&inner[0], last_id)?;
-            let (value_id, value) = iceberg_type(&inner[1], last_id)?;
+            let (key_id, key) = iceberg_type(&inner[0], &format!("{path}.key"), id_of)?;
+            let (value_id, value) = iceberg_type(&inner[1], &format!("{path}.value"), id_of)?;
             json!({"type": "map", "key-id": key_id, "key": key, "value-id": value_id, "value-required": false, "value": value})
         }
         (_, other) => return Err(lacking(&other)),

@@ -208,6 +208,10 @@ pub struct RunArgs {
     /// worker can read. Options follow a #, as in 't=a.csv#header=false&null=NA'
     #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
+    /// An Iceberg REST catalog's URL, as in 'lake=https://host/api#warehouse=night', or a folder of Delta tables. Its
+    /// tables are NAME.namespace.table
+    #[arg(long = "catalog", value_name = "NAME=URL", env = "TIDEWATER_CATALOG", value_parser = named_path)]
+    pub catalogs: Vec<(String, String)>,
     /// Keep the result in the cluster as a table, replacing NAME atomically
     #[arg(long, value_name = "NAME", requires = "cluster", value_parser = lasting_name)]
     pub save: Option<String>,

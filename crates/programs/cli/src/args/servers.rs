@@ -40,6 +40,10 @@ pub struct ServeArgs {
     /// can read
     #[arg(long = "table", value_name = "NAME=PATH", env = "TIDEWATER_TABLE", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
+    /// An Iceberg REST catalog's URL, as in 'lake=https://host/api#warehouse=night', or a folder of Delta tables. Its
+    /// tables are NAME.namespace.table
+    #[arg(long = "catalog", value_name = "NAME=URL", env = "TIDEWATER_CATALOG", value_parser = named_path)]
+    pub catalogs: Vec<(String, String)>,
     /// The maximum number of concurrent Flight SQL queries. Others wait for their turn
     #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]

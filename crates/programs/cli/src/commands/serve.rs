@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::SocketAddr;
 
-use tidewater_client::{PathAccess, PlannerPool, QueryEnvironment, check_table_names};
+use tidewater_client::{AttachedCatalog, PathAccess, PlannerPool, QueryEnvironment, check_table_names};
 use tidewater_datasource::{AllowedPaths, TableSpec};
 use tidewater_gateway::{Gateway, GatewayListener};
 use tidewater_rpc::credentials::{self, GATEWAY_FILE};
@@ -64,6 +64,7 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
             allowed,
             time_zone: spark.time_zone().map(String::from).or(args.planning.time_zone.clone()),
             path_access,
+            catalogs: AttachedCatalog::parse_all(&args.catalogs)?,
             ..QueryEnvironment::unrestricted(args.tables)
         },
         priority: args.priority,
@@ -98,6 +99,9 @@ fn allowed_paths(args: &ServeArgs) -> Result<AllowedPaths> {
     for (_, path) in &args.tables {
         catalogs.extend(TableSpec::parse(path)?.take("catalog"));
     }
+    catalogs.extend(
+        AttachedCatalog::parse_all(&args.catalogs)?.iter().filter_map(|it| Some(it.catalog.uri()?.into())),
+    );
     Ok(allowed.only_catalogs(catalogs))
 }
 

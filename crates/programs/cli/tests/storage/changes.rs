@@ -53,6 +53,21 @@ fn concurrent_and_killed_writers_of_an_iceberg_table_each_count_once() {
     check_with_spark("concurrent_writers('iceberg')");
 }
 
+#[test]
+fn a_table_of_an_attached_catalog_is_defined_altered_dropped_and_vacuumed() {
+    check_case("life_on_disk");
+}
+
+#[test]
+fn random_definitions_restores_and_vacuums_leave_tables_that_their_libraries_read() {
+    check_case("life_in_s3");
+}
+
+#[test]
+fn random_definitions_restores_and_vacuums_leave_tables_that_spark_reads() {
+    check_with_spark("random_lives()");
+}
+
 fn check_case(function: &str) {
     let server = Server::start();
     let cluster = server.cluster(3);

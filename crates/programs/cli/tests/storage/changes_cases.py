@@ -13,9 +13,11 @@ from pathlib import Path
 import deltalake
 import duckdb
 import harness
+import lake_statements
 import pyarrow as pa
 import pyarrow.parquet as pq
 from changed_tables import KINDS, Table, rows_of, start_catalog
+from lake_statements import Lake
 from pyiceberg.catalog.rest import RestCatalog
 
 ENDPOINT, KEY, SECRET = (os.environ[name] for name in ["PLAIN_ENDPOINT", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"])
@@ -173,8 +175,7 @@ def interrupted_commits():
     for faults, code, jobs, rows in [
         ([(None, True, 500)], 0, 2, [(1, 1), (2, 0)]),
         ([(None, True, 409)], 0, 2, [(1, 2), (2, 0)]),
-        ([(None, False, 503)], 0, 2, [(1, 3), (2, 0)]),
-        ([(None, False, 503)] * 3, 4, 2, [(1, 3), (2, 0)]),
+        ([(None, False, 503)] * 4 + [(None, False, 429)] * 4, 0, 2, [(1, 3), (2, 0)]),
         ([(None, False, 403)], 1, 2, [(1, 3), (2, 0)]),
         # Only the last of these rivals changes rows that the statement has read, so that it runs its two jobs again.
         ([("INSERT INTO t VALUES (1, 50)", True, None)], 0, 2 + 1, [(1, 4), (1, 50), (2, 0)]),
@@ -185,6 +186,12 @@ def interrupted_commits():
         earlier = len(harness.ask("job", "list"))
         table.run("UPDATE t SET n = n + 1 WHERE day = 1", code=code)
         assert (plans, len(harness.ask("job", "list")) - earlier, rows_of(read_back(table, catalog)[0])) == ([], jobs, rows), faults
+    # A catalog that fails for longer than requests are retried leaves the outcome unknown.
+    plans += [(None, False, 503)] * 100
+    earlier = len(harness.ask("job", "list"))
+    table.run("UPDATE t SET n = n + 1 WHERE day = 1", code=4)
+    assert (len(harness.ask("job", "list")) - earlier, rows_of(read_back(table, catalog)[0])) == (2, rows)
+    plans.clear()
     # By default an UPDATE is serializable, so it runs again after an append, unless it prunes the new file.
     update_properties({"action": "remove-properties", "removals": ["write.update.isolation-level"]})
     for day, jobs, rows in [(2, 2 + 1, [(1, -3), (1, -49), (2, 7), (2, 8)]), (1, 4 + 1, [(1, -2), (1, -48), (1, 9), (2, 7), (2, 8)])]:
@@ -213,7 +220,7 @@ def refusals():
     delta.run("DELETE FROM t", "--detach", code=2, says="--detach cannot change a lake table")
     delta.run("DELETE FROM old", "--table", "old=t#version=0", code=2, says="version does not apply")
     delta.run("DROP TABLE t", code=2, says="only a cluster's own tables")
-    delta.run("CREATE OR REPLACE TABLE t AS SELECT 1", code=2, says="cannot be replaced")
+    delta.run("CREATE TABLE t AS SELECT 1", code=2, says="exists already")
     delta.run("CREATE TABLE IF NOT EXISTS t AS SELECT 1", says="nothing ran")
     delta.run("ALTER TABLE t ADD COLUMN N INT", code=2, says="already")
     delta.run("ALTER TABLE t ADD COLUMN at TIMESTAMP_NTZ", code=2, says="timestampNtz")
@@ -269,3 +276,32 @@ def checkpoints():
             table.run(sql, "--request-id", sql, says="nothing new runs")
         assert table.rows() == rows_of(read_back(table, None)[0]) == [(id, datetime.date(2027, 1, id)) for id in range(1, 6)]
         assert deltalake.DeltaTable(table.path).protocol() == protocol
+
+
+def lakes(folder=None):
+    """A folder of Delta tables and an Iceberg catalog, each with its own library as the other reader."""
+    root = folder or os.path.abspath("delta")
+    url = start_catalog(folder and f"{folder}/warehouse", **ICEBERG_S3)
+    catalog = RestCatalog("night", uri=url, **ICEBERG_S3)
+
+    def read_delta(name):
+        return deltalake.DeltaTable(f"{root}/db/{name}", storage_options=DELTA_S3 if folder else None).to_pyarrow_table()
+
+    return Lake("delta", root, read_delta), Lake("iceberg", url, lambda name: catalog.load_table(f"db.{name}").scan().to_arrow()), catalog
+
+
+def life_on_disk():
+    delta, iceberg, catalog = lakes()
+
+    def tag(name, label):
+        table = catalog.load_table(f"db.{name}")
+        table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, label).commit()
+
+    for lake in delta, iceberg:
+        lake_statements.definitions(lake)
+        lake_statements.erasure(lake, tag if lake is iceberg else None)
+
+
+def life_in_s3():
+    for lake in lakes("s3://lake")[:2]:
+        lake_statements.random_life(lake, seed=1)

@@ -8,8 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import harness
+import lake_statements
 from changed_tables import KINDS, Table, start_catalog
 from lake_spark import spark, sql
+from lake_statements import Lake
 
 CATALOG = start_catalog()
 spark.conf.set("spark.sql.catalog.rest", "org.apache.iceberg.spark.SparkCatalog")
@@ -263,3 +265,10 @@ def nested_columns():
     for where in ["", "WHERE box.size.mm = 9", "WHERE box.size.mm IS NULL", "WHERE stops IS NOT NULL"]:
         assert spark_rows(f"{in_spark(ours)} {where}") == spark_rows(f"{in_spark(theirs)} {where}") != [], where
     assert ours.rows() == theirs.rows()
+
+
+def random_lives(seeds=(2,), rounds=1):
+    root = Path("delta").absolute()
+    for seed in seeds:
+        lake_statements.random_life(Lake("delta", root, lambda name: sql(f"SELECT * FROM delta.`{root}/db/{name}`").toArrow()), seed, rounds)
+        lake_statements.random_life(Lake("iceberg", CATALOG, lambda name: sql(f"SELECT * FROM rest.db.{name}").toArrow()), seed, rounds)

@@ -852,7 +852,7 @@ def a_rest_catalog_is_retried_while_it_is_unavailable():
     statuses += [429, None, 200, 503, 200, 200]
     check(COUNT, path, [(0,)])
     statuses += [403, 200, 200]
-    refused(COUNT, path, "403", code=1)
+    refused(COUNT, path, "403", code=2)
 
 
 def a_delta_column_with_a_collation_is_read_only_under_a_stated_type():

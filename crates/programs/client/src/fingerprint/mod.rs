@@ -153,7 +153,7 @@ pub(crate) fn resolved(path: &str) -> PathBuf {
 /// Whether a lake table with the UUID of `target` is that table, and neither a copy nor a pinned version. This blocks.
 pub(crate) fn follows_commits_to(table: &str, target: &str) -> bool {
     let (Ok(table), Ok(target)) = (TableSpec::parse(table), TableSpec::parse(target)) else { return false };
-    let is_pinned = table.get("version").is_some()
+    let is_pinned = table.get("version").or(table.get("timestamp")).is_some()
         || table.get("snapshot").is_some_and(|name| name != "main")
         || table.path.contains(".metadata.json");
     // The name of an Iceberg table in its catalog does not say where it is.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use serde::{Deserialize, Serialize};
 use tidewater_s3::without_passwords;
-use tidewater_sql::{CATALOG, INFORMATION_SCHEMA, LISTED_ROWS, TableName, sql_type_name};
+use tidewater_sql::{INFORMATION_SCHEMA, LISTED_ROWS, TableName, sql_type_name};
 use tidewater_types::{Definition, Failure, FailureKind};
 
 use super::Listing;
@@ -14,8 +14,8 @@ use crate::{Client, Error, Planner, QueryEnvironment, Result};
 /// The rows go to the planner beside the statement, since they may be far longer than a statement can be.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListedRows {
-    columns: Vec<String>,
-    rows: Vec<Vec<Option<String>>>,
+    pub(super) columns: Vec<String>,
+    pub(super) rows: Vec<Vec<Option<String>>>,
 }
 
 impl ListedRows {
@@ -41,25 +41,39 @@ pub(crate) async fn information_view(
     }
     let table = &*name.name.to_lowercase();
     let (columns, items) = match table {
-        "schemata" => ("schema_name", "catalog_name, *"),
-        "tables" => ("table_schema, table_name, table_type, location", "table_catalog, *"),
-        "views" => ("table_schema, table_name, view_definition", "table_catalog, *"),
+        "schemata" => ("catalog_name, schema_name", "*"),
+        "tables" => ("table_catalog, table_schema, table_name, table_type, location", "*"),
+        "views" => ("table_catalog, table_schema, table_name, view_definition", "*"),
         "columns" => (
-            "table_schema, table_name, column_name, number, data_type",
+            "table_catalog, table_schema, table_name, column_name, number, data_type",
             "table_catalog, table_schema, table_name, column_name, CAST(number AS BIGINT) AS ordinal_position, \
              data_type, 'YES' AS is_nullable",
         ),
         _ => return Ok(None),
     };
-    let listing = Listing::of(client, environment).await?;
+    let listings =
+        Listing::of_catalogs(client, environment, |_| table != "views" && !environment.only_describes)
+            .await?;
     let mut rows = Vec::new();
-    if table == "schemata" {
-        rows.extend(listing.schemas.iter().map(|schema| vec![Some(schema.clone())]));
+    for listing in listings.iter().filter(|_| table == "schemata") {
+        rows.extend(
+            listing.schemas.iter().map(|schema| vec![Some(listing.catalog.clone()), Some(schema.clone())]),
+        );
     }
-    for relation in &listing.relations {
+    for (listing, relation) in listings
+        .iter()
+        .flat_map(|listing| std::iter::repeat(listing).zip(&listing.relations))
+        .collect::<Vec<_>>()
+    {
         let (schema, name) = listing.parts(&relation.name);
         let mut add = |rest: &[Option<&str>]| {
-            rows.push([Some(schema), Some(name)].iter().chain(rest).map(|it| it.map(String::from)).collect());
+            rows.push(
+                [Some(&*listing.catalog), Some(schema), Some(name)]
+                    .iter()
+                    .chain(rest)
+                    .map(|it| it.map(String::from))
+                    .collect(),
+            );
         };
         match (table, &relation.definition) {
             ("tables", Some(Definition::View(_))) => add(&[Some("VIEW"), None]),
@@ -85,6 +99,6 @@ pub(crate) async fn information_view(
             _ => {}
         }
     }
-    let text = format!("SELECT '{CATALOG}' AS {items} FROM {LISTED_ROWS}(\"{table}\")");
+    let text = format!("SELECT {items} FROM {LISTED_ROWS}(\"{table}\")");
     Ok(Some((text, ListedRows { columns: columns.split(", ").map(String::from).collect(), rows })))
 }

@@ -1,19 +1,21 @@
 //! The tables, views and schemas that one client can see.
 
 use tidewater_control::protocol::CatalogEntry;
-use tidewater_sql::SCHEMA;
+use tidewater_sql::{CATALOG, SCHEMA};
 use tidewater_types::{Definition, Namespace, TEMPORARY_PREFIX};
 
 use crate::{Client, QueryEnvironment, Result};
 
+/// The contents of one catalog.
 pub struct Listing {
+    pub catalog: String,
     pub schemas: Vec<String>,
     pub relations: Vec<Relation>,
 }
 
 /// A table of any kind, or a view.
 pub struct Relation {
-    /// It starts with the schema, unless that is the default one.
+    /// It starts with the schema, unless that is the default one, and before that with an attached catalog.
     pub name: String,
     pub is_temporary: bool,
     pub definition: Option<Definition>,
@@ -41,11 +43,14 @@ impl Listing {
         let mut relations = Vec::from_iter(given.chain(stored));
         relations.sort_by(|a, b| a.name.cmp(&b.name).then(b.is_temporary.cmp(&a.is_temporary)));
         relations.dedup_by(|later, earlier| later.name == earlier.name);
-        Ok(Self { schemas: schemas.map(String::from).collect(), relations })
+        Ok(Self { catalog: CATALOG.into(), schemas: schemas.map(String::from).collect(), relations })
     }
 
     /// Divides a relation's name into its schema and the rest. A name in the default schema may have a dot too.
     pub fn parts<'b>(&self, name: &'b str) -> (&'b str, &'b str) {
+        if self.catalog != CATALOG {
+            return name[self.catalog.len() + 1..].rsplit_once('.').expect("it has a namespace");
+        }
         let has_schema = |(schema, _): &(&str, &str)| self.schemas[1..].iter().any(|it| it == schema);
         name.split_once('.').filter(has_schema).unwrap_or((SCHEMA, name))
     }

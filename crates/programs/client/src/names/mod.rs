@@ -1,8 +1,10 @@
 //! Views, macros, schemas, remembered paths and temporary tables: listing them, and changing them.
 
+mod attached;
 mod information_schema;
 mod listing;
 mod resolver;
+mod shown;
 mod temporary;
 
 use tidewater_control::protocol::{
@@ -15,9 +17,11 @@ use tidewater_types::{
     TEMPORARY_PREFIX,
 };
 
+pub use self::attached::AttachedCatalog;
 pub(crate) use self::information_schema::{ListedRows, information_view};
 pub use self::listing::{Listing, Relation};
 pub(crate) use self::resolver::{NewName, Resolver};
+pub(crate) use self::shown::shown_rows;
 pub use self::temporary::TemporarySchema;
 use crate::{Client, Error, QueryEnvironment, Result, unexpected_reply};
 
@@ -133,7 +137,7 @@ fn spell_as_stored(
 }
 
 /// Makes a path mean the same to every client.
-fn lasting_path(path: &str) -> Result<String, Failure> {
+pub(crate) fn lasting_path(path: &str) -> Result<String, Failure> {
     if without_passwords(path) != path {
         return Err(Failure::invalid("every client can read a remembered path, so it must have no password"));
     }

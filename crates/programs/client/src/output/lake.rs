@@ -10,7 +10,7 @@ use tidewater_export::check_partition_columns;
 use tidewater_lake::{
     ChangeIntent, CommitOutcome, FileSwap, LakeLayout, LakeWriter, Rejection, WrittenStatistics,
 };
-use tidewater_types::{Failure, JobId, TableOperation};
+use tidewater_types::{Failure, JobId};
 
 use super::delta::{check_free_for_table, data_files, new_data_folder, remove_folder, transaction_id};
 use super::dispatch::{ExportDispatcher, ExportSummary};
@@ -40,9 +40,7 @@ pub(crate) struct WrittenSwap {
 
 impl WrittenSwap {
     pub fn changes_table(&self) -> bool {
-        matches!(self.swap.intent.operation, TableOperation::Create | TableOperation::AddColumns)
-            || !self.swap.added.is_empty()
-            || !self.swap.removed.is_empty()
+        self.swap.intent.defines_table() || !self.swap.added.is_empty() || !self.swap.removed.is_empty()
     }
 
     pub async fn discard(&self) {
@@ -65,7 +63,7 @@ impl LakeTarget {
     pub async fn prepare(name: String, mut writer: LakeWriter, intent: ChangeIntent) -> Result<Self> {
         run_blocking(move || {
             let layout = writer.prepare(&intent)?;
-            if matches!(writer, LakeWriter::Delta(_)) && !writer.exists() {
+            if matches!(&writer, LakeWriter::Delta(table) if !table.exists()) {
                 check_free_for_table(Path::new(&writer.data_folder()?))?;
             }
             let partition_columns = check_partition_columns(&layout.schema, &layout.partition_by)?;
@@ -73,6 +71,11 @@ impl LakeTarget {
             Ok(Self { name, writer, intent, layout, partition_columns, folder, staging: None })
         })
         .await
+    }
+
+    /// The version that the table had when it was opened.
+    pub fn version(&self) -> Option<LakeVersion> {
+        self.writer.version()
     }
 
     fn output_layout(&self) -> OutputLayout {
@@ -180,7 +183,10 @@ impl LakeTarget {
                 CommitOutcome::Unknown(failure) => return Err(unknown(&failure, swap)),
             };
             pending.settle(false);
-            if rejection != Rejection::Overtaken || revalidations == MAX_REVALIDATIONS {
+            if rejection != Rejection::Overtaken
+                || self.intent.defines_table()
+                || revalidations == MAX_REVALIDATIONS
+            {
                 break rejection;
             }
             revalidations += 1;

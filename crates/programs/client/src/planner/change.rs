@@ -89,6 +89,9 @@ impl PendingChange {
             own_tables: tables.len(),
             steps: match operation {
                 TableOperation::Merge => [Source, Find, Count, Rewrite].into(),
+                _ if matches!(kind, StatementKind::Change { replaces_partitions: true, .. }) => {
+                    [Source, Find, Rewrite].into()
+                }
                 _ if has_one_step => [Rewrite].into(),
                 _ => [Find, Rewrite].into(),
             },

@@ -142,6 +142,15 @@ impl Planner {
         self.run(PlannerStep::CountParameters { sql }).await
     }
 
+    pub(crate) async fn qualify(
+        &self,
+        sql: String,
+        current: tidewater_sql::CurrentSchema,
+        kept: Vec<String>,
+    ) -> Result<String> {
+        self.run(PlannerStep::Qualify { sql, current, kept }).await
+    }
+
     /// Calls [`bind_parameters`] in the child.
     pub async fn bind_parameters(&self, sql: String, messages: Vec<ParameterMessage>) -> Result<String> {
         self.run(PlannerStep::BindParameters { sql, messages }).await

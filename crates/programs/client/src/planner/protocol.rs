@@ -65,6 +65,11 @@ pub enum PlannerStep {
         sql: String,
         definitions: Vec<(String, tidewater_types::Definition)>,
     },
+    Qualify {
+        sql: String,
+        current: tidewater_sql::CurrentSchema,
+        kept: Vec<String>,
+    },
     OpenTarget {
         path: String,
         allowed: AllowedPaths,
@@ -92,8 +97,6 @@ pub struct BindRequest {
     /// The tables of the statement's summary, by name and in that order.
     pub tables: Vec<(String, TableSource)>,
     pub allowed: AllowedPaths,
-    /// The names that SHOW TABLES lists.
-    pub listing: Vec<String>,
     pub listed_rows: BTreeMap<String, ListedRows>,
     pub time_zone: Option<String>,
     /// The value of `now()`, if that is not the present time.
@@ -137,6 +140,8 @@ pub struct BoundStatement {
     pub lake_columns: u64,
     /// The positions of the tables that have the UUID and the version of the lake table that it changes.
     pub target_names: Vec<usize>,
+    /// The UUIDs of the lake tables among them.
+    pub lake_uuids: Vec<String>,
     /// One for each table that is given by a path.
     pub path_inputs: Vec<PathInput>,
     /// Whether the child can run it without a job.

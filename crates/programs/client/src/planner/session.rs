@@ -97,11 +97,11 @@ impl PlannerSession {
             }
         }
         let change = PendingChange::of(&request, &mut opened)?;
-        let BindRequest { sql, tables, listing, listed_rows, time_zone, now_us, .. } = request;
+        let BindRequest { sql, tables, listed_rows, time_zone, now_us, .. } = request;
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
         let now = Some(now_us.map_or_else(SystemTime::now, |us| UNIX_EPOCH + Duration::from_micros(us)));
-        let mut catalog = PlanningCatalog { listing, time_zone, now, ..PlanningCatalog::default() };
+        let mut catalog = PlanningCatalog { time_zone, now, ..PlanningCatalog::default() };
         catalog.listed_rows.extend(listed_rows.into_iter().map(|(name, rows)| (name, rows.to_batch())));
         let own_tables = tables.len();
         let listed = tidewater_sql::listed_partitions(&sql);
@@ -209,6 +209,11 @@ impl PlannerSession {
                 .fold(0, |all, it| all.rotate_left(1) ^ it.table.declaration_digest),
             lake_columns: self.digest_lake_columns(&reads),
             target_names: Vec::new(),
+            lake_uuids: self
+                .tables
+                .iter()
+                .filter_map(|it| Some(it.table.lake.as_ref()?.uuid.clone()))
+                .collect(),
             path_inputs: self.path_inputs.clone(),
             is_tiny: self.tiny_inputs.is_some(),
             has_prerequisite: self.plan.prerequisite().is_some(),

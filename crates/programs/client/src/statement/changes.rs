@@ -11,9 +11,10 @@ use tidewater_control::protocol::{ClaimRequest, ClaimStep, JobSummary};
 use tidewater_lake::{ChangeIntent, LakeWriter, RowBalance};
 use tidewater_s3::without_passwords;
 use tidewater_sql::{IfExists, StatementKind};
-use tidewater_types::{Cause, Failure, FailureKind, FilePositions, TableOperation};
+use tidewater_types::{Alteration, Cause, Failure, FailureKind, FilePositions, TableOperation};
 
 use super::CheckedQuery;
+use super::lake_actions::LakeAction;
 use crate::output::{LakeTarget, commit_id, open_lake_table};
 use crate::written_types::as_in_lake;
 use crate::{Client, Error, JobIdentity, Result, StatementTracker, TableSnapshot, run_blocking};
@@ -26,6 +27,9 @@ pub(super) enum LakeProgress {
     #[default]
     NoLakeTable,
     Prepared(Box<LakeTarget>),
+    Action(LakeAction),
+    /// The table is there, and only lacks its name.
+    Adopting,
     /// The job that computes its rows has been handed out.
     Rewriting(Box<LakeTarget>),
     /// The text says what happened.
@@ -96,46 +100,64 @@ impl CheckedQuery {
         let refusal = |why: &str| {
             Failure::invalid(format!("\"{name}\" is the files at {}, {why}", without_passwords(path)))
         };
-        if matches!(self.kind(), StatementKind::DropTable { .. }) {
-            return Err(refusal("and SQL can drop only a cluster's own tables").into());
+        self.needs_job = true;
+        if let Some(action) = self.lake_action(&name, path).await? {
+            self.lake = LakeProgress::Action(action);
+            return self.bind_tables(client).await;
         }
         let writer = open_lake_table(path, &self.environment.allowed).await?.ok_or_else(|| {
             refusal("and SQL can change only a cluster's own tables, and those of Delta and Iceberg. To create a Delta table, add #format=delta")
         })?;
-        self.needs_job = true;
+        let is_name_free = self.check_creation(&writer, path, client).await?;
         self.bind_tables(client).await?;
         if self.bound.is_none() {
             return Ok(());
         }
-        self.lake = match self.intent(&name, &writer)? {
-            Some(intent) => LakeProgress::Prepared(LakeTarget::prepare(name, writer, intent).await?.into()),
-            None => LakeProgress::Done {
-                text: format!("The table {name} exists, so nothing ran."),
-                has_changed: false,
-            },
+        let unchanged = |text| LakeProgress::Done { text, has_changed: false };
+        self.lake = match self.kind() {
+            _ if is_name_free && writer.exists() && self.adopts_table(path).await? => LakeProgress::Adopting,
+            _ if self.accepts_existing_table() && (writer.exists() || !is_name_free) => {
+                unchanged(format!("The table {name} exists, so nothing ran."))
+            }
+            StatementKind::Alter { alteration: Alteration::Drop { must_exist: false }, .. }
+                if !writer.exists() =>
+            {
+                unchanged(format!("There is no table {name} to drop."))
+            }
+            _ => {
+                let intent = self.intent(&name, &writer)?;
+                LakeProgress::Prepared(LakeTarget::prepare(name, writer, intent).await?.into())
+            }
         };
         Ok(())
     }
 
-    /// Returns `None` if there is nothing to do.
-    fn intent(&self, name: &str, writer: &LakeWriter) -> Result<Option<ChangeIntent>> {
+    fn intent(&self, name: &str, writer: &LakeWriter) -> Result<ChangeIntent> {
+        let alteration = match self.kind() {
+            StatementKind::Alter { alteration: Alteration::Restore(moment), .. } => {
+                Some(Alteration::Restore(self.in_utc(moment)?))
+            }
+            StatementKind::Alter { alteration, .. } => Some(alteration.clone()),
+            _ => None,
+        };
+        // A dropped Delta table has a history.
+        let can_be_restored =
+            matches!(alteration, Some(Alteration::Restore(_))) && writer.version().is_some();
         let (operation, listed) = match *self.kind() {
-            StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. } if writer.exists() => {
-                return Ok(None);
+            StatementKind::CreateTable { if_exists: IfExists::Replace, .. } if writer.exists() => {
+                (TableOperation::Replace, None)
             }
             StatementKind::CreateTable { .. } if writer.exists() => {
-                let advice = "a lake table cannot be replaced, but INSERT OVERWRITE replaces its rows";
+                let advice = "use CREATE OR REPLACE TABLE to replace it";
                 return Err(Failure::invalid(format!("the table \"{name}\" exists already: {advice}")).into());
             }
             StatementKind::CreateTable { .. } => (TableOperation::Create, None),
-            _ if !writer.exists() => {
+            _ if !writer.exists() && !can_be_restored => {
                 return Err(Failure::invalid(format!("the table \"{name}\" does not exist")).into());
             }
-            StatementKind::Insert { ref columns, .. } => {
-                (TableOperation::Insert, Some(columns.len()).filter(|&it| it > 0))
-            }
+            StatementKind::Insert { ref columns, .. } => (TableOperation::Insert, columns.count()),
             StatementKind::Change { operation, listed_columns, .. } => (operation, listed_columns),
-            StatementKind::AddColumns { .. } => (TableOperation::AddColumns, None),
+            StatementKind::Alter { .. } => (TableOperation::Alter, None),
             _ => {
                 return Err(Failure::invalid(format!(
                     "this statement does not apply to the lake table \"{name}\""
@@ -144,7 +166,7 @@ impl CheckedQuery {
             }
         };
         let result = self.result_schema()?;
-        Ok(Some(ChangeIntent {
+        Ok(ChangeIntent {
             operation,
             columns: Schema::new(Vec::from_iter(result.fields().iter().map(as_in_lake))),
             partition_by: self
@@ -154,15 +176,40 @@ impl CheckedQuery {
                 .map(|it| (it.column.clone(), it.transform.clone()))
                 .collect(),
             needs_defaults: listed.is_some_and(|count| count < result.fields().len()),
-        }))
+            description: self.summary.description.clone(),
+            alteration,
+            location: self.summary.location.clone(),
+        })
+    }
+
+    /// Whether it replaces a lake table that it reads, under any name.
+    pub(super) fn replaces_own_input(&self) -> bool {
+        let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &self.lake else {
+            return false;
+        };
+        target.intent.operation == TableOperation::Replace
+            && target.version().is_some_and(|it| self.bound().lake_uuids.contains(&it.uuid))
     }
 
     /// Ends a statement whose lake table needs no more jobs, and says what happened.
     pub(super) async fn finish_in_lake(&mut self, client: &Client) -> Result<Option<String>> {
-        if matches!(&self.lake, LakeProgress::Prepared(it) if it.intent.operation == TableOperation::AddColumns)
-        {
+        if matches!(&self.lake, LakeProgress::Prepared(it) if it.intent.operation == TableOperation::Alter) {
             self.commit_to_lake(client, None).await?;
         }
+        self.lake = match std::mem::take(&mut self.lake) {
+            LakeProgress::Action(action) => {
+                let record = client.record.clone();
+                LakeProgress::Done { text: run_blocking(move || action(&record)).await?, has_changed: true }
+            }
+            LakeProgress::Adopting => {
+                self.remember_path(client).await?;
+                LakeProgress::Done {
+                    text: "The table at that LOCATION exists, and now has this name.".into(),
+                    has_changed: true,
+                }
+            }
+            other => other,
+        };
         Ok(self.outcome_in_lake())
     }
 
@@ -181,9 +228,15 @@ impl CheckedQuery {
     ) -> Result<()> {
         let digest = self.digest();
         let accepts_existing = self.accepts_existing_table();
+        let replaces_own_input = self.replaces_own_input();
+        self.remember_path(client).await?;
         let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &mut self.lake else {
             unreachable!("the statement has a lake table")
         };
+        if replaces_own_input {
+            // It was opened before any input, so the commit fails after any change that the rows may lack.
+            self.effect.read = target.version();
+        }
         let written = target.write(rows, self.effect.clone(), self.identity.id, digest).await?;
         target.discard_staging().await;
         if let Some(claim) = self.claim
@@ -200,6 +253,15 @@ impl CheckedQuery {
                 self.check_same_request(digest, self.bound.as_ref())?;
                 client.record.record_published();
                 "Another attempt at this request has changed the table.".into()
+            }
+            None if matches!(target.intent.alteration, Some(Alteration::Drop { .. })) => {
+                format!("Dropped {}. Its files are still there.", target.name)
+            }
+            None if target.intent.operation == TableOperation::Alter => {
+                format!("Committed to {}.", target.name)
+            }
+            None if target.intent.operation == TableOperation::Replace => {
+                format!("Replaced {}. Rows affected: {rows}. Files added: {added}.", target.name)
             }
             None => format!(
                 "Committed to {}. Rows affected: {rows}. Files removed: {removed}, added: {added}.",

@@ -88,11 +88,8 @@ impl CheckedQuery {
 
     /// Lists the files of all tables, by binding a query that uses none of them.
     async fn list_inputs(&self) -> Option<BoundStatement> {
-        let request = BindRequest {
-            sql: "SELECT 1".into(),
-            kind: StatementKind::Query,
-            ..self.bind_request(Vec::new())?
-        };
+        let request =
+            BindRequest { sql: "SELECT 1".into(), kind: StatementKind::Query, ..self.bind_request()? };
         self.planner.bind(request).await.ok()
     }
 

@@ -11,8 +11,10 @@
 mod changes;
 mod driver;
 mod fingerprints;
+mod lake_actions;
 mod lake_digest;
 mod local_result;
+mod locations;
 mod names;
 mod planning_target;
 mod steps;
@@ -25,7 +27,7 @@ use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{ClaimRequest, FirstTry};
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
-use tidewater_types::{Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
+use tidewater_types::{Alteration, Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
 
 use self::changes::LakeProgress;
 pub use self::driver::Frontend;
@@ -98,7 +100,7 @@ impl CheckedQuery {
             && query.summary.calls.is_empty()
             && matches!(query.kind(), StatementKind::Query | StatementKind::Describe)
         {
-            query.bind_to(Vec::new()).await?;
+            query.bind_opened().await?;
         }
         Ok(query)
     }
@@ -162,7 +164,8 @@ impl CheckedQuery {
             || matches!(
                 self.kind(),
                 StatementKind::CreateTable { if_exists: tidewater_sql::IfExists::Replace, .. }
-            ) && snapshots.any(|it| it.name.is_some() && it.name.as_deref() == self.written_table())
+            ) && (self.replaces_own_input()
+                || snapshots.any(|it| it.name.is_some() && it.name.as_deref() == self.written_table()))
     }
 
     /// The first table that it reads and that was not given by a path.
@@ -207,35 +210,48 @@ impl CheckedQuery {
         if let Some(path) = self.lake_path.clone() {
             return self.bind_to_lake(&path, client).await;
         }
-        if !self.summary.partition_by.is_empty() || matches!(self.kind(), StatementKind::AddColumns { .. }) {
-            return Err(Failure::invalid(
-                "PARTITIONED BY and ADD COLUMN are only for Delta and Iceberg tables",
-            )
-            .into());
-        }
+        self.check_applies_to_cluster_table()?;
         if let Some(client) = client.filter(|_| self.identity.repeatable && !self.definitions.is_empty()) {
             self.first_try = client.job_fingerprint(self.identity.id).await?;
         }
         self.bind_tables(client).await
     }
 
+    fn check_applies_to_cluster_table(&self) -> Result<(), Failure> {
+        let (what, advice) = match self.kind() {
+            StatementKind::CreateTable { .. } if !self.summary.partition_by.is_empty() => {
+                ("PARTITIONED BY", "")
+            }
+            StatementKind::Alter { name, .. } | StatementKind::Vacuum { name, .. }
+                if self.target.as_ref().is_some_and(|it| it.version.is_none()) =>
+            {
+                return Err(Failure::invalid(format!("there is no table \"{name}\"")));
+            }
+            StatementKind::Alter { alteration: Alteration::Restore(_), .. } => ("RESTORE", ""),
+            StatementKind::Alter { .. } => {
+                ("this change", ". For a cluster's own, use CREATE OR REPLACE TABLE … AS SELECT")
+            }
+            StatementKind::Vacuum { .. } => ("VACUUM", ". A cluster deletes its own old files"),
+            _ => return Ok(()),
+        };
+        Err(Failure::invalid(format!("{what} is only for Delta and Iceberg tables{advice}")))
+    }
+
     async fn bind_tables(&mut self, client: Option<&Client>) -> Result<()> {
         if !self.open_tables(client).await? {
             return Ok(());
         }
-        let mut listing = Vec::from_iter(self.environment.paths.iter().map(|(name, _)| name.clone()));
         if let Some(client) = client {
             self.planner.read_stored_files_with(client.file_opener()).await;
-            if self.summary.kind == StatementKind::ShowTables {
-                let relations = crate::Listing::of(client, &self.environment).await?.relations;
-                listing.extend(relations.into_iter().map(|relation| relation.name));
-            }
+        }
+        if let StatementKind::Show(shown) = self.kind() {
+            let rows =
+                crate::names::shown_rows(shown, &self.environment, client, &self.planner.renewed()).await?;
+            self.listed_rows.insert(tidewater_sql::SHOWN_ROWS.into(), rows);
         }
         // Only as jobs do swaps take turns.
         self.needs_job |= self.swapped_snapshot().is_some();
-        listing.sort();
-        listing.dedup();
-        self.bind_to(listing).await
+        self.bind_opened().await
     }
 
     /// The cluster table that it inserts into, or whose rows it changes.
@@ -255,14 +271,14 @@ impl CheckedQuery {
         (is_read || matches!(self.kind(), StatementKind::Change { .. })).then_some(table)
     }
 
-    async fn bind_to(&mut self, listing: Vec<String>) -> Result<()> {
-        let request = self.bind_request(listing).expect("the tables have been opened");
+    async fn bind_opened(&mut self) -> Result<()> {
+        let request = self.bind_request().expect("the tables have been opened");
         self.bound = Some(self.planner.bind(request).await?);
         Ok(())
     }
 
     /// Returns `None` if a cluster table has not been opened.
-    fn bind_request(&self, listing: Vec<String>) -> Option<BindRequest> {
+    fn bind_request(&self) -> Option<BindRequest> {
         let source = |(key, table): (&String, &QueryTable)| match table {
             QueryTable::Path(path) => Some((key.clone(), TableSource::Path(path.clone()))),
             QueryTable::Cluster(snapshot) => {
@@ -276,7 +292,6 @@ impl CheckedQuery {
             tables,
             allowed: self.environment.allowed.clone(),
             time_zone: self.environment.time_zone.clone(),
-            listing,
             now_us: self.first_now_us,
             listed_rows: self.listed_rows.clone(),
         })

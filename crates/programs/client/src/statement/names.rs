@@ -10,12 +10,11 @@ use futures::{StreamExt, TryStreamExt};
 use tidewater_control::protocol::{CatalogEntry, CatalogVersion, is_same_name};
 use tidewater_sql::{StatementKind, TableName, TableRef};
 use tidewater_types::{
-    Definition, Failure, NameAction, NameChange, NameScope, Namespace, ObjectKind, TableState,
+    Alteration, Definition, Failure, NameAction, NameChange, NameScope, Namespace, ObjectKind, TableState,
 };
 
 use super::{CheckedQuery, QueryTable};
 use crate::names::{self, NewName, Resolver, information_view};
-use crate::table_names::find_path;
 use crate::target::TargetTable;
 use crate::{Client, PathAccess, Result, TableSnapshot, no_table};
 
@@ -29,26 +28,44 @@ type OpenTables = BTreeMap<(String, TableState), Arc<TableSnapshot>>;
 impl CheckedQuery {
     /// Says which of the statement's tables have paths, as far as their names have been resolved.
     pub(super) fn locate_tables(&mut self) -> Result<()> {
+        for key in &self.summary.named_in_catalogs {
+            let name = TableName::from_key(TableRef::split_moment(key).0);
+            if self.given_path(&name)?.is_none() {
+                self.environment.require_catalog(key.split('.').next().unwrap_or_default())?;
+            }
+        }
         self.lake_path = match (self.kind(), self.target_name()) {
             (StatementKind::Define { .. }, _) | (_, None) => None,
-            _ if self.summary.is_temporary => None,
+            (StatementKind::DefineInCatalog { .. }, Some(name)) => {
+                self.environment.require_catalog(name.schema.as_deref().unwrap_or(tidewater_sql::SCHEMA))?;
+                Some(self.given_path(&name)?.unwrap_or(name.joined()))
+            }
+            (StatementKind::CreateTable { .. }, Some(name)) => {
+                let named = if self.summary.is_temporary { None } else { self.path_of(&name)? };
+                self.path_to_create(&name, named)?
+            }
             (StatementKind::DropTable { .. }, Some(name)) => self.given_path(&name)?,
             (_, Some(name)) => self.path_of(&name)?,
         };
-        let table = |key: &String| match TableRef::from_key(key) {
-            TableRef::Path(path) => {
-                self.environment.require(PathAccess::Any).map(|()| QueryTable::Path(path))
-            }
-            TableRef::Name(name) => {
-                Ok(self.path_of(&name)?.map_or(QueryTable::Cluster(None), QueryTable::Path))
-            }
+        if let (StatementKind::DropTable { name, must_exist }, Some(_)) =
+            (self.kind().clone(), &self.lake_path)
+        {
+            self.summary.kind = StatementKind::Alter { name, alteration: Alteration::Drop { must_exist } };
+        }
+        let table = |key: &String| {
+            let path = match TableRef::from_key(key) {
+                TableRef::Path(path) => self.environment.require(PathAccess::Any).map(|()| Some(path))?,
+                TableRef::Name(name) => self.path_of(&name)?,
+            };
+            let path = path.map(|path| self.path_as_of(path, TableRef::split_moment(key).1)).transpose()?;
+            Ok(path.map_or(QueryTable::Cluster(None), QueryTable::Path))
         };
         self.tables = self.summary.tables.iter().map(table).collect::<Result<_, Failure>>()?;
         Ok(())
     }
 
     fn given_path(&self, name: &TableName) -> Result<Option<String>, Failure> {
-        Ok(find_path(&self.environment.paths, &name.joined())?.map(String::from))
+        self.environment.given_path(name)
     }
 
     fn path_of(&self, name: &TableName) -> Result<Option<String>, Failure> {
@@ -64,7 +81,7 @@ impl CheckedQuery {
     }
 
     /// The table or view that the statement creates, changes or drops.
-    fn target_name(&self) -> Option<TableName> {
+    pub(super) fn target_name(&self) -> Option<TableName> {
         match self.kind() {
             StatementKind::Define { change, .. }
                 if change.action.kind().namespace() != Namespace::Relations =>
@@ -140,6 +157,14 @@ impl CheckedQuery {
             self.names.learn(client, self.wanted_names()?).await?;
             self.check_lasting(&named_in_public)?;
             self.locate_tables()?;
+            if let Some((key, _)) =
+                self.sources().find(|(key, path)| path.is_none() && TableRef::split_moment(key).1.is_some())
+            {
+                return Err(Failure::invalid(format!(
+                    "{key}: only a Delta or an Iceberg table has earlier versions"
+                ))
+                .into());
+            }
             for ((namespace, key), used) in &self.definitions {
                 if self.definition(*namespace, key)? != Some(used) {
                     return Ok(false);
@@ -224,7 +249,7 @@ impl CheckedQuery {
             self.saved_as = Some(self.names.name_for_save(argument)?);
         }
         let Some(given) = self.target_name() else { return Ok(()) };
-        if matches!(self.kind(), StatementKind::Define { .. })
+        if matches!(self.kind(), StatementKind::Define { .. } | StatementKind::DefineInCatalog { .. })
             || self.lake_path.is_some() && self.given_path(&given)?.is_some()
         {
             return Ok(());

@@ -103,8 +103,13 @@ impl CheckedQuery {
                 match (self.local_result(&schema)?, self.destination(options)) {
                     (rows, OutputDestination { table: None, .. }) => QueryStep::Last(LastStep::Rows(rows)),
                     (rows, destination) => {
-                        let (manifest, risk) =
-                            upload_rows(client, destination, rows.schema.clone(), rows.batches()).await?;
+                        let (manifest, risk) = upload_rows(
+                            client,
+                            destination,
+                            self.described(&rows.schema).unwrap_or(rows.schema.clone()),
+                            rows.batches(),
+                        )
+                        .await?;
                         QueryStep::Last(LastStep::Saved { manifest, risk })
                     }
                 }
@@ -121,6 +126,9 @@ impl CheckedQuery {
                 let snapshot = |table: usize| self.tables[table].snapshot();
                 let (mut plan, tables) = (planned.plan, planned.tables);
                 if is_final {
+                    if let Some(schema) = self.described(&*decode_schema(&plan.result_schema)?) {
+                        plan.result_schema = tidewater_datasource::encode_schema(&schema);
+                    }
                     plan.result_schema = with_inputs(plan.result_schema, &self.path_inputs());
                     plan.destination.expected_rows = self.expected_rows(&plan.destination.removed_files);
                 }
@@ -219,6 +227,12 @@ impl CheckedQuery {
         let fresh = Self { restarts, conflicts, identity, claim, earlier_inputs, needs_job, ..parsed };
         std::mem::replace(self, fresh).close().await;
         self.bind(Some(client)).await
+    }
+
+    /// Returns the schema of a new cluster table, if the statement gives that comments or properties.
+    fn described(&self, schema: &arrow::datatypes::Schema) -> Option<arrow::datatypes::SchemaRef> {
+        let description = Some(&self.summary.description).filter(|it| **it != Default::default())?;
+        Some(crate::written_types::with_description(schema, description).into())
     }
 
     fn local_result(&self, schema: &[u8]) -> Result<LocalResult> {

@@ -81,7 +81,7 @@ impl Caller {
 
 /// A kind of statement counts as a write until it is listed here.
 pub fn only_reads(kind: &StatementKind) -> bool {
-    matches!(kind, StatementKind::Query | StatementKind::Describe | StatementKind::ShowTables)
+    matches!(kind, StatementKind::Query | StatementKind::Describe | StatementKind::Show(_))
 }
 
 impl StatementCall {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::error::FlightError;
-use arrow_flight::sql::{Command, CommandGetTables};
+use arrow_flight::sql::{Command, CommandGetDbSchemas, CommandGetTables};
 use tidewater_client::{Error, Listing};
 use tidewater_sql::CATALOG;
 use tidewater_types::Definition;
@@ -21,11 +21,14 @@ const VIEW_TYPE: &str = "VIEW";
 
 #[derive(Default)]
 struct Contents {
-    schemas: Vec<String>,
+    catalogs: Vec<String>,
+    /// Each with its catalog.
+    schemas: Vec<(String, String)>,
     tables: Vec<ListedTable>,
 }
 
 struct ListedTable {
+    catalog: String,
     schema: String,
     name: String,
     kind: &'static str,
@@ -37,13 +40,22 @@ pub fn schema(command: Command) -> Result<SchemaRef, Status> {
 }
 
 pub async fn answer(gateway: &Gateway, user: &crate::User, command: Command) -> Result<RecordBatch, Status> {
-    let mut contents = Contents::default();
-    if matches!(command, Command::CommandGetTables(_) | Command::CommandGetDbSchemas(_)) {
-        let listing = Listing::of(&gateway.client, &gateway.environment).await.map_err(status)?;
-        if let Command::CommandGetTables(request) = &command {
-            contents.tables = tables(gateway, &listing, request).await?;
+    let catalogs = gateway.environment.catalogs.iter().map(|it| it.name.clone()).collect();
+    let mut contents = Contents { catalogs, ..Contents::default() };
+    if let Command::CommandGetTables(CommandGetTables { catalog, .. })
+    | Command::CommandGetDbSchemas(CommandGetDbSchemas { catalog, .. }) = &command
+    {
+        let is_wanted = |name: &str| catalog.as_ref().is_none_or(|wanted| wanted == name);
+        for listing in
+            Listing::of_catalogs(&gateway.client, &gateway.environment, is_wanted).await.map_err(status)?
+        {
+            if let Command::CommandGetTables(request) = &command {
+                contents.tables.extend(tables(gateway, &listing, request).await?);
+            }
+            contents
+                .schemas
+                .extend(listing.schemas.into_iter().map(|schema| (listing.catalog.clone(), schema)));
         }
-        contents.schemas = listing.schemas;
     }
     batch(command, &contents, !user.may_write)
 }
@@ -60,6 +72,7 @@ async fn tables(
         let kind =
             if matches!(relation.definition, Some(Definition::View(_))) { VIEW_TYPE } else { TABLE_TYPE };
         let mut entry = ListedTable {
+            catalog: listing.catalog.clone(),
             schema: schema.into(),
             name: name.into(),
             kind,
@@ -91,11 +104,12 @@ fn batch(command: Command, contents: &Contents, is_read_only: bool) -> Result<Re
         Command::CommandGetCatalogs(request) => {
             let mut builder = request.into_builder();
             builder.append(CATALOG);
+            contents.catalogs.iter().for_each(|catalog| builder.append(catalog));
             builder.build()
         }
         Command::CommandGetDbSchemas(request) => {
             let mut builder = request.into_builder();
-            contents.schemas.iter().for_each(|schema| builder.append(CATALOG, schema));
+            contents.schemas.iter().for_each(|(catalog, schema)| builder.append(catalog, schema));
             builder.build()
         }
         Command::CommandGetTableTypes(request) => {
@@ -121,7 +135,7 @@ fn list(request: CommandGetTables, tables: &[ListedTable]) -> Result<RecordBatch
     let mut builder = request.into_builder();
     for table in tables {
         builder.append(
-            CATALOG,
+            &table.catalog,
             &table.schema,
             &table.name,
             table.kind,

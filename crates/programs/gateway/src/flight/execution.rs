@@ -50,6 +50,11 @@ async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<Checke
     if let StatementKind::SetTimeZone(_) = query.kind() {
         return Err(Failure::invalid("the gateway keeps no sessions: start it with --time-zone").into());
     }
+    if let StatementKind::Use(_) = query.kind() {
+        return Err(
+            Failure::invalid("the gateway keeps no sessions: give each table's catalog and schema").into()
+        );
+    }
     if !caller.user.may_write && !only_reads(query.kind()) {
         let whose = caller.user.name.as_ref().map(|name| format!(" for {name}")).unwrap_or_default();
         return Err(Failure::invalid(format!("this gateway is read-only{whose}")).into());

@@ -8,13 +8,14 @@ use datafusion_sql::sqlparser::ast::{self, Ident, TableAlias, TableFactor};
 use super::scope::{is_same_name, quoted};
 use crate::expand::schema_of_view;
 use crate::parse::{CATALOG, SCHEMA, schema_of, unqualified_name};
+use crate::table_ref::{is_in_catalog, plain_parts};
 
 /// No tokenizer makes a name with this quote, so only [`RelationName::as_alias`] can give an alias a schema.
 const SCHEMA_QUOTE: char = '[';
 
 #[derive(Clone, PartialEq)]
 pub struct RelationName {
-    /// Only a table or a view that has no alias is in a schema.
+    /// Only a table or a view that has no alias is in a schema. That of an attached catalog starts with the catalog's name.
     pub schema: Option<String>,
     pub name: String,
 }
@@ -28,7 +29,11 @@ impl RelationName {
     }
 
     pub fn of_table(table: &ast::ObjectName) -> Result<Self> {
-        let schema = schema_of(table).unwrap_or(SCHEMA.into());
+        let schema = match is_in_catalog(table) {
+            true => plain_parts(table)?.split_last().map(|(_, before)| before.join(".").to_lowercase()),
+            false => schema_of(table),
+        };
+        let schema = schema.unwrap_or(SCHEMA.into());
         Ok(Self { schema: Some(schema), name: unqualified_name(table)?.value.clone() })
     }
 
@@ -54,12 +59,16 @@ impl RelationName {
 
     /// The full name of one of its columns.
     pub fn column(&self, name: &str) -> ast::Expr {
-        let parts = self.schema.as_deref().into_iter().chain([&self.name, name]);
-        ast::Expr::CompoundIdentifier(parts.map(quoted).collect())
+        let qualifiers =
+            Vec::from_iter(self.schema.iter().flat_map(|it| it.rsplit('.')).take(Self::MAX_PARTS - 1));
+        ast::Expr::CompoundIdentifier(
+            qualifiers.into_iter().rev().chain([&self.name, name]).map(quoted).collect(),
+        )
     }
 
     pub fn is_named_by(&self, qualifier: &[Ident]) -> bool {
-        let own = [Some(&*self.name), self.schema.as_deref(), Some(CATALOG)];
+        let mut levels = self.schema.iter().flat_map(|it| it.rsplit('.'));
+        let own = [Some(&*self.name), levels.next(), levels.next().or(Some(CATALOG))];
         let is_same =
             |(part, own): (&Ident, Option<&str>)| own.is_some_and(|own| is_same_name(own, &part.value));
         (1..=Self::MAX_PARTS).contains(&qualifier.len()) && qualifier.iter().rev().zip(own).all(is_same)

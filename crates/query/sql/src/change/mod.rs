@@ -1,4 +1,4 @@
-//! DELETE, UPDATE, MERGE, INSERT OVERWRITE and OPTIMIZE, as ordinary queries over some of a table's files.
+//! DELETE, TRUNCATE, UPDATE, MERGE, INSERT OVERWRITE and OPTIMIZE, as ordinary queries over some of a table's files.
 //!
 //! Each of them is a special case of MERGE, and `syntax` reduces it to one [`Change`]. A DELETE, for one, has no source,
 //! and a clause for the rows that no source row matches. `queries` then writes the query of each [`ChangeStep`].
@@ -13,8 +13,9 @@ use datafusion_sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::queries::column_type;
-pub(crate) use self::syntax::{column_name, partition_fields, respell};
+pub(crate) use self::syntax::{column_name, is_by_name, partition_field, respell};
 use crate::bind::RelationName;
+use crate::statement::TargetColumns;
 
 pub const ALL_FILES: &str = "all files of the target";
 /// The files with a row that a source row matches.
@@ -28,7 +29,7 @@ pub const FILE_COLUMN: &str = "tidewater file";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ChangeStep {
-    /// The rows of the source of a MERGE.
+    /// The rows of the source of a MERGE, or of an overwrite of partitions.
     Source,
     /// Counts rows in [`ALL_FILES`]. Its columns are a file, a [`Tally`] and a count.
     Find,
@@ -95,7 +96,9 @@ enum Values {
 
 struct NewRows {
     query: ast::Query,
-    /// It is empty if the statement names none.
-    columns: Vec<String>,
+    columns: TargetColumns,
+    /// The columns in PARTITION that have values.
     partition: Vec<(String, ast::Expr)>,
+    /// The others. If there are any, only the rows are replaced that have the same values of these as some new row.
+    dynamic_partition: Vec<String>,
 }

@@ -14,6 +14,8 @@ use crate::insert::Matching;
 use crate::parse::{refuse, table_name};
 use crate::statement::StatementKind;
 
+const BY_NAME_QUOTE: char = '[';
+
 impl Change {
     /// Returns `None` for a statement of another kind.
     pub fn parse(statement: &ast::Statement) -> Result<Option<(StatementKind, Self)>> {
@@ -22,6 +24,7 @@ impl Change {
             ast::Statement::Update(it) => (TableOperation::Update, update(it)?),
             ast::Statement::Merge(it) => (TableOperation::Merge, merge(it)?),
             ast::Statement::Insert(it) if it.overwrite => (TableOperation::Overwrite, overwrite(it)?),
+            ast::Statement::Truncate(it) => (TableOperation::Overwrite, truncate(it)?),
             ast::Statement::OptimizeTable {
                 name,
                 on_cluster: None,
@@ -48,17 +51,30 @@ impl Change {
         };
         let clauses = change.matched.iter().chain(&change.unmatched).chain(&change.inserts);
         let has_default = clauses.flat_map(Clause::written_values).any(|it| *it == column_default());
-        let listed = change.new_rows.iter().filter(|it| !it.columns.is_empty());
-        let listed = listed.map(|it| it.columns.len() + it.partition.len()).chain(has_default.then_some(0));
+        let listed = change.new_rows.iter().filter_map(|it| Some(it.columns.count()? + it.partition.len()));
+        let listed = listed.chain(has_default.then_some(0));
+        let replaces_partitions = !change.replaced_partitions().is_empty();
         let kind = StatementKind::Change {
             name,
             operation,
             takes_all_files: matches!(operation, TableOperation::Overwrite | TableOperation::Optimize)
-                && change.unmatched[0].condition == truth(true),
+                && change.unmatched[0].condition == truth(true)
+                && !replaces_partitions,
+            replaces_partitions,
             updates_matches: change.matched.iter().any(|clause| clause.values.is_some()),
             listed_columns: change.inserts.iter().filter_map(counted).chain(listed).min(),
         };
         Ok(Some((kind, change)))
+    }
+
+    /// All the columns in its PARTITION, if it replaces the partitions that its new rows are in.
+    pub fn replaced_partitions(&self) -> Vec<PartitionField> {
+        let new_rows = self.new_rows.iter().filter(|it| !it.dynamic_partition.is_empty());
+        let columns =
+            new_rows.flat_map(|it| it.partition.iter().map(|(name, _)| name).chain(&it.dynamic_partition));
+        columns
+            .map(|column| PartitionField { column: column.clone(), transform: "identity".into() })
+            .collect()
     }
 
     /// Returns the table's name, and a change that does nothing to it.
@@ -193,17 +209,46 @@ fn merged_values(action: &MergeAction, alias: &RelationName) -> Result<Option<Va
 
 fn overwrite(insert: &ast::Insert) -> Result<(String, Change)> {
     let (table, columns, query) = crate::parse::parts_of_insert(insert)?;
-    let (name, mut change) = Change::of_table(table, None)?;
-    let constant = |entry: &Expr| match entry {
+    let mut entries = insert.partitioned.clone().unwrap_or_default();
+    let name_in =
+        |entry: &Expr| if let Expr::Identifier(name) = entry { Some(name.value.clone()) } else { None };
+    let dynamic_partition = Vec::from_iter(entries.iter().filter_map(name_in));
+    entries.retain(|entry| name_in(entry).is_none());
+    let partition = entries.iter().map(constant).collect::<Result<Vec<_>>>()?;
+    let (name, mut change) = emptying(table, &partition)?;
+    change.new_rows = Some(NewRows { query, columns, partition, dynamic_partition });
+    Ok((name, change))
+}
+
+fn truncate(truncate: &ast::Truncate) -> Result<(String, Change)> {
+    let ast::Truncate {
+        table_names,
+        partitions,
+        if_exists: false,
+        identity: None,
+        cascade: None,
+        on_cluster: None,
+        ..
+    } = truncate
+    else {
+        return not_impl_err!("these options of TRUNCATE");
+    };
+    refuse(&[(table_names.len() != 1, "TRUNCATE of several tables")])?;
+    emptying(&table_names[0].name, &partitions.iter().flatten().map(constant).collect::<Result<Vec<_>>>()?)
+}
+
+fn constant(entry: &Expr) -> Result<(String, Expr)> {
+    match entry {
         Expr::BinaryOp { left, op: BinaryOperator::Eq, right } if let Expr::Identifier(name) = &**left => {
             Ok((name.value.clone(), *right.clone()))
         }
-        // In Spark, a setting decides whether that replaces the whole table.
-        _ => not_impl_err!(
-            "PARTITION ({entry}) without a value; to replace the partitions that a result has, use --replace-partitions"
-        ),
-    };
-    let partition = insert.partitioned.iter().flatten().map(constant).collect::<Result<Vec<_>>>()?;
+        _ => not_impl_err!("PARTITION ({entry}); write column = value"),
+    }
+}
+
+/// Returns the table's name, and a change that deletes the rows with these values.
+fn emptying(table: &ast::ObjectName, partition: &[(String, Expr)]) -> Result<(String, Change)> {
+    let (name, mut change) = Change::of_table(table, None)?;
     let is_replaced = |(name, value): &(String, Expr)| {
         let value = Box::new(super::queries::cast_to_column(value.clone(), name, Matching::ByName));
         let column = Box::new(change.alias.column(name));
@@ -213,7 +258,6 @@ fn overwrite(insert: &ast::Insert) -> Result<(String, Change)> {
     };
     let condition = all_of(partition.iter().map(is_replaced));
     change.unmatched.push(Clause { condition, values: None });
-    change.new_rows = Some(NewRows { query, columns, partition });
     Ok((name, change))
 }
 
@@ -264,31 +308,40 @@ fn move_columns_before_partition(tokens: &mut [TokenWithSpan]) -> Option<()> {
     Some(())
 }
 
-/// The parser knows only Hive's PARTITIONED BY, which declares columns. After PARTITION BY, it takes any expression.
-pub fn respell(tokens: &mut [TokenWithSpan]) {
-    move_columns_before_partition(tokens);
-    let words = tokens.iter_mut().map(|it| &mut it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
-    let mut words = words.peekable();
-    while let Some(word) = words.next() {
-        if is(word, Keyword::PARTITIONED) && words.peek().is_some_and(|next| is(next, Keyword::BY)) {
-            *word = Token::make_keyword("PARTITION");
-        }
-    }
+/// The parser does not know BY NAME, so this makes it a list of one column that no user can write.
+fn list_by_name(tokens: &mut Vec<TokenWithSpan>) -> Option<()> {
+    let words =
+        tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)));
+    let starts_query = |it: &Token| {
+        [Keyword::SELECT, Keyword::VALUES, Keyword::WITH, Keyword::FROM].iter().any(|&word| is(it, word))
+    };
+    let head = words.skip_while(|(_, it)| !is(it, Keyword::INSERT)).take_while(|(_, it)| !starts_query(it));
+    let head = Vec::from_iter(head);
+    let pair = head.windows(2).find(|pair| is(pair[0].1, Keyword::BY) && is(pair[1].1, Keyword::NAME))?;
+    let (words, span) = (pair[0].0..=pair[1].0, tokens[pair[0].0].span);
+    let list = [Token::LParen, Token::make_word("by name", Some(BY_NAME_QUOTE)), Token::RParen];
+    tokens.splice(words, list.map(|token| TokenWithSpan::new(token, span)));
+    Some(())
 }
 
-pub fn partition_fields(list: &Expr) -> Result<Vec<PartitionField>> {
+pub fn is_by_name(column: &ast::ObjectName) -> bool {
+    column.0[0].as_ident().is_some_and(|it| it.quote_style == Some(BY_NAME_QUOTE))
+}
+
+pub fn respell(tokens: &mut Vec<TokenWithSpan>) {
+    list_by_name(tokens);
+    move_columns_before_partition(tokens);
+}
+
+pub fn partition_field(entry: &Expr) -> Result<PartitionField> {
     let field =
-        |column: &ast::Ident, transform| Ok(vec![PartitionField { column: column.value.clone(), transform }]);
+        |column: &ast::Ident, transform| Ok(PartitionField { column: column.value.clone(), transform });
     let refusal = || {
         not_impl_err!(
-            "PARTITIONED BY {list}; give columns, or Iceberg's year, month, day, hour, bucket or truncate of them"
+            "PARTITIONED BY {entry}; give columns, or Iceberg's year, month, day, hour, bucket or truncate of them"
         )
     };
-    let call = match list {
-        Expr::Nested(inner) => return partition_fields(inner),
-        Expr::Tuple(items) => {
-            return Ok(items.iter().map(partition_fields).collect::<Result<Vec<_>>>()?.concat());
-        }
+    let call = match entry {
         Expr::Identifier(column) => return field(column, "identity".into()),
         Expr::Function(call) => call,
         _ => return refusal(),

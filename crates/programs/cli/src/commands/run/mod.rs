@@ -8,10 +8,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_client::{
-    CheckedQuery, Client, ExplainMode, Explanation, JobIdentity, JobOptions, OutputRequest, PathInput,
-    PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
-    RequestFingerprint, StatementKind, StatementTracker, Step, TemporarySchema, UTC, check_table_names,
-    defines_names, is_plainly_a_query, split_script,
+    AttachedCatalog, CheckedQuery, Client, CurrentSchema, ExplainMode, Explanation, JobIdentity, JobOptions,
+    OutputRequest, PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState,
+    QueryEnvironment, RequestFingerprint, StatementKind, StatementTracker, Step, TemporarySchema, UTC,
+    check_table_names, defines_names, is_plainly_a_query, split_script,
 };
 use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
 
@@ -80,6 +80,8 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         save,
         zone_of_next_script: args.events.then(|| time_zone.as_deref().unwrap_or(UTC).to_owned()),
         time_zone,
+        catalogs: AttachedCatalog::parse_all(&args.catalogs)?,
+        current: CurrentSchema::default(),
         path_inputs: Vec::new(),
         temporary: None,
         is_retry: false,
@@ -157,6 +159,8 @@ struct QueryRun<'a> {
     time_zone: Option<String>,
     /// Present for the last statement from a program, to which its connection looks like a session.
     zone_of_next_script: Option<String>,
+    catalogs: Vec<AttachedCatalog>,
+    current: CurrentSchema,
     /// The paths that the script has read so far.
     path_inputs: Vec<PathInput>,
     temporary: Option<TemporaryCluster>,
@@ -212,6 +216,8 @@ impl QueryRun<'_> {
                 save: None,
                 time_zone: self.time_zone.take(),
                 zone_of_next_script: None,
+                catalogs: self.catalogs.clone(),
+                current: self.current.clone(),
                 path_inputs: std::mem::take(&mut self.path_inputs),
                 temporary: None,
                 temporary_schema: self.temporary_schema.clone(),
@@ -224,6 +230,7 @@ impl QueryRun<'_> {
             };
             let outcome = run.run(statement, interrupts).await;
             self.time_zone = run.time_zone.take();
+            self.current = run.current.clone();
             self.path_inputs = std::mem::take(&mut run.path_inputs);
             self.plan = run.plan.take();
             let id = run.name.id;
@@ -256,6 +263,7 @@ impl QueryRun<'_> {
         self.tracker.set_sql(&sql);
         let delivers = self.args.detach || self.monitor.has_output() || self.save.is_some();
         self.only_reads = !delivers && is_plainly_a_query(&sql);
+        let sql = interrupts.guard(self.in_current_schema(sql)).await?;
         let checking = CheckedQuery::check(sql.clone(), self.environment(), self.planner());
         let query = interrupts
             .guard(async { Ok::<_, Error>(with_spinner("Looking at the input", checking).await) })
@@ -307,6 +315,9 @@ impl QueryRun<'_> {
             self.monitor.succeed_locally(None);
             return Ok(());
         }
+        if let Ok(StatementKind::Use(parts)) = query.as_ref().map(CheckedQuery::kind) {
+            return interrupts.guard(self.use_schema(parts)).await;
+        }
         if query.as_ref().is_ok_and(|it| it.kind().target().is_none() || it.explain_mode() != ExplainMode::No)
         {
             self.plan = None;
@@ -340,6 +351,24 @@ impl QueryRun<'_> {
             }
             Err(error) => Err(error),
         }
+    }
+
+    async fn in_current_schema(&self, sql: String) -> Result<String> {
+        let cluster = self.args.cluster.as_ref().filter(|_| self.current != CurrentSchema::default());
+        let client = cluster.map(|cluster| self.connect(cluster)).transpose()?;
+        Ok(self.environment().in_current_schema(sql, client.as_ref(), &self.planner()).await?)
+    }
+
+    async fn use_schema(&mut self, parts: &[String]) -> Result<()> {
+        self.refuse_destination()?;
+        self.is_recorded = false;
+        if self.zone_of_next_script.is_some() {
+            return Err(Failure::invalid("USE lasts only for the rest of its script").into());
+        }
+        let client = self.args.cluster.as_ref().map(|cluster| self.connect(cluster)).transpose()?;
+        self.current = self.environment().schema_to_use(parts, client.as_ref()).await?;
+        self.monitor.succeed_locally(None);
+        Ok(())
     }
 
     fn connect(&self, cluster: &str) -> Result<Client> {
@@ -444,6 +473,8 @@ impl QueryRun<'_> {
             temporary: Some(self.temporary_schema.clone()),
             save: self.save.clone(),
             export: self.monitor.intended_export(),
+            catalogs: self.catalogs.clone(),
+            current: self.current.clone(),
             ..QueryEnvironment::unrestricted(self.args.tables.clone())
         }
     }

@@ -77,6 +77,8 @@ fn read_statements(
     let is_interactive = session.keyboard.is_some();
     let mut input = Input::new(session, interrupts)?;
     let (mut script, mut setting) = (String::new(), String::new());
+    // A USE may depend on those before it.
+    let mut uses = String::new();
     // Its statements would each commit, and may have been pasted before the refusal could be seen.
     let mut is_in_refused_transaction = false;
     loop {
@@ -119,11 +121,14 @@ fn read_statements(
                 true => session.execute_spark(statement, temporary, client),
                 false => session
                     .share_temporary_schema(statement, temporary, client)
-                    .and_then(|()| session.execute(&format!("{setting}{statement}"))),
+                    .and_then(|()| session.execute(&format!("{setting}{uses}{statement}"))),
             };
             match outcome {
                 Ok(()) if statement.get(..3).is_some_and(|word| word.eq_ignore_ascii_case("SET")) => {
                     setting = format!("{statement}\n;");
+                }
+                Ok(()) if statement.get(..3).is_some_and(|word| word.eq_ignore_ascii_case("USE")) => {
+                    uses += &format!("{statement}\n;")
                 }
                 Ok(()) => {}
                 Err(Error::Statement { .. }) if is_interactive => has_failed = true,

@@ -1,0 +1,163 @@
+//! A catalog that is attached under a name: an Iceberg REST catalog, or a folder of Delta tables.
+//!
+//! In a folder, the table `ns.t` is the subfolder `ns/t`, and `default.t` is `t`, as in Spark's warehouse.
+
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
+use tidewater_datasource::{AllowedPaths, TableSpec, parallel_map_with};
+use tidewater_types::Failure;
+
+use crate::delta::{DeltaWriter, LOG_FOLDER};
+use crate::iceberg::{RestCatalog, is_rest_catalog};
+use crate::storage;
+
+pub const DEFAULT_NAMESPACE: &str = "default";
+const ESCAPED_IN_OPTION: &AsciiSet = &CONTROLS.add(b'%').add(b'&');
+
+#[derive(Clone)]
+pub enum LakeCatalog {
+    Rest(RestCatalog),
+    Folder(String),
+}
+
+impl LakeCatalog {
+    /// Takes a URL with the option `warehouse`, or a folder's path.
+    pub fn parse(location: &str) -> Result<Self, Failure> {
+        let mut spec = TableSpec::parse(location)?;
+        let catalog = match is_rest_catalog(&spec.path) {
+            true => Self::Rest(RestCatalog::new(&spec.path.clone(), spec.take("warehouse"))),
+            false if spec.path.starts_with("sqlite:") || spec.path.starts_with("jdbc:") => {
+                return Err(spec.invalid("only a REST catalog, or a folder of Delta tables, can be attached"));
+            }
+            false => Self::Folder(storage::normalize(spec.path.trim_end_matches('/'))?),
+        };
+        spec.finish("a catalog").map(|()| catalog)
+    }
+
+    /// The address of a REST catalog.
+    pub fn uri(&self) -> Option<&str> {
+        if let Self::Rest(catalog) = self { Some(&catalog.uri) } else { None }
+    }
+
+    /// Returns the path, with its options, of a table such as `namespace.table`. That table need not exist.
+    pub fn table_path(&self, name: &str) -> Result<String, Failure> {
+        self.check_name(name)?;
+        Ok(match (self, name.split_once('.')) {
+            (Self::Rest(RestCatalog { uri, warehouse }), _) => {
+                let escaped = |text| utf8_percent_encode(text, ESCAPED_IN_OPTION);
+                let warehouse =
+                    warehouse.as_ref().map_or(String::new(), |it| format!("&warehouse={}", escaped(it)));
+                format!("{name}#catalog={}{warehouse}", escaped(uri))
+            }
+            (Self::Folder(root), Some((namespace, table))) if !table.contains('.') => {
+                format!("{}/{table}#format=delta", folder_of(root, namespace))
+            }
+            (Self::Folder(_), _) => {
+                return Err(Failure::invalid(format!("{name}: a folder's schemas are not nested")));
+            }
+        })
+    }
+
+    /// A name becomes a part of a path, and must not change what the rest of that means.
+    fn check_name(&self, name: &str) -> Result<(), Failure> {
+        let is_plain = |part: &str| {
+            let is_hidden = matches!(self, Self::Folder(_)) && part.starts_with('_');
+            !(part.is_empty()
+                || is_hidden
+                || part.contains(|it: char| it.is_control() || "#/\\*?[]{}@".contains(it)))
+        };
+        match name.split('.').all(is_plain) {
+            true => Ok(()),
+            false => Err(Failure::invalid(format!("\"{name}\" cannot be a name in an attached catalog"))),
+        }
+    }
+
+    pub fn namespaces(&self, allowed: &AllowedPaths) -> Result<Vec<String>, Failure> {
+        match self {
+            Self::Rest(catalog) => catalog.checked(allowed)?.namespaces(),
+            Self::Folder(root) => {
+                let mut names = self.subfolders(allowed, root, |folder| Ok(!is_table(allowed, folder)?))?;
+                names.retain(|name| name != DEFAULT_NAMESPACE);
+                Ok([vec![DEFAULT_NAMESPACE.into()], names].concat())
+            }
+        }
+    }
+
+    /// Returns their own names, without the namespace.
+    pub fn tables(&self, allowed: &AllowedPaths, namespace: &str) -> Result<Vec<String>, Failure> {
+        self.check_name(namespace)?;
+        match self {
+            Self::Rest(catalog) => catalog.checked(allowed)?.tables(namespace),
+            Self::Folder(root) => self.subfolders(allowed, &folder_of(root, namespace), |folder| {
+                // A table that cannot be opened is listed, so that it can be asked why.
+                let is_dropped =
+                    || DeltaWriter::open_unchecked(folder, allowed).is_ok_and(|it| it.is_dropped());
+                Ok(is_table(allowed, folder)? && !is_dropped())
+            }),
+        }
+    }
+
+    fn subfolders(
+        &self,
+        allowed: &AllowedPaths,
+        parent: &str,
+        is_wanted: impl Fn(&str) -> Result<bool, Failure> + Sync,
+    ) -> Result<Vec<String>, Failure> {
+        let mut names = storage::subfolders(allowed, parent)?;
+        names.retain(|name| !name.contains('.') && self.check_name(name).is_ok());
+        let if_wanted =
+            |name: &String, (): &mut ()| Ok(is_wanted(&format!("{parent}/{name}"))?.then(|| name.clone()));
+        parallel_map_with(&names, || (), if_wanted).map(|names| names.into_iter().flatten().collect())
+    }
+
+    /// Refuses a namespace that is the folder of a table, whose VACUUM would delete whatever is put there.
+    pub fn check_namespace(&self, allowed: &AllowedPaths, namespace: &str) -> Result<(), Failure> {
+        self.check_name(namespace)?;
+        match self {
+            Self::Folder(root)
+                if is_table(allowed, root)? || is_table(allowed, &folder_of(root, namespace))? =>
+            {
+                Err(Failure::invalid(format!(
+                    "the schema {namespace} would be within a Delta table at {root}"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns false if it exists. In S3 a folder exists only once it has a table.
+    pub fn create_namespace(&self, allowed: &AllowedPaths, namespace: &str) -> Result<bool, Failure> {
+        self.check_namespace(allowed, namespace)?;
+        match self {
+            Self::Rest(catalog) => catalog.checked(allowed)?.create_namespace(namespace),
+            Self::Folder(_) if self.namespaces(allowed)?.iter().any(|it| it == namespace) => Ok(false),
+            Self::Folder(root) => storage::create_folder(allowed, &folder_of(root, namespace)).map(|()| true),
+        }
+    }
+
+    /// Returns false if it does not exist. It must be empty.
+    pub fn drop_namespace(&self, allowed: &AllowedPaths, namespace: &str) -> Result<bool, Failure> {
+        self.check_namespace(allowed, namespace)?;
+        match self {
+            Self::Rest(catalog) => catalog.checked(allowed)?.drop_namespace(namespace),
+            Self::Folder(_) if !self.namespaces(allowed)?.iter().any(|it| it == namespace) => Ok(false),
+            Self::Folder(root) => {
+                let folder = folder_of(root, namespace);
+                allowed.check(&folder)?;
+                match namespace != DEFAULT_NAMESPACE && std::fs::remove_dir(&folder).is_ok() {
+                    true => Ok(true),
+                    false => Err(Failure::invalid(format!(
+                        "the schema {namespace} is the folder {folder}, which has files, if only those of dropped tables"
+                    ))),
+                }
+            }
+        }
+    }
+}
+
+fn folder_of(root: &str, namespace: &str) -> String {
+    if namespace == DEFAULT_NAMESPACE { root.into() } else { format!("{root}/{namespace}") }
+}
+
+fn is_table(allowed: &AllowedPaths, folder: &str) -> Result<bool, Failure> {
+    Ok(!storage::first_names(allowed, folder, LOG_FOLDER)?.is_empty())
+}

@@ -1,0 +1,167 @@
+//! The paths that a statement's own clauses make: those of VERSION AS OF and TIMESTAMP AS OF, and of a new table's USING and LOCATION.
+
+use arrow::array::timezone::Tz;
+use arrow::compute::kernels::cast_utils::string_to_datetime;
+use tidewater_control::protocol::CatalogEntry;
+use tidewater_datasource::TableSpec;
+use tidewater_lake::{LakeCatalog, LakeWriter, time_text};
+use tidewater_sql::{IfExists, StatementKind, TableName};
+use tidewater_types::{Definition, Failure, Moment, NameAction, NameChange};
+
+use super::CheckedQuery;
+use crate::names::{self, lasting_path};
+use crate::{Client, PathAccess, PublicationRecord, Result, UTC};
+
+impl CheckedQuery {
+    /// Gives a time the offset of the statement's zone, unless it has its own.
+    pub(super) fn in_utc(&self, moment: &Moment) -> Result<Moment, Failure> {
+        let Moment::Time(text) = moment else { return Ok(moment.clone()) };
+        let zone = self.environment.time_zone.as_deref().unwrap_or(UTC).parse::<Tz>();
+        let time = zone.and_then(|zone| string_to_datetime(&zone, text));
+        let time = time.map_err(|_| {
+            Failure::invalid(format!("'{text}' is not a timestamp, or not one instant in the time zone"))
+        })?;
+        Ok(Moment::Time(time_text(time.timestamp_millis())))
+    }
+
+    pub(super) fn path_as_of(&self, path: String, moment: Option<Moment>) -> Result<String, Failure> {
+        match moment.map(|it| self.in_utc(&it)).transpose()? {
+            Some(Moment::Version(version)) => with_option(&path, "version", &version),
+            Some(Moment::Time(time)) => with_option(&path, "timestamp", &time),
+            None => Ok(path),
+        }
+    }
+
+    /// Returns the path of a table that CREATE TABLE makes, unless that is the cluster's own. `named` is the path that its name has.
+    pub(super) fn path_to_create(
+        &self,
+        name: &TableName,
+        named: Option<String>,
+    ) -> Result<Option<String>, Failure> {
+        let is_delta = self.summary.format.as_deref() == Some("delta");
+        let path = match (&self.summary.location, self.environment.catalog_of(name)) {
+            (None, _) => named,
+            (Some(_), Some(LakeCatalog::Rest(_))) => {
+                self.environment.require(PathAccess::Any).map(|()| named)?
+            }
+            (Some(location), None) if is_delta && !self.summary.is_temporary => {
+                self.environment.require(PathAccess::Any)?;
+                self.environment.check_not_given(name)?;
+                Some(lasting_path(location)?)
+            }
+            _ => {
+                return Err(Failure::invalid(
+                    "a new table can have a LOCATION only if it is USING delta, or in an Iceberg catalog",
+                ));
+            }
+        };
+        match path {
+            Some(path)
+                if is_delta
+                    && ["format", "catalog"]
+                        .iter()
+                        .all(|it| TableSpec::parse(&path).is_ok_and(|spec| spec.get(it).is_none())) =>
+            {
+                with_option(&path, "format", "delta").map(Some)
+            }
+            path => Ok(path),
+        }
+    }
+
+    /// Whether the cluster is to remember the path of the table that it creates.
+    fn remembers_path(&self) -> bool {
+        self.summary.location.is_some()
+            && self.target_name().is_some_and(|name| self.environment.catalog_of(&name).is_none())
+    }
+
+    /// Refuses a CREATE TABLE whose clauses do not fit its lake. Returns false if another table has its name, and it accepts that.
+    pub(super) async fn check_creation(
+        &self,
+        writer: &LakeWriter,
+        path: &str,
+        client: Option<&Client>,
+    ) -> Result<bool> {
+        let (&StatementKind::CreateTable { if_exists, .. }, Some(name)) = (self.kind(), self.target_name())
+        else {
+            return Ok(true);
+        };
+        let format = if matches!(writer, LakeWriter::Delta(_)) { "delta" } else { "iceberg" };
+        if let Some(stated) = self.summary.format.as_ref().filter(|it| *it != format) {
+            return Err(
+                Failure::invalid(format!("\"{name}\" can only be USING {format}, and not {stated}")).into()
+            );
+        }
+        if let Some((catalog, (namespace, _))) =
+            self.environment.catalog_of(&name).zip(name.name.rsplit_once('.'))
+        {
+            let (catalog, namespace, allowed) =
+                (catalog.clone(), namespace.to_owned(), self.environment.allowed.clone());
+            crate::run_blocking(move || Ok(catalog.check_namespace(&allowed, &namespace)?)).await?;
+        }
+        if !self.remembers_path() {
+            return Ok(true);
+        }
+        client.ok_or_else(|| {
+            Failure::invalid("a table with a LOCATION needs --cluster, which remembers its name")
+        })?;
+        self.environment.name_for_new(&self.names, &name, false)?;
+        let folder =
+            |path: &str| TableSpec::parse(path).map(|spec| spec.path.trim_end_matches('/').to_owned());
+        match (self.names.find(&name.joined())?, if_exists) {
+            (None, _) | (Some((_, CatalogEntry::Defined(Definition::Location(_)))), IfExists::Replace) => {
+                Ok(true)
+            }
+            // An earlier try may have been killed between the name and the commit.
+            (Some((_, CatalogEntry::Defined(Definition::Location(own)))), _)
+                if folder(own) == folder(path) && !writer.exists() =>
+            {
+                Ok(true)
+            }
+            (_, IfExists::DoNothing) => Ok(false),
+            _ => Err(Failure::invalid(format!("\"{name}\" exists already: drop it first")).into()),
+        }
+    }
+
+    /// Whether the statement only gives a name to the table that is at its LOCATION. The columns that it declares must be that table's.
+    pub(super) async fn adopts_table(&self, path: &str) -> Result<bool> {
+        let is_replacing =
+            matches!(self.kind(), StatementKind::CreateTable { if_exists: IfExists::Replace, .. });
+        if !self.remembers_path()
+            || is_replacing
+            || self.summary.declared_types.is_empty() && !self.accepts_existing_table()
+        {
+            return Ok(false);
+        }
+        let names = |schema: &arrow::datatypes::Schema| {
+            std::collections::BTreeSet::from_iter(schema.fields().iter().map(|it| it.name().to_lowercase()))
+        };
+        let own = self.planner.renewed().describe_path(path, &self.environment.allowed).await?;
+        match names(&tidewater_nested::top_level(&own)) == names(&*self.result_schema()?) {
+            true => Ok(true),
+            false => Err(Failure::invalid("the table at that LOCATION has other columns: leave out the statement's, or use CREATE OR REPLACE").into()),
+        }
+    }
+
+    /// Gives the table at its LOCATION its name. That is not the statement's change, so the client's record does not have it.
+    pub(super) async fn remember_path(&self, client: &Client) -> Result<()> {
+        let (Some(name), Some(path), true) =
+            (self.kind().target(), self.lake_path.clone(), self.remembers_path())
+        else {
+            return Ok(());
+        };
+        let replaces = self.names.find(&TableName::from_key(name).joined())?.is_some();
+        let change = NameChange {
+            name: name.into(),
+            action: NameAction::Define { definition: Definition::Location(path), replaces },
+        };
+        let client = client.clone().recording_to(PublicationRecord::default());
+        names::apply(change, self.accepts_existing_table(), false, &self.names, &self.environment, &client)
+            .await
+            .map(drop)
+    }
+}
+
+fn with_option(path: &str, name: &str, value: &str) -> Result<String, Failure> {
+    let separator = if TableSpec::parse(path)?.path == path { '#' } else { '&' };
+    Ok(format!("{path}{separator}{name}={}", value.replace('%', "%25").replace('&', "%26")))
+}

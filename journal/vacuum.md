@@ -1,0 +1,19 @@
+# VACUUM
+
+**Problem.** After a DELETE, an erased customer was still in 28 of 37 Delta files and 30 of 41 Iceberg files. This is the first statement that destroys files that others may need.
+
+**The order** is: list, read the metadata, give up the old versions in a commit, and delete. Only listed files are deleted, and the metadata is read again before each
+1,000. A needed file is known by a 128-bit hash of its path, and the listing is in a temporary file.
+
+| Danger | Options | Choice |
+|---|---|---|
+| The metadata spells a live file's path otherwise than the listing | Match by the file's name alone: Spark repeats names across partitions, so erased files would stay. Resolve links: S3 has aliases that cannot be resolved | Refuse a table with a needed file that is not plainly in its folder, or with a link |
+| Our RESTORE adds a file back just before it is deleted | Look again before deleting: a window remains. A table property: it fails Spark's concurrent writes | Delta: a `txn` action records the oldest restorable version, and the log orders the two. Iceberg: RESTORE moves the branch through the old snapshot, which the catalog refuses once that has expired |
+| Spark's RESTORE does | Nothing that Spark honors can fence it | Look again before each batch, and say so in the manual |
+| A tag is made on a snapshot as it expires | The protocol cannot assert that there is no new tag | Assert every known reference. Afterwards, look at the metadata before the expiry, and delete nothing if a tag was lost |
+| A catalog gives a new table the folder of a renamed one | Spark's `remove_orphan_files` deletes the other's files | If the folder has metadata with another UUID, only files that this table once named are deleted |
+| A snapshot is old, but was current a second ago | Iceberg expires it by its own age, under its readers | It is kept for the retention after it was last current, as in Delta |
+| A kill after the expiry leaves files that look like orphans | They would wait for three days | The earlier metadata files still name those snapshots. Manifests are deleted after their data files |
+| RETAIN is longer than the checkpoint's tombstones last | Spark goes by tombstones alone | Every commit that the log still has is read too |
+
+Delta's log and Iceberg's metadata files are left, since retries look for their commits there. The cost is that statistics may keep single values of erased rows.
