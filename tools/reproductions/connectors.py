@@ -1227,6 +1227,39 @@ def dbt_refuses_a_setting_that_it_would_ignore(folder):
 
 
 @case
+def dbt_builds_into_an_attached_catalog(folder):
+    """Seeds, tables, incremental models and snapshots are in the lake, with their comments, and follow a second night's rows and columns."""
+    def model(settings):
+        return f"{{{{ config({settings}) }}}} SELECT * FROM {{{{ ref('staged') }}}}"
+
+    documents = "config: {persist_docs: {relation: true, columns: true}}\n  description: All scans\n  columns: [{name: id, description: \"It's the key\"}]"
+    files = {
+        "seeds/scans.csv": "id,day,n\n1,1,10\n2,1,20\n3,2,30\n",
+        "models/staged.sql": "SELECT * FROM {{ ref('scans') }}",
+        "models/whole.sql": model("materialized='table', partition_by=['day'], file_format='delta', tblproperties={'team': 'night'}"),
+        "models/whole.yml": f"models:\n- name: whole\n  {documents}\n",
+        "models/days.sql": model("materialized='incremental', incremental_strategy='insert_overwrite', partition_by='day', on_schema_change='append_new_columns'"),
+        "models/keyed.sql": model("materialized='incremental', unique_key='id', on_schema_change='sync_all_columns'"),
+        "snapshots/past.sql": "{% snapshot past %}" + model("unique_key='id', strategy='check', check_cols=['day'], hard_deletes='invalidate'") + "{% endsnapshot %}",
+    }
+    with local_cluster(folder, workers=1) as cluster:
+        for more in {}, {"seeds/scans.csv": "id,day,note\n2,2,a\n4,2,b\n"}:
+            done = dbt(folder, cluster, files | more, "build", profile=f", database: lake, catalogs: {{lake: '{folder}/lake'}}")
+            expect(done.returncode == 0, done.stdout[-3000:])
+        for sql, wanted in {
+            "SELECT * FROM whole ORDER BY id": ["2,2,a", "4,2,b"],
+            "SELECT * FROM days ORDER BY id, day": ["1,1,10,", "2,1,20,", "2,2,,a", "4,2,,b"],
+            "SELECT * FROM keyed ORDER BY id": ["1,1,", "2,2,a", "3,2,", "4,2,b"],
+            "SELECT id, day, dbt_valid_to IS NULL FROM past ORDER BY 1, 2": ["1,1,false", "2,1,false", "2,2,true", "3,2,false", "4,2,true"],
+            "SHOW TBLPROPERTIES whole": ["comment,All scans", "team,night"],
+            "DESCRIBE EXTENDED whole": ["id,BIGINT,It's the key", "day,BIGINT,", "note,STRING,"],
+            "SHOW TABLES IN tidewater.public": ["staged"],
+        }.items():
+            found = rows([*cluster, "--catalog", f"lake={folder}/lake"], f"USE lake.public; {sql}")
+            expect(found == wanted, f"{sql} gives {found}")
+
+
+@case
 def dbt_utils_deduplicate_keeps_rows_that_have_a_null(folder):
     """The adapter's macro replaces the package's default, with no `dispatch` in the project. The package here is a stand-in.
 

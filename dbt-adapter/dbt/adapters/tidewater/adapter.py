@@ -1,7 +1,7 @@
 """The types of a seed's columns, the steps that publish a relation, and what an incremental model can do."""
 
 import decimal
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from multiprocessing.context import SpawnContext
@@ -88,16 +88,29 @@ class TidewaterAdapter(SQLAdapter):
         return "BIGINT"
 
     def valid_incremental_strategies(self) -> list[str]:
-        return ["append", "merge"]
+        return ["append", "merge", "insert_overwrite"]
 
     @available
-    def check_settings(self, config: Mapping[str, Any]) -> None:
-        if names := settings.ignored(config):
+    def is_in_lake(self, database: str | None) -> bool:
+        return (database or "").strip('"`').lower() in map(str.lower, self.config.credentials.catalogs)
+
+    @available
+    def has_path(self, relation: BaseRelation) -> bool:
+        """Whether an existing table is in an attached catalog, or is a remembered one."""
+        return self.is_in_lake(relation.database) or any(path for (path,) in self.execute_macro("tidewater_location", kwargs={"relation": relation}))
+
+    @available
+    def check_settings(self, config: Mapping[str, Any], database: str | None) -> None:
+        # A project gives its settings to its views too.
+        is_for_lake = self.is_in_lake(self.config.credentials.database if config.get("materialized") == "view" else database)
+        if names := settings.ignored(config, is_for_lake):
             raise DbtRuntimeError(f"Tidewater does not support {', '.join(names)}. Put settings of your own under `meta`")
 
     @available
     def is_missing(self, relation: BaseRelation) -> bool:
         """The catalog's listing cannot tell alone: it lacks its own tables, and an identifier may come with its quotes."""
+        if self.is_in_lake(relation.database):
+            return relation.identifier.strip('"`') not in [table.identifier for table in self.list_relations_without_caching(relation)]
         if self.execute_macro("tidewater_location", kwargs={"relation": relation}):
             return False
         try:
@@ -115,14 +128,14 @@ class TidewaterAdapter(SQLAdapter):
             return load()
 
     @available
-    def publish_seed(self, target: BaseRelation, table: agate.Table, config: Mapping[str, Any]) -> int:
+    def publish_seed(self, target: BaseRelation, table: agate.Table, config: Mapping[str, Any], clauses: str) -> int:
         """Returns the number of rows."""
         declared = config.get("column_types", {})
         names = [self.quote_seed_column(name, config.get("quote_columns")) for name in table.column_names]
-        publication = f"CREATE OR REPLACE TABLE {target} AS"
+        publication = f"CREATE OR REPLACE TABLE {target} {clauses} AS"
         stored: dict[str, str] = {}
-        if any(path for (path,) in self.execute_macro("tidewater_location", kwargs={"relation": target})):
-            # A lake table cannot be replaced, so it keeps its types.
+        if not self.is_in_lake(target.database) and self.has_path(target):
+            # A remembered table was defined elsewhere, so it keeps its types.
             stored = {column.name.lower(): column.dtype for column in self.get_columns_in_relation(target)}
             publication = f"INSERT OVERWRITE {target} ({', '.join(names)})"
         texts, blank_lines = seeds.read_texts(table.original_abspath, table.column_names, config.get("delimiter", ","))
@@ -142,9 +155,11 @@ class TidewaterAdapter(SQLAdapter):
         return len(rows)
 
     @available
-    def check_increment(self, target: BaseRelation, source: str) -> str:
-        """Refuses an incremental model whose types do not fit its table's. Returns a source that fails at a value which does not."""
-        columns = self.get_columns_in_relation(target)
+    def check_increment(self, target: BaseRelation, source: str, columns: Sequence[TidewaterColumn], others: Sequence[str] = ()) -> str:
+        """Refuses an incremental model whose types do not fit its table's.
+
+        Returns a source that fails at a value which does not. It has these columns, and the `others`.
+        """
         selection = f"SELECT {', '.join(self.quote(column.name) for column in columns)} FROM"
         given, stored = (self.add_query(f"{selection} {rows} LIMIT 0")[1].table.schema.types for rows in (source, target))
         assertions = []
@@ -159,7 +174,24 @@ class TidewaterAdapter(SQLAdapter):
                 message = problem.replace("'", "''")
                 assertion = f"assert_true(({loss}) IS NOT TRUE, '{message}') IS NULL"
                 assertions.append(assertion.replace("\\", "\\\\") if self.is_spark else assertion)
-        return f"({selection} {source} WHERE {' AND '.join(assertions)})" if assertions else source
+        selected = ", ".join([*(self.quote(column.name) for column in columns), *others])
+        return f"(SELECT {selected} FROM {source} WHERE {' AND '.join(assertions)})" if assertions else source
+
+    @available
+    def as_stored(self, target: BaseRelation, given: Sequence[TidewaterColumn], stored: Sequence[TidewaterColumn]) -> list[TidewaterColumn]:
+        """Gives a model's column its table's type, if a lake would store its own as that one."""
+        types = {column.name.lower(): column.dtype for column in stored}
+        alike = {("TINYINT", "INT"), ("SMALLINT", "INT"), ("TIMESTAMP", "TIMESTAMPTZ")} if self.has_path(target) else set()
+        return [self.Column(it.name, types[it.name.lower()]) if (it.dtype, types.get(it.name.lower())) in alike else it for it in given]
+
+    @available
+    def check_retyping(self, target: BaseRelation, source: str, names: Sequence[str]) -> None:
+        """Refuses to give columns of a table the model's types, if a value that it has would change."""
+        for name in map(self.quote, names):
+            stored, given = (self.add_query(f"SELECT {name} FROM {rows} LIMIT 0")[1].table.schema.types[0] for rows in (target, source))
+            loss = loss_condition(name, stored, given)
+            if may_round(stored, given) or loss and self.add_query(f"SELECT 1 FROM {target} WHERE {loss} LIMIT 1")[1].fetchall():
+                raise DbtRuntimeError(f"The model's new type for {name} may not hold what {target} has. Run with --full-refresh.")
 
     @available
     def swap_relation(self, old: BaseRelation, new: BaseRelation, backup: BaseRelation) -> None:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import tidewater_engine as tw
@@ -20,6 +20,7 @@ class TidewaterCredentials(Credentials):
     priority: str | None = None
     time_zone: str | None = None
     dialect: str = "tidewater"
+    catalogs: dict[str, str] = field(default_factory=dict)
 
     @property
     def type(self) -> str:
@@ -30,14 +31,14 @@ class TidewaterCredentials(Credentials):
         return self.cluster
 
     def _connection_keys(self) -> tuple[str, ...]:
-        return ("cluster", "database", "schema", "priority", "time_zone", "dialect")
+        return ("cluster", "database", "schema", "priority", "time_zone", "dialect", "catalogs")
 
 
 class Cursor:
     """It is also its own connection."""
 
     def __init__(self, settings: TidewaterCredentials) -> None:
-        self.cluster = tw.Connection(settings.cluster, credentials=settings.credentials)
+        self.cluster = tw.Connection(settings.cluster, credentials=settings.credentials, catalogs=settings.catalogs)
         self.options = {"priority": settings.priority, "time_zone": settings.time_zone, "dialect": settings.dialect}
         self.is_cancelled = False
 
@@ -48,7 +49,7 @@ class Cursor:
         if values:
             raise DbtDatabaseError("Tidewater does not support bindings")
         self.table = self.cluster.sql(sql, progress=self.check_cancelled, **self.options).to_arrow()
-        self.description = [(field.name, field.type) for field in self.table.schema] or None
+        self.description = [(column.name, column.type) for column in self.table.schema] or None
 
     def check_cancelled(self, _: tw.Progress) -> None:
         if self.is_cancelled:

@@ -3,15 +3,20 @@
 from collections.abc import Mapping
 from typing import Any
 
-from dbt.artifacts.resources import ModelConfig, SeedConfig
+from dbt.artifacts.resources import ModelConfig, SeedConfig, SnapshotConfig
 
 # dbt's macros read these, although its classes do not declare them.
 MERGE_SETTINGS = {"merge_update_columns", "merge_exclude_columns"}
+LAKE_SETTINGS = {"file_format", "partition_by", "tblproperties"}
 
 
-def ignored(config: Mapping[str, Any]) -> list[str]:
+def ignored(config: Mapping[str, Any], is_for_lake: bool) -> list[str]:
     """Returns the settings of a model or a seed that nothing would read, such as those of other adapters."""
-    known = {*ModelConfig().to_dict(), *SeedConfig().to_dict(), *MERGE_SETTINGS}
+    known = {*ModelConfig().to_dict(), *SeedConfig().to_dict(), *MERGE_SETTINGS, *(LAKE_SETTINGS if is_for_lake else ())}
+    if config.get("materialized") == "snapshot":
+        known |= {*SnapshotConfig().to_dict(), "updated_at", "hard_deletes", "invalidate_hard_deletes"}
+    if config.get("incremental_strategy") == "insert_overwrite":
+        known.add("partition_by")
     return sorted(name for name, value in config.items() if value and name not in known)
 
 

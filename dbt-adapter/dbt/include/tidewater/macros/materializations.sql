@@ -1,7 +1,7 @@
 {# Each statement is atomic, so a model is built on the side only if it changes between a table and a view. #}
 
 {% macro tidewater__create_table_as(temporary, relation, sql) %}
-  CREATE OR REPLACE TABLE {{ relation }} AS {{ sql }}
+  CREATE OR REPLACE TABLE {{ relation }} {{ tidewater_table_clauses(relation) }} AS {{ sql }}
 {% endmacro %}
 
 {% macro tidewater__create_view_as(relation, sql) %}
@@ -19,17 +19,18 @@
   {% for option in ['grants', 'incremental_predicates', 'predicates', 'sql_header'] if config.get(option) %}
     {% do exceptions.raise_compiler_error("Tidewater does not support " ~ option) %}
   {% endfor %}
-  {% if config.persist_relation_docs() or config.persist_column_docs() %}
-    {% do exceptions.raise_compiler_error("Tidewater does not support persist_docs") %}
+  {% if (config.persist_relation_docs() or config.persist_column_docs()) and not (adapter.is_in_lake(this.database) or adapter.is_in_lake(target.database) and config.get('materialized') == 'view') %}
+    {% do exceptions.raise_compiler_error("Tidewater does not support persist_docs outside an attached catalog") %}
   {% endif %}
   {% if config.get('contract').enforced %}
     {% do exceptions.raise_compiler_error("Tidewater does not support contracts") %}
   {% endif %}
-  {% do adapter.check_settings(model['config']) %}
+  {% do adapter.check_settings(model['config'], this.database) %}
   {{ tidewater_run_hooks(pre_hooks) }}
 {% endmacro %}
 
 {% macro tidewater_end(kind) %}
+  {{ tidewater_persist_docs(kind) }}
   {{ tidewater_run_hooks(post_hooks, is_after=true) }}
   {{ return({'relations': [this.incorporate(type=kind)]}) }}
 {% endmacro %}
@@ -81,7 +82,7 @@
   {% endif %}
   {% do store_result('agate_table', response='OK', agate_table=rows) %}
   {{ tidewater_begin() }}
-  {% set count = adapter.publish_seed(this, rows, model['config']) %}
+  {% set count = adapter.publish_seed(this, rows, model['config'], tidewater_table_clauses(this)) %}
   {% set code = 'CREATE' if should_full_refresh() else 'INSERT' %}
   {% do store_raw_result('main', code ~ ' ' ~ count, code, count) %}
   {{ return(tidewater_end('table')) }}
@@ -90,27 +91,29 @@
 {% materialization incremental, adapter='tidewater' %}
   {% set existing, key = tidewater_existing(), config.get('unique_key') %}
   {% set strategy = config.get('incremental_strategy') or 'merge' %}
-  {% if strategy not in ['append', 'merge'] or config.get('on_schema_change') not in [none, 'ignore'] %}
-    {% do exceptions.raise_compiler_error("Tidewater supports the strategies append and merge, without on_schema_change") %}
+  {% set policy = config.get('on_schema_change') or 'ignore' %}
+  {% if strategy not in ['append', 'merge', 'insert_overwrite'] %}
+    {% do exceptions.raise_compiler_error("Tidewater supports the strategies append, merge and insert_overwrite") %}
+  {% elif policy not in ['ignore', 'fail', 'append_new_columns', 'sync_all_columns'] %}
+    {% do exceptions.raise_compiler_error("on_schema_change cannot be " ~ policy) %}
   {% endif %}
   {% if not existing or not existing.is_table or should_full_refresh() %}
     {{ return(tidewater_replace('table')) }}
   {% endif %}
-  {% set columns = adapter.get_columns_in_relation(this) %}
   {{ tidewater_begin() }}
-  {% set names, source = get_quoted_csv(columns | map(attribute='name')), adapter.check_increment(this, "(" ~ sql ~ "\n)") %}
+  {% set columns = tidewater_follow_model(policy) %}
+  {% set names, source = get_quoted_csv(columns | map(attribute='name')), adapter.check_increment(this, "(" ~ sql ~ "\n)", columns) %}
   {% call statement('main') %}
     {% if key and strategy == 'merge' %}
       {{ get_merge_sql(this, source, key, columns) }}
+    {% elif strategy == 'insert_overwrite' %}
+      INSERT OVERWRITE {{ this }} {{ 'PARTITION (' ~ tidewater_partition_by() ~ ')' if tidewater_partition_by() }} ({{ names }})
+      SELECT {{ names }} FROM {{ source }}
     {% else %}
       INSERT INTO {{ this }} ({{ names }}) SELECT {{ names }} FROM {{ source }}
     {% endif %}
   {% endcall %}
   {{ return(tidewater_end('table')) }}
-{% endmaterialization %}
-
-{% materialization snapshot, adapter='tidewater' %}
-  {% do exceptions.raise_compiler_error("Tidewater does not support snapshots") %}
 {% endmaterialization %}
 
 {% materialization materialized_view, adapter='tidewater' %}
