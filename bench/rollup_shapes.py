@@ -55,6 +55,19 @@ SELECT depot, service, hour, GROUPING(depot, service, hour) AS level,
        count(DISTINCT customer_id) AS customers, count(DISTINCT route_id) AS routes
 FROM (SELECT *, extract(hour FROM scanned_at)::INTEGER AS hour FROM scans)
 GROUP BY CUBE (depot, service, hour)"""
+LEDGER = """\
+SELECT customer_id, route_id, GROUPING(customer_id, route_id) AS level, count(*) AS scans,
+       sum(charge) AS charge, min(charge) AS least_charge, max(charge) AS most_charge,
+       sum(tax) AS tax, max(tax) AS most_tax, sum(refund) AS refund, min(refund) AS least_refund,
+       sum(charge) FILTER (WHERE weight_g > 1000) AS heavy_charge, avg(weight_g) AS mean_weight_g,
+       count(DISTINCT shipment_id) AS shipments
+FROM scans
+GROUP BY ROLLUP (customer_id, route_id)"""
+AUDIENCE = """\
+SELECT hour, service, country, GROUPING(hour, service, country) AS level, count(*) AS scans, sum(weight_g) AS weight_g,
+       count(DISTINCT customer_id) AS customers, count(DISTINCT device) AS devices
+FROM (SELECT *, date_trunc('hour', scanned_at) AS hour FROM scans)
+GROUP BY ROLLUP (hour, service, country)"""
 
 
 @dataclass
@@ -95,6 +108,22 @@ SHAPES = {
                        " 10 + flat(skewed(s, 4, {rows} / 10), 15, 9)), '0123456789', 'ghilmnorst')"
                        " || ['@example.com', '@mail.example.org', '@example.net']"
                        "[1 + flat(skewed(s, 4, {rows} / 10), 16, 3)]",
+    }),
+    # Skewed customers as UUIDs, and shipments as codes of varying length.
+    "ids": Shape(ROLLUP, columns={
+        "shipment_id": "'shp_' || to_base((bits(s, 1) >> 1)::BIGINT >> flat(s, 17, 20), 36)",
+        "customer_id": "md5(skewed(s, 4, {rows} / 10)::VARCHAR)::UUID::VARCHAR",
+    }),
+    # Nearly unique groups of two wide keys, with many sums and extremes of money. Some of it is in doubles.
+    "ledger": Shape(LEDGER, columns={
+        "tax": "(flat(i, 18, 90000) / 100)::DOUBLE",
+        "refund": "or_null(i, 19, 0.7, (skewed(i, 20, 1000000) / 100)::DECIMAL(18, 2))",
+    }),
+    # Two skewed DISTINCT columns, one of strings, under a ROLLUP of small keys.
+    "audience": Shape(AUDIENCE, columns={
+        "service": SERVICE,
+        "country": "skewed(s, 21, 200)::INTEGER",
+        "device": "or_null(i, 22, 0.1, ['ios-', 'android-', 'web-'][1 + flat(s, 23, 3)] || skewed(s, 24, {rows} / 4))",
     }),
 }
 

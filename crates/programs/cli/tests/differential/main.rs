@@ -121,6 +121,11 @@ fn compact_shuffles_of_rows_that_the_sample_misses_agree_with_duckdb_while_worke
 }
 
 #[test]
+fn each_form_of_record_agrees_with_duckdb_while_workers_die() {
+    check("record_forms.py", "0", "1", &[]);
+}
+
+#[test]
 fn colliding_names_and_ties_mean_the_same_in_every_statement() {
     check_chosen_seeds("names.py", "60", &[]);
 }
