@@ -128,7 +128,7 @@ impl Grouping {
 
     /// For each key, how many codes its dictionary has.
     pub fn dictionary_codes(&self) -> Vec<u32> {
-        self.keys.iter().map(|codec| codec.shape().small_codes as u32).collect()
+        self.keys.iter().map(|codec| codec.common_codes() as u32).collect()
     }
 
     pub fn sets(&self) -> usize {
@@ -258,10 +258,19 @@ impl Grouping {
     }
 
     pub(crate) fn key_shape(&self, set: usize) -> KeyShape {
-        match self.sets[set][..] {
-            [key] => self.keys[key].shape(),
-            ref keys => KeyShape { small_codes: keys.is_empty().into(), has_other_words: false },
+        let shapes = || self.sets[set].iter().map(|&key| self.keys[key].shape());
+        KeyShape {
+            may_be_many: self.sets[set].len() > 1 || shapes().any(|shape| shape.may_be_many),
+            is_mostly_literals: shapes().any(|shape| shape.is_mostly_literals),
         }
+    }
+
+    /// The position of each vector of a set's key among those of all keys. A key's first comes with how many common codes it has.
+    pub(crate) fn codes_of_vectors(&self, set: usize) -> impl Iterator<Item = (usize, Option<usize>)> {
+        self.sets[set].iter().flat_map(move |&key| {
+            let codes = move |vector| (vector == self.key_starts[key]).then(|| self.keys[key].common_codes());
+            self.vectors_of_key(key).map(move |vector| (vector, codes(vector)))
+        })
     }
 
     // A record of `RecordKind::Rows` is: every key, the value, what it adds to a sum, and any measures.

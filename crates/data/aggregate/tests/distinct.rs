@@ -155,7 +155,7 @@ impl Query {
     }
 
     fn count(&self, grouping: &Grouping, memory: usize, partitions: i64) -> Answer {
-        let mut counter = DistinctCounter::new(grouping, memory);
+        let mut counter = DistinctCounter::new(grouping, Some(0), memory);
         let mut totals = Combiner::new(grouping, 1 << 30, 0.0);
         let mut add =
             |kind, batch: ColumnarBatch| totals.add(kind, &batch, &mut |_, _| panic!("there is room"));
@@ -193,7 +193,7 @@ impl Query {
     ) -> (Combiner, usize) {
         let mut measures = CommonMeasures::new(grouping, map_memory).unwrap();
         let (mut stamps, mut rare) =
-            (StampCounter::new(grouping).unwrap(), DistinctCounter::new(grouping, memory));
+            (StampCounter::new(grouping).unwrap(), DistinctCounter::new(grouping, Some(0), memory));
         let [mut totals, mut pairs] = [0; 2].map(|_| Combiner::new(grouping, 1 << 30, 0.0));
         let mut add =
             |kind, batch: ColumnarBatch| totals.add(kind, &batch, &mut |_, _| panic!("there is room"));

@@ -1,6 +1,6 @@
 //! An array of groups, and the place of each state in them.
 //!
-//! Each state vector that has been used gets a *lane*, and so does the key. Four lanes make a *register*, which either
+//! Each state vector that has been used gets a *lane*, and so does each word of the key. Four lanes make a *register*, which either
 //! adds or keeps maxima.
 //!
 //! An empty group is all zeros, because extremes are kept as unsigned maxima. No sum can overflow, so none is checked:
@@ -8,6 +8,7 @@
 
 use tidewater_sys::PageBuffer;
 
+use super::packing::MAX_KEY_WORDS;
 use super::update::{LANES, Update};
 use crate::ColumnVector;
 use crate::merge::MergeOp;
@@ -21,8 +22,10 @@ struct Lane {
     is_high_half: bool,
 }
 
-/// The lane of a key of one word.
-const KEY: Lane = Lane { vector: usize::MAX, is_high_half: false };
+/// The lane of one word of a packed key.
+fn key_lane(word: usize) -> Lane {
+    Lane { vector: usize::MAX - word, is_high_half: false }
+}
 
 #[derive(Clone)]
 struct Register {
@@ -63,6 +66,7 @@ pub struct Accumulators<'a> {
     ops: &'a [MergeOp],
     /// The vectors from this one on count DISTINCT values, so only some rows add to them.
     measures: usize,
+    key_words: usize,
     registers: Vec<Register>,
     memory: PageBuffer,
     /// The words that have been initialized. A small job never touches most of the memory.
@@ -71,7 +75,19 @@ pub struct Accumulators<'a> {
 
 impl<'a> Accumulators<'a> {
     pub fn new(ops: &'a [MergeOp], measures: usize, bytes: usize) -> Self {
-        Self { ops, measures, registers: Vec::new(), memory: PageBuffer::huge(bytes), cleared_words: 0 }
+        Self {
+            ops,
+            measures,
+            key_words: 0,
+            registers: Vec::new(),
+            memory: PageBuffer::huge(bytes),
+            cleared_words: 0,
+        }
+    }
+
+    /// Gives each group room for its key.
+    pub fn with_key_words(self, key_words: usize) -> Self {
+        Self { key_words, ..self }
     }
 
     /// The words in a group.
@@ -95,7 +111,7 @@ impl<'a> Accumulators<'a> {
 
     fn registers_with(&self, addends: &Addends) -> Vec<Register> {
         let mut registers = self.registers.clone();
-        let lanes = addends.0.iter().map(|(lane, _)| *lane).chain([KEY]);
+        let lanes = addends.0.iter().map(|(lane, _)| *lane).chain((0..self.key_words).map(key_lane));
         for lane in lanes.filter(|lane| position(&self.registers, *lane).is_none()) {
             let adds = !matches!(self.ops.get(lane.vector), Some(MergeOp::Min | MergeOp::Max));
             let free = |adds| registers.iter().position(|it| it.adds == adds && it.lanes.contains(&None));
@@ -125,9 +141,9 @@ impl<'a> Accumulators<'a> {
         &mut self.memory.words_mut()[..self.cleared_words]
     }
 
-    /// The key's word in a group.
-    pub fn key_position(&self) -> usize {
-        position(&self.registers, KEY).unwrap_or(0)
+    /// Where a group has each word of its key.
+    pub fn key_positions(&self) -> [usize; MAX_KEY_WORDS] {
+        std::array::from_fn(|word| position(&self.registers, key_lane(word)).unwrap_or(0))
     }
 
     /// What the first row with each group and value adds, and to which word of the group.

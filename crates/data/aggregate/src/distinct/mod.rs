@@ -5,72 +5,152 @@
 //! because it will not arrive again. One pass serves every grouping set, and a hot group costs no more than any
 //! other.
 //!
-//! No row is looked up in a hash table of groups, and no key is decoded. [`duplicates`] finds the first row with each key
-//! and value, [`placement`] turns each key into a position among the [`accumulators`], and [`update`] adds the rows there.
+//! No row is looked up in a hash table of groups, and no key is decoded. [`packing`] makes each key a word or a few, and
+//! [`duplicates`] finds the first row with each key and value. Rows with measures are then added to whole [`groups`], and the
+//! others to narrow [`counts`]. A value with too many rows for one batch is remembered in [bitmaps](frequent).
 //!
 //! If the plan has [common groups](crate::CommonGroups), that serves only the rare ones. The map adds the others' [`measures`], and
 //! their values are counted with [`stamps`].
 
 mod accumulators;
+mod counts;
 mod duplicates;
+mod frequent;
+mod groups;
 mod measures;
+mod packing;
 mod placement;
 mod stamps;
 mod update;
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use tidewater_types::TaskError;
 
-use self::accumulators::{Accumulators, Addends, MAX_GROUP_ROWS};
+use self::counts::ValueCounts;
 use self::duplicates::{Classes, DuplicateFinder};
+use self::frequent::FrequentValues;
+use self::groups::{GroupCache, only_opaque_states};
 pub use self::measures::CommonMeasures;
-use self::placement::{Placement, Region, evict_if};
+use self::packing::{KeyPacking, KeyRanges, PackedKeys};
 pub use self::stamps::StampCounter;
-use self::update::{LANES, MAX_SETS, STEP_ROWS};
-use crate::merge::MergeOp;
 use crate::{BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind};
 
 /// The memory for coded and spare groups.
 const UNCACHED_BYTES: usize = 2 << 20;
 const CACHE_BYTES_PER_ROW: u64 = 6;
 const MAX_CACHE_BYTES: u64 = 16 << 20;
-/// Evicted groups are emitted when they reach this many words.
-const EVICTED_WORDS: usize = 4 << 10;
+/// The bitmaps of frequent values get this fraction of the memory.
+const BITMAPS_DIVISOR: usize = 16;
+/// Beside whole groups, narrow counts get at most this fraction of the memory, and their caches half of that.
+const COUNTS_DIVISOR: usize = 2;
+/// A part is counted in steps of this many rows. More could use up the overflow groups.
+const PART_STEP_ROWS: usize = 4 << 10;
+/// Keys are packed anew after this many misfits, and after four times as many each further time.
+const MIN_MISFITS: usize = 64;
+/// That flushes the counters, so the misfits must also be this fraction of the rows so far, or of the most groups that it emits.
+const MISFITS_DIVISOR: usize = 8;
+const MAX_FLUSHED_GROUPS: usize = 128 << 10;
 
 pub struct DistinctCounter<'a> {
     grouping: &'a Grouping,
+    /// The column whose rows carry the measures.
+    carrier: Option<usize>,
+    memory: usize,
     duplicates: DuplicateFinder,
-    accumulators: Accumulators<'a>,
+    /// These are fitted to the first rows.
+    counters: Option<Counters<'a>>,
+    min_misfits: usize,
+    /// For each DISTINCT column whose rows are arriving in parts, its frequent values.
+    frequent: Vec<Option<FrequentValues>>,
+}
+
+/// Everything that depends on how the keys are packed.
+struct Counters<'a> {
     /// One for each aggregated set.
-    regions: Vec<Region>,
-    /// For each set of a pass, the words of the groups that have left its cache.
-    evicted: [Vec<i64>; MAX_SETS],
-    rows_since_flush: usize,
+    packings: Rc<[KeyPacking]>,
+    groups: GroupCache<'a>,
+    counts: ValueCounts<'a>,
+    /// The ranges that would also hold the misfits so far.
+    ranges: KeyRanges,
+    misfits: usize,
+    rows: usize,
+}
+
+/// A batch's rows, as one grouping set sees them.
+struct SetRows {
+    set: usize,
+    key: ColumnarBatch,
+    packed: PackedKeys,
+    /// For each row, the first with the same key and value.
+    first_of: Vec<u16>,
+    first_rows: Vec<u32>,
+    /// The rows whose values are to be counted, unless those are all the first rows.
+    new_rows: Option<Vec<u32>>,
+}
+
+impl SetRows {
+    /// The `finder` must have been given the `values`.
+    fn new(
+        set: usize,
+        key: ColumnarBatch,
+        packing: &KeyPacking,
+        values: &[ColumnVector],
+        finder: &mut DuplicateFinder,
+    ) -> Self {
+        let packed = packing.pack(&key);
+        let misfits = &packed.misfits[..];
+        let mut first_of;
+        if misfits.len() > key.rows / 2 {
+            first_of = finder.find(&key.vectors).first_of.to_vec();
+        } else {
+            let words = Vec::from_iter(packed.words.iter().cloned().map(ColumnVector::Words));
+            first_of = finder.find(&words).first_of.to_vec();
+            if !misfits.is_empty() {
+                let pairs =
+                    Vec::from_iter(key.vectors.iter().chain(values).map(|vector| vector.take(misfits)));
+                for (&row, &first) in misfits.iter().zip(finder.find_values(&pairs, misfits.len()).first_of) {
+                    first_of[row as usize] = misfits[usize::from(first)] as u16;
+                }
+            }
+        }
+        let first_rows = Classes { first_of: &first_of }.first_rows();
+        Self { set, key, packed, first_of, first_rows, new_rows: None }
+    }
+
+    fn counted(&self) -> &[u32] {
+        self.new_rows.as_deref().unwrap_or(&self.first_rows)
+    }
 }
 
 impl<'a> DistinctCounter<'a> {
-    /// How much of the `memory` for a task's groups it should get. The rest is for a combiner of what it emits.
-    pub fn memory_share(grouping: &Grouping, rows: u64, memory: usize) -> usize {
-        let sets = grouping.aggregated_sets();
-        let has_cache = sets.clone().any(|set| grouping.key_shape(set).has_other_words);
-        let needs_combiner = sets
-            .map(|set| grouping.key_shape(set))
-            .any(|shape| shape.small_codes == 0 && !shape.has_other_words);
+    /// How much of the `memory` for a task's groups it should get. The rest is for a combiner of what it emits, and of any measures
+    /// that the map has combined for lack of a `carrier`.
+    pub fn memory_share(grouping: &Grouping, carrier: Option<usize>, rows: u64, memory: usize) -> usize {
+        let shapes = || grouping.aggregated_sets().map(|set| grouping.key_shape(set));
         // A cache must be cleared and searched, so it is in proportion to the rows.
-        let cache_bytes =
-            if has_cache { rows.saturating_mul(CACHE_BYTES_PER_ROW).min(MAX_CACHE_BYTES) } else { 0 };
-        (UNCACHED_BYTES + cache_bytes as usize).min(if needs_combiner { memory / 3 } else { memory / 5 * 4 })
+        let cache_bytes = match shapes().any(|shape| shape.may_be_many) {
+            true => rows.saturating_mul(CACHE_BYTES_PER_ROW).min(MAX_CACHE_BYTES),
+            false => 0,
+        };
+        let most = match (shapes().any(|shape| shape.is_mostly_literals), carrier) {
+            (true, _) => memory / 3,
+            (false, None) => memory / 2,
+            (false, Some(_)) => memory / 5 * 4,
+        };
+        most.min(UNCACHED_BYTES + cache_bytes as usize)
     }
 
-    pub fn new(grouping: &'a Grouping, memory: usize) -> Self {
+    pub fn new(grouping: &'a Grouping, carrier: Option<usize>, memory: usize) -> Self {
         Self {
             grouping,
+            carrier,
+            memory,
             duplicates: DuplicateFinder::new(),
-            accumulators: Accumulators::new(grouping.ops(), grouping.measure_vectors(), memory),
-            regions: Vec::new(),
-            evicted: Default::default(),
-            rows_since_flush: 0,
+            counters: None,
+            min_misfits: MIN_MISFITS,
+            frequent: (0..grouping.distinct_columns()).map(|_| None).collect(),
         }
     }
 
@@ -78,12 +158,62 @@ impl<'a> DistinctCounter<'a> {
     ///
     /// The batch must hold *every* row of each value that it holds, and no NULL value.
     pub fn count(&mut self, column: usize, rows: &ColumnarBatch, emit: BatchSink) -> Result<(), TaskError> {
+        self.emit_measures(column, self.grouping.aggregated_sets().end, rows, emit)?;
+        self.count_in(column, self.grouping.aggregated_sets(), rows, emit)
+    }
+
+    /// Counts some of the rows of a partition that is too large for [`Self::count`], in either form. Besides partials it emits
+    /// [`RecordKind::Pairs`], which may repeat and are still to be counted. [`Self::end_parts`] must follow the last part.
+    pub fn count_part(
+        &mut self,
+        column: usize,
+        rows: &ColumnarBatch,
+        emit: BatchSink,
+    ) -> Result<(), TaskError> {
         let grouping = self.grouping;
-        for set in grouping.aggregated_sets().end..grouping.sets() {
-            let kind = grouping.id(RecordKind::Partials { set });
-            grouping.measures_of(column, set, rows).try_for_each(|counts| emit(kind, counts))?;
+        let mut rows = rows.clone();
+        if grouping.common_groups().is_some() {
+            self.emit_measures(column, 0, &rows, emit)?;
+            rows.vectors.truncate(rows.vectors.len() - grouping.carried_measures(column, &rows).len());
         }
-        self.count_in(column, grouping.aggregated_sets(), rows, emit)
+        self.emit_measures(column, grouping.aggregated_sets().end, &rows, emit)?;
+        if self.frequent[column].is_none() {
+            let packings = self.fit(&rows, emit)?;
+            let held: usize = self.frequent.iter().flatten().map(FrequentValues::bytes).sum();
+            let memory = (self.memory / BITMAPS_DIVISOR).saturating_sub(held);
+            let values = values_of(grouping, column, &rows);
+            self.frequent[column] =
+                Some(FrequentValues::new(&values, &mut self.duplicates, &packings, memory));
+        }
+        rows.chunks(PART_STEP_ROWS)
+            .try_for_each(|rows| self.count_in(column, grouping.aggregated_sets(), &rows, emit))
+    }
+
+    /// Says that the values of the parts so far will not come again.
+    pub fn end_parts(&mut self) {
+        self.frequent.fill_with(|| None);
+    }
+
+    /// Emits the partials that it has kept.
+    pub fn flush(&mut self, emit: BatchSink) -> Result<(), TaskError> {
+        let Some(counters) = &mut self.counters else { return Ok(()) };
+        counters.counts.flush(emit)?;
+        counters.groups.flush(emit)
+    }
+
+    /// Passes on what the rows owe to the sets from `first_set` on.
+    fn emit_measures(
+        &self,
+        column: usize,
+        first_set: usize,
+        rows: &ColumnarBatch,
+        emit: BatchSink,
+    ) -> Result<(), TaskError> {
+        for set in first_set..self.grouping.sets() {
+            let kind = self.grouping.id(RecordKind::Partials { set });
+            self.grouping.measures_of(column, set, rows).try_for_each(|partials| emit(kind, partials))?;
+        }
+        Ok(())
     }
 
     /// Counts rows in some of the aggregated sets.
@@ -94,185 +224,78 @@ impl<'a> DistinctCounter<'a> {
         rows: &ColumnarBatch,
         emit: BatchSink,
     ) -> Result<(), TaskError> {
-        self.duplicates.set_values(self.grouping.value_vectors(column, rows), rows.rows);
-        let grouping = self.grouping;
-        let kind = |set| grouping.id(RecordKind::Partials { set });
-        let states = grouping.states_to_count(column, rows);
-        let addends = Addends::new(grouping.ops(), &states, rows.rows);
-        self.make_room(&addends, rows.rows, emit)?;
-        let counted_once = grouping.distinct_vectors(column);
-        // Accumulators hold no opaque states. If many rows have one, nothing is gained by using them for the rest.
-        let opaque_rows = ColumnVector::rows_with_strings(&states, rows.rows / 2);
-
-        for first_set in sets.clone().step_by(MAX_SETS) {
-            let mut end = self.regions.last().map_or(0, |region| region.cached.end);
-            let mut placements = Vec::with_capacity(MAX_SETS);
-            let mut spares = Vec::new();
-            for set in (first_set..sets.end).take(MAX_SETS) {
-                let key = ColumnarBatch { rows: rows.rows, vectors: grouping.key_of(set, &rows.vectors) };
-                let classes = self.duplicates.find(&key.vectors);
-                let alone = || each_row_alone(key.clone(), &states, &counted_once, classes);
-                // Neither is anything gained if most rows would leave as partials of their own.
-                let spare = end..(end + rows.rows as u32 / 3 * 2).min(self.accumulators.capacity() as u32);
-                let placement = opaque_rows
-                    .as_ref()
-                    .and_then(|_| Placement::new(&key, classes, &self.regions[set], spare));
-                let Some((placement, opaque_rows)) = placement.zip(opaque_rows.as_ref()) else {
-                    emit(kind(set), alone())?;
-                    continue;
-                };
-                if !opaque_rows.is_empty() {
-                    emit(kind(set), only_opaque_states(alone(), grouping.ops()).take(opaque_rows))?;
-                }
-                if !placement.spare_rows.is_empty() {
-                    spares.push((set, end as usize, key.take(&placement.spare_rows)));
-                    end += placement.spare_rows.len() as u32;
-                }
-                placements.push((set, placement));
+        let packings = self.fit(rows, emit)?;
+        let Self { grouping, duplicates, counters, frequent, .. } = self;
+        let Counters { groups, counts, ranges, misfits, .. } = counters.as_mut().expect("just fitted");
+        let mut frequent = frequent[column].as_mut().map(|frequent| {
+            let numbers = frequent.numbers_of(values_of(grouping, column, rows), duplicates);
+            (frequent, numbers)
+        });
+        let values = grouping.value_vectors(column, rows);
+        duplicates.set_values(values, rows.rows);
+        let mut most_misfits = 0;
+        let mut rows_of = |set: usize, emit: BatchSink| -> Result<SetRows, TaskError> {
+            let key = ColumnarBatch { rows: rows.rows, vectors: grouping.key_of(set, &rows.vectors) };
+            let mut set_rows = SetRows::new(set, key, &packings[set], values, duplicates);
+            if set_rows.packed.exceeds_ranges {
+                most_misfits = most_misfits.max(set_rows.packed.misfits.len());
             }
-            if !placements.is_empty() {
-                self.accumulators.initialize(end);
-                self.add(&addends, rows.rows, &mut placements, emit)?;
-            }
-            for (set, first, mut partials) in spares {
-                let width = self.accumulators.width();
-                let groups = Vec::from_iter(
-                    self.accumulators.words()[first * width..][..partials.rows * width]
-                        .iter_mut()
-                        .map(std::mem::take),
-                );
-                self.accumulators.states_of(&groups, &mut partials.vectors);
-                emit(kind(set), partials)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Adds the rows to their groups in some sets. Each step's groups are fetched while the step before is added.
-    fn add(
-        &mut self,
-        addends: &Addends,
-        rows: usize,
-        placements: &mut [(usize, Placement)],
-        emit: BatchSink,
-    ) -> Result<(), TaskError> {
-        let values = self.accumulators.value_addends(addends);
-        let updates = self.accumulators.measure_updates(addends);
-        let width = self.accumulators.width();
-        let mut starts = [[0; STEP_ROWS]; MAX_SETS];
-        for step in (0..rows).step_by(STEP_ROWS).map(|first| first..rows.min(first + STEP_ROWS)) {
-            for ((set, placement), starts) in placements.iter_mut().zip(&mut starts) {
-                placement.prefetch(step.end + STEP_ROWS, self.accumulators.words(), width);
-                placement.claim_groups(
-                    step.clone(),
-                    &mut self.accumulators,
-                    &mut self.evicted[*set % MAX_SETS],
-                );
-                placement.add_values(step.end, &values, self.accumulators.words(), width);
-                for (start, group) in starts.iter_mut().zip(&placement.groups[step.clone()]) {
-                    *start = group * (width / LANES) as u32;
-                }
-                let is_buffer_needed = step.end == rows && self.regions.len() > MAX_SETS;
-                if is_buffer_needed || self.evicted[*set % MAX_SETS].len() >= EVICTED_WORDS {
-                    self.emit_evicted(*set, emit)?;
+            if let Some((frequent, numbers)) = &mut frequent {
+                let [new_rows, unknown] = frequent.sift(&set_rows, numbers);
+                set_rows.new_rows = Some(new_rows);
+                if !unknown.is_empty() {
+                    let pairs = grouping.pairs_of(column, set, rows).take(&unknown);
+                    emit(grouping.id(RecordKind::Pairs { column, set }), pairs)?;
                 }
             }
-            for update in &updates {
-                update.run(
-                    self.accumulators.words().as_chunks_mut().0,
-                    step.clone(),
-                    &starts[..placements.len()],
-                );
-            }
-        }
-        Ok(())
-    }
-
-    fn emit_evicted(&mut self, set: usize, emit: BatchSink) -> Result<(), TaskError> {
-        let words = &mut self.evicted[set % MAX_SETS];
-        if words.is_empty() {
-            return Ok(());
-        }
-        let groups = words.chunks_exact(self.accumulators.width());
-        let mut partials = ColumnarBatch {
-            rows: groups.len(),
-            vectors: vec![ColumnVector::ZERO; self.grouping.key_vectors_of(set)],
+            Ok(set_rows)
         };
-        if let Some(key) = partials.vectors.first_mut() {
-            let at = self.accumulators.key_position();
-            *key = groups.map(|group| group[at]).collect();
+        if counts.has(column) && grouping.carried_measures(column, rows).is_empty() {
+            for set in sets {
+                let set_rows = rows_of(set, emit)?;
+                counts.add(column, &set_rows, emit)?;
+            }
+        } else {
+            groups.add(column, sets, rows, &mut rows_of, emit)?;
         }
-        self.accumulators.states_of(words, &mut partials.vectors);
-        words.clear();
-        emit(self.grouping.id(RecordKind::Partials { set }), partials)
+        if most_misfits > 0 {
+            *misfits += most_misfits;
+            ranges.widen(&KeyRanges::of(grouping, rows));
+        }
+        Ok(())
     }
 
-    fn make_room(&mut self, addends: &Addends, rows: usize, emit: BatchSink) -> Result<(), TaskError> {
-        let must_widen = self.accumulators.must_widen_for(addends);
-        if must_widen || self.rows_since_flush + rows > MAX_GROUP_ROWS {
+    /// Builds the counters for the first rows, and builds them anew if too many keys have not fitted. Returns their packings.
+    fn fit(&mut self, rows: &ColumnarBatch, emit: BatchSink) -> Result<Rc<[KeyPacking]>, TaskError> {
+        let grouping = self.grouping;
+        if let Some(counters) = &mut self.counters {
+            counters.rows += rows.rows;
+            let limit = self.min_misfits.max(counters.rows.min(MAX_FLUSHED_GROUPS) / MISFITS_DIVISOR);
+            if counters.misfits < limit || self.frequent.iter().any(Option::is_some) {
+                return Ok(counters.packings.clone());
+            }
+            self.min_misfits = self.min_misfits.saturating_mul(4);
             self.flush(emit)?;
         }
-        self.rows_since_flush += rows;
-        self.accumulators.add_lanes(addends);
-        if must_widen {
-            self.regions = Region::of_each_set(self.grouping, self.accumulators.capacity());
-        }
-        Ok(())
-    }
-
-    /// Emits the partials that it has kept.
-    pub fn flush(&mut self, emit: BatchSink) -> Result<(), TaskError> {
-        self.rows_since_flush = 0;
-        let (width, key_at) = (self.accumulators.width(), self.accumulators.key_position());
-        for set in 0..self.regions.len() {
-            let coded = self.regions[set].coded.clone();
-            // The rarest keys come first, because their partials are most like those that were evicted, and fit their layout.
-            for at in (coded.start..self.regions[set].cached.end).rev() {
-                let Some(group) =
-                    self.accumulators.words().get_mut(at as usize * width..(at as usize + 1) * width)
-                else {
-                    continue;
-                };
-                if coded.contains(&at) && group.iter().any(|&word| word != 0) {
-                    group[key_at] = (at - coded.start).into();
-                }
-                evict_if(true, group, &mut self.evicted[set % MAX_SETS]);
-                if self.evicted[set % MAX_SETS].len() >= EVICTED_WORDS {
-                    self.emit_evicted(set, emit)?;
-                }
-            }
-            self.emit_evicted(set, emit)?;
-        }
-        Ok(())
+        let ranges = self.counters.take().map_or_else(|| KeyRanges::of(grouping, rows), |old| old.ranges);
+        let packings: Rc<[_]> =
+            grouping.aggregated_sets().map(|set| KeyPacking::new(grouping, set, &ranges)).collect();
+        let is_narrow =
+            |column: &usize| self.carrier != Some(*column) && !grouping.columns()[*column].has_sum();
+        let narrow = Vec::from_iter((0..grouping.distinct_columns()).filter(is_narrow));
+        let memory = self.memory - self.memory / BITMAPS_DIVISOR;
+        let [most, for_caches] = match narrow.len() < grouping.distinct_columns() {
+            true => [memory / COUNTS_DIVISOR, memory / COUNTS_DIVISOR / 2],
+            false => [memory; 2],
+        };
+        let counts = ValueCounts::new(grouping, packings.clone(), narrow, most, for_caches);
+        let groups = GroupCache::new(grouping, packings.clone(), memory.saturating_sub(counts.bytes()));
+        self.counters =
+            Some(Counters { packings: packings.clone(), groups, counts, ranges, misfits: 0, rows: 0 });
+        Ok(packings)
     }
 }
 
-/// Makes a partial of each row.
-fn each_row_alone(
-    mut key: ColumnarBatch,
-    states: &[ColumnVector],
-    counted_once: &Range<usize>,
-    classes: Classes,
-) -> ColumnarBatch {
-    let mut is_counted = vec![false; key.rows];
-    classes.first_rows().into_iter().for_each(|row| is_counted[row as usize] = true);
-    let masks = || is_counted.iter().map(|&is_counted| -i64::from(is_counted));
-    key.vectors.extend(states.iter().enumerate().map(|(vector, state)| match state {
-        _ if state.is_zero() || !counted_once.contains(&vector) => state.clone(),
-        ColumnVector::Constant(word) => masks().map(|mask| word & mask).collect(),
-        ColumnVector::Words(words) => masks().zip(words).map(|(mask, word)| word & mask).collect(),
-        ColumnVector::Bytes(_) => ColumnVector::strings(
-            masks().enumerate().map(|(row, mask)| if mask == 0 { &[] } else { state.string(row) }),
-        ),
-    }));
-    key
-}
-
-fn only_opaque_states(mut partials: ColumnarBatch, ops: &[MergeOp]) -> ColumnarBatch {
-    for (state, op) in partials.vectors.iter_mut().rev().zip(ops.iter().rev()) {
-        if !matches!(op, MergeOp::Opaque(_)) {
-            *state = ColumnVector::Constant(op.identity());
-        }
-    }
-    partials
+fn values_of(grouping: &Grouping, column: usize, rows: &ColumnarBatch) -> ColumnarBatch {
+    ColumnarBatch { rows: rows.rows, vectors: grouping.value_vectors(column, rows).to_vec() }
 }

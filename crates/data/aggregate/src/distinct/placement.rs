@@ -2,9 +2,9 @@
 //!
 //! | Key | Its group | It leaves as a partial |
 //! |---|---|---|
-//! | A small code: a rank, or a place in a dictionary | *Coded*: at that position | When the counter is flushed |
-//! | Any other single word | *Cached*: at the position of its hash | When another key needs the position |
-//! | Several words, or a string | *Spare*: one for each value that it has in the batch | After the batch |
+//! | It has one of the first [positions](super::packing) | *Coded*: at that position | When the counter is flushed |
+//! | Any other packed key | *Cached*: at the position of its hash | When another key needs the position |
+//! | A misfit | *Spare*: one for each value that it has in the batch | After the batch |
 //!
 //! A cached group stays until the end of a batch that uses it. Another key that needs its position in that batch gets an
 //! *overflow* group instead.
@@ -12,15 +12,15 @@
 use std::ops::Range;
 
 use arrow::buffer::ScalarBuffer;
-use tidewater_sys::{prefetch, vectorized};
+use tidewater_sys::prefetch;
 use tidewater_vector::all_rows_where;
 use wide::i64x4;
 
+use super::SetRows;
 use super::accumulators::Accumulators;
-use super::duplicates::Classes;
+use super::packing::{KeyPacking, MAX_KEY_WORDS, fair_shares};
 use super::update::LANES;
-use crate::key::KeyShape;
-use crate::{ColumnVector, ColumnarBatch, Grouping, random_seed};
+use crate::{ColumnVector, Grouping, random_seed};
 
 /// The group of a row that needs a spare one, until it has been given one.
 const UNPLACED: u32 = u32::MAX;
@@ -40,29 +40,32 @@ pub struct Region {
 
 impl Region {
     /// Divides `capacity` groups among the aggregated sets, and leaves some spare ones at the end.
-    pub fn of_each_set(grouping: &Grouping, capacity: usize) -> Vec<Self> {
-        // Small codes are common, and are then counted elsewhere.
-        let shape = |set| match grouping.common_groups() {
-            Some(_) => KeyShape { small_codes: 0, ..grouping.key_shape(set) },
-            None => grouping.key_shape(set),
+    pub fn of_each_set(grouping: &Grouping, packings: &[KeyPacking], capacity: usize) -> Vec<Self> {
+        // Common groups have the first positions, and are counted elsewhere.
+        let common = grouping.common_groups();
+        let demand = |(set, packing): (usize, &KeyPacking)| match common {
+            _ if !packing.is_dense => usize::MAX,
+            Some(common) if packing.positions <= common.sizes()[set] as usize => 0,
+            _ => packing.positions,
         };
-        let shapes = || grouping.aggregated_sets().map(shape);
-        let room = capacity - (capacity / 4).min(MAX_SPARE_GROUPS);
-        let codes: usize = shapes().map(|shape| shape.small_codes).sum();
-        let caches = shapes().filter(|shape| shape.has_other_words).count();
-        let cached = Some(room.saturating_sub(codes) / caches.max(1)).filter(|&it| it >= MIN_CACHED_GROUPS);
+        let demands = Vec::from_iter(packings.iter().enumerate().map(demand));
+        let shares = fair_shares(&demands, capacity - (capacity / 8).min(MAX_SPARE_GROUPS));
         let mut end = 0;
         let mut next = |groups: usize| {
             end += groups as u32;
             end - groups as u32..end
         };
-        let regions = shapes().map(|shape| Self {
-            // The smallest codes are the commonest.
-            coded: next(shape.small_codes * room / codes.max(room).max(1)),
-            cached: next(cached.filter(|_| shape.has_other_words).unwrap_or(0)),
-            multiplier: random_seed() | 1,
-        });
-        regions.collect()
+        let region = |(packing, share): (&KeyPacking, usize)| {
+            let coded = match common {
+                _ if packing.is_dense && share == packing.positions => share,
+                _ if share < MIN_CACHED_GROUPS => packing.positions.min(share),
+                None if !packing.is_dense => packing.positions.min(share / 2),
+                _ => 0,
+            };
+            let cached = Some(share - coded).filter(|&cached| cached >= MIN_CACHED_GROUPS).unwrap_or(0);
+            Self { coded: next(coded), cached: next(cached), multiplier: random_seed() | 1 }
+        };
+        packings.iter().zip(shares).map(region).collect()
     }
 }
 
@@ -71,7 +74,7 @@ pub struct Placement {
     pub groups: Vec<u32>,
     /// The first row of each spare group.
     pub spare_rows: Vec<u32>,
-    keys: ScalarBuffer<i64>,
+    keys: Vec<ScalarBuffer<i64>>,
     first_cached: u32,
     /// The overflow groups that this batch has used.
     overflow: Range<u32>,
@@ -80,7 +83,8 @@ pub struct Placement {
     first_of: Vec<u16>,
     /// The first row of each class whose key is cached.
     cached_rows: RowList,
-    first_rows: RowList,
+    counted_rows: RowList,
+    first_rows: Vec<u32>,
     prefetched_rows: usize,
 }
 
@@ -111,47 +115,27 @@ fn visit_until(rows: &[u32], end: usize, mut visit: impl FnMut(usize)) -> usize 
 impl Placement {
     /// Returns `None` if it would take more than the `spare` groups, or might run out of overflow groups.
     #[inline(never)]
-    pub fn new(key: &ColumnarBatch, classes: Classes, region: &Region, spare: Range<u32>) -> Option<Self> {
-        let keys = key.vectors.first().unwrap_or(&ColumnVector::ZERO).words(key.rows);
-        let (words, multiplier) = (&keys[..], region.multiplier);
-        let (first_coded, codes) = (region.coded.start, region.coded.len() as u64);
+    pub fn new(rows: &SetRows, region: &Region, spare: Range<u32>) -> Option<Self> {
         let overflow_groups = (region.cached.len() / 4).min(MAX_OVERFLOW_GROUPS);
         let (first_cached, slots) = (region.cached.start, (region.cached.len() - overflow_groups) as u32);
-        let other_vectors = || key.vectors.iter().skip(1).filter(|vector| !vector.is_zero());
-        let mut groups = vec![0; key.rows];
-        let unplaced = vectorized!(&mut groups[..], |groups| {
-            let first_slot = if slots > 0 { first_cached } else { UNPLACED };
-            for (group, &word) in groups.iter_mut().zip(words) {
-                let slot = (((word as u64).wrapping_mul(multiplier) >> 32) * u64::from(slots)) >> 32;
-                *group =
-                    if (word as u64) < codes { first_coded + word as u32 } else { first_slot + slot as u32 };
-            }
-            for vector in other_vectors() {
-                if let ColumnVector::Bytes(_) = vector {
-                    vector.for_each_string(|row, _| groups[row] = UNPLACED);
-                    continue;
-                }
-                for (group, &word) in groups.iter_mut().zip(&vector.words(key.rows)[..]) {
-                    *group = if word == 0 { *group } else { UNPLACED };
-                }
-            }
-            let may_have_unplaced = slots == 0 || other_vectors().next().is_some();
-            all_rows_where(if may_have_unplaced { groups } else { &[] }, |group| group == UNPLACED)
-        });
-        let first_rows = classes.first_rows();
+        let mut groups = rows.packed.places(region.coded.len() as u32, slots, region.multiplier);
+        let first_coded = region.coded.start;
+        groups.iter_mut().for_each(|group| *group = (*group).min(UNPLACED - first_coded) + first_coded);
+        let unplaced = all_rows_where(&groups, |group| group == UNPLACED);
         let is_cached = |row: u32| groups[row as usize].wrapping_sub(first_cached) < slots;
-        let cached_rows = filter(if slots > 0 { &first_rows } else { &[] }, is_cached);
-        let spare_rows = number_classes(&unplaced, classes.first_of, spare.start, &mut groups);
+        let cached_rows = filter(if slots > 0 { &rows.first_rows } else { &[] }, is_cached);
+        let spare_rows = number_classes(&unplaced, &rows.first_of, spare.start, &mut groups);
         (spare_rows.len() <= spare.len() && cached_rows.len() <= overflow_groups).then(|| Self {
             groups,
             spare_rows,
-            keys,
+            keys: rows.packed.words.clone(),
             first_cached,
             overflow: first_cached + slots..first_cached + slots,
             claimed: vec![0; slots.div_ceil(64) as usize],
-            first_of: classes.first_of.to_vec(),
+            first_of: rows.first_of.clone(),
             cached_rows: RowList { rows: cached_rows, visited: 0 },
-            first_rows: RowList { rows: first_rows, visited: 0 },
+            counted_rows: RowList { rows: rows.counted().to_vec(), visited: 0 },
+            first_rows: rows.first_rows.clone(),
             prefetched_rows: 0,
         })
     }
@@ -160,33 +144,51 @@ impl Placement {
     #[inline(never)]
     pub fn prefetch(&mut self, end: usize, words: &[i64], width: usize) {
         let groups = &self.groups[..];
-        let rest = &self.first_rows.rows[self.prefetched_rows..];
+        let rest = &self.first_rows[self.prefetched_rows..];
         self.prefetched_rows += visit_until(rest, end, |row| prefetch(words, groups[row] as usize * width));
     }
 
     /// Gives each cached key of a step its group, and appends the groups that must leave to `evicted`.
-    #[inline(never)]
     pub fn claim_groups(
         &mut self,
         step: Range<usize>,
         accumulators: &mut Accumulators,
         evicted: &mut Vec<i64>,
     ) {
-        let (width, key_at) = (accumulators.width(), accumulators.key_position());
-        let (words, groups, keys) = (accumulators.words(), &mut self.groups[..], &self.keys[..]);
+        match self.keys.len() {
+            1 => self.claim::<1>(step, accumulators, evicted),
+            2 => self.claim::<2>(step, accumulators, evicted),
+            3 => self.claim::<3>(step, accumulators, evicted),
+            _ => self.claim::<MAX_KEY_WORDS>(step, accumulators, evicted),
+        }
+    }
+
+    #[inline(never)]
+    fn claim<const WORDS: usize>(
+        &mut self,
+        step: Range<usize>,
+        accumulators: &mut Accumulators,
+        evicted: &mut Vec<i64>,
+    ) {
+        let (width, key_at) = (accumulators.width(), accumulators.key_positions());
+        let keys: [&[i64]; WORDS] = std::array::from_fn(|word| &self.keys[word][..]);
+        let differs = |group: &[i64], row: usize| {
+            (0..WORDS).fold(false, |differs, word| differs | (group[key_at[word]] != keys[word][row]))
+        };
+        let (words, groups) = (accumulators.words(), &mut self.groups[..]);
         let (claimed, overflow, first_cached) =
             (&mut self.claimed[..], &mut self.overflow, self.first_cached);
         self.cached_rows.visit_until(step.end, |row| {
             let slot = (groups[row] - first_cached) as usize;
             let bits = &mut claimed[slot / 64];
-            if *bits >> (slot % 64) & 1 == 1 && words[groups[row] as usize * width + key_at] != keys[row] {
+            if *bits >> (slot % 64) & 1 == 1 && differs(&words[groups[row] as usize * width..], row) {
                 groups[row] = overflow.end;
                 overflow.end += 1;
             }
             *bits |= 1 << (slot % 64);
             let group = &mut words[groups[row] as usize * width..][..width];
-            evict_if(group[key_at] != keys[row], group, evicted);
-            group[key_at] = keys[row];
+            evict_if(differs(group, row), group, evicted);
+            (0..WORDS).for_each(|word| group[key_at[word]] = keys[word][row]);
         });
         if overflow.start < overflow.end {
             let first_of = &self.first_of[step.clone()];
@@ -206,9 +208,9 @@ impl Placement {
         let groups = &self.groups[..];
         match *addends {
             [(at, &ColumnVector::Constant(word))] => {
-                self.first_rows.visit_until(end, |row| words[groups[row] as usize * width + at] += word)
+                self.counted_rows.visit_until(end, |row| words[groups[row] as usize * width + at] += word)
             }
-            _ => self.first_rows.visit_until(end, |row| {
+            _ => self.counted_rows.visit_until(end, |row| {
                 addends
                     .iter()
                     .for_each(|(at, addend)| words[groups[row] as usize * width + at] += addend.word(row))
@@ -236,7 +238,7 @@ pub fn evict_if(must_leave: bool, group: &mut [i64], evicted: &mut Vec<i64>) {
 
 /// Which rows are kept is hard to predict, so each is written, and is overwritten unless it is.
 #[inline(always)]
-pub fn filter(rows: &[u32], is_kept: impl Fn(u32) -> bool) -> Vec<u32> {
+pub fn filter(rows: &[u32], mut is_kept: impl FnMut(u32) -> bool) -> Vec<u32> {
     let mut kept = vec![0; rows.len()];
     let mut count = 0;
     for &row in rows {

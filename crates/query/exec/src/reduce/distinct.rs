@@ -4,8 +4,8 @@
 //! partition has all the rows of its values, so [`DistinctCounter`] can count them and then forget them. After a
 //! reduce-side merge, the sub-buckets already are such partitions, and their blocks are only gathered.
 //!
-//! A partition that turns out too large holds a hot value that the sample missed. Its rows become pairs of a group
-//! and a value, which take longer but need no more memory.
+//! A partition that turns out too large holds a hot value that the sample missed. Its rows are counted in parts, and
+//! some of them become pairs of a group and a value, which take longer but need no more memory.
 
 use std::ops::Range;
 
@@ -39,13 +39,14 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let spans = reduce.spans(budget.max_span());
     let mut reader = reduce.read(&spans)?;
     let mut rows = PartitionWriter::temporary(attempt, exchange, 0, Buckets::all(1), budget.rows);
-    // Only a task with far less memory than its plan assumes has no room for the stamps. All its rows become pairs.
+    // Only a task with far less memory than its plan assumes has no room for the stamps. All its rows are counted in parts.
     let stamp_bytes =
         StampCounter::memory(grouping).filter(|&bytes| budget.rows > 0 && bytes <= budget.combiner / 4 * 3);
     let budget = OperatorBudgets { combiner: budget.combiner - stamp_bytes.unwrap_or(0), ..budget };
     // The combiner catches only what the counter's caches evict again and again, and the keys that they cannot hold.
+    let carrier = attempt.aggregation.physical.measure_carrier;
     let counter_bytes = if budget.rows > 0 {
-        DistinctCounter::memory_share(grouping, reduce.input.estimated_rows, budget.combiner)
+        DistinctCounter::memory_share(grouping, carrier, reduce.input.estimated_rows, budget.combiner)
     } else {
         0
     };
@@ -53,7 +54,7 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let mut reducer = DistinctReducer {
         reduce,
         grouping,
-        values: DistinctCounter::new(grouping, counter_bytes),
+        values: DistinctCounter::new(grouping, carrier, counter_bytes),
         stamps: stamp_bytes.and_then(|_| StampCounter::new(grouping)),
         pairs: ExternalHashAggregate::new(reduce),
         decoder: RowDecoder::new(MAX_PARTITION_ROWS, MAX_PARTITION_BYTES),
@@ -172,7 +173,7 @@ impl DistinctReducer<'_> {
         Ok(())
     }
 
-    /// Counts a partition's blocks of one DISTINCT column. If either form has too many rows, those of both become pairs.
+    /// Counts a partition's blocks of one DISTINCT column. If either form has too many rows, both are counted in parts.
     fn count_column(&mut self, blocks: &mut [RowBlock]) -> Result<(), TaskError> {
         let id = blocks[0].kind;
         let mut can_count = self.stamps.is_some() || self.grouping.common_groups().is_none();
@@ -180,12 +181,14 @@ impl DistinctReducer<'_> {
         for blocks in blocks.chunk_by_mut(|a, b| a.kind == b.kind) {
             while !self.decoder.gather_all(blocks)? {
                 can_count = false;
-                self.decoder.take().map_or(Ok(()), |rows| self.make_pairs(id, &rows))?;
+                self.decoder.take().map_or(Ok(()), |rows| self.count_part(id, &rows))?;
             }
             batches.extend(self.decoder.take());
         }
         if !can_count {
-            return batches.iter().try_for_each(|rows| self.make_pairs(id, rows));
+            batches.iter().try_for_each(|rows| self.count_part(id, rows))?;
+            self.values.end_parts();
+            return Ok(());
         }
         let column = column_of(self.grouping, id);
         let mut emit = |id, partials| self.output.add(self.grouping.kind(id), &partials);
@@ -205,20 +208,20 @@ impl DistinctReducer<'_> {
                 continue;
             }
             let mut decoder = RowDecoder::new(PARTITION_ROWS as usize, BATCH_BYTES);
-            let mut make_pairs = |id, rows: ColumnarBatch| self.make_pairs(id, &rows);
-            run.read(&partitions, &codebook, |block| decoder.feed(block, &mut make_pairs))?;
-            decoder.flush(&mut make_pairs)?;
+            let mut count_part = |id, rows: ColumnarBatch| self.count_part(id, &rows);
+            run.read(&partitions, &codebook, |block| decoder.feed(block, &mut count_part))?;
+            decoder.flush(&mut count_part)?;
+            self.values.end_parts();
         }
         Ok(())
     }
 
-    fn make_pairs(&mut self, id: RecordKindId, rows: &ColumnarBatch) -> Result<(), TaskError> {
-        let (grouping, column) = (self.grouping, column_of(self.grouping, id));
+    fn count_part(&mut self, id: RecordKindId, rows: &ColumnarBatch) -> Result<(), TaskError> {
+        let grouping = self.grouping;
         self.reduce.attempt.report_progress();
-        self.output.add_measures(column, rows)?;
-        grouping.aggregated_sets().try_for_each(|set| {
-            self.pairs
-                .add(grouping.id(RecordKind::Pairs { column, set }), &grouping.pairs_of(column, set, rows))
+        self.values.count_part(column_of(grouping, id), rows, &mut |id, records| match grouping.kind(id) {
+            RecordKind::Pairs { .. } => self.pairs.add(id, &records),
+            partials => self.output.add(partials, &records),
         })
     }
 
