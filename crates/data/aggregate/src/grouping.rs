@@ -131,6 +131,14 @@ impl Grouping {
         self.keys.iter().map(|codec| codec.common_codes() as u32).collect()
     }
 
+    /// Builds the tables that its keys and DISTINCT values would otherwise build when they are first encoded.
+    pub fn build_tables(&self) {
+        self.keys
+            .iter()
+            .chain(self.distinct.iter().map(|column| &column.codec))
+            .for_each(KeyCodec::build_tables);
+    }
+
     pub fn sets(&self) -> usize {
         self.sets.len()
     }

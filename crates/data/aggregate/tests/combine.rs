@@ -46,7 +46,7 @@ fn answer(
         let (nulls, values): (Vec<_>, Vec<_>) = (0..keys.len() as u32).partition(is_null);
         if !values.is_empty() {
             let values = rows.rows(0, true).take(&values);
-            let mut counter = DistinctCounter::new(&grouping, memory);
+            let mut counter = DistinctCounter::new(&grouping, Some(0), memory);
             counter.count(0, &values, &mut pass_on).and_then(|()| counter.flush(&mut pass_on)).unwrap();
         }
         partials = partials.take(&nulls);

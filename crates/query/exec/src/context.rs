@@ -112,8 +112,8 @@ impl JobContext {
 impl AggregationContext {
     fn prepare(mut physical: AggregationPlan, shapes: &[&Exchange], available: ByteCount) -> Self {
         let grouping = physical.grouping();
-        // This builds the tables of ranks. If a task built them, they would count as its leftovers, and its executor would be replaced.
-        grouping.dictionary_codes();
+        // If a task built these, they would count as its leftovers, and its executor would be replaced.
+        grouping.build_tables();
         // Only the first exchange has record kinds with presets, so one codebook serves all exchanges.
         let codebook = physical.codebook(&grouping);
         let exchange = |(step, spec): (usize, &ExchangeSpec)| ExchangeContext {

@@ -372,6 +372,9 @@ fn groups(physical: &AggregationPlan, sample: &SampleStats) -> Vec<String> {
     for (key, _) in keys.iter().zip(&physical.key_dictionaries).filter(|(_, it)| it.has_pattern()) {
         lines.push(format!("Values of {} that follow its usual pattern travel as numbers.", key.name()));
     }
+    for (key, _) in keys.iter().zip(&physical.key_dictionaries).filter(|(_, it)| it.has_symbols()) {
+        lines.push(format!("Values of {} travel compressed.", key.name()));
+    }
     lines
 }
 

@@ -1,5 +1,6 @@
 //! Chooses which records the map sends, and estimates the data that flows through each exchange.
 
+use tidewater_aggregate::KeyDictionary;
 use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{AggregationPlan, DistinctRoute, ExchangeKind};
 
@@ -209,6 +210,11 @@ impl Strategy {
         let combinable: Vec<_> = sent.iter().filter(|part| part.key_stats.is_some()).cloned().collect();
         let uncombined: f64 = combinable.iter().map(|part| part.records * part.record_bytes).sum();
         physical.map_combines = after_map(&combinable) < uncombined * MAX_COMBINER_OUTPUT_SHARE;
+        if physical.map_combines && !physical.routes_by_value() {
+            let dictionaries =
+                physical.key_dictionaries.iter_mut().chain(&mut physical.argument_dictionaries);
+            dictionaries.for_each(KeyDictionary::stop_compressing);
+        }
         let partials =
             partials.into_iter().enumerate().map(|(set, part)| after_distinct(sample, physical, set, part));
         Self { flows: flows(physical, sample, first, partials.collect()), reasons }

@@ -21,7 +21,7 @@ use num_bigint::{BigInt, BigUint, Sign};
 use tidewater_types::Failure;
 
 pub use self::float::UNIT as FLOAT_UNIT_EXPONENT;
-use self::float::unless_zero;
+pub use self::float::unless_zero;
 use crate::ColumnVector;
 use crate::key::{fill_nulls, valid_where};
 use crate::merge::MergeOp;
