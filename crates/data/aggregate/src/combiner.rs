@@ -7,6 +7,7 @@
 //! The combiner adapts to its input. A table that removes few records is replaced by a small one, which only
 //! catches hot keys. If that catches none, records bypass the combiner for a while.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -14,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_types::TaskError;
 
-use crate::sum::residuals::add_predictions;
+use crate::single_rows::SingleRows;
 use crate::table::{GroupTable, TableSchema};
 use crate::{BatchSink, ColumnarBatch, Grouping, RecordKindId};
 
@@ -51,6 +52,7 @@ impl TableSizeHints {
 
 pub struct Combiner {
     schemas: Arc<[TableSchema]>,
+    singles: Arc<SingleRows>,
     kinds: Vec<TableState>,
     memory: usize,
     /// The total bytes of the tables, as of the last change to each.
@@ -81,13 +83,19 @@ impl Combiner {
     /// A key with `hot_share` of a kind's records would overload its reducer, so records bypass the combiner only
     /// while there is no such key. If `hot_share` is zero, they never do.
     pub fn new(grouping: &Grouping, memory: usize, hot_share: f64) -> Self {
-        Self::of_schemas(grouping.schemas(), memory, hot_share)
+        Self::of_schemas(grouping.schemas(), grouping.singles().clone(), memory, hot_share)
     }
 
-    fn of_schemas(schemas: Arc<[TableSchema]>, memory: usize, hot_share: f64) -> Self {
+    fn of_schemas(
+        schemas: Arc<[TableSchema]>,
+        singles: Arc<SingleRows>,
+        memory: usize,
+        hot_share: f64,
+    ) -> Self {
         Self {
             kinds: schemas.iter().map(|_| TableState::default()).collect(),
             schemas,
+            singles,
             memory,
             held: 0,
             by_size: BTreeSet::new(),
@@ -112,7 +120,7 @@ impl Combiner {
     /// Gives some of its memory to a new combiner.
     pub fn split_off(&mut self, memory: usize) -> Self {
         self.memory -= memory;
-        Self::of_schemas(self.schemas.clone(), memory, self.hot_share)
+        Self::of_schemas(self.schemas.clone(), self.singles.clone(), memory, self.hot_share)
     }
 
     pub fn add(
@@ -121,6 +129,10 @@ impl Combiner {
         batch: &ColumnarBatch,
         emit: BatchSink,
     ) -> Result<(), TaskError> {
+        let batch = match self.singles.unpacked(&batch.vectors, self.schemas[kind.index()].keys, batch.rows) {
+            Cow::Borrowed(_) => batch,
+            Cow::Owned(vectors) => &ColumnarBatch { rows: batch.rows, vectors },
+        };
         let state = &mut self.kinds[kind.index()];
         if state.bypass_rows > 0 {
             state.bypass_rows = state.bypass_rows.saturating_sub(batch.rows);
@@ -130,7 +142,7 @@ impl Combiner {
         if batch.rows == 0 {
             return Ok(());
         }
-        self.add_in_steps(kind, &add_predictions(&self.schemas[kind.index()], batch), emit)
+        self.add_in_steps(kind, batch, emit)
     }
 
     fn add_in_steps(

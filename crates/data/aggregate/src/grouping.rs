@@ -12,14 +12,14 @@ use arrow::array::ArrayRef;
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::Field;
 use tidewater_types::Failure;
-use tidewater_vector::all_rows_where;
+use tidewater_vector::{MARKER, all_rows_where};
 
 use crate::common_groups::{CommonGroups, RARE};
 use crate::forms::split_by_form;
 use crate::key::{KeyCodec, KeyDictionary, KeyShape};
 use crate::merge::MergeOp;
+use crate::single_rows::SingleRows;
 use crate::state_layout::StateLayout;
-use crate::sum::residuals::subtract_predictions;
 use crate::table::TableSchema;
 use crate::{AggregateExpr, BATCH_BYTES, ColumnVector, ColumnarBatch, RecordKindId};
 
@@ -46,6 +46,7 @@ pub struct Grouping {
     sets: Vec<Vec<usize>>,
     aggregated_sets: usize,
     states: StateLayout,
+    singles: Arc<SingleRows>,
     distinct: Vec<DistinctColumn>,
     schemas: Arc<[TableSchema]>,
     common: Option<CommonGroups>,
@@ -104,6 +105,7 @@ impl Grouping {
             key_starts,
             sets: sets.to_vec(),
             aggregated_sets,
+            singles: states.single_rows(&[]).into(),
             states,
             distinct,
             schemas,
@@ -120,6 +122,12 @@ impl Grouping {
             common: CommonGroups::new(codes, &self.key_starts, &self.sets).filter(|_| is_suitable),
             ..self
         }
+    }
+
+    /// Says that the arguments with the same number in `sources` are equal wherever they are not NULL, as one with a FILTER and one
+    /// without are. Each number is the position of one of them.
+    pub fn with_argument_sources(self, sources: &[usize]) -> Self {
+        Self { singles: self.states.single_rows(sources).into(), ..self }
     }
 
     pub fn common_groups(&self) -> Option<&CommonGroups> {
@@ -196,18 +204,14 @@ impl Grouping {
         self.schemas.clone()
     }
 
-    /// Returns the records in the form that is smallest in a run. A [`Combiner`](crate::Combiner) takes either form.
-    pub fn compact<'a>(&self, id: RecordKindId, records: &'a ColumnarBatch) -> Cow<'a, ColumnarBatch> {
-        match self.kind(id) {
-            RecordKind::Partials { set } => subtract_predictions(&self.schemas[set], records),
-            _ => Cow::Borrowed(records),
-        }
+    pub(crate) fn singles(&self) -> &Arc<SingleRows> {
+        &self.singles
     }
 
-    /// Divides partials into parts that are smaller in a run, if it can.
+    /// Divides partials into parts that are smaller in a run, if it can. Only a [`Combiner`](crate::Combiner) may read those.
     pub fn split_by_form(&self, id: RecordKindId, records: &ColumnarBatch) -> Option<Vec<ColumnarBatch>> {
         let RecordKind::Partials { set } = self.kind(id) else { return None };
-        split_by_form(&self.schemas[set], records)
+        split_by_form(&self.schemas[set], &self.singles, records)
     }
 
     /// The vectors whose hash decides where a record goes.
@@ -258,7 +262,7 @@ impl Grouping {
 
     /// How many of the states come before those of the DISTINCT columns.
     pub(crate) fn measure_vectors(&self) -> usize {
-        self.distinct.first().map_or(self.ops().len(), |column| column.states.start)
+        self.states.measure_vectors()
     }
 
     pub(crate) fn key_vectors_of(&self, set: usize) -> usize {
@@ -342,8 +346,34 @@ impl Grouping {
         self.sets[set].is_empty().then(|| self.partials(set, Vec::new(), &[], 1))
     }
 
-    pub(crate) fn carried_measures<'a>(&self, column: usize, rows: &'a ColumnarBatch) -> &'a [ColumnVector] {
-        &rows.vectors[self.key_vectors() + self.distinct[column].vectors()..]
+    /// Where the measures start in records of [`RecordKind::Rows`], if they have any.
+    pub(crate) fn first_measure(&self, column: usize) -> usize {
+        self.key_vectors() + self.distinct[column].vectors()
+    }
+
+    /// The measures of records of [`RecordKind::Rows`], in the form that adds up.
+    pub(crate) fn carried_measures<'a>(
+        &self,
+        column: usize,
+        rows: &'a ColumnarBatch,
+    ) -> Cow<'a, [ColumnVector]> {
+        self.singles.unpacked(&rows.vectors[self.first_measure(column)..], 0, rows.rows)
+    }
+
+    /// How many input rows each record of [`RecordKind::Rows`] stands for, if they carry measures.
+    pub(crate) fn carried_counts(&self, column: usize, rows: &ColumnarBatch) -> Option<ColumnVector> {
+        let unpacked = |count: i64| if count == MARKER { 1 } else { count };
+        Some(match rows.vectors.get(self.first_measure(column))? {
+            ColumnVector::Words(counts) => counts.iter().copied().map(unpacked).collect(),
+            constant => ColumnVector::Constant(unpacked(constant.word(0))),
+        })
+    }
+
+    /// Returns records of [`RecordKind::Rows`] with their measures in the form that adds up, to spare each set converting them.
+    pub fn unpacked_rows(&self, column: usize, rows: &ColumnarBatch) -> ColumnarBatch {
+        let vectors =
+            self.singles.unpacked(&rows.vectors, self.first_measure(column), rows.rows).into_owned();
+        ColumnarBatch { rows: rows.rows, vectors }
     }
 
     /// Converts what records of [`RecordKind::Rows`] still owe to one set to partials. A common group has had their measures at
@@ -354,8 +384,10 @@ impl Grouping {
         set: usize,
         rows: &ColumnarBatch,
     ) -> impl Iterator<Item = ColumnarBatch> + use<> {
-        let partials = |measures| self.partials(set, self.key_of(set, &rows.vectors), measures, rows.rows);
-        let owed = match (self.carried_measures(column, rows), &self.common) {
+        let partials = |measures: &[ColumnVector]| {
+            self.partials(set, self.key_of(set, &rows.vectors), measures, rows.rows)
+        };
+        let owed = match (&self.carried_measures(column, rows)[..], &self.common) {
             ([], _) => [None, None],
             (measures, None) => [Some(partials(measures)), None],
             (measures, Some(common)) => {
@@ -389,7 +421,8 @@ impl Grouping {
 
     /// The states of records of [`RecordKind::Rows`], as if each were the first with its group and value.
     pub(crate) fn states_to_count(&self, column: usize, rows: &ColumnarBatch) -> Vec<ColumnVector> {
-        let (value, measures) = rows.vectors[self.key_vectors()..].split_at(self.distinct[column].vectors());
+        let value = &rows.vectors[self.key_vectors()..self.first_measure(column)];
+        let measures = self.carried_measures(column, rows);
         let identities = self.ops()[measures.len()..].iter().map(|op| ColumnVector::Constant(op.identity()));
         let states =
             ColumnarBatch { rows: rows.rows, vectors: measures.iter().cloned().chain(identities).collect() };

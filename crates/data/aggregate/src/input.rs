@@ -206,10 +206,13 @@ impl EncodedInput<'_> {
     /// The rows as [`RecordKind::Rows`](crate::RecordKind::Rows), with or without their measures.
     pub fn rows(&self, column: usize, with_measures: bool) -> ColumnarBatch {
         let measures = if with_measures { &self.measures[..] } else { &[] };
-        ColumnarBatch {
-            rows: self.rows,
-            vectors: [&self.keys[..], &self.values[column].0, measures].concat(),
+        let mut vectors = [&self.keys[..], &self.values[column].0, measures].concat();
+        let singles = self.grouping.singles();
+        // Merged neighbours count their rows.
+        if singles.can_pack(measures.len()) && matches!(measures[0], ColumnVector::Constant(1)) {
+            singles.pack(&mut vectors[self.grouping.first_measure(column)..], self.rows);
         }
+        ColumnarBatch { rows: self.rows, vectors }
     }
 
     /// The rows as bare [`RecordKind::Rows`](crate::RecordKind::Rows).

@@ -28,6 +28,7 @@ mod neighbours;
 mod ordinal;
 mod ranks;
 mod selection;
+mod single_rows;
 mod state;
 mod state_layout;
 mod string_codes;

@@ -13,6 +13,8 @@ use arrow::datatypes::{ArrowNativeType, DataType, Field};
 use tidewater_nested::{pack, unpack, with_canonical_floats};
 use tidewater_types::Failure;
 
+use crate::ColumnVector;
+
 /// A decimal of up to this many digits fits a word.
 pub const WORD_DIGITS: u8 = 18;
 
@@ -69,14 +71,8 @@ pub fn words(field: &Field, array: &dyn Array) -> Result<ScalarBuffer<i64>, Fail
         DataType::UInt16 => map::<u16>(array, i64::from),
         DataType::UInt32 => map::<u32>(array, i64::from),
         DataType::UInt64 => map::<u64>(array, |value| value as i64 ^ i64::MIN),
-        DataType::Float32 => map::<f32>(array, |value| {
-            let bits = if value.is_nan() { f32::NAN } else { value + 0.0 }.to_bits() as i32;
-            (bits ^ ((bits >> 31) & i32::MAX)).into()
-        }),
-        DataType::Float64 => map::<f64>(array, |value| {
-            let bits = if value.is_nan() { f64::NAN } else { value + 0.0 }.to_bits() as i64;
-            bits ^ ((bits >> 63) & i64::MAX)
-        }),
+        DataType::Float32 => map(array, word_of_single),
+        DataType::Float64 => map(array, word_of_double),
         DataType::Decimal128(..) => {
             let too_long =
                 |(row, &value): (usize, &i128)| value != i128::from(value as i64) && array.is_valid(row);
@@ -103,10 +99,8 @@ pub fn from_words(data_type: &DataType, words: &[i64], nulls: Option<NullBuffer>
             Arc::new(BooleanArray::new(words.iter().map(|&word| word != 0).collect(), nulls))
         }
         DataType::UInt64 => primitive(data_type, map(words, |word| word ^ i64::MIN), nulls),
-        DataType::Float32 => {
-            primitive(data_type, map(words, |word| word as i32 ^ ((word as i32 >> 31) & i32::MAX)), nulls)
-        }
-        DataType::Float64 => primitive(data_type, map(words, |word| word ^ ((word >> 63) & i64::MAX)), nulls),
+        DataType::Float32 => primitive(data_type, map(words, single_of), nulls),
+        DataType::Float64 => primitive(data_type, map(words, double_of), nulls),
         _ => match data_type.primitive_width() {
             Some(1) => primitive(data_type, map(words, |word| word as i8), nulls),
             Some(2) => primitive(data_type, map(words, |word| word as i16), nulls),
@@ -114,6 +108,40 @@ pub fn from_words(data_type: &DataType, words: &[i64], nulls: Option<NullBuffer>
             Some(16) => primitive(data_type, map(words, i128::from), nulls),
             _ => primitive(data_type, words.to_vec(), nulls),
         },
+    }
+}
+
+fn word_of_single(value: f32) -> i64 {
+    let bits = if value.is_nan() { f32::NAN } else { value + 0.0 }.to_bits() as i32;
+    (bits ^ ((bits >> 31) & i32::MAX)).into()
+}
+
+fn word_of_double(value: f64) -> i64 {
+    let bits = if value.is_nan() { f64::NAN } else { value + 0.0 }.to_bits() as i64;
+    bits ^ ((bits >> 63) & i64::MAX)
+}
+
+fn single_of(word: i64) -> f32 {
+    f32::from_bits((word as i32 ^ ((word as i32 >> 31) & i32::MAX)) as u32)
+}
+
+fn double_of(word: i64) -> f64 {
+    f64::from_bits((word ^ ((word >> 63) & i64::MAX)) as u64)
+}
+
+/// The words of these values of a floating-point type.
+pub fn float_words(data_type: &DataType, values: &[f64]) -> ColumnVector {
+    match data_type {
+        DataType::Float32 => values.iter().map(|&value| word_of_single(value as f32)).collect(),
+        _ => values.iter().map(|&value| word_of_double(value)).collect(),
+    }
+}
+
+/// The inverse of [`float_words`].
+pub fn floats_of(data_type: &DataType, words: &[i64]) -> Vec<f64> {
+    match data_type {
+        DataType::Float32 => words.iter().map(|&word| single_of(word).into()).collect(),
+        _ => words.iter().map(|&word| double_of(word)).collect(),
     }
 }
 

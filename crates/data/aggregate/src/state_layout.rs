@@ -14,6 +14,7 @@ use crate::extremes::StringExtremes;
 use crate::function::registry::{AggregateExpr, AggregateFunctionRef};
 use crate::key::DictionaryRemap;
 use crate::merge::MergeOp;
+use crate::single_rows::SingleRows;
 use crate::state::{Argument, Column, CompleteGroups, Input, State, StatePart, position_of};
 use crate::{ColumnVector, KeyDictionary, ordinal};
 
@@ -130,6 +131,16 @@ impl StateLayout {
             column.encode(array, remap, vectors)?;
         }
         Ok(())
+    }
+
+    /// Arguments with the same number in `sources` are equal wherever they are not NULL.
+    pub fn single_rows(&self, sources: &[usize]) -> SingleRows {
+        SingleRows::new(&self.columns, sources, self.measure_vectors())
+    }
+
+    /// How many of the states come before those of the DISTINCT columns.
+    pub fn measure_vectors(&self) -> usize {
+        self.distinct_columns().next().map_or(self.ops.len(), |(_, states)| states.start)
     }
 
     pub fn aggregate_count(&self) -> usize {

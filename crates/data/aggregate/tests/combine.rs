@@ -157,3 +157,70 @@ fn a_full_table_keeps_its_frequent_groups_and_loses_no_row() {
     // The first eviction empties the table, and the dozens that follow keep the frequent keys.
     assert_eq!(partials.iter().filter(|(key, _)| *key >= 0).count() as i64, 2 * FREQUENT_KEYS);
 }
+
+/// Values that a sum holds as scaled integers, as limbs or as outliers.
+fn numbers() -> impl Strategy<Value = Vec<f64>> {
+    let amount = || (-9_000_000..9_000_000).prop_map(|cents| f64::from(cents) / 100.0);
+    let near_amount =
+        (amount(), 1..900u64).prop_map(|(it, error)| f64::from_bits((it + 0.5).to_bits() + error));
+    let odd = prop::sample::select(vec![f64::NAN, f64::INFINITY, -0.0, 1e300, 5e-324]);
+    let of = |value: BoxedStrategy<f64>| prop::collection::vec(value, 60);
+    prop_oneof![
+        of(amount().boxed()),
+        of(near_amount.boxed()),
+        of((-1e9..1e9).boxed()),
+        of(prop_oneof![9 => amount(), 1 => odd].boxed()),
+        of(any::<f64>().boxed()),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn packed_rows_and_partials_give_the_same_groups_to_the_bit(
+        numbers in numbers(),
+        data_type in prop::sample::select(vec![DataType::Float64, DataType::Float32, DataType::Int64, DataType::UInt64]),
+        nulls in prop::array::uniform3(prop_oneof![Just(0), Just(u64::MAX), any::<u64>()]),
+        calls in prop::collection::vec((prop::sample::select(vec!["count", "sum", "min", "max"]), 0..3usize), 1..9),
+    ) {
+        let rows = numbers.len();
+        let filtered = nulls.map(|nulls| {
+            let values = numbers.iter().enumerate().map(|(row, &value)| (nulls >> row & 1 == 0).then_some(value));
+            arrow::compute::cast(&Float64Array::from_iter(values), &data_type).unwrap()
+        });
+        let key: ArrayRef = Arc::new(Int64Array::from_iter_values((0..rows as i64).map(|row| row % 50)));
+        let arguments = [&filtered[..], std::slice::from_ref(&key)].concat();
+        let column = |array: &ArrayRef| (Field::new("x", array.data_type().clone(), true), KeyDictionary::default());
+        let aggregate = |&(function, at): &(&str, usize)| AggregateExpr {
+            function: AggregateFunctionRef::named(function).unwrap(),
+            arguments: vec![at],
+            distinct: at == 3,
+            name: function.into(),
+        };
+        let aggregates = Vec::from_iter(calls.iter().chain([&("count", 3)]).map(aggregate));
+        let grouping = Grouping::new([column(&key)], &[vec![0]], 1, arguments.iter().map(column), &aggregates)
+            .with_argument_sources(&[0, 0, 0, 3]);
+        let kind = grouping.id(RecordKind::Partials { set: 0 });
+        let combine = |batches: &[ColumnarBatch]| {
+            let (mut combiner, mut groups) = (Combiner::new(&grouping, 1 << 30, 0.0), Vec::new());
+            batches.iter().for_each(|batch| combiner.add(kind, batch, &mut |_, _| panic!("there is room")).unwrap());
+            combiner.flush(&mut |_, batch| {
+                groups.push(batch);
+                Ok(())
+            }).unwrap();
+            ColumnarBatch::concat(&groups)
+        };
+        let finish = |batches: &[ColumnarBatch]| {
+            let (keys, results) = grouping.finish(0, &combine(batches)).unwrap();
+            let order = arrow::compute::sort_to_indices(&keys[0], None, None).unwrap();
+            arrow::compute::take_arrays(&results, &order, None).unwrap()
+        };
+        let input = InputEncoder::new(&grouping, usize::MAX).encode(rows, &[key], &arguments).unwrap();
+        let expected = finish(&[input.partials(0)]);
+        prop_assert_eq!(&finish(&Vec::from_iter(grouping.measures_of(0, 0, &input.rows(0, true)))), &expected);
+        for partials in [input.partials(0), combine(&[input.partials(0)])] {
+            let Some(parts) = grouping.split_by_form(kind, &partials) else { continue };
+            prop_assert_eq!(&finish(&parts), &expected);
+            prop_assert_eq!(&finish(&[ColumnarBatch::concat(&parts)]), &expected);
+        }
+    }
+}

@@ -7,8 +7,8 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
 use proptest::prelude::*;
 use tidewater_aggregate::{
-    AggregateExpr, AggregateFunctionRef, ColumnarBatch, Combiner, CommonMeasures, DistinctCounter, Grouping,
-    InputEncoder, KeyDictionary, RecordKind, StampCounter,
+    AggregateExpr, AggregateFunctionRef, BatchSink, ColumnarBatch, Combiner, CommonMeasures, DistinctCounter,
+    Grouping, InputEncoder, KeyDictionary, RecordKind, StampCounter,
 };
 
 const KEYS: usize = 3;
@@ -54,6 +54,7 @@ impl Column {
             0 => dictionary.learn_words(&field, &[self.array(sample)], max_words),
             _ => dictionary.learn_many_words(&field, &[self.array(sample)], &[], 2, max_words),
         }
+        dictionary.learn_to_compress(&field, &[self.array(sample)]);
         (field, dictionary)
     }
 }
@@ -154,9 +155,10 @@ impl Query {
         )
     }
 
-    fn count(&self, grouping: &Grouping, memory: usize, partitions: i64) -> Answer {
+    /// The partitions whose numbers are in the mask `in_parts` are treated as those that are too large are.
+    fn count(&self, grouping: &Grouping, memory: usize, partitions: i64, in_parts: u32) -> Answer {
         let mut counter = DistinctCounter::new(grouping, Some(0), memory);
-        let mut totals = Combiner::new(grouping, 1 << 30, 0.0);
+        let [mut totals, mut pairs] = [0; 2].map(|_| Combiner::new(grouping, 1 << 30, 0.0));
         let mut add =
             |kind, batch: ColumnarBatch| totals.add(kind, &batch, &mut |_, _| panic!("there is room"));
         for column in 0..grouping.distinct_columns() {
@@ -174,9 +176,13 @@ impl Query {
                 let aside =
                     Vec::from_iter((0..all.rows as u32).filter(|&at| rows[at as usize] % 7 == 0 || at == 0));
                 let joined = ColumnarBatch::concat(&[all.without(&aside), all.take(&aside)]);
-                counter.count(column, &joined, &mut add).unwrap();
+                match in_parts >> partition_of(rows[0]).abs() & 1 {
+                    0 => counter.count(column, &joined, &mut add).unwrap(),
+                    _ => count_in_parts(grouping, &mut counter, column, &[joined], &mut pairs, &mut add),
+                }
             }
         }
+        count_pairs(grouping, pairs, &mut add);
         counter.flush(&mut add).unwrap();
         Self::finish(grouping, totals)
     }
@@ -224,6 +230,10 @@ impl Query {
                     stamps.count(column, &forms, &mut rare, &mut add).unwrap();
                     continue;
                 }
+                if partition_of(rows[0]) % 2 == 1 {
+                    count_in_parts(grouping, &mut rare, column, &forms, &mut pairs, &mut add);
+                    continue;
+                }
                 for (form, set) in
                     forms.iter().flat_map(|form| (0..grouping.sets()).map(move |set| (form, set)))
                 {
@@ -234,11 +244,7 @@ impl Query {
                 }
             }
         }
-        let mut count_pairs = |kind, unique: ColumnarBatch| {
-            let RecordKind::Pairs { column, set } = grouping.kind(kind) else { panic!("not pairs") };
-            add(grouping.id(RecordKind::Partials { set }), grouping.count_pairs(column, set, &unique))
-        };
-        pairs.flush(&mut count_pairs).unwrap();
+        count_pairs(grouping, pairs, &mut add);
         measures.flush(&mut add).unwrap();
         stamps.flush(&mut add).unwrap();
         rare.flush(&mut add).unwrap();
@@ -264,6 +270,52 @@ impl Query {
         totals.flush(&mut keep).unwrap();
         answer
     }
+}
+
+fn count_in_parts(
+    grouping: &Grouping,
+    counter: &mut DistinctCounter,
+    column: usize,
+    forms: &[ColumnarBatch],
+    pairs: &mut Combiner,
+    add: BatchSink,
+) {
+    let mut emit = |kind, records: ColumnarBatch| match grouping.kind(kind) {
+        RecordKind::Pairs { .. } => pairs.add(kind, &records, &mut |_, _| panic!("there is room")),
+        _ => add(kind, records),
+    };
+    for part in forms.iter().flat_map(|rows| rows.chunks(rows.rows.div_ceil(4))) {
+        counter.count_part(column, &part, &mut emit).unwrap();
+    }
+    counter.end_parts();
+}
+
+fn count_pairs(grouping: &Grouping, mut pairs: Combiner, add: BatchSink) {
+    let mut count = |kind, unique: ColumnarBatch| {
+        let RecordKind::Pairs { column, set } = grouping.kind(kind) else { panic!("not pairs") };
+        add(grouping.id(RecordKind::Partials { set }), grouping.count_pairs(column, set, &unique))
+    };
+    pairs.flush(&mut count).unwrap();
+}
+
+#[test]
+fn a_narrow_count_goes_past_sixteen_bits() {
+    let column = |bits| Column {
+        data_type: DataType::Int64,
+        seed: bits.into(),
+        bits,
+        multiplier: 1,
+        null_period: u64::MAX,
+        outlier_period: if bits == 0 { u64::MAX } else { 1 },
+    };
+    let query = Query {
+        keys: vec![column(0)],
+        arguments: vec![column(1), column(2)],
+        sets: vec![vec![0]],
+        aggregates: vec![("count", 0, true), ("count", 1, true)],
+        rows: 70_000,
+    };
+    assert_eq!(query.count(&query.grouping(0, 0), 1 << 20, 16, 0), query.reference());
 }
 
 proptest! {
@@ -299,12 +351,13 @@ proptest! {
         (sampled, max_words) in (0..1000usize, 0..300usize),
         memory in prop_oneof![0..20_000usize, 0..4usize << 20],
         partitions in 1..20i64,
+        in_parts in prop_oneof![Just(0), any::<u32>()],
     ) {
         let expected = query.reference();
         let grouping = query.grouping(sampled, max_words);
         for is_portable in [false, true] {
             tidewater_sys::force_portable_loops(is_portable);
-            prop_assert!(query.count(&grouping, memory, partitions) == expected, "portable: {is_portable}");
+            prop_assert!(query.count(&grouping, memory, partitions, in_parts) == expected, "portable: {is_portable}");
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The planned form of an aggregation, which the client sends to the workers.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -86,6 +87,15 @@ impl AggregateQuery {
     /// The distinct expressions that are aggregated. Each is NULL where its FILTER does not hold.
     pub fn arguments(&self) -> Vec<Field> {
         self.arguments.iter().map(|argument| argument.column.field()).collect()
+    }
+
+    /// For each argument, the first that has the same value wherever neither is NULL, because they differ only in their conditions.
+    pub fn argument_sources(&self) -> Vec<usize> {
+        let mut firsts = HashMap::new();
+        let source = |(at, argument): (usize, &NamedExpr)| {
+            *firsts.entry(argument.scalar.unfiltered().clone()).or_insert(at)
+        };
+        self.arguments.iter().enumerate().map(source).collect()
     }
 
     /// The aggregate calls, without duplicates. DISTINCT is dropped where it has no effect, as in `min`.

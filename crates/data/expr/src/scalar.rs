@@ -42,6 +42,15 @@ pub enum Operation {
 }
 
 impl ScalarExpr {
+    /// Removes any conditions whose only effect is to make some rows NULL.
+    pub fn unfiltered(&self) -> &Self {
+        let Self::Apply(Operation::Case, operands) = self else { return self };
+        match &operands[..] {
+            [_, value] | [_, value, Self::Literal(Literal { buffers: None, .. })] => value.unfiltered(),
+            _ => self,
+        }
+    }
+
     /// Renumbers the columns that this reads. Returns `None` if one of them has no new position.
     pub fn map_columns(&self, position_of: &impl Fn(usize) -> Option<usize>) -> Option<Self> {
         Some(match self {

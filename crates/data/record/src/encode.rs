@@ -285,8 +285,8 @@ impl RowEncoder {
         let vectors = &batch.vectors;
         if !self.codebook.uses_classes || self.preset_of(kind).is_some() {
             Family::Plain
-        } else if vectors.windows(2).any(|pair| pair[0].shares_buffer(&pair[1])) {
-            Family::Aliased
+        } else if vectors.iter().any(|it| matches!(it, ColumnVector::Constant(tidewater_vector::MARKER))) {
+            Family::Marked
         } else if vectors.iter().any(|it| matches!(it, ColumnVector::Constant(i64::MIN | i64::MAX))) {
             Family::Special
         } else {

@@ -215,8 +215,8 @@ pub struct RowLayout {
 pub(crate) enum Family {
     /// Rows in a preset's layout. For a kind without a preset, those with a constant at either end of the words' range.
     Special,
-    /// Rows in which a vector repeats the one before it.
-    Aliased,
+    /// Rows in which a vector is the [marker](tidewater_vector::MARKER).
+    Marked,
     Plain,
     WithStrings,
 }

@@ -11,6 +11,9 @@ pub const BATCH_ROWS: usize = 2048;
 /// A batch also has at most about this many bytes of words, and as many of strings.
 pub const BATCH_BYTES: usize = 256 << 10;
 
+/// A writer keeps the batches in which a vector is this constant apart from the others of their kind, with a layout of their own.
+pub const MARKER: i64 = i64::MIN + 1;
+
 /// The index of a record kind among those of its query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordKindId(pub u32);

@@ -12,7 +12,7 @@ mod frame;
 mod hash;
 mod select;
 
-pub use batch::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId};
+pub use batch::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, MARKER, RecordKindId};
 pub use counting_sort::CountingSort;
 pub use frame::{FrameOfReference, ValueRange, mask, width_of};
 pub use hash::{Permutation, hash_vectors, inverse, random_seed, sum_other_terms};

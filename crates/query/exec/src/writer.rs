@@ -208,8 +208,7 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         {
             self.hashes.iter_mut().for_each(|hash| *hash = buckets.min_hash(buckets.bucket_of(*hash)));
         }
-        let batch = self.attempt.aggregation.grouping.compact(kind, batch);
-        self.writer.add(&mut self.partitioner, kind, &batch, &self.hashes)
+        self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
     }
 
     /// Adds a block's rows without decoding them. Returns false, and adds nothing, unless they are in a preset's
@@ -293,6 +292,7 @@ impl<'a> ShuffleWriter<'a> {
     /// Adds the measures that some rows carry, if they carry any, to every grouping set.
     pub fn add_measures(&mut self, column: usize, rows: &ColumnarBatch) -> Result<(), TaskError> {
         let grouping = &self.partition_writer.attempt.aggregation.grouping;
+        let rows = &grouping.unpacked_rows(column, rows);
         // Each set is owed the measures of other rows, so none can be derived from another.
         if grouping.common_groups().is_some() {
             return (0..grouping.sets()).try_for_each(|set| {

@@ -168,7 +168,8 @@ impl AggregationPlan {
             self.query.aggregated_sets(),
             arguments,
             self.query.aggregates(),
-        );
+        )
+        .with_argument_sources(&self.query.argument_sources());
         match &self.compact {
             Some(compact) => grouping.with_common_codes(&compact.common_codes),
             None => grouping,

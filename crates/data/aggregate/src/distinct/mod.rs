@@ -171,10 +171,10 @@ impl<'a> DistinctCounter<'a> {
         emit: BatchSink,
     ) -> Result<(), TaskError> {
         let grouping = self.grouping;
-        let mut rows = rows.clone();
+        let mut rows = grouping.unpacked_rows(column, rows);
         if grouping.common_groups().is_some() {
             self.emit_measures(column, 0, &rows, emit)?;
-            rows.vectors.truncate(rows.vectors.len() - grouping.carried_measures(column, &rows).len());
+            rows.vectors.truncate(grouping.first_measure(column));
         }
         self.emit_measures(column, grouping.aggregated_sets().end, &rows, emit)?;
         if self.frequent[column].is_none() {
@@ -250,7 +250,7 @@ impl<'a> DistinctCounter<'a> {
             }
             Ok(set_rows)
         };
-        if counts.has(column) && grouping.carried_measures(column, rows).is_empty() {
+        if counts.has(column) && rows.vectors.len() == grouping.first_measure(column) {
             for set in sets {
                 let set_rows = rows_of(set, emit)?;
                 counts.add(column, &set_rows, emit)?;

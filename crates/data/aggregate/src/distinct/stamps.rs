@@ -86,8 +86,7 @@ impl<'a> StampCounter<'a> {
         }
         let (grouping, common) = (self.grouping, self.common);
         self.order_by_value(column, batches);
-        let counts =
-            Vec::from_iter(batches.iter().map(|rows| grouping.carried_measures(column, rows).first()));
+        let counts = Vec::from_iter(batches.iter().map(|rows| grouping.carried_counts(column, rows)));
         let are_single = counts.iter().all(|counts| matches!(counts, Some(ColumnVector::Constant(1))));
         let mut sets = 0..0;
         while sets.end < grouping.sets() {
@@ -169,14 +168,14 @@ impl<'a> StampCounter<'a> {
     }
 
     /// Adds up the input rows of the checked set's groups.
-    fn take_back_rows(&mut self, batches: &[ColumnarBatch], counts: &[Option<&ColumnVector>]) {
+    fn take_back_rows(&mut self, batches: &[ColumnarBatch], counts: &[Option<ColumnVector>]) {
         let checked = self.grouping.distinct_columns() * self.common.total();
         let totals =
             &mut self.groups.words_mut()[checked..][..self.common.sizes()[self.common.checked_set] as usize];
         let mut positions = &self.positions[..];
         for (rows, counts) in batches.iter().zip(counts) {
             let positions = positions.split_off(..rows.rows).expect("one for each row");
-            let Some(counts) = counts.map(|counts| counts.words(rows.rows)) else { continue };
+            let Some(counts) = counts.as_ref().map(|counts| counts.words(rows.rows)) else { continue };
             for (&position, count) in positions.iter().zip(&counts[..]) {
                 if let Some(total) = totals.get_mut(position as usize) {
                     *total += count;

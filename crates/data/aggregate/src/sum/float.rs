@@ -11,6 +11,8 @@
 
 use std::ops::Range;
 
+use tidewater_sys::vectorized;
+
 use crate::ColumnVector;
 
 /// A limb has fewer bits than a word, so that 2^15 values can be added before it first carries.
@@ -98,6 +100,63 @@ pub fn canonical(values: &[f64]) -> Vec<ColumnVector> {
     vectors
 }
 
+/// Encodes values in limbs and as outliers.
+pub fn split(mut values: Vec<f64>) -> Vec<ColumnVector> {
+    let mut vectors = vec![ColumnVector::ZERO; VECTORS];
+    vectors[OUTLIERS] = take_outliers(&mut values);
+    write_split(limbs_spanned(&values), values, &mut vectors);
+    vectors
+}
+
+/// The inverse of [`split`] for sums of one value, or `None` if they have neither limbs nor outliers.
+///
+/// The limbs are added from the highest on. Each partial sum is then the value rounded to that limb's unit, so it is exact.
+pub fn unscaled_value(sums: &[ColumnVector], rows: usize) -> Option<Vec<f64>> {
+    let mut values = None;
+    for (limb, vector) in LIMBS.zip(sums).rev().filter(|(_, vector)| !vector.is_zero()) {
+        let (words, unit) = (vector.words(rows), power_of_two(exponent_of(limb)));
+        let words = &words[..];
+        vectorized!(&mut values.get_or_insert_with(|| vec![0.0; rows])[..], |values| {
+            values.iter_mut().zip(words).for_each(|(value, &word)| *value += word as f64 * unit)
+        });
+    }
+    sums[OUTLIERS].for_each_string(|row, state| {
+        values.get_or_insert_with(|| vec![0.0; rows])[row] = state.try_into().map_or(0.0, f64::from_le_bytes);
+    });
+    values
+}
+
+/// Subtracts from each residual the one that its scaled integer predicts, or adds that again. The difference is zero for an amount
+/// such as 12.34.
+pub fn with_predictions(
+    integers: &ColumnVector,
+    residuals: &ColumnVector,
+    rows: usize,
+    apply: impl Fn(i64, i64) -> i64,
+) -> ColumnVector {
+    if integers.is_zero() {
+        return residuals.clone();
+    }
+    let change = |(&integer, &residual)| apply(residual, predicted_residual(integer));
+    unless_zero(integers.words(rows).iter().zip(&residuals.words(rows)[..]).map(change).collect())
+}
+
+/// The values that have these scaled integers, and these differences from the predicted residuals.
+///
+/// The correction is under 2^-25 and the value over 2^-14, so the correction's own rounding is far below the value's last place.
+pub fn scaled_values(integers: &ColumnVector, differences: &ColumnVector, rows: usize) -> Vec<f64> {
+    const CORRECTION_UNIT: f64 = power_of_two(-(RESIDUAL_BITS as i64)) / SCALE;
+    let (integers, differences) = (integers.words(rows), differences.words(rows));
+    let (integers, differences) = (&integers[..], &differences[..]);
+    let mut values = vec![0.0; rows];
+    vectorized!(&mut values[..], |values| {
+        for (value, (&integer, &difference)) in values.iter_mut().zip(integers.iter().zip(differences)) {
+            *value = integer as f64 / SCALE + difference as f64 * CORRECTION_UNIT;
+        }
+    });
+    values
+}
+
 /// Replaces each outlier with zero, and returns their vector.
 fn take_outliers(values: &mut [f64]) -> ColumnVector {
     let has_limbs = |value: f64| (value.abs() < MAX_SPLIT) & ((value.abs() >= MIN_SPLIT) | (value == 0.0));
@@ -154,7 +213,7 @@ fn write_scaled(values: &[f64], vectors: &mut [ColumnVector]) -> bool {
 /// The residual of the double that is nearest to this scaled integer. It is zero for zero. For a large integer it means
 /// nothing, but is still the same on every machine, because no step can give a NaN.
 #[inline(always)]
-pub fn predicted_residual(integer: i64) -> i64 {
+fn predicted_residual(integer: i64) -> i64 {
     const HALF_RANGE: i64 = 1 << 44;
     let integer = (integer.wrapping_add(HALF_RANGE) & (2 * HALF_RANGE - 1)) - HALF_RANGE;
     // Unlike a cast, this conversion vectorizes.

@@ -8,9 +8,8 @@
 //! accumulator), of which real data touches two or three limbs. It is rounded once, at the end. [`float`] converts
 //! doubles to limbs.
 
-mod float;
+pub mod float;
 mod outliers;
-pub mod residuals;
 
 use std::sync::Arc;
 
