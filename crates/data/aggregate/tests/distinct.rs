@@ -300,7 +300,7 @@ fn count_pairs(grouping: &Grouping, mut pairs: Combiner, add: BatchSink) {
 
 #[test]
 fn a_narrow_count_goes_past_sixteen_bits() {
-    let column = |bits| Column {
+    let column = |bits: u32| Column {
         data_type: DataType::Int64,
         seed: bits.into(),
         bits,
