@@ -20,6 +20,34 @@ use crate::{BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind};
 const EVICTED_WORDS: usize = 4 << 10;
 const EVICTED_GROUPS: usize = 512;
 const MAX_EVICTED_WORDS: usize = 16 << 10;
+/// A set's cache is judged after this many rows. If it has evicted over this share as many groups, it is bypassed for a while.
+const TRIAL_ROWS: usize = 32 << 10;
+const MAX_EVICTED_SHARE: f64 = 0.8;
+const BYPASS_ROWS: usize = 32 * TRIAL_ROWS;
+
+/// How well one set's groups have combined its rows lately.
+#[derive(Clone, Default)]
+struct Trial {
+    rows: usize,
+    evicted_groups: usize,
+    bypass_rows: usize,
+}
+
+impl Trial {
+    /// Returns whether these rows should go to the cache.
+    fn admits(&mut self, rows: usize) -> bool {
+        if self.rows >= TRIAL_ROWS {
+            let misses = self.evicted_groups as f64 > MAX_EVICTED_SHARE * self.rows as f64;
+            *self = Self { bypass_rows: if misses { BYPASS_ROWS } else { 0 }, ..Self::default() };
+        }
+        if self.bypass_rows > 0 {
+            self.bypass_rows = self.bypass_rows.saturating_sub(rows);
+            return false;
+        }
+        self.rows += rows;
+        true
+    }
+}
 
 pub struct GroupCache<'a> {
     grouping: &'a Grouping,
@@ -27,6 +55,7 @@ pub struct GroupCache<'a> {
     accumulators: Accumulators<'a>,
     /// One for each aggregated set.
     regions: Vec<Region>,
+    trials: Vec<Trial>,
     /// For each set of a pass, the words of the groups that have left its cache.
     evicted: [Vec<i64>; MAX_SETS],
     rows_since_flush: usize,
@@ -37,6 +66,7 @@ impl<'a> GroupCache<'a> {
         let key_words = packings.iter().map(KeyPacking::words).fold(1, usize::max);
         Self {
             grouping,
+            trials: vec![Trial::default(); packings.len()],
             packings,
             accumulators: Accumulators::new(grouping.ops(), grouping.measure_vectors(), memory)
                 .with_key_words(key_words),
@@ -73,8 +103,10 @@ impl<'a> GroupCache<'a> {
                 let alone = || each_row_alone(&set_rows, &states, &counted_once);
                 // Neither is anything gained if most rows would leave as partials of their own.
                 let spare = end..(end + rows.rows as u32 / 3 * 2).min(self.accumulators.capacity() as u32);
-                let placement =
-                    opaque_rows.as_ref().and_then(|_| Placement::new(&set_rows, &self.regions[set], spare));
+                let placement = opaque_rows
+                    .as_ref()
+                    .filter(|_| self.trials[set].admits(rows.rows))
+                    .and_then(|_| Placement::new(&set_rows, &self.regions[set], spare));
                 let Some((placement, opaque_rows)) = placement.zip(opaque_rows.as_ref()) else {
                     emit(kind(set), alone())?;
                     continue;
@@ -154,6 +186,7 @@ impl<'a> GroupCache<'a> {
             return Ok(());
         }
         let groups = words.chunks_exact(self.accumulators.width());
+        self.trials[set].evicted_groups += groups.len();
         let key_at = self.accumulators.key_positions();
         let vectors =
             self.packings[set].unpack(|word| groups.clone().map(|group| group[key_at[word]]).collect());
@@ -199,6 +232,7 @@ impl<'a> GroupCache<'a> {
             }
             self.emit_evicted(set, emit)?;
         }
+        self.trials.fill(Trial::default());
         Ok(())
     }
 }

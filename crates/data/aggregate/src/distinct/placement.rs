@@ -113,10 +113,10 @@ fn visit_until(rows: &[u32], end: usize, mut visit: impl FnMut(usize)) -> usize 
 }
 
 impl Placement {
-    /// Returns `None` if it would take more than the `spare` groups, or might run out of overflow groups.
+    /// Returns `None` if it would take more than the `spare` groups, or would run out of overflow groups.
     #[inline(never)]
     pub fn new(rows: &SetRows, region: &Region, spare: Range<u32>) -> Option<Self> {
-        let overflow_groups = (region.cached.len() / 4).min(MAX_OVERFLOW_GROUPS);
+        let overflow_groups = (region.cached.len() / 8).min(MAX_OVERFLOW_GROUPS);
         let (first_cached, slots) = (region.cached.start, (region.cached.len() - overflow_groups) as u32);
         let mut groups = rows.packed.places(region.coded.len() as u32, slots, region.multiplier);
         let first_coded = region.coded.start;
@@ -125,7 +125,13 @@ impl Placement {
         let is_cached = |row: u32| groups[row as usize].wrapping_sub(first_cached) < slots;
         let cached_rows = filter(if slots > 0 { &rows.first_rows } else { &[] }, is_cached);
         let spare_rows = number_classes(&unplaced, &rows.first_of, spare.start, &mut groups);
-        (spare_rows.len() <= spare.len() && cached_rows.len() <= overflow_groups).then(|| Self {
+        let has_overflow_groups = || {
+            let slots_of_rows =
+                cached_rows.iter().map(|&row| (row as usize, groups[row as usize] - first_cached));
+            cached_rows.len() <= overflow_groups
+                || conflicts(slots_of_rows, slots, &rows.packed.words) <= overflow_groups
+        };
+        (spare_rows.len() <= spare.len() && has_overflow_groups()).then(|| Self {
             groups,
             spare_rows,
             keys: rows.packed.words.clone(),
@@ -217,6 +223,20 @@ impl Placement {
             }),
         }
     }
+}
+
+/// Counts the rows that find their slot taken by an earlier row's key. Each of `rows` comes with its slot.
+fn conflicts(
+    rows: impl DoubleEndedIterator<Item = (usize, u32)> + Clone,
+    slots: u32,
+    keys: &[ScalarBuffer<i64>],
+) -> usize {
+    let mut owners = vec![0u16; slots as usize];
+    rows.clone().rev().for_each(|(row, slot)| owners[slot as usize] = row as u16);
+    rows.filter(|&(row, slot)| {
+        keys.iter().any(|words| words[row] != words[usize::from(owners[slot as usize])])
+    })
+    .count()
 }
 
 /// Empties a group, and appends it to `evicted` unless it was empty. Both conditions are hard to predict, so there is no
