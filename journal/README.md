@@ -364,6 +364,8 @@ These record searches and the leads that were followed:
 - [dbt's unknown settings, and the macros of dbt_utils](dbt-settings-and-packages.md)
 - [Which workers may use any path by default](default-paths-of-a-worker.md)
 - [Writing partials by their form](forms-of-partials.md)
+- [Packed keys, narrow counts and bitmaps in the distinct stage](packed-keys-and-narrow-counts.md)
+- [Each argument of a single row travels once](single-rows.md)
 - [Why the link is idle on the rented night](idle-links.md)
 - [Times and counts through Arrow's JDBC driver](jdbc-times-and-counts.md)
 - [Large requests to S3](large-requests-to-s3.md)
