@@ -9,7 +9,7 @@
 //! | A template, and a dictionary of strings that do not match it | The bitwise complement of the code, which is negative. For a packed string it is zero, or its word if the template is short |
 //! | A template or symbols, and a dictionary of the commonest strings | The code plus one, or zero for a packed string. Compressed codes that do not fit the words take the literal's place |
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
@@ -18,7 +18,7 @@ use bytes::Bytes;
 use tidewater_vector::all_rows_where;
 
 use crate::key::{FIRST_ENTRY, LITERAL, NULL, fill_nulls};
-use crate::string_codes::StringCodes;
+use crate::string_codes::{PackedCodes, StringCodes};
 use crate::sum::unless_zero;
 use crate::symbols::Symbols;
 use crate::template::{Packed, Template};
@@ -34,6 +34,7 @@ pub struct StringCodec {
     entries: Vec<Bytes>,
     codes: StringCodes,
     packing: Packing,
+    packed_codes: OnceLock<PackedCodes>,
 }
 
 #[derive(Debug)]
@@ -41,7 +42,7 @@ enum Packing {
     None,
     /// Only the strings that do not match are looked up.
     TemplateFirst(Template),
-    /// Only the strings that the dictionary lacks are packed.
+    /// With these, a string that the dictionary has gets its code, even if it could be packed.
     Template(Template),
     Symbols(Symbols),
 }
@@ -84,7 +85,12 @@ impl StringCodec {
             (None, Some(symbols)) => Packing::Symbols(symbols.clone()),
             (None, None) => Packing::None,
         };
-        Self { entries: entries.to_vec(), codes: StringCodes::new(entries), packing }
+        Self {
+            entries: entries.to_vec(),
+            codes: StringCodes::new(entries),
+            packing,
+            packed_codes: OnceLock::new(),
+        }
     }
 
     /// The strings of the codes from [`FIRST_ENTRY`] on.
@@ -120,7 +126,34 @@ impl StringCodec {
 
     pub fn build_tables(&self) {
         if let Packing::Symbols(symbols) = &self.packing {
-            symbols.compressor();
+            symbols.build_tables();
+        }
+        if matches!(self.packing, Packing::Template(_) | Packing::Symbols(_)) {
+            self.packed_codes();
+        }
+    }
+
+    fn packed_codes(&self) -> &PackedCodes {
+        self.packed_codes.get_or_init(|| {
+            PackedCodes::new(self.pack(&BinaryArray::from_iter_values(&self.entries), 0..self.entries.len()))
+        })
+    }
+
+    /// Packs the strings at these positions.
+    fn pack(&self, strings: &BinaryArray, positions: impl ExactSizeIterator<Item = usize>) -> Packed {
+        match &self.packing {
+            Packing::TemplateFirst(template) | Packing::Template(template) => {
+                template.pack(strings.value_data(), spans(strings, positions))
+            }
+            Packing::Symbols(symbols) => symbols.pack(strings.value_data(), spans(strings, positions)),
+            Packing::None => unreachable!("the plan packs no strings"),
+        }
+    }
+
+    fn pack_all(&self, strings: &Strings, rows: usize) -> Packed {
+        match strings.keys {
+            Some(keys) => self.pack(&strings.values, keys.iter().map(|&key| key as usize)),
+            None => self.pack(&strings.values, 0..rows),
         }
     }
 
@@ -142,9 +175,79 @@ impl StringCodec {
             Packing::TemplateFirst(template) => {
                 self.encode_by_template(template, &strings, rows, nulls, vectors)
             }
-            Packing::Template(template) => vectors.extend(pack_missed(template, &strings, look_up())),
-            Packing::Symbols(symbols) => vectors.extend(compress_missed(symbols, &strings, look_up())),
+            // A file's small dictionary is looked up once for all its rows. Otherwise words are quicker to look up than strings.
+            _ if self.words() == 0
+                || !self.entries.is_empty()
+                    && strings.keys.is_some()
+                    && strings.values.len() <= MAX_REMAPPED_ENTRIES =>
+            {
+                let codes = look_up();
+                let missed = all_rows_where(&codes, |code| code == LITERAL);
+                let packed =
+                    self.pack(&strings.values, missed.iter().map(|&row| strings.position(row as usize)));
+                let words = packed.words.iter().map(|words| spread(words, &missed, rows)).collect();
+                let packed = Packed { words, mismatches: spread(&packed.mismatches, &missed, rows) };
+                self.push_packed(&strings, codes, packed, vectors);
+            }
+            Packing::Template(_) | Packing::Symbols(_) => {
+                let packed = self.pack_all(&strings, rows);
+                let is_null = |row| nulls.is_some_and(|nulls| nulls.is_null(row));
+                let codes = self
+                    .packed_codes()
+                    .of_all(&packed, |row| if is_null(row) { NULL } else { self.codes.of(strings.get(row)) });
+                self.push_packed(
+                    &strings,
+                    fill_nulls(codes.into(), nulls, NULL).words(rows).into(),
+                    packed,
+                    vectors,
+                );
+            }
         }
+    }
+
+    /// Appends the vectors of strings with these `codes` in the dictionary. The others are packed, or else compressed if that makes
+    /// them shorter.
+    fn push_packed(
+        &self,
+        strings: &Strings,
+        mut codes: Vec<i64>,
+        mut packed: Packed,
+        vectors: &mut Vec<ColumnVector>,
+    ) {
+        for (code, &mismatch) in codes.iter_mut().zip(&packed.mismatches) {
+            *code = if (*code == LITERAL) & (mismatch == 0) { PACKED } else { *code };
+        }
+        for words in &mut packed.words {
+            words
+                .iter_mut()
+                .zip(&codes)
+                .for_each(|(word, &code)| *word = if code == PACKED { *word } else { 0 });
+        }
+        let rows = Vec::from_iter(
+            all_rows_where(&codes, |code| code == LITERAL).into_iter().map(|row| row as usize),
+        );
+        let mut compressed = Vec::new();
+        let mut offsets = vec![0];
+        if let Packing::Symbols(symbols) = &self.packing {
+            let spans = spans(&strings.values, rows.iter().map(|&row| strings.position(row)));
+            symbols.compress(strings.values.value_data(), spans, |codes| {
+                compressed.extend_from_slice(codes);
+                offsets.push(compressed.len());
+            });
+        }
+        let count = codes.len();
+        let literal = |(at, &row): (usize, &usize)| match offsets.get(at..at + 2) {
+            Some(&[start, end]) if end - start < strings.get(row).len() => {
+                codes[row] = PACKED;
+                (row, &compressed[start..end])
+            }
+            _ => (row, strings.get(row)),
+        };
+        let literals = literal_vector(count, rows.iter().enumerate().map(literal));
+        codes.iter_mut().for_each(|code| *code -= PACKED);
+        vectors.extend(
+            [unless_zero(codes), literals].into_iter().chain(packed.words.into_iter().map(unless_zero)),
+        );
     }
 
     /// Returns each row's code in the dictionary.
@@ -180,10 +283,7 @@ impl StringCodec {
         nulls: Option<&NullBuffer>,
         vectors: &mut Vec<ColumnVector>,
     ) {
-        let Packed { mut words, mut mismatches } = match strings.keys {
-            Some(keys) => pack(template, &strings.values, keys.iter().map(|&key| key as usize)),
-            None => pack(template, &strings.values, 0..rows),
-        };
+        let Packed { mut words, mut mismatches } = self.pack_all(strings, rows);
         if let Some(nulls) = nulls {
             (!nulls.inner()).set_indices().for_each(|row| mismatches[row] = 1);
         }
@@ -256,52 +356,11 @@ impl StringCodec {
     }
 }
 
-/// Returns the vectors of strings with these `codes`. Those that the dictionary lacks are packed if they match.
-fn pack_missed(template: &Template, strings: &Strings, mut codes: Vec<i64>) -> Vec<ColumnVector> {
-    let missed = all_rows_where(&codes, |code| code == LITERAL);
-    let packed = pack(template, &strings.values, missed.iter().map(|&row| strings.position(row as usize)));
-    let mut words = vec![vec![0; codes.len()]; template.words()];
-    let mut literals = Vec::new();
-    for (at, row) in missed.into_iter().map(|row| row as usize).enumerate() {
-        if packed.mismatches[at] == 0 {
-            codes[row] = PACKED;
-            words.iter_mut().zip(&packed.words).for_each(|(words, packed)| words[row] = packed[at]);
-        } else {
-            literals.push((row, strings.get(row)));
-        }
-    }
-    packed_vectors(codes, literals, words)
-}
-
-/// Returns the vectors of strings with these `codes`. Those that the dictionary lacks are compressed, unless that makes them longer.
-fn compress_missed(symbols: &Symbols, strings: &Strings, mut codes: Vec<i64>) -> Vec<ColumnVector> {
-    let missed = all_rows_where(&codes, |code| code == LITERAL);
-    let originals = Vec::from_iter(missed.iter().map(|&row| strings.get(row as usize)));
-    let compressed = symbols.compress(&originals);
-    let mut words = vec![vec![0; codes.len()]; symbols.words()];
-    let mut literals = Vec::new();
-    for (at, row) in missed.into_iter().map(|row| row as usize).enumerate() {
-        if compressed.fits(at, words.len()) {
-            codes[row] = PACKED;
-            words.iter_mut().enumerate().for_each(|(word, words)| words[row] = compressed.word(at, word));
-        } else if compressed.of(at).len() < originals[at].len() {
-            codes[row] = PACKED;
-            literals.push((row, compressed.of(at)));
-        } else {
-            literals.push((row, originals[at]));
-        }
-    }
-    packed_vectors(codes, literals, words)
-}
-
-fn packed_vectors(
-    mut codes: Vec<i64>,
-    literals: Vec<(usize, &[u8])>,
-    words: Vec<Vec<i64>>,
-) -> Vec<ColumnVector> {
-    let literals = literal_vector(codes.len(), literals.into_iter());
-    codes.iter_mut().for_each(|code| *code -= PACKED);
-    [unless_zero(codes), literals].into_iter().chain(words.into_iter().map(unless_zero)).collect()
+/// Puts each value in its one of `rows`, among zeros.
+fn spread<T: Copy + Default>(values: &[T], rows: &[u32], count: usize) -> Vec<T> {
+    let mut spread = vec![T::default(); count];
+    rows.iter().zip(values).for_each(|(&row, &value)| spread[row as usize] = value);
+    spread
 }
 
 fn literal_vector<'a>(
@@ -313,16 +372,19 @@ fn literal_vector<'a>(
 
 /// Returns whether each string matches.
 pub fn matches(template: &Template, strings: &[impl AsRef<[u8]>]) -> Vec<bool> {
-    let Packed { mismatches, .. } = pack(template, &BinaryArray::from_iter_values(strings), 0..strings.len());
-    mismatches.into_iter().map(|mismatch| mismatch == 0).collect()
+    let strings = BinaryArray::from_iter_values(strings);
+    let packed = template.pack(strings.value_data(), spans(&strings, 0..strings.len()));
+    packed.mismatches.into_iter().map(|mismatch| mismatch == 0).collect()
 }
 
-/// Packs the strings at these positions. A position that is out of range, as a NULL's key may be, does not match.
-fn pack(template: &Template, strings: &BinaryArray, positions: impl Iterator<Item = usize>) -> Packed {
+/// The start and the length of the string at each position. One that is out of range, as a NULL's key may be, is empty.
+fn spans(
+    strings: &BinaryArray,
+    positions: impl ExactSizeIterator<Item = usize>,
+) -> impl ExactSizeIterator<Item = (usize, usize)> {
     let offsets = strings.value_offsets();
-    let start_and_length = |position: usize| match offsets.get(position..) {
+    positions.map(|position| match offsets.get(position..) {
         Some(&[start, end, ..]) => (start as usize, (end - start) as usize),
         _ => (0, 0),
-    };
-    template.pack(strings.value_data(), positions.map(start_and_length))
+    })
 }

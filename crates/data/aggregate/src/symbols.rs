@@ -2,20 +2,31 @@
 //!
 //! The table is fixed in the plan, so two strings have equal codes only if they are equal. Nothing is decompressed before a
 //! group is finished. Codes that fit a few words are hashed, compared and sent as integers are.
+//!
+//! The library chooses the symbols. Its encoder mispredicts several branches for each short string, so this module has its own.
 
+use std::hint::select_unpredictable;
 use std::sync::{Arc, OnceLock};
 
 use arrow::buffer::ScalarBuffer;
-use fsst::{Compressor, CompressorBuilder, ESCAPE_CODE, Symbol};
 use serde::{Deserialize, Serialize};
 use tidewater_vector::mask;
 
+use crate::template::Packed;
+
+/// The code of a byte that starts no symbol. The byte follows it. The symbols have the other codes.
+const ESCAPE: u8 = 0;
 const MAX_SYMBOLS: usize = 255;
 const MAX_WORDS: usize = 6;
 /// At most this fraction of the rows may be too long for the words, because each leaves the fast paths.
 const LONG_ROWS_DIVISOR: usize = 200;
 /// Codes that do not become words are worth their time only if they are at most this share of their strings.
 const MAX_SIZE_SHARE: f64 = 0.75;
+const SLOT_BITS: u32 = 11;
+const MULTIPLIER: u32 = 0x9e37_79b1;
+const MULTIPLIERS_TRIED: u32 = 64;
+/// This many strings are compressed together, and stay in the first-level cache.
+const STEP_STRINGS: usize = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Symbols {
@@ -24,7 +35,7 @@ pub struct Symbols {
     /// How many words a string's codes get.
     words: u8,
     #[serde(skip)]
-    compressor: Arc<OnceLock<Compressor>>,
+    tables: Arc<OnceLock<Tables>>,
 }
 
 impl PartialEq for Symbols {
@@ -39,54 +50,145 @@ impl std::fmt::Debug for Symbols {
     }
 }
 
-/// The codes of some strings, end to end.
-pub struct Codes {
-    /// They are followed by enough zeros to read any string's words.
-    bytes: Vec<u8>,
-    /// It starts with a zero.
-    offsets: Vec<u64>,
+/// What finds the symbol that a text starts with. A *match* is a code in the low byte, and the symbol's length in the high.
+struct Tables {
+    /// The best match of one byte or two, by the text's first two.
+    short: Box<[u16; 1 << 16]>,
+    /// A longer symbol and its match, by the hash of its first three bytes.
+    long: Box<[(u64, u16); 1 << SLOT_BITS]>,
+    multiplier: u32,
 }
 
-impl Codes {
-    pub fn of(&self, string: usize) -> &[u8] {
-        &self.bytes[self.offsets[string] as usize..self.offsets[string + 1] as usize]
+/// A string that is being compressed.
+#[derive(Clone, Copy)]
+struct Cursor {
+    read: u32,
+    end: u32,
+    written: u32,
+    string: u32,
+}
+
+/// The codes of some strings. Each string's are followed by zeros, up to the length of the words at least.
+#[derive(Default)]
+struct Codes {
+    bytes: Vec<u8>,
+    starts: Vec<u32>,
+    ends: Vec<u32>,
+}
+
+fn length_of(symbol: u64) -> usize {
+    (8 - symbol.leading_zeros() as usize / 8).max(1)
+}
+
+#[inline(always)]
+fn slot_of(text: u64, multiplier: u32) -> usize {
+    (((text as u32) << 8).wrapping_mul(multiplier) >> (u32::BITS - SLOT_BITS)) as usize
+}
+
+impl Tables {
+    /// Any list of symbols is valid.
+    fn new(symbols: &[u64]) -> Self {
+        let of_length = |lengths: std::ops::RangeInclusive<usize>| {
+            let coded = symbols
+                .iter()
+                .zip(1..=MAX_SYMBOLS as u16)
+                .filter(move |(symbol, _)| lengths.contains(&length_of(**symbol)));
+            coded.map(|(&symbol, code)| (symbol, (length_of(symbol) as u16) << 8 | code))
+        };
+        let mut singles = [1 << 8 | u16::from(ESCAPE); 256];
+        of_length(1..=1).for_each(|(symbol, found)| singles[symbol as usize] = found);
+        let mut short = singles.repeat(256);
+        of_length(2..=2).for_each(|(symbol, found)| short[symbol as usize] = found);
+        let collisions = |&multiplier: &u32| {
+            let mut is_used = [false; 1 << SLOT_BITS];
+            of_length(3..=8)
+                .filter(|&(symbol, _)| std::mem::replace(&mut is_used[slot_of(symbol, multiplier)], true))
+                .count()
+        };
+        let multiplier = (1..=MULTIPLIERS_TRIED)
+            .map(|power| MULTIPLIER.wrapping_pow(power))
+            .min_by_key(collisions)
+            .expect("some");
+        // No text matches an empty slot, whose length is zero.
+        let mut long = vec![(u64::MAX, 0); 1 << SLOT_BITS];
+        of_length(3..=8).for_each(|entry| long[slot_of(entry.0, multiplier)] = entry);
+        Self {
+            short: short.try_into().expect("the same length"),
+            long: long.try_into().expect("the same length"),
+            multiplier,
+        }
     }
 
-    /// Whether a string's first `words` words hold its codes. Those are complemented, so that the zeros after them show where they
-    /// end: the only code that becomes zero is the escape, and that is never last. An escaped byte may be, though.
-    pub fn fits(&self, string: usize, words: usize) -> bool {
-        let codes = self.of(string);
-        codes.len() <= 8 * words && codes.last() != Some(&ESCAPE_CODE)
-    }
-
-    #[inline]
-    pub fn word(&self, string: usize, word: usize) -> i64 {
-        let start = self.offsets[string] as usize + 8 * word;
-        let length = (self.offsets[string + 1] as usize).saturating_sub(start).min(8);
-        let bytes = self.bytes[start..].first_chunk().expect("zeros follow the codes");
-        (!u64::from_le_bytes(*bytes) & mask(8 * length)) as i64
+    /// Replaces `codes` with those of the strings of `bytes` that have these starts and lengths.
+    ///
+    /// Each round takes one symbol from every string that has any left, so no lookup waits for another, and no branch depends on
+    /// the text. Bytes past a string's end read as zeros, in which no symbol of several bytes ends.
+    fn compress(&self, bytes: &[u8], strings: &[(usize, usize)], words: usize, codes: &mut Codes) {
+        let mut cursors = Vec::with_capacity(strings.len());
+        let mut room = 0;
+        codes.starts.clear();
+        for (string, &(start, length)) in (0..).zip(strings) {
+            codes.starts.push(room as u32);
+            if length > 0 {
+                cursors.push(Cursor {
+                    read: start as u32,
+                    end: (start + length) as u32,
+                    written: room as u32,
+                    string,
+                });
+            }
+            room += (2 * length).max(8 * words);
+        }
+        assert!(u32::try_from(room.max(bytes.len())).is_ok(), "a batch's strings are short");
+        codes.ends.clone_from(&codes.starts);
+        codes.bytes.clear();
+        codes.bytes.resize(room, 0);
+        let (output, ends, mut cursors) = (&mut codes.bytes[..], &mut codes.ends[..], &mut cursors[..]);
+        while !cursors.is_empty() {
+            let mut unfinished = 0;
+            for at in 0..cursors.len() {
+                let mut cursor = cursors[at];
+                let text = crate::template::load(bytes, cursor.read as usize).swap_bytes();
+                let text = text & mask(8 * (cursor.end - cursor.read).min(8) as usize);
+                let (symbol, long) = self.long[slot_of(text, self.multiplier)];
+                let is_long = text & mask(8 * usize::from(long >> 8)) == symbol;
+                let found = select_unpredictable(is_long, long, self.short[usize::from(text as u16)]);
+                let is_escaped = found as u8 == ESCAPE;
+                let written = select_unpredictable(is_escaped, (text as u16) << 8, found & 0xff);
+                output[cursor.written as usize..][..2].copy_from_slice(&written.to_le_bytes());
+                cursor.read += u32::from(found >> 8);
+                cursor.written += 1 + u32::from(is_escaped);
+                ends[cursor.string as usize] = cursor.written;
+                cursors[unfinished] = cursor;
+                unfinished += usize::from(cursor.read < cursor.end);
+            }
+            cursors = &mut cursors[..unfinished];
+        }
     }
 }
 
 impl Symbols {
-    /// About what the compressor's tables take.
+    /// About what its tables take.
     pub const MEMORY: usize = 170 << 10;
 
     /// Learns from those of a sample's `rows` that no dictionary has. Returns `None` if it would gain too little.
     pub fn learn(strings: Vec<&[u8]>, rows: usize) -> Option<Self> {
-        let symbols = Compressor::train(&strings).symbol_table().iter().map(|it| it.to_u64()).collect();
-        let learnt = Self { symbols, words: 0, compressor: Arc::default() };
-        let codes = learnt.compress(&strings);
-        let bytes: usize = strings.iter().map(|string| string.len()).sum();
+        let symbols = fsst::Compressor::train(&strings).symbol_table().iter().map(|it| it.to_u64()).collect();
+        let learnt = Self { symbols, words: 0, tables: Arc::default() };
+        let bytes = strings.concat();
+        let spans =
+            strings.iter().scan(0, |end, it| Some((std::mem::replace(end, *end + it.len()), it.len())));
+        let mut lengths = Vec::new();
+        learnt.compress(&bytes, spans, |codes| lengths.push(codes.len()));
         let are_enough = |&words: &usize| {
-            (0..strings.len()).filter(|&string| !codes.fits(string, words)).count() * LONG_ROWS_DIVISOR
-                <= rows
+            lengths.iter().filter(|&&length| length > 8 * words).count() * LONG_ROWS_DIVISOR <= rows
         };
         // A hash table gives every key all the words, so they must not be far longer than the usual string.
-        let are_few = |&words: &usize| 8 * (words - 1) * strings.len() <= bytes / 2 * 3;
+        let are_few = |&words: &usize| 8 * (words - 1) * strings.len() <= bytes.len() / 2 * 3;
         match (1..=MAX_WORDS).find(are_enough).filter(are_few) {
             Some(words) => Some(Self { words: words as u8, ..learnt }),
-            None => (codes.bytes.len() as f64 <= MAX_SIZE_SHARE * bytes as f64).then_some(learnt),
+            None => (lengths.iter().sum::<usize>() as f64 <= MAX_SIZE_SHARE * bytes.len() as f64)
+                .then_some(learnt),
         }
     }
 
@@ -94,33 +196,81 @@ impl Symbols {
         MAX_WORDS.min(self.words.into())
     }
 
-    /// Builds its tables on the first call. Any list of symbols is valid.
-    pub fn compressor(&self) -> &Compressor {
-        self.compressor.get_or_init(|| {
-            let mut builder = CompressorBuilder::new();
-            for symbol in self.symbols.iter().take(MAX_SYMBOLS) {
-                let symbol = Symbol::from_slice(&symbol.to_le_bytes());
-                builder.insert(symbol, symbol.len());
-            }
-            builder.build()
-        })
+    pub fn build_tables(&self) {
+        self.tables();
     }
 
-    pub fn compress(&self, strings: &[&[u8]]) -> Codes {
-        let mut codes = Codes { bytes: Vec::new(), offsets: vec![0] };
-        let Codes { bytes, offsets } = &mut codes;
-        self.compressor().compress_bulk_into::<{ Compressor::DEFAULT_BULK_LANES }>(strings, bytes, offsets);
-        bytes.extend([0; 8 * MAX_WORDS]);
-        codes
+    fn tables(&self) -> &Tables {
+        self.tables.get_or_init(|| Tables::new(&self.symbols))
+    }
+
+    fn compress_in_steps(
+        &self,
+        bytes: &[u8],
+        strings: impl Iterator<Item = (usize, usize)>,
+        mut visit: impl FnMut(&Codes),
+    ) {
+        let mut codes = Codes::default();
+        for step in Vec::from_iter(strings).chunks(STEP_STRINGS) {
+            self.tables().compress(bytes, step, self.words(), &mut codes);
+            visit(&codes);
+        }
+    }
+
+    /// Visits the codes of the strings of `bytes` that have these starts and lengths.
+    pub fn compress(
+        &self,
+        bytes: &[u8],
+        strings: impl Iterator<Item = (usize, usize)>,
+        mut visit: impl FnMut(&[u8]),
+    ) {
+        self.compress_in_steps(bytes, strings, |codes| {
+            codes
+                .starts
+                .iter()
+                .zip(&codes.ends)
+                .for_each(|(&start, &end)| visit(&codes.bytes[start as usize..end as usize]));
+        });
+    }
+
+    /// Packs the codes of each string into words. The zeros after them show where they end, so a string is a mismatch if its last
+    /// is an escaped zero, as well as if it has too many.
+    pub fn pack(&self, bytes: &[u8], strings: impl ExactSizeIterator<Item = (usize, usize)>) -> Packed {
+        if self.words() == 0 {
+            return Packed { words: Vec::new(), mismatches: vec![1; strings.len()] };
+        }
+        let mut words = Vec::from_iter((0..self.words()).map(|_| Vec::with_capacity(strings.len())));
+        let mut mismatches = Vec::with_capacity(strings.len());
+        self.compress_in_steps(bytes, strings, |Codes { bytes, starts, ends }| {
+            for (word, words) in words.iter_mut().enumerate() {
+                let load = |&start: &u32| {
+                    i64::from_le_bytes(
+                        *bytes[start as usize + 8 * word..].first_chunk().expect("zeros follow"),
+                    )
+                };
+                words.extend(starts.iter().map(load));
+            }
+            mismatches.extend(starts.iter().zip(ends).map(|(&start, &end)| {
+                let ends_in_zero = end > start && bytes[end as usize - 1] == 0;
+                u64::from(ends_in_zero | ((end - start) as usize > 8 * self.words()))
+            }));
+        });
+        Packed { words, mismatches }
     }
 
     /// Appends the string that has these codes.
     pub fn decompress(&self, codes: &[u8], string: &mut Vec<u8>) {
-        let decompressor = self.compressor().decompressor();
-        string.reserve(decompressor.max_decompression_capacity(codes) + size_of::<Symbol>());
-        let length = decompressor.decompress_into(codes, string.spare_capacity_mut());
-        // SAFETY: the call has written this many bytes of the spare capacity. A vector for each string would take longer than decoding it.
-        unsafe { string.set_len(string.len() + length) };
+        let mut codes = codes.iter();
+        while let Some(&code) = codes.next() {
+            if code == ESCAPE {
+                string.extend(codes.next());
+                continue;
+            }
+            let symbol = self.symbols[usize::from(code) - 1];
+            let end = string.len() + length_of(symbol);
+            string.extend_from_slice(&symbol.to_le_bytes());
+            string.truncate(end);
+        }
     }
 
     /// Appends the string whose codes are in one row of `words`.
@@ -128,7 +278,7 @@ impl Symbols {
         let mut codes = [[0; 8]; MAX_WORDS];
         let mut length = 0;
         for (at, (codes, words)) in codes.iter_mut().zip(words).enumerate() {
-            *codes = (!words[row]).to_le_bytes();
+            *codes = words[row].to_le_bytes();
             length =
                 if words[row] == 0 { length } else { 8 * (at + 1) - words[row].leading_zeros() as usize / 8 };
         }
@@ -153,18 +303,20 @@ mod tests {
             strings in prop::collection::vec(string(), 1..40),
         ) {
             let word = |symbol: &Vec<u8>| symbol.iter().take(symbol.len() % 9).fold(0, |word, &byte| word << 8 | u64::from(byte));
-            let symbols = Symbols { symbols: symbols.iter().map(word).collect(), words: 3, compressor: Arc::default() };
-            let strings = Vec::from_iter(strings.iter().map(Vec::as_slice));
-            let codes = symbols.compress(&strings);
-            for (at, &string) in strings.iter().enumerate() {
-                let alone = symbols.compress(&[string]);
-                prop_assert_eq!(alone.of(0), codes.of(at));
+            let symbols = Symbols { symbols: symbols.iter().map(word).collect(), words: 3, tables: Arc::default() };
+            let spans = strings.iter().scan(0, |end, it| Some((std::mem::replace(end, *end + it.len()), it.len())));
+            let Packed { words, mismatches } = symbols.pack(&strings.concat(), Vec::from_iter(spans).into_iter());
+            let words = Vec::from_iter(words.into_iter().map(ScalarBuffer::from));
+            for (row, string) in strings.iter().enumerate() {
+                let alone = symbols.pack(string, [(0, string.len())].into_iter());
+                prop_assert_eq!(alone.mismatches[0], mismatches[row]);
+                prop_assert_eq!(alone.words.concat(), Vec::from_iter(words.iter().map(|words| words[row])));
                 let mut restored = Vec::new();
-                match codes.fits(at, 3) {
-                    true => symbols.decompress_words(&[0, 1, 2].map(|word| vec![codes.word(at, word)].into()), 0, &mut restored),
-                    false => symbols.decompress(codes.of(at), &mut restored),
+                match mismatches[row] {
+                    0 => symbols.decompress_words(&words, row, &mut restored),
+                    _ => symbols.compress(string, [(0, string.len())].into_iter(), |codes| symbols.decompress(codes, &mut restored)),
                 }
-                prop_assert_eq!(restored, string);
+                prop_assert_eq!(&restored, string);
             }
         }
     }

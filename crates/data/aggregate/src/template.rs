@@ -216,7 +216,7 @@ fn values_of(segments: &[Segment]) -> u128 {
 
 /// The eight bytes from `start` as a big-endian number, with zeros past the end.
 #[inline(always)]
-fn load(bytes: &[u8], start: usize) -> u64 {
+pub fn load(bytes: &[u8], start: usize) -> u64 {
     #[cold]
     fn padded(rest: &[u8]) -> [u8; 8] {
         std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0))
