@@ -33,3 +33,28 @@ A limit with an order keeps breaking ties by its selected values, as the manual 
 
 `Plan::duplicate` used to add every column to the ties of a copied relation. That is gone, since it made the winner depend on whether a relation was copied.
 Two windows are now merged only if their ties agree.
+
+## Paying less for the rule
+
+Reading every column made `lag` and `row_number` 3 to 4 times as costly on the 14 columns of the realistic scans.
+
+| Option | Outcome |
+|---|---|
+| **End the list with the last column that anything reads** | Chosen. Rows that tie that far look the same to every reader, so no winner changes |
+| Run with only the columns that are read, and again with all if two different rows tie | Not built. In a large table some pair nearly always ties, so the job would run twice. A request id also allows no second job after a failed one |
+
+The list is shortened in the last pruning, since windows are merged only if their lists are equal. A key does not count as read, unless it is a float, whose two zeros are peers.
+A computed column needs only its sources. A column that is neither in the list nor computed from it keeps the list whole: that is the result of a sibling `row_number` or `lag`,
+whose pairing with this window's result depends on the later columns.
+
+Processor seconds on 8 million scans, one worker of six cores, the lesser of two runs on a busy machine. All answers had the same checksum.
+
+| Step | Before | After | DuckDB 2.0 |
+|---|---|---|---|
+| `dwell` | 15.8 | 4.5 | 6.0 |
+| `sessions` | 14.9 | 4.6 | 9.3 |
+| `top10` | 3.7 | 1.0 | 5.5 |
+| Each shipment's last depot, the third column | 13.8 | 4.9 | 3.6 |
+| Its last event, the fifth | 13.5 | 6.6 | 3.3 |
+
+**A statement that reads the table's last column gains nothing.** `differential/ties.py` compares stacked windows with DuckDB, which gets the whole list in each `ORDER BY`.

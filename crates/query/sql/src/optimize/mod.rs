@@ -1,6 +1,7 @@
 //! The optimizer. It makes four kinds of pass over a statement and its subplans:
 //!
-//! - `prune` removes the columns that nothing reads, and the operators that only compute those.
+//! - `prune` removes the columns that nothing reads, and the operators that only compute those. In its last pass, `ties` drops
+//!   the columns that could only order rows which nothing tells apart.
 //! - `late_columns` moves the columns that can fail above the joins and limits that do not read them.
 //! - `filters` moves each condition as far down as it may go. On the way, `joins` turns a join into a cheaper kind where a
 //!   condition allows that, `join_order` orders inner joins, `keys` makes keys of equalities that can fail,
@@ -20,15 +21,17 @@ mod keys;
 mod late_columns;
 mod needed_groups;
 mod prune;
+mod ties;
 mod windows;
 
 pub use self::estimate::Estimator;
+use self::prune::Ties;
 pub use self::prune::{TableColumns, read_only_for_ties};
 use crate::algebra::{Columns, Plan, Rel};
 
 /// `needed` are the columns of `root` that the statement returns or sorts by.
 pub fn optimize(plan: &mut Plan, estimator: &Estimator, root: &mut Rel, needed: &Columns) {
-    prune::statement(plan, root, needed);
+    prune::statement(plan, root, needed, Ties::Keep);
     late_columns::lift(plan, root);
     for subplan in plan.subplans_below(root) {
         let mut rel = std::mem::take(&mut plan.subplans[subplan]);
@@ -37,5 +40,5 @@ pub fn optimize(plan: &mut Plan, estimator: &Estimator, root: &mut Rel, needed: 
     }
     filters::push_down(plan, estimator, root);
     aggregates::simplify(plan, root);
-    prune::statement(plan, root, needed);
+    prune::statement(plan, root, needed, Ties::Shorten);
 }

@@ -4,18 +4,35 @@ use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::DataType;
 
+use super::ties;
 use crate::algebra::{Columns, Plan, Rel, SubplanId, scalars};
 
-pub fn statement(plan: &mut Plan, root: &mut Rel, needed: &Columns) {
+/// What pruning does with the columns that break a window's ties.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Ties {
+    /// Windows can be merged only if their ties are the same.
+    Keep,
+    Shorten,
+}
+
+struct Pruner<'a> {
+    plan: &'a mut Plan,
+    ties: Ties,
+    of_subplans: HashMap<SubplanId, Columns>,
+}
+
+pub fn statement(plan: &mut Plan, root: &mut Rel, needed: &Columns, ties: Ties) {
     let values = plan.constants.iter().map(|(&column, &subplan)| (subplan, Columns::from([column])));
-    let mut of_subplans = HashMap::from_iter(values);
-    prune(root, needed.clone(), &mut of_subplans);
-    for subplan in plan.subplans_below(root) {
-        if let Some(needed) = of_subplans.get(&subplan).cloned() {
-            prune(&mut plan.subplans[subplan], needed, &mut of_subplans);
+    let mut pruner = Pruner { of_subplans: HashMap::from_iter(values), plan, ties };
+    prune(root, needed.clone(), &mut pruner);
+    for subplan in pruner.plan.subplans_below(root) {
+        if let Some(needed) = pruner.of_subplans.get(&subplan).cloned() {
+            let mut rel = std::mem::take(&mut pruner.plan.subplans[subplan]);
+            prune(&mut rel, needed, &mut pruner);
+            pruner.plan.subplans[subplan] = rel;
         }
     }
-    plan.read_columns = of_subplans;
+    pruner.plan.read_columns = pruner.of_subplans;
 }
 
 /// Columns of the catalog's tables, each as its table's position and its name.
@@ -26,7 +43,7 @@ pub fn read_only_for_ties(plan: &Plan, root: &Rel, needed: &Columns) -> TableCol
     let mut other_plan = plan.clone();
     let mut other_root = root.clone();
     other_plan.subplans.iter_mut().chain([&mut other_root]).for_each(forget_ties);
-    statement(&mut other_plan, &mut other_root, needed);
+    statement(&mut other_plan, &mut other_root, needed, Ties::Keep);
     let for_ties = &scanned_columns(plan, root) - &scanned_columns(&other_plan, &other_root);
     for_ties.into_iter().map(|(table, name, _)| (table, name)).collect()
 }
@@ -56,7 +73,7 @@ fn scanned_columns(plan: &Plan, root: &Rel) -> BTreeSet<(usize, String, DataType
     scanned
 }
 
-fn prune(rel: &mut Rel, mut needed: Columns, of_subplans: &mut HashMap<SubplanId, Columns>) {
+fn prune(rel: &mut Rel, mut needed: Columns, pruner: &mut Pruner) {
     let is_kept = Vec::from_iter(rel.own_columns().iter().map(|column| needed.contains(column)));
     let mut is_idle = false;
     match rel {
@@ -67,7 +84,7 @@ fn prune(rel: &mut Rel, mut needed: Columns, of_subplans: &mut HashMap<SubplanId
         }
         Rel::Shared { subplan, columns } => {
             keep(columns, &is_kept);
-            of_subplans.entry(*subplan).or_default().extend(columns.iter().map(|(_, shared)| shared));
+            pruner.of_subplans.entry(*subplan).or_default().extend(columns.iter().map(|(_, shared)| shared));
         }
         Rel::Map { definitions, .. } => {
             for definition in definitions.iter().rev() {
@@ -87,6 +104,9 @@ fn prune(rel: &mut Rel, mut needed: Columns, of_subplans: &mut HashMap<SubplanId
             keep(&mut window.columns, &is_kept);
             keep(&mut window.spec.calls, &is_kept);
             is_idle = window.columns.is_empty() && window.spec.top.is_none();
+            if pruner.ties == Ties::Shorten {
+                ties::shorten(pruner.plan, window, &needed);
+            }
         }
         Rel::Union { columns, branches } => {
             keep(columns, &is_kept);
@@ -100,10 +120,10 @@ fn prune(rel: &mut Rel, mut needed: Columns, of_subplans: &mut HashMap<SubplanId
     }
     if is_idle {
         *rel = std::mem::take(rel.inputs_mut().remove(0));
-        return prune(rel, needed, of_subplans);
+        return prune(rel, needed, pruner);
     }
     needed.extend(rel.reads());
-    rel.inputs_mut().into_iter().for_each(|input| prune(input, needed.clone(), of_subplans));
+    rel.inputs_mut().into_iter().for_each(|input| prune(input, needed.clone(), pruner));
 }
 
 fn keep<T>(items: &mut Vec<T>, is_kept: &[bool]) {

@@ -29,6 +29,7 @@ use tidewater_expr::relation::SortColumn;
 
 use self::expressions::readable;
 use self::ties::Replaced;
+pub use self::ties::tells_peers_apart;
 use crate::algebra::{ColumnId, Definition, Limit, Plan, Rel, Renaming, scalars};
 use crate::change::STORED_SOURCE;
 use crate::coerce;

@@ -223,7 +223,7 @@ impl SourceFinder<'_> {
 }
 
 /// Whether a call can give two peers different results.
-pub(super) fn tells_peers_apart(call: &WindowCall) -> bool {
+pub fn tells_peers_apart(call: &WindowCall) -> bool {
     match call.function {
         WindowFunction::Ranking(Ranking::Rank | Ranking::DenseRank)
         | WindowFunction::PercentRank
