@@ -1,7 +1,7 @@
-//! The encodings that are decoded one value at a time: the delta encodings, `BYTE_STREAM_SPLIT` and booleans.
+//! The less common encodings: the delta encodings, `BYTE_STREAM_SPLIT` and booleans.
 //!
 //! Nearly all files use `PLAIN` and dictionary encoding, which `values` decodes in bulk. Each decoder here only
-//! converts its next value to the bytes that `PLAIN` would store. See the specification's
+//! converts values to the bytes that `PLAIN` would store. See the specification's
 //! [Encodings](https://parquet.apache.org/docs/file-format/data-pages/encodings/).
 
 use parquet::basic::Type;
@@ -18,6 +18,7 @@ use super::schema::LeafColumn;
 pub(super) enum ValueEncoding {
     Plain,
     DictionaryIndices(RleDecoder),
+    Deltas(Box<DeltaBinaryPackedDecoder>),
     Other(Box<dyn Decoder>),
 }
 
@@ -46,7 +47,7 @@ impl ValueEncoding {
             }
             (RLE, Type::BOOLEAN, _) => other(Box::new(BooleanDecoder(page.skip(4).and(RleDecoder::new(1))?))),
             (DELTA_BINARY_PACKED, Type::INT32 | Type::INT64, Some(width)) => {
-                other(Box::new(DeltaBinaryPackedDecoder::start(page, width)?))
+                Ok(Self::Deltas(DeltaBinaryPackedDecoder::start(page, width)?.into()))
             }
             (DELTA_LENGTH_BYTE_ARRAY, Type::BYTE_ARRAY, _) => {
                 other(Box::new(DeltaLengthByteArrayDecoder::load(page, rows)?))
@@ -122,7 +123,7 @@ impl Decoder for BooleanDecoder {
 }
 
 /// `DELTA_BINARY_PACKED`. Each block has a minimum delta, and miniblocks that each have their own bit width.
-struct DeltaBinaryPackedDecoder {
+pub(super) struct DeltaBinaryPackedDecoder {
     width: usize,
     count: usize,
     miniblocks_per_block: usize,
@@ -157,6 +158,52 @@ impl DeltaBinaryPackedDecoder {
         })
     }
 
+    /// Appends the next values as the plain encoding has them.
+    pub fn read(&mut self, page: &mut PageStream, count: usize, out: &mut Vec<u8>) -> Result<()> {
+        let start = out.len();
+        out.resize(start + count * self.width, 0);
+        match self.width {
+            4 => self.fill(page, out[start..].as_chunks_mut().0, |number| (number as i32).to_le_bytes()),
+            _ => self.fill(page, out[start..].as_chunks_mut().0, i64::to_le_bytes),
+        }
+    }
+
+    fn fill<T>(&mut self, page: &mut PageStream, mut out: &mut [T], plain: impl Fn(i64) -> T) -> Result<()> {
+        /// One load of a word has all the bits of a delta that is at most this wide.
+        const MAX_BITS: usize = 56;
+        const GROUP_READ: usize = MAX_BITS + size_of::<u64>();
+        while !out.is_empty() {
+            let mut groups = 0;
+            if self.group_left == 0 && self.groups_left == 0 && self.count > 0 {
+                self.next_miniblock(page)?;
+            }
+            if self.group_left == 0 && self.bits <= MAX_BITS {
+                let (bits, mut value) = (self.bits, self.group[7]);
+                let wanted = self.groups_left.min(self.count / 8);
+                let bytes = page.fill(1)?;
+                for group in out.as_chunks_mut::<8>().0.iter_mut().take(wanted) {
+                    let Some(packed) = bytes[groups * bits..].first_chunk::<GROUP_READ>() else { break };
+                    for (index, slot) in group.iter_mut().enumerate() {
+                        let word = packed[index * bits / 8..].first_chunk().expect("within reach");
+                        let delta = u64::from_le_bytes(*word) >> (index * bits % 8) & ((1 << bits) - 1);
+                        value = value.wrapping_add(self.min_delta.wrapping_add(delta as i64));
+                        *slot = plain(value);
+                    }
+                    groups += 1;
+                }
+                page.consume(groups * bits);
+                self.group[7] = value;
+                self.groups_left -= groups;
+                self.count -= 8 * groups;
+            }
+            if groups == 0 {
+                out[0] = plain(self.number(page)?);
+            }
+            out = &mut out[(8 * groups).max(1)..];
+        }
+        Ok(())
+    }
+
     fn number(&mut self, page: &mut PageStream) -> Result<i64> {
         self.count = self.count.checked_sub(1).ok_or_else(unexpected_eof)?;
         if self.group_left == 0 {
@@ -166,16 +213,21 @@ impl DeltaBinaryPackedDecoder {
         Ok(self.group[7 - self.group_left])
     }
 
+    fn next_miniblock(&mut self, page: &mut PageStream) -> Result<()> {
+        if self.bit_widths.is_empty() {
+            self.min_delta = page.zigzag()?;
+            page.append_to(&mut self.bit_widths, self.miniblocks_per_block)?;
+            self.bit_widths.reverse();
+        }
+        let bits = self.bit_widths.pop().filter(|&bits| bits <= 64);
+        self.bits = bits.ok_or_else(|| corrupt("a miniblock's bit width is over 64"))?.into();
+        self.groups_left = self.groups_per_miniblock;
+        Ok(())
+    }
+
     fn next_group(&mut self, page: &mut PageStream) -> Result<()> {
         if self.groups_left == 0 {
-            if self.bit_widths.is_empty() {
-                self.min_delta = page.zigzag()?;
-                page.append_to(&mut self.bit_widths, self.miniblocks_per_block)?;
-                self.bit_widths.reverse();
-            }
-            let bits = self.bit_widths.pop().filter(|&bits| bits <= 64);
-            self.bits = bits.ok_or_else(|| corrupt("a miniblock's bit width is over 64"))?.into();
-            self.groups_left = self.groups_per_miniblock;
+            self.next_miniblock(page)?;
         }
         // Some writers truncate the last miniblock after its last value.
         let mut packed = [0; 64 + 16];
@@ -190,17 +242,6 @@ impl DeltaBinaryPackedDecoder {
             *slot = value;
         }
         (self.groups_left, self.group_left) = (self.groups_left - 1, 8);
-        Ok(())
-    }
-}
-
-impl Decoder for DeltaBinaryPackedDecoder {
-    fn next(&mut self, page: &mut PageStream, out: &mut ValueBuffer) -> Result<()> {
-        let number = self.number(page)?;
-        match self.width {
-            4 => out.bytes.extend_from_slice(&(number as i32).to_le_bytes()),
-            _ => out.bytes.extend_from_slice(&number.to_le_bytes()),
-        }
         Ok(())
     }
 }

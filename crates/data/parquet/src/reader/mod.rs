@@ -7,6 +7,7 @@ mod column;
 mod convert;
 mod created_by;
 mod encodings;
+mod expand;
 mod field;
 mod footer;
 mod levels;
