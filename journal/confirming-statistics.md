@@ -61,3 +61,16 @@ Files whose footers prove nothing are now read: those of unlisted writers, and I
 
 - A writer that computes both copies wrongly is caught only by reading. The list of trusted writers and `ignore` are for that.
 - A column whose type conflicts with the table's is still taken for all NULL on the footer's word, if that has no bounds and counts every row as NULL.
+
+## Skipping by the keys themselves
+
+In DuckDB's files a filter still skips the other columns of the batches that it rejects ([late materialization](late-materialization.md)), but the bounds of a join's keys skipped nothing.
+TPC-DS 21, 37 and 39, which join a few dates to 49 million rows in the order of their dates, took 1.7 to 2.8 times the processor time of 0.3.1.
+
+| Option | Outcome |
+|---|---|
+| Decode the deciding column in the footer's place | Not built. It needs a second column reader inside the selection of row groups |
+| Give the scan all of the keys' bounds as its filter | Built first. TPC-DS 21 fell only from 1.4 to 1.0 processor seconds, and 37 not at all: the other key is a plain column, and decompressing it was half of the time |
+| **After a batch that no join kept, give the scan the one bound that rejects it** | Chosen. It relies on no statistics, so it is safe for any writer |
+
+From S3 the skipped columns are still downloaded, so there only the processor time comes back.

@@ -1,8 +1,12 @@
 //! Scans a split of a table, without the row groups and the rows that its first filter or its joins rule out.
 
+use std::cell::LazyCell;
+
+use arrow::datatypes::DataType;
 use tidewater_datasource::{RowFilter, ScanOutput, SplitScan};
 use tidewater_expr::{
-    AggregateQuery, NamedExpr, Operation, PruningPredicate, RowEvaluator, ScalarExpr, schema_of,
+    AggregateQuery, ColumnDef, NamedExpr, Operation, PruningPredicate, RowEvaluator, ScalarExpr,
+    SerializedType, schema_of,
 };
 use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{Branch, Operator, Source};
@@ -68,33 +72,52 @@ impl TableScan<'_> {
         let own_filter = pipeline.first_filter();
         let next_filter = self.aggregation.filter(|_| self.branch.operators.is_empty()).map(|it| it.1);
         let first_filter = own_filter.as_deref().or(next_filter);
-        let may_keep_any = |rows, columns: &[_]| first_filter.is_none_or(|it| it.may_keep_any(rows, columns));
-        let reads = first_filter.map_or(&[][..], RowEvaluator::filter_columns);
-        let filter = reads.contains(&false).then_some(RowFilter { reads, may_keep_any: &may_keep_any });
+        let key_filters = LazyCell::new({
+            let conditions = pipeline.key_conditions(&self.branch.operators).unwrap_or_default();
+            || self.compile(conditions)
+        });
 
-        // Rows that the scan returns are filtered again here, so the scan applies the filter only while nothing passes
-        // it.
-        let mut kept_nothing = true;
+        // Rows that the scan returns are filtered again here. So the scan gets a filter only while nothing passes that one.
+        let mut rejecting = first_filter;
         let mut kept_rows = 0;
         while !pipeline.has_enough()
-            && let Some(scanned) = scan.next_filtered(filter.filter(|_| kept_nothing))
+            && let Some(scanned) = next_batch(&mut scan, rejecting)
         {
             self.attempt.report_progress();
             next_split.offer_to(&mut scan);
-            match scanned? {
-                ScanOutput::Rows(batch) => {
-                    stats.input_rows += batch.num_rows() as u64;
-                    pipeline.push(&batch, &mut |rows| output.add(rows))?;
+            let batch = match scanned? {
+                ScanOutput::Rows(batch) => batch,
+                ScanOutput::Skipped(rows) => {
+                    stats.input_rows += rows as u64;
+                    continue;
                 }
-                ScanOutput::Skipped(rows) => stats.input_rows += rows as u64,
-            }
+            };
+            stats.input_rows += batch.num_rows() as u64;
+            let mut has_output = false;
+            pipeline.push(&batch, &mut |rows| {
+                has_output = true;
+                output.add(rows)
+            })?;
             let kept = if own_filter.is_some() { pipeline.first_filtered_rows() } else { output.kept_rows() };
-            kept_nothing = std::mem::replace(&mut kept_rows, kept) == kept;
+            let kept_nothing = std::mem::replace(&mut kept_rows, kept) == kept;
+            rejecting = first_filter.filter(|_| kept_nothing);
+            // Testing keys skips the rows that a file's statistics could not be shown to rule out.
+            if rejecting.is_none() && !has_output {
+                let columns = Vec::from_iter(batch.columns().iter().cloned().map(Some));
+                rejecting = key_filters.iter().find(|it| !it.may_keep_any(batch.num_rows(), &columns));
+            }
         }
         stats.kept_rows = output.kept_rows();
         stats.pruned_row_groups = scan.pruned_row_groups();
         read_ahead.replace(scan.into_read_ahead().map(|it| (self.attempt.task.stage, it)));
         Ok(())
+    }
+
+    fn compile(&self, conditions: Vec<ScalarExpr>) -> Vec<RowEvaluator> {
+        let column = ColumnDef { name: "a key's bound".into(), data_type: SerializedType(DataType::Boolean) };
+        let filters = conditions.into_iter().map(|scalar| NamedExpr { column: column.clone(), scalar });
+        let compile = |filter| RowEvaluator::projecting(&self.branch.columns, Some(&filter), &[]).ok();
+        filters.take(MAX_KEY_CONDITIONS).filter_map(compile).collect()
     }
 
     /// The filter may come after scalar subqueries, whose values are known by now.
@@ -107,4 +130,11 @@ impl TableScan<'_> {
         };
         Some(filter.scalar.with_constants(self.branch.columns.len(), &values))
     }
+}
+
+/// If the filter rejects a whole batch, the columns that it does not read are not decoded.
+fn next_batch(scan: &mut SplitScan, filter: Option<&RowEvaluator>) -> Option<Result<ScanOutput, TaskError>> {
+    let may_keep_any = |rows, columns: &[_]| filter.is_none_or(|it| it.may_keep_any(rows, columns));
+    let reads = filter.map_or(&[][..], RowEvaluator::filter_columns);
+    scan.next_filtered(reads.contains(&false).then_some(RowFilter { reads, may_keep_any: &may_keep_any }))
 }
