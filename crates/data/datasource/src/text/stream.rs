@@ -14,6 +14,8 @@ use tidewater_fileio::{
 };
 use tidewater_memory::MemoryReservation;
 
+use super::evidence::Sampling;
+
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 const GZIP_MAGIC: &[u8] = b"\x1F\x8B";
 const ZSTD_MAGIC: &[u8] = b"\x28\xB5\x2F\xFD";
@@ -51,6 +53,18 @@ impl TextStream {
     /// Opens a file for its first lines.
     pub fn open_start(file: &OpenFile, budget: &ScanMemory) -> Result<Self> {
         Self::new(file, 0..file.size, SMALL_READ_BYTES, budget)
+    }
+
+    /// Opens a file for inferring its types. Small reads of a long sample would each wait for the object store.
+    pub fn open_sample(file: &OpenFile, sampling: &Sampling, budget: &ScanMemory) -> Result<Self> {
+        const MIN_LONG_ROWS: usize = 2048;
+        let is_long = sampling.rows >= MIN_LONG_ROWS || sampling.bytes > SMALL_READ_BYTES as u64;
+        if !(is_long && file.is_remote()) {
+            return Self::open_start(file, budget);
+        }
+        let mut budget = budget.clone();
+        budget.read_to_end();
+        Self::open(file, 0..file.size, &budget)
     }
 
     fn new(file: &OpenFile, bytes: Range<u64>, memory: usize, budget: &ScanMemory) -> Result<Self> {

@@ -93,7 +93,7 @@ pub(in crate::text) fn sample(
     sampling: &Sampling,
     budget: &ScanMemory,
 ) -> Result<FileSample> {
-    let mut stream = TextStream::open_start(file, budget)?;
+    let mut stream = TextStream::open_sample(file, sampling, budget)?;
     let named = skip_preamble(&mut stream, options)?;
     let lines = sniff::check_csv(&mut stream)?;
     if !stated.delimiter && named != Some(options.delimiter) {

@@ -32,10 +32,12 @@ use super::stream::{SMALL_READ_BYTES, TextStream};
 const MAX_DEPTH: usize = 64;
 /// An object that is used as a map has no end of keys, so only this many nested ones in a file become columns.
 const MAX_NESTED_COLUMNS: usize = 256;
+const MAX_EXPECTED_KEYS: usize = 256;
+const MAX_EXPECTED_NAME_BYTES: usize = 128;
 
 /// Returns a file's keys, and what its first rows show about their types.
 pub(super) fn sample(file: &OpenFile, sampling: &Sampling, budget: &ScanMemory) -> Result<FileSample> {
-    let mut objects = ObjectReader::for_sample(TextStream::open_start(file, budget)?, budget);
+    let mut objects = ObjectReader::for_sample(TextStream::open_sample(file, sampling, budget)?, budget);
     sniff::check_json(&mut objects.stream)?;
     let mut columns: Vec<(String, ColumnEvidence)> = Vec::new();
     let mut positions = HashMap::new();
@@ -104,8 +106,11 @@ pub(super) fn find_split_points(file: &OpenFile, spacing: u64, budget: &ScanMemo
 
 pub(super) struct JsonRows {
     objects: ObjectReader,
-    /// Each wanted column and each object around one, by its name in lower case.
-    keys: HashMap<String, Key>,
+    /// The position in `keys` of each wanted column and each object around one, by its name in lower case.
+    positions: HashMap<String, usize>,
+    keys: Vec<Key>,
+    /// The first row's keys in their order. Most rows have the same, which then need no lookup.
+    expected: Vec<KnownName>,
     /// The current row's values, concatenated.
     bytes: Vec<u8>,
     /// For each wanted column, its value's range in `bytes`, and its syntax.
@@ -119,6 +124,18 @@ pub(super) struct JsonRows {
     /// The table's columns in lower case, until a row of the file has had one of them.
     unmet_columns: HashSet<String>,
     has_keys: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Meaning {
+    /// A position in [`JsonRows::keys`].
+    key: Option<usize>,
+    is_allowed: bool,
+}
+
+struct KnownName {
+    name: Box<str>,
+    meaning: Meaning,
 }
 
 #[derive(Default)]
@@ -151,13 +168,16 @@ impl JsonRows {
             }
             keys.entry(name.into()).or_default().columns.push(column);
         }
+        let (positions, keys) = keys.into_iter().zip(0..).map(|((name, key), at)| ((name, at), key)).unzip();
         // The client checks only a sample of a large table's files.
         let table_columns = options.csv.column_names.iter().chain(&options.stated_columns);
         let unmet_columns =
             table_columns.filter(|_| slice == (0..file.size)).map(|it| it.to_lowercase()).collect();
         Ok(Self {
             objects: ObjectReader::new(TextStream::open(file, slice, budget)?, budget),
+            positions,
             keys,
+            expected: Vec::new(),
             bytes: Vec::new(),
             values: vec![None; columns.len()],
             key_depths: vec![None; columns.len()],
@@ -175,16 +195,33 @@ impl JsonRows {
         self.key_depths.fill(None);
         let mut problem = None;
         let mut has_other_key = false;
+        let mut visited = 0;
         self.objects.visit(NestedKeys::OfLastCopy, &mut |name, depth, value| {
-            has_other_key |= depth == 0 && self.allowed.as_ref().is_some_and(|it| !it.has_exactly(name));
-            let Some(key) = self.keys.get(&*fold_case(name)) else { return Ok(false) };
+            let meaning = match self.expected.get(visited) {
+                Some(known) if *known.name == *name => known.meaning,
+                known => {
+                    let meaning = Meaning {
+                        key: self.positions.get(&*fold_case(name)).copied(),
+                        is_allowed: self.allowed.as_ref().is_none_or(|it| it.has_exactly(name)),
+                    };
+                    // Rows whose keys vary would otherwise pay for a copy of each.
+                    if known.is_none() && visited < MAX_EXPECTED_KEYS && name.len() <= MAX_EXPECTED_NAME_BYTES {
+                        self.expected.push(KnownName { name: name.into(), meaning });
+                    }
+                    meaning
+                }
+            };
+            visited += 1;
+            has_other_key |= depth == 0 && !meaning.is_allowed;
+            let Some(key) = meaning.key.map(|at| &self.keys[at]) else { return Ok(false) };
             for wanted in &key.columns {
                 let column = wanted.position;
                 let earlier_depth = self.key_depths[column];
                 if earlier_depth.is_some_and(|earlier| earlier != depth) {
                     problem = Some(ambiguous_name(name));
                 }
-                if wanted.name != name && !wanted.ignores_case {
+                let is_exact = wanted.name == name;
+                if !is_exact && !wanted.ignores_case {
                     continue;
                 }
                 let spelling = &mut self.spellings[column];
@@ -196,7 +233,7 @@ impl JsonRows {
                     ));
                 }
                 spelling.clear();
-                if wanted.name != name {
+                if !is_exact {
                     spelling.push_str(name);
                 }
                 self.key_depths[column] = Some(depth);
