@@ -15,6 +15,7 @@ mod backup_names;
 mod binding;
 mod claims;
 mod client;
+mod column_threads;
 mod empty_columns;
 mod environment;
 mod error;

@@ -7,14 +7,16 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{CatalogVersion, ClientReply, ClientRequest, ReadTarget, ReaderId};
 use tidewater_datasource::{
-    FileOpener, InputTable, SplitScan, cast_to_schema, decode_schema, prefetch_files, scan_file,
-    without_null_types,
+    FileOpener, InputTable, cast_to_schema, decode_schema, prefetch_files, scan_file, without_null_types,
 };
 use tidewater_export::DirectOutput;
 use tidewater_expr::PruningPredicate;
-use tidewater_types::{Cause, Failure, InputFormat, JobId, StoredFile, TableManifest, TableState, TaskError};
+use tidewater_types::{
+    Cause, Failure, InputFile, InputFormat, JobId, StoredFile, TableManifest, TableState, TaskError,
+};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::column_threads::ColumnThreads;
 use crate::lease::Lease;
 use crate::output::JobOrigin;
 use crate::upload::READER_MEMORY_PER_COLUMN;
@@ -156,7 +158,16 @@ impl TableSnapshot {
     /// Returns the rows in order. The iterator blocks, so do not drive it on the runtime's own threads.
     pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
         let refusal = self.direct.as_ref().map(|_| Err(crate::output::not_stored()));
-        refusal.into_iter().chain(read(self.source(), None, self.opener.clone())).map(|batch| Ok(batch?))
+        let mut source = self.source();
+        let files = std::mem::take(&mut source.files).to_vec();
+        let open = prefetch_files(&files, self.opener.clone());
+        let rows = files.into_iter().flat_map(move |file| -> Box<dyn Iterator<Item = _> + Send> {
+            match ColumnThreads::start(&source, &file, &open) {
+                Some(threads) => Box::new(threads),
+                None => Box::new(read_file(&source, file, None, open.clone())),
+            }
+        });
+        refusal.into_iter().chain(rows).map(|batch| Ok(batch?))
     }
 
     pub(crate) fn source(&self) -> InputTable {
@@ -174,21 +185,21 @@ pub(crate) fn read(
     let files = std::mem::take(&mut source.files).to_vec();
     let pruning = pruning.map(Arc::new);
     let open = prefetch_files(&files, open);
-    files.into_iter().flat_map(move |file| {
-        let scan = scan_file(&source, file, reader_memory(&source.schema), open.clone());
-        logical_batches(scan, source.schema.clone(), pruning.clone())
-    })
+    files.into_iter().flat_map(move |file| read_file(&source, file, pruning.clone(), open.clone()))
 }
 
 fn reader_memory(schema: &SchemaRef) -> usize {
     READER_MEMORY.max(READER_MEMORY_PER_COLUMN * tidewater_datasource::leaf_count(schema))
 }
 
-fn logical_batches(
-    mut scan: SplitScan,
-    schema: SchemaRef,
+pub(crate) fn read_file(
+    table: &InputTable,
+    file: InputFile,
     pruning: Option<Arc<PruningPredicate>>,
-) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send {
+    open: Arc<dyn FileOpener>,
+) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send + use<> {
+    let schema = table.schema.clone();
+    let mut scan = scan_file(table, file, reader_memory(&schema), open);
     if let Some(pruning) = pruning {
         scan = scan.with_pruning(Box::new(move |extents| pruning.may_match(extents)));
     }
