@@ -34,6 +34,8 @@ const FEW_RESULT_RANGES: f64 = 128.0;
 /// However few workers a job is planned for, its ranges are small enough to occupy those that join later.
 const MAX_RANGE_BYTES: f64 = (4u64 << 30) as f64;
 const MAX_RANGES_FOR_SIZE: u32 = 16_384;
+/// This allows for the two sides of a join.
+const MIN_BUFFER_BYTES_PER_BUCKET: f64 = 256.0;
 /// Finishing this many groups pays for a task, however small their partials are.
 const GROUPS_PER_TASK: f64 = 100_000.0;
 /// A request costs about as much as fetching and reducing this many bytes.
@@ -512,7 +514,9 @@ impl<'a> ExchangePlanner<'a> {
             ExchangeKind::Group if is_one_pass => self.buckets_for_tables(runs, ranges, parts),
             _ => self.buckets_for_cache(runs, ranges, parts),
         };
-        (buckets.ceil().max(finer).max(1.0) as u32, is_one_pass)
+        // An estimate may be absurdly high, and the plan must still be valid.
+        let most = (runs.buffer / MIN_BUFFER_BYTES_PER_BUCKET / f64::from(ranges / parts)).floor();
+        (buckets.ceil().max(finer).min(most).max(1.0) as u32, is_one_pass)
     }
 
     /// Hash tables grow by doubling, and those of a bucket's grouping sets compete for memory. So a bucket that nearly fills
