@@ -158,6 +158,15 @@ fn windows_with_the_same_partitions_are_one() {
 }
 
 #[test]
+fn ties_end_with_the_last_column_that_is_read() {
+    let scanned = |column: &str| {
+        let sql = format!("SELECT {column} FROM a QUALIFY row_number() OVER (ORDER BY 1 + 1) = 1");
+        inspect(&sql, |planned| planned.plan().table_reads()[0].columns.fields().len())
+    };
+    assert_eq!([scanned("k"), scanned("v")], [1, 2]);
+}
+
+#[test]
 fn not_in_a_large_table_needs_no_broadcast() {
     check("SELECT v NOT IN (SELECT v FROM b) FROM a", "NullAwareMark=(a, b)");
     check("SELECT v NOT IN (SELECT v FROM a) FROM b", "Single(Single(Mark=(b, a), Sort(a)), Sort(a?))");
@@ -235,7 +244,7 @@ fn a_join_that_drops_rows_comes_before_those_that_only_add_columns() {
     );
     check(
         "SELECT b.v FROM a LEFT JOIN b USING (k) JOIN c ON b.v = c.k WHERE c.v = 1",
-        "Inner=(Inner=(a, b?), c?)",
+        "Inner=(a, Inner=(b, c?))",
     );
     check(
         "SELECT b.v FROM a LEFT JOIN b USING (k) JOIN c ON coalesce(b.v, 0) = c.k WHERE c.v = 1",
@@ -252,4 +261,43 @@ fn an_aggregation_computes_only_the_groups_that_a_selective_join_needs() {
     let sql = |filter| format!("SELECT (SELECT avg(v) FROM a WHERE a.k = c.k) FROM c {filter}");
     check(&sql("WHERE v = 1"), "Left=(c?, Aggregate(Semi=(a, c?)))");
     check(&sql(""), "Left=(c, Aggregate(a))");
+}
+
+#[test]
+fn an_outer_join_that_is_really_inner_is_ordered_with_the_others() {
+    check(
+        "SELECT a.v FROM a LEFT JOIN b USING (k), c WHERE b.v = c.k AND c.v = 1",
+        "Inner=(a, Inner=(b, c?))",
+    );
+}
+
+#[test]
+fn a_cte_that_keeps_few_rows_of_a_join_is_computed_once() {
+    let sql = |filter| {
+        format!(
+            "WITH t AS (SELECT a.v FROM a, c WHERE a.k = c.k {filter}) SELECT v FROM t UNION ALL SELECT v FROM t"
+        )
+    };
+    check(&sql("AND c.v = 1"), "Union(Inner=(a, c?), Inner=(a, c?))");
+    check(
+        &sql("AND c.v = 1 AND a.v = 2 AND c.k % 7 = 3"),
+        "Union(shared Inner=?(a?, c?), shared Inner=?(a?, c?))",
+    );
+}
+
+#[test]
+fn an_anti_join_with_a_large_table_gets_only_the_keys_that_it_needs() {
+    check("SELECT v FROM c ANTI JOIN a USING (k)", "Anti=(c, Aggregate(Semi=(a, c)))");
+    check("SELECT c.v FROM c ANTI JOIN a ON a.k = c.k AND a.v > c.v", "Anti=?(c, a)");
+}
+
+#[test]
+fn aggregations_that_differ_only_in_their_filters_share_a_scan() {
+    let sql = |value| {
+        format!(
+            "SELECT * FROM (SELECT count(*) FROM a WHERE k = 1), (SELECT sum({value}) FROM a WHERE k = 2)"
+        )
+    };
+    check(&sql("v"), "Inner(shared Aggregate(a?), shared Aggregate(a?))");
+    check(&sql("7 % v"), "Inner(Aggregate(a?), Aggregate(a?))");
 }

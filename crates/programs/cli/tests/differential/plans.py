@@ -29,6 +29,8 @@ PADDED_TABLES, PADDING_ROWS = ["t3", "t4"], 2_000_000
 REWRITES = {
     "SELECT a NOT IN (SELECT b FROM t4 AS r1) FROM t2": "the subquery has a NULL",
     "SELECT (SELECT count(*) FROM t4 AS r1 WHERE r1.a = t2.a) FROM t2 WHERE b = 1": "Semi join",
+    "SELECT a FROM t2 ANTI JOIN t4 AS r1 USING (a)": "Semi join",
+    "SELECT (SELECT count(*) FROM t4 AS r1 WHERE a = 1), (SELECT max(b) FROM t4 AS r1 WHERE a = 2) FROM t1": "Shared",
 }
 MIN_COMPARED_SHARE = 0.95
 
@@ -220,7 +222,53 @@ class Large(Generator):
         return f"SELECT *, {self.scalar_subquery(outer)} FROM t2 AS r0 WHERE {few}"
 
 
-VARIANTS = {"integers": Generator, "floats": Floats, "strings": Strings, "large": Large}
+class Joins(Large):
+    """Anti joins of a small table, outer joins that a later join makes inner, and selective CTEs that are read twice."""
+
+    def statement(self):
+        r0, r1, r2 = ([f"r0{number}.{column}" for column in COLUMNS] for number in range(3))
+        small, large, other = self.pick("t0", "t1", "t2", "t2", "t2"), self.pick(*PADDED_TABLES), self.pick("t2", *PADDED_TABLES)
+        on = " AND ".join([self.link(r0, r1) for _ in range(self.pick(1, 1, 2))] + [self.condition(r0 + r1, [])] * self.chance(0.2))
+        if self.chance(0.35):
+            return f"SELECT {self.value(r0, [])}, r00.b FROM {small} AS r00 WHERE NOT EXISTS (SELECT 1 FROM {large} AS r01 WHERE {on})"
+        items = ", ".join(f"{self.value(own, [])} AS {name}" for own, name in zip([r0, r1, r0 + r1], COLUMNS, strict=True))
+        if self.chance(0.55):
+            joined = f"{other} AS r00 {self.pick('LEFT', 'LEFT', 'RIGHT', 'FULL')} JOIN {large} AS r01 ON {on}"
+            where = f" WHERE {self.condition(r0 + r1 + r2, [])}" * self.chance(0.5)
+            return f"SELECT {items} FROM {joined} JOIN {small} AS r02 ON {self.link(self.pick(r0, r1, r1), r2)}{where}"
+        filters = " AND ".join(f"({column} IS NULL) = ({self.pick('1 = 0', '1 = 0', '1 = 0', '1 = 0', '1 = 1')})" for column in self.random.sample(r0 + r1, 3))
+        self.tables = ["w"]
+        readers = f"{self.select([], 3)} UNION ALL {self.select([], 3)}"
+        return f"WITH w AS (SELECT {items} FROM {other} AS r00, {large} AS r01 WHERE {filters} AND {on}) {readers}"
+
+
+class Siblings(Generator):
+    """Aggregations without keys over the same tables, which are large, but have only a few rows that pass any filter."""
+
+    IS_PADDED = True
+
+    def statement(self):
+        own = [f"r{number}.{column}" for number in range(self.pick(1, 1, 2)) for column in COLUMNS]
+        source = f"{self.pick(*PADDED_TABLES)} AS r0"
+        if len(own) > len(COLUMNS):
+            source += f" {self.pick('JOIN', 'JOIN', 'JOIN', 'LEFT JOIN')} {self.pick('t0', 't2', 't2', 't3')} AS r1 ON {self.link(own[:3], own[3:])}"
+        self.spare_parts, self.aliases = self.pick(0, 0, 0, 1), 2
+        common = [self.condition(own, [])] * self.chance(0.3)
+
+        def sibling():
+            terms = common + [self.condition(self.pick(own[:3], own[-3:], own), []) for _ in range(self.pick(0, 1, 1, 2))]
+            return f"(SELECT {self.aggregate(own, [])} AS a FROM {source}{' WHERE ' * bool(terms)}{' AND '.join(terms)})"
+
+        first, second, third = sibling(), sibling(), sibling()
+        return self.pick(
+            f"SELECT {first}, {second}, {third} FROM t1",
+            f"SELECT x.a, z.a FROM t1, {first} AS x, {second} AS y, {third} AS z{self.pick('', ' WHERE y.a > 1', ' WHERE x.a > 1 AND z.a < 5')}",
+            f"SELECT a, {first} FROM t2 WHERE b <= {second} OR c > {third}",
+            f"SELECT a FROM {first} AS x WHERE a > 0 UNION ALL SELECT y.a FROM t2 LEFT JOIN {second} AS y ON y.a = t2.a",
+        )
+
+
+VARIANTS = {"integers": Generator, "floats": Floats, "strings": Strings, "large": Large, "joins": Joins, "siblings": Siblings}
 
 
 def definitions(variant):

@@ -97,6 +97,20 @@ impl Estimator {
     }
 }
 
+/// Whether a relation joins tables, and its filters keep so few rows that storing those costs less than a second scan.
+pub fn is_selective_join(rel: &Rel) -> bool {
+    const MAX_SHARE: f64 = 0.002;
+    let is_inner = |it: &Rel| matches!(it, Rel::Join(join) if join.kind == JoinType::Inner);
+    let is_plain =
+        |it: &Rel| is_inner(it) || matches!(it, Rel::Scan { .. } | Rel::Map { .. } | Rel::Filter { .. });
+    let conditions = rel.operators().filter(|it| !matches!(it, Rel::Map { .. })).flat_map(Rel::scalars);
+    let filters =
+        conditions.flat_map(|it| scalars::split(it, AND)).filter(|it| scalars::reads(it).len() == 1);
+    rel.operators().all(is_plain)
+        && rel.operators().any(is_inner)
+        && filters.map(selectivity).product::<f64>() <= MAX_SHARE
+}
+
 fn of_join(join: &Join, left: Estimate, right: Estimate) -> Estimate {
     let pairs = join.estimated_rows.unwrap_or_else(|| {
         let (keys, others): (Vec<_>, Vec<_>) =

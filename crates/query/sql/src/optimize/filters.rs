@@ -34,7 +34,7 @@ pub fn push_down(plan: &mut Plan, estimator: &Estimator, root: &mut Rel) {
     }
 }
 
-fn any_of(terms: Vec<Term>) -> Option<Term> {
+pub fn any_of(terms: Vec<Term>) -> Option<Term> {
     let (scalars, texts): (Vec<_>, Vec<_>) = terms.into_iter().map(|term| (term.scalar, term.text)).unzip();
     (!scalars.contains(&scalars::literal(true)))
         .then(|| Term::total(scalars::any(scalars), texts.join(" OR ")))

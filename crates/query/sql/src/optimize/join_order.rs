@@ -10,7 +10,7 @@ use tidewater_expr::relation::JoinType;
 use super::conditions::{implied, normalized, transferred};
 use super::estimate::{Estimate, selectivity};
 use super::filters::Pushdown;
-use super::{keys, needed_groups};
+use super::{joins, keys, needed_groups};
 use crate::algebra::scalars::{self, EQUALS};
 use crate::algebra::{Columns, Join, Rel, Term};
 
@@ -23,7 +23,8 @@ const LOOKUP_PENALTY: f64 = 100.0;
 const LOOKUP_SHARE: f64 = 0.9;
 
 /// Returns the optimized form of an inner join with a filter of `above` over it.
-pub fn push(pushdown: &mut Pushdown, join: Rel, above: Vec<Term>) -> Rel {
+pub fn push(pushdown: &mut Pushdown, mut join: Rel, above: Vec<Term>) -> Rel {
+    make_inner(&mut join, above.clone());
     let mut inputs = Vec::new();
     let mut terms = Vec::new();
     take_apart(join, &mut inputs, &mut terms);
@@ -67,6 +68,22 @@ pub fn push(pushdown: &mut Pushdown, join: Rel, above: Vec<Term>) -> Rel {
         _ => return joined.filter(can_fail),
     }
     joined
+}
+
+/// Turns each outer join into an inner one if the terms above drop its unmatched rows, so that its inputs are ordered too.
+fn make_inner(rel: &mut Rel, mut above: Vec<Term>) {
+    match rel {
+        Rel::Filter { input, terms } => make_inner(input, [&terms[..], &above].concat()),
+        Rel::Join(join) => {
+            while joins::drop_outer_side(join, &above) {}
+            if join.kind == JoinType::Inner {
+                above.extend(join.terms.iter().cloned());
+                make_inner(&mut join.left, above.clone());
+                make_inner(&mut join.right, above);
+            }
+        }
+        _ => {}
+    }
 }
 
 fn take_apart(rel: Rel, inputs: &mut Vec<Rel>, terms: &mut Vec<Term>) {

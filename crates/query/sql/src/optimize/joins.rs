@@ -6,7 +6,7 @@ use tidewater_expr::relation::JoinType;
 
 use super::conditions::{normalized, rejects_nulls, transferred};
 use super::filters::Pushdown;
-use super::{keys, needed_groups};
+use super::{keys, needed_groups, needed_keys};
 use crate::algebra::{Definition, Join, Plan, Rel, Term, scalars};
 
 /// A null-aware join with no other key must broadcast its right side. Beyond this size, two more scans of that cost less.
@@ -56,6 +56,7 @@ pub fn push(pushdown: &mut Pushdown, mut join: Join, mut terms: Vec<Term>) -> Re
     if !matches!(join.kind, JoinType::Full | JoinType::NullAwareMark) {
         needed_groups::restrict(pushdown, &mut join.left, &mut join.right, &join.terms);
     }
+    needed_keys::restrict(pushdown, &mut join);
     sink(pushdown, join).filter(terms)
 }
 
@@ -102,7 +103,7 @@ fn without_null_awareness(plan: &mut Plan, mut join: Join) -> Rel {
 }
 
 /// Stops preserving a side whose unmatched rows a term would drop. Returns whether it has.
-fn drop_outer_side(join: &mut Join, terms: &[Term]) -> bool {
+pub fn drop_outer_side(join: &mut Join, terms: &[Term]) -> bool {
     let needs = |side: &Rel| {
         let columns = side.columns();
         terms.iter().any(|term| rejects_nulls(&term.scalar, &columns))

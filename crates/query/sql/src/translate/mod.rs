@@ -37,6 +37,7 @@ use crate::context::Context;
 use crate::declared::{DeclaredType, scanned_value};
 use crate::lower::{to_supported_type, whole_number};
 use crate::names::{display_name, without_id};
+use crate::optimize::is_selective_join;
 use crate::rules::is_unreadable;
 use crate::typed::TypedExpr;
 
@@ -279,6 +280,9 @@ impl<'a> Translator<'a> {
             |value: &Value| scalars::reads(&value.typed.scalar).iter().any(|&it| !rows.rel.has_column(it));
         if !rows.rel.free_columns().is_empty() || rows.values.iter().any(reads_outer) {
             return Ok(rows);
+        }
+        if is_selective_join(&rows.rel) {
+            self.plan.share(&mut rows.rel);
         }
         let copy = self.duplicate(&mut rows);
         self.repeated.insert(id.into(), Some(rows));
