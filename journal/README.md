@@ -373,6 +373,9 @@ These record searches and the leads that were followed:
 - [Names, addresses and temporary keys](names-and-keys.md)
 - [Planning 800,000 objects](planning-800000-objects.md)
 - [Printing CSV and JSON](printing-rows.md)
+- [Fetching, many partitions, JSON and MERGE](ways-in-and-out.md)
+- [Decoding scattered NULLs, short runs and deltas](decoding-nulls-and-deltas.md)
+- [The fixed cost of a query, and four rewrites](quick-queries.md)
 - [Buckets that leave the group stage room, and bounded estimates](room-for-the-group-stage.md)
 - [A slow link to S3](slow-links-to-s3.md)
 - [Three benchmarks that compare two binaries](three-benchmarks.md)

@@ -105,6 +105,8 @@ fn plan_at(
         cluster_version,
         destination: OutputDestination::new(None, 1),
         overrides,
+        partition_columns: &[],
+        may_sample_ahead: false,
     };
     tidewater_planner::plan(request).unwrap().plan
 }

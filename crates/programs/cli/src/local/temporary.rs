@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::{env, fs, io};
 
+use tidewater_types::ByteCount;
+
 use super::{ClusterKind, LocalCluster, StartedCluster};
 use crate::args::ClusterSize;
 use crate::args::security::AccessArgs;
@@ -52,6 +54,11 @@ impl TemporaryCluster {
     /// Returns the folder, for other files that should be removed with the cluster.
     pub fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    pub fn free_disk(&self) -> Option<ByteCount> {
+        let system = rustix::fs::statvfs(&self.folder).ok()?;
+        Some(ByteCount(system.f_bavail * system.f_frsize)).filter(|free| free.0 > 0)
     }
 
     /// Starts the workers. Await this on the main thread, because the kernel ties a child to the thread that

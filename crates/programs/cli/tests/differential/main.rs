@@ -93,6 +93,8 @@ fn optimized_statements_on_floats_and_strings_agree_with_duckdb_or_sqlite() {
 #[test]
 fn the_rewrites_for_large_tables_agree_with_duckdb_or_sqlite() {
     check_chosen_seeds("plans.py", "300", &["large"]);
+    check_chosen_seeds("plans.py", "100", &["joins"]);
+    check_chosen_seeds("plans.py", "60", &["siblings"]);
 }
 
 #[test]
@@ -128,6 +130,16 @@ fn each_form_of_record_agrees_with_duckdb_while_workers_die() {
 #[test]
 fn colliding_names_and_ties_mean_the_same_in_every_statement() {
     check_chosen_seeds("names.py", "60", &[]);
+}
+
+#[test]
+fn windows_break_ties_by_all_columns_whichever_are_read() {
+    check_chosen_seeds("ties.py", "150", &[]);
+}
+
+#[test]
+fn many_partitions_and_large_results_agree_with_duckdb() {
+    check_chosen_seeds("large_results.py", "1", &[]);
 }
 
 #[test]

@@ -123,6 +123,8 @@ impl RawClient {
             cluster_version: tidewater_types::format::FormatVersion::NEWEST,
             destination,
             overrides,
+            partition_columns: &[],
+            may_sample_ahead: false,
         };
         tidewater_planner::plan(request).unwrap().plan
     }

@@ -25,7 +25,7 @@ pub(crate) struct LakeTarget {
     writer: LakeWriter,
     pub intent: ChangeIntent,
     layout: LakeLayout,
-    partition_columns: Vec<usize>,
+    pub partition_columns: Vec<usize>,
     folder: PathBuf,
     staging: Option<JobStaging>,
 }

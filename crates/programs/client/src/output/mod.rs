@@ -400,6 +400,11 @@ impl OutputLocation {
         Ok(OutputLayout { schema, partition_columns: layout.partition_columns.clone() })
     }
 
+    /// The positions of the partition columns among these. Columns that do not suit the output are reported elsewhere.
+    pub fn partition_columns(&self, schema: &Schema) -> Vec<usize> {
+        self.layout(schema).map(|layout| layout.partition_columns).unwrap_or_default()
+    }
+
     fn layout(&self, schema: &Schema) -> Result<OutputLayout, Failure> {
         self.layout_as_typed(schema).or_else(|refusal| {
             // A folder's names give no type to a partition column.

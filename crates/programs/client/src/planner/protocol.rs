@@ -164,6 +164,8 @@ pub struct JobRequest {
     pub cluster_version: tidewater_types::format::FormatVersion,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,
+    /// The positions of the result's columns by which its output is partitioned.
+    pub partition_columns: Vec<usize>,
     /// Whether even a tiny statement must be a job.
     pub needs_job: bool,
     /// Whether the input files get [digests](tidewater_types::FileStamp::digest), since the statement may be unable to restart.

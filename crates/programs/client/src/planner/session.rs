@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use rustix::process::{Resource, getrlimit};
 use tidewater_datasource::{
     AllowedPaths, FileFilter, FileOpener, InputTable, LakeVersion, PathOpener, ReadAt, decode_schema,
     encode_schema,
@@ -34,6 +35,8 @@ use crate::fingerprint::{digest_columns, digest_files, fingerprint_outside};
 use crate::provenance::PathInput;
 use crate::{snapshot, written_types};
 use tidewater_control::protocol::InputFingerprint;
+
+const MIN_MEMORY_TO_SAMPLE_AHEAD: ByteCount = ByteCount(PLANNING_STACK_BYTES as u64 + (512 << 20));
 
 /// Limits the process's memory. The planning thread's stack is mostly untouched, but all of it counts against the limit.
 pub fn limit_memory(memory: ByteCount) {
@@ -414,6 +417,10 @@ impl PlannerSession {
             cluster_version: request.cluster_version,
             destination: request.destination.clone(),
             overrides: request.overrides,
+            partition_columns: if self.is_at_last_job() { &request.partition_columns } else { &[] },
+            may_sample_ahead: getrlimit(Resource::Data)
+                .current
+                .is_none_or(|it| it >= MIN_MEMORY_TO_SAMPLE_AHEAD.0),
         })
     }
 }

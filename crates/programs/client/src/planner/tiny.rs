@@ -97,6 +97,7 @@ pub fn request(original: &JobRequest, memory: ByteCount) -> JobRequest {
         cluster_version: original.cluster_version,
         destination: original.destination.clone(),
         overrides: PlanOverrides { split_size: Some(MAX_FILE_SIZE), ..PlanOverrides::default() },
+        partition_columns: Vec::new(),
         needs_job: false,
         needs_digests: false,
     }

@@ -79,6 +79,8 @@ pub struct CheckedQuery {
     result_files: Vec<FileId>,
     restarts: u32,
     needs_job: bool,
+    /// See [`Self::set_output_partitions`].
+    output_partitions: Vec<usize>,
     /// See [`Self::allow_unlogged_job`]. It becomes false if the job is too large for that.
     may_skip_log: bool,
     /// What the earlier statements of its script have read.
@@ -131,6 +133,7 @@ impl CheckedQuery {
             result_files: Vec::new(),
             restarts: 0,
             needs_job: false,
+            output_partitions: Vec::new(),
             may_skip_log: false,
             earlier_inputs: Vec::new(),
             planner,

@@ -46,11 +46,25 @@ impl CheckedQuery {
         self.guard(self.planner.explain(self.request(target, options)?)).await
     }
 
+    /// Plans the next job for workers that are still starting. [`Self::advance`] then returns that plan.
+    pub async fn plan_ahead(&self, target: PlanningTarget, options: &JobOptions) -> Result<()> {
+        match self.explain(target, options).await {
+            // The statement meets this again once it runs, and can then start anew.
+            Err(Error::Failed(failure)) if self.can_restart_after(&failure) => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
     /// Lets the cluster run a small query without its log and without replicas. The caller must wait for the rows.
     /// The statement starts again if its job [is lost](Self::has_lost_job).
     pub fn allow_unlogged_job(&mut self) {
         self.may_skip_log =
             self.restarts == 0 && *self.kind() == StatementKind::Query && !self.bound().has_prerequisite;
+    }
+
+    /// Tells the planner by which of the result's columns an export will partition it.
+    pub fn set_output_partitions(&mut self, columns: Vec<usize>) {
+        self.output_partitions = columns;
     }
 
     /// Gives up the planner process while a query's final job runs.
@@ -256,6 +270,10 @@ impl CheckedQuery {
             cluster_version: cluster_version.unwrap_or(tidewater_types::format::FormatVersion::NEWEST),
             destination: self.destination(options),
             overrides: options.overrides,
+            partition_columns: match &self.lake {
+                LakeProgress::Prepared(target) => target.partition_columns.clone(),
+                _ => self.output_partitions.clone(),
+            },
             needs_job: self.needs_job || options.overrides.input_size.is_some(),
             needs_digests: self.identity.repeatable || self.needs_job,
         })

@@ -36,6 +36,10 @@ impl JobMonitor {
         Ok(self.output.as_ref().map_or(Ok(()), |output| output.check_schema(schema))?)
     }
 
+    pub fn partition_columns(&self, schema: &arrow::datatypes::Schema) -> Vec<usize> {
+        self.output.as_ref().map(|output| output.partition_columns(schema)).unwrap_or_default()
+    }
+
     /// See [`OutputLocation::set_time_zone`].
     pub fn set_time_zone(&mut self, zone: Option<&str>) {
         if let Some(output) = &mut self.output {

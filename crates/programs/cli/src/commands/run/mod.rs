@@ -13,6 +13,7 @@ use tidewater_client::{
     QueryEnvironment, RequestFingerprint, StatementKind, StatementTracker, Step, TemporarySchema, UTC,
     check_table_names, defines_names, is_plainly_a_query, split_script,
 };
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
 
 use super::failure::left_open;
@@ -384,11 +385,10 @@ impl QueryRun<'_> {
         interrupts.guard(query.bind(None)).await?;
         let size = size_for_one_query(self.args.size);
         let options = self.options();
+        let io_limits =
+            IoLimits { link_bytes_per_s: size.network_rate.map(|rate| rate.0), ..IoLimits::default() };
+        let target = PlanningTarget { workers: hypothetical_members(size), io_limits, ..Default::default() };
         if query.explain_mode() == ExplainMode::Plan {
-            let io_limits =
-                IoLimits { link_bytes_per_s: size.network_rate.map(|rate| rate.0), ..IoLimits::default() };
-            let target =
-                PlanningTarget { workers: hypothetical_members(size), io_limits, ..Default::default() };
             let explanation =
                 interrupts.guard(with_spinner(PLANNING, query.explain(target, &options))).await?;
             return self.print_explanation(&explanation, ExplainMode::Plan);
@@ -405,9 +405,28 @@ impl QueryRun<'_> {
             let rows = interrupts.guard(query.start_without_cluster(&options)).await?;
             return interrupts.guard(self.deliver_rows(rows)).await;
         }
-        let cluster = interrupts
-            .guard(self.temporary.insert(TemporaryCluster::new()?).start(size, ClusterKind::Temporary))
-            .await?;
+        // What one worker will be like is known, so a query is planned while it starts. A retry may need no plan.
+        let plans_ahead = target.workers.len() == 1
+            && *query.kind() == StatementKind::Query
+            && query.explain_mode() == ExplainMode::No
+            && !self.name.repeatable;
+        if plans_ahead {
+            self.check_delivery(&query)?;
+            query.set_output_partitions(self.monitor.partition_columns(&*query.result_schema()?));
+        }
+        let temporary = self.temporary.insert(TemporaryCluster::new()?);
+        let target = PlanningTarget {
+            free_disk: temporary.free_disk(),
+            cluster_version: Some(FormatVersion::NEWEST),
+            ..target
+        };
+        let planning = async { if plans_ahead { query.plan_ahead(target, &options).await } else { Ok(()) } };
+        let starting = async {
+            let (planned, cluster) =
+                tokio::join!(with_spinner(PLANNING, planning), temporary.start(size, ClusterKind::Temporary));
+            planned.map_err(Error::from).and(cluster)
+        };
+        let cluster = interrupts.guard(starting).await?;
         let client = cluster.connect(None, &Default::default(), self.args.leader_timeout.leader_timeout)?;
         self.run_query(&client, query, interrupts).await
     }

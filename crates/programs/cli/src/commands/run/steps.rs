@@ -49,6 +49,7 @@ impl Frontend for Steps<'_, '_> {
 
     async fn begin(&mut self, query: &mut CheckedQuery) -> Result<Option<()>> {
         let &mut Self { ref mut run, client, options, interrupts } = self;
+        query.set_output_partitions(run.monitor.partition_columns(&*query.result_schema()?));
         let explain = query.explain_mode();
         if explain != ExplainMode::No {
             let explaining = async { query.explain(PlanningTarget::of(client).await?, options).await };
