@@ -106,3 +106,7 @@ The control plane is real, and the client's steps are a model of `failure.rs`, s
   A first case on real processes, with a dropped record and wrong keys, passed without the fix too, and was not kept.
 
 That rule broke the fix of bug 1516, which CI showed: `nightly.sh` took a new try after exit code 1, and a published try whose result is gone now exits with 4. The script now takes a new try for that cause too, which is safe because each try replaces the day.
+
+**A successor took a new place in the order of requests.** A model tester found this loss before any release had it. If the first client had died, the retry submitted the successor
+as its own job, compared nothing, and replaced the partition of a request that had come meanwhile. The wrong guess was that a job's submitter always overlaps everything written since its request began.
+A successor that another client submits now has the first job's time and no rank, so it is delivered as a late result, and refuses newer rows.

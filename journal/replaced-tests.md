@@ -514,3 +514,11 @@ Not yet judged by a second reader. The table of faults in `changes_cases.py` req
 four 429s. Exit code 4, with the same checks of jobs and rows, is required after 503s that outlast the 45 s of retries.
 
 `a_rest_catalog_is_retried_while_it_is_unavailable` required exit code 1 after a 403, which is bug 1560. It now requires 2.
+
+## With bound requests and write modes
+
+| Test | Change | Why |
+|---|---|---|
+| The unit test in `client/src/output/owner.rs` | It no longer asserts that release 0.2.0 recognises new records | A record now says how its request wrote (1513), which no older release can compare |
+| The cases of bugs 797 and 1302 | They must now pass, and that of 797 also checks retries | The bugs are fixed |
+| The mock of `s3`'s test of listings | It filters first pages too | Ranges now overlap by a page |

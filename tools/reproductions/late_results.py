@@ -6,6 +6,7 @@ import subprocess
 
 import deltalake
 from fixtures.retrying import BY_DAY, PLAIN_BY_DAY, last_line, rows, run
+from fixtures.services import SLOW, slow_input
 from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
 
 FORMATS = "parquet", "delta"
@@ -288,6 +289,31 @@ def a_refill_spares_a_file_that_was_moved_in_during_it(folder):
         next(folder.glob("fix/*.parquet")).rename(next(folder.glob("out/day=1/*.parquet")))
         found = request("second") == 0, values(folder, "out")
         expect(found == (False, ["fix"]), f"expected a refusal, and got {found}")
+
+
+@case
+def a_request_that_starts_again_spares_a_later_requests_partition(folder):
+    """The retry of a request whose job failed for a touched input keeps its place before the requests that came meanwhile."""
+    (folder / "t").mkdir()
+    path = slow_input(folder / "t/slow.csv", 1)
+    for number in range(10_000):
+        (folder / f"t/a{number}.csv").write_text("k,n\n")
+    with local_cluster(folder, workers=1) as cluster:
+        def states():
+            return {job["job_state"] for job in json.loads(ok(tidewater("job", "list", "--json", *cluster)).stdout)}
+
+        flags = "--output", "out", *PLAIN_BY_DAY, *cluster
+        night = f"{day_one('night')} FROM ({SLOW}) WHERE n > 0", "--table=t=t", "--split-size=1MiB", *flags, "--request-id=night"
+        with subprocess.Popen([options.binary, "run", *night], cwd=folder, stderr=subprocess.DEVNULL) as client:
+            wait(lambda: "running" in states(), "the job to run", 300)
+            client.kill()
+        path.chmod(0o664)
+        wait(lambda: "running" not in states(), "the job to end", 300)
+        assert states() == {"failed"}
+        ok(run(folder, day_one("correction"), *flags, "--request-id=correction"))
+        done = run(folder, *night)
+        expect(values(folder, "out") == ["correction"], f"the retry erased the correction: {last_line(done)}")
+        assert "may be newer" in done.stderr, done.stderr
 
 
 if __name__ == "__main__":

@@ -60,12 +60,15 @@ impl TableSnapshot {
             (Some(origin), _) => Ok(Some(origin.order)),
             (None, None) => Ok(None),
             // A client of release 0.3.0 records no origin.
-            (None, Some(id)) => {
-                let job = self.client.jobs().await?.into_iter().find(|job| job.id == id);
-                Ok(Some(RequestOrder::unranked(job.map_or(0, |job| job.metadata.submitted_ms))))
-            }
+            (None, Some(id)) => unranked_order_of(&self.client, id).await.map(Some),
         }
     }
+}
+
+/// A job that the cluster no longer lists may be older than any rows.
+async fn unranked_order_of(client: &Client, id: JobId) -> Result<RequestOrder> {
+    let job = client.jobs().await?.into_iter().find(|job| job.id == id);
+    Ok(RequestOrder::unranked(job.map_or(0, |job| job.metadata.submitted_ms)))
 }
 
 impl PreparedJob {
@@ -75,7 +78,7 @@ impl PreparedJob {
         &mut self,
         client: &Client,
         JobIdentity { id, repeatable }: JobIdentity,
-        output: Option<(&mut OutputLocation, OutputOptions)>,
+        mut output: Option<(&mut OutputLocation, OutputOptions)>,
     ) -> Result<()> {
         if self.may_skip_log {
             return Ok(());
@@ -86,11 +89,17 @@ impl PreparedJob {
             time_ms: unix_ms(SystemTime::now()),
         };
         let mut origin = JobOrigin { job: id.0, order, output: None };
-        // The request had its place long ago, and may be older than any rows that it meets.
-        let is_repeat = repeatable && client.request_state(id).await?.may_be_old_export;
-        if is_repeat {
-            origin.order = RequestOrder::unranked(0);
-        }
+        let state = if repeatable { Some(client.request_state(id).await?) } else { None };
+        let has_submitted = output.as_mut().is_some_and(|(location, _)| location.owner_mut().order.is_some());
+        let earlier_order = match state.map(|it| (it.may_be_old_export, it.first_id)) {
+            // The request had its place long ago, and may be older than any rows that it meets.
+            Some((true, _)) => Some(RequestOrder::unranked(0)),
+            // It starts again, and other requests may have come since another client submitted it.
+            Some((_, Some(first))) if !has_submitted => Some(unranked_order_of(client, first).await?),
+            _ => None,
+        };
+        let is_repeat = earlier_order.is_some();
+        origin.order = earlier_order.unwrap_or(origin.order);
         if let Some((location, options)) = output {
             if location.has_own_receipt().await? {
                 origin.order = RequestOrder::unranked(0);
