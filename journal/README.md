@@ -356,6 +356,7 @@ These record searches and the leads that were followed:
 - [A one-sided reset, a disk without a size, and a member that replaced itself](bugs/three-faults-of-the-surroundings.md)
 - [Data gives way to heartbeats](data-gives-way-to-heartbeats.md)
 - [Recomputing beside the waiting readers](extra-slots.md)
+- [Each policy for unequal speeds, switched off](policies-switched-off.md)
 - [Build times](build-times.md)
 - [Combining coarser grouping sets from finer ones](coarser-sets-from-finer.md)
 - [The compact shuffle on separate machines](compact-on-separate-machines.md)

@@ -44,6 +44,9 @@ A script sent ten messages a second on 40 connections of each kind for a minute,
 
 The kernel applies linear timeouts only after slow start, which a thin BBR connection apparently never leaves. The shorter timeout needs Linux 6.15.
 
+Twelve real workers then lost 25% of their packets in *both* directions, for half a minute of idling and one job. Deaths fell from 93 to **10,** and leaders from nine to one. But the job, which
+had taken 84 s, had not ended after 100. That is one trial each at a load of 170, and a small window may be the cause, since it leaves TCP only timeouts. At 5% neither build suspected anyone, and no window closed.
+
 ## What is left
 
 

@@ -50,8 +50,16 @@ attempts and 113,000 lost runs.
   after a few seconds.
 - The first test of growth subtracted a clean night's operations from a bad one's, and got zero at both sizes. It now counts one start.
 
-## Not done
+## One budget for a tick
 
-A reader whose slot is needed for a recomputation still loses its progress. That is why churn of 30% costs 1.8 nights against a target of
-1.4, and 60% costs 2.4 against 2. Pausing it needs another executor, with memory borrowed from the runs. An earlier model gave 1.31 and 1.77 with that.
-The policies for unequal speeds were not switched off in turn.
+Each loop had a budget of its own, and a tick ran them all. Now a tick's reviews take turns, and wait for the next tick once the step's budget is spent. Losses are settled in a step of their own.
+These are single runs at 4,000 workers, on a machine with a load of 90 to 150, which about doubled the earlier figures. The first row already has [extra slots](extra-slots.md).
+
+| Longest step, and most operations in one | A third lost at 80% | All elastic workers lost at 60% |
+|---|---|---|
+| Before | 167 ms, 8.3 million | 191 ms, 13.2 million |
+| One budget for everything | 96 ms, 4.7 million, and **64 exclusions** | 60 ms, 3.7 million |
+| **Suspects keep their own budget, settling waits, and a look at an attempt counts eight times as much** | 54 ms, 3.8 million | 70 ms, 3.6 million |
+
+So the target of 50 ms is still missed, in three steps of the two nights. The second row took 10 s to work through its suspects, and sent three times as many moves.
+The 167 ms were deaths of workers that were suspected already, whose searches of lists were not counted. The 191 ms matched stragglers to idle workers, each to each.

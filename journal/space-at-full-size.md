@@ -36,6 +36,14 @@ passes. Now, if the second exchange would need passes, its first runs are delete
 The last row shows that deleting would also pay a little earlier. We did not lower the threshold, because a loss then costs far more: a lost
 merged run needs all its inputs again, and each worker has a share of many batches.
 
+**The sixteenth pass** had 26 of 1,751 ranges. Passes now take up to 5% more ranges if that saves the last one, which gives 15 passes and 7.4 clean nights. The other two rows were not run again.
+
+## What was not built
+
+- **A clock for leases that passes between leaders** (1505) is not enough. A new leader must know that no reader has renewed with its predecessor. If that travels outside the log, the last renewal can be lost,
+  and a reader that was silent for under 15 s loses its table, against promise 2.6. Inside the log, a renewal would have to wait for a commit.
+- **Deleting superseded files** (1279). The leader cannot name most of them, since their writer died before it reported them to this leader. It would have to name those to keep, while tasks write more.
+
 ## Continuing a pass
 
 A run names its pass only by an id. The options were to log each pass, to encode its ranges in the id, or to have workers report it. The log
