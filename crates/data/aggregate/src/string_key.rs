@@ -229,11 +229,10 @@ impl StringCodec {
         let mut compressed = Vec::new();
         let mut offsets = vec![0];
         if let Packing::Symbols(symbols) = &self.packing {
-            let spans = spans(&strings.values, rows.iter().map(|&row| strings.position(row)));
-            symbols.compress(strings.values.value_data(), spans, |codes| {
-                compressed.extend_from_slice(codes);
+            for &row in &rows {
+                symbols.compress(strings.get(row), &mut compressed);
                 offsets.push(compressed.len());
-            });
+            }
         }
         let count = codes.len();
         let literal = |(at, &row): (usize, &usize)| match offsets.get(at..at + 2) {

@@ -3,7 +3,7 @@
 //! The table is fixed in the plan, so two strings have equal codes only if they are equal. Nothing is decompressed before a
 //! group is finished. Codes that fit a few words are hashed, compared and sent as integers are.
 //!
-//! The library chooses the symbols. Its encoder mispredicts several branches for each short string, so this module has its own.
+//! The library chooses the symbols. Its encoder takes about 100 ns for a short string, so this module has its own.
 
 use std::hint::select_unpredictable;
 use std::sync::{Arc, OnceLock};
@@ -12,10 +12,11 @@ use arrow::buffer::ScalarBuffer;
 use serde::{Deserialize, Serialize};
 use tidewater_vector::mask;
 
-use crate::template::Packed;
+use crate::template::{Packed, load};
 
 /// The code of a byte that starts no symbol. The byte follows it. The symbols have the other codes.
 const ESCAPE: u8 = 0;
+const NOT_ESCAPE: u16 = 1;
 const MAX_SYMBOLS: usize = 255;
 const MAX_WORDS: usize = 6;
 /// At most this fraction of the rows may be too long for the words, because each leaves the fast paths.
@@ -25,8 +26,8 @@ const MAX_SIZE_SHARE: f64 = 0.75;
 const SLOT_BITS: u32 = 11;
 const MULTIPLIER: u32 = 0x9e37_79b1;
 const MULTIPLIERS_TRIED: u32 = 64;
-/// This many strings are compressed together, and stay in the first-level cache.
-const STEP_STRINGS: usize = 256;
+/// This many strings are packed together, and take as long as the longest of them.
+const STEP_STRINGS: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Symbols {
@@ -51,29 +52,13 @@ impl std::fmt::Debug for Symbols {
 }
 
 /// What finds the symbol that a text starts with. A *match* is a code in the low byte, and the symbol's length in the high.
+/// It is zero if there is no such symbol.
 struct Tables {
     /// The best match of one byte or two, by the text's first two.
     short: Box<[u16; 1 << 16]>,
     /// A longer symbol and its match, by the hash of its first three bytes.
     long: Box<[(u64, u16); 1 << SLOT_BITS]>,
     multiplier: u32,
-}
-
-/// A string that is being compressed.
-#[derive(Clone, Copy)]
-struct Cursor {
-    read: u32,
-    end: u32,
-    written: u32,
-    string: u32,
-}
-
-/// The codes of some strings. Each string's are followed by zeros, up to the length of the words at least.
-#[derive(Default)]
-struct Codes {
-    bytes: Vec<u8>,
-    starts: Vec<u32>,
-    ends: Vec<u32>,
 }
 
 fn length_of(symbol: u64) -> usize {
@@ -95,7 +80,7 @@ impl Tables {
                 .filter(move |(symbol, _)| lengths.contains(&length_of(**symbol)));
             coded.map(|(&symbol, code)| (symbol, (length_of(symbol) as u16) << 8 | code))
         };
-        let mut singles = [1 << 8 | u16::from(ESCAPE); 256];
+        let mut singles = [0; 256];
         of_length(1..=1).for_each(|(symbol, found)| singles[symbol as usize] = found);
         let mut short = singles.repeat(256);
         of_length(2..=2).for_each(|(symbol, found)| short[symbol as usize] = found);
@@ -119,51 +104,16 @@ impl Tables {
         }
     }
 
-    /// Replaces `codes` with those of the strings of `bytes` that have these starts and lengths.
-    ///
-    /// Each round takes one symbol from every string that has any left, so no lookup waits for another, and no branch depends on
-    /// the text. Bytes past a string's end read as zeros, in which no symbol of several bytes ends.
-    fn compress(&self, bytes: &[u8], strings: &[(usize, usize)], words: usize, codes: &mut Codes) {
-        let mut cursors = Vec::with_capacity(strings.len());
-        let mut room = 0;
-        codes.starts.clear();
-        for (string, &(start, length)) in (0..).zip(strings) {
-            codes.starts.push(room as u32);
-            if length > 0 {
-                cursors.push(Cursor {
-                    read: start as u32,
-                    end: (start + length) as u32,
-                    written: room as u32,
-                    string,
-                });
-            }
-            room += (2 * length).max(8 * words);
-        }
-        assert!(u32::try_from(room.max(bytes.len())).is_ok(), "a batch's strings are short");
-        codes.ends.clone_from(&codes.starts);
-        codes.bytes.clear();
-        codes.bytes.resize(room, 0);
-        let (output, ends, mut cursors) = (&mut codes.bytes[..], &mut codes.ends[..], &mut cursors[..]);
-        while !cursors.is_empty() {
-            let mut unfinished = 0;
-            for at in 0..cursors.len() {
-                let mut cursor = cursors[at];
-                let text = crate::template::load(bytes, cursor.read as usize).swap_bytes();
-                let text = text & mask(8 * (cursor.end - cursor.read).min(8) as usize);
-                let (symbol, long) = self.long[slot_of(text, self.multiplier)];
-                let is_long = text & mask(8 * usize::from(long >> 8)) == symbol;
-                let found = select_unpredictable(is_long, long, self.short[usize::from(text as u16)]);
-                let is_escaped = found as u8 == ESCAPE;
-                let written = select_unpredictable(is_escaped, (text as u16) << 8, found & 0xff);
-                output[cursor.written as usize..][..2].copy_from_slice(&written.to_le_bytes());
-                cursor.read += u32::from(found >> 8);
-                cursor.written += 1 + u32::from(is_escaped);
-                ends[cursor.string as usize] = cursor.written;
-                cursors[unfinished] = cursor;
-                unfinished += usize::from(cursor.read < cursor.end);
-            }
-            cursors = &mut cursors[..unfinished];
-        }
+    /// Returns the next code of the string that has the `bytes` in `read..end`, as a match. It is zero at the end. Bytes past that
+    /// read as zeros, in which no symbol of several bytes ends.
+    #[inline(always)]
+    fn next(&self, bytes: &[u8], read: usize, end: usize, previous: u16) -> u16 {
+        let text = load(bytes, read).swap_bytes() & mask(8 * (end - read).min(8));
+        let (symbol, long) = self.long[slot_of(text, self.multiplier)];
+        let is_long = text & mask(8 * usize::from(long >> 8 & 15)) == symbol;
+        let found = select_unpredictable(is_long, long, self.short[usize::from(text as u16)]);
+        let found = select_unpredictable(previous == ESCAPE.into(), 1 << 8 | u16::from(text as u8), found);
+        select_unpredictable(read < end, found, 0)
     }
 }
 
@@ -175,20 +125,21 @@ impl Symbols {
     pub fn learn(strings: Vec<&[u8]>, rows: usize) -> Option<Self> {
         let symbols = fsst::Compressor::train(&strings).symbol_table().iter().map(|it| it.to_u64()).collect();
         let learnt = Self { symbols, words: 0, tables: Arc::default() };
-        let bytes = strings.concat();
-        let spans =
-            strings.iter().scan(0, |end, it| Some((std::mem::replace(end, *end + it.len()), it.len())));
-        let mut lengths = Vec::new();
-        learnt.compress(&bytes, spans, |codes| lengths.push(codes.len()));
+        let bytes: usize = strings.iter().map(|string| string.len()).sum();
+        let length_of_codes = |string: &&[u8]| {
+            let mut codes = Vec::new();
+            learnt.compress(string, &mut codes);
+            codes.len()
+        };
+        let lengths = Vec::from_iter(strings.iter().map(length_of_codes));
         let are_enough = |&words: &usize| {
             lengths.iter().filter(|&&length| length > 8 * words).count() * LONG_ROWS_DIVISOR <= rows
         };
         // A hash table gives every key all the words, so they must not be far longer than the usual string.
-        let are_few = |&words: &usize| 8 * (words - 1) * strings.len() <= bytes.len() / 2 * 3;
+        let are_few = |&words: &usize| 8 * (words - 1) * strings.len() <= bytes / 2 * 3;
         match (1..=MAX_WORDS).find(are_enough).filter(are_few) {
             Some(words) => Some(Self { words: words as u8, ..learnt }),
-            None => (lengths.iter().sum::<usize>() as f64 <= MAX_SIZE_SHARE * bytes.len() as f64)
-                .then_some(learnt),
+            None => (lengths.iter().sum::<usize>() as f64 <= MAX_SIZE_SHARE * bytes as f64).then_some(learnt),
         }
     }
 
@@ -204,57 +155,50 @@ impl Symbols {
         self.tables.get_or_init(|| Tables::new(&self.symbols))
     }
 
-    fn compress_in_steps(
-        &self,
-        bytes: &[u8],
-        strings: impl Iterator<Item = (usize, usize)>,
-        mut visit: impl FnMut(&Codes),
-    ) {
-        let mut codes = Codes::default();
-        for step in Vec::from_iter(strings).chunks(STEP_STRINGS) {
-            self.tables().compress(bytes, step, self.words(), &mut codes);
-            visit(&codes);
+    /// Appends a string's codes.
+    pub fn compress(&self, string: &[u8], codes: &mut Vec<u8>) {
+        let tables = self.tables();
+        let mut read = 0;
+        let mut found = NOT_ESCAPE;
+        while read < string.len() {
+            found = tables.next(string, read, string.len(), found);
+            codes.push(found as u8);
+            read += usize::from(found >> 8);
         }
     }
 
-    /// Visits the codes of the strings of `bytes` that have these starts and lengths.
-    pub fn compress(
-        &self,
-        bytes: &[u8],
-        strings: impl Iterator<Item = (usize, usize)>,
-        mut visit: impl FnMut(&[u8]),
-    ) {
-        self.compress_in_steps(bytes, strings, |codes| {
-            codes
-                .starts
-                .iter()
-                .zip(&codes.ends)
-                .for_each(|(&start, &end)| visit(&codes.bytes[start as usize..end as usize]));
-        });
-    }
-
-    /// Packs the codes of each string into words. The zeros after them show where they end, so a string is a mismatch if its last
-    /// is an escaped zero, as well as if it has too many.
-    pub fn pack(&self, bytes: &[u8], strings: impl ExactSizeIterator<Item = (usize, usize)>) -> Packed {
-        if self.words() == 0 {
-            return Packed { words: Vec::new(), mismatches: vec![1; strings.len()] };
-        }
-        let mut words = Vec::from_iter((0..self.words()).map(|_| Vec::with_capacity(strings.len())));
-        let mut mismatches = Vec::with_capacity(strings.len());
-        self.compress_in_steps(bytes, strings, |Codes { bytes, starts, ends }| {
-            for (word, words) in words.iter_mut().enumerate() {
-                let load = |&start: &u32| {
-                    i64::from_le_bytes(
-                        *bytes[start as usize + 8 * word..].first_chunk().expect("zeros follow"),
-                    )
-                };
-                words.extend(starts.iter().map(load));
+    /// Packs the codes of the strings of `bytes` that have these starts and lengths into words. The zeros after the codes show
+    /// where they end, so a string is a mismatch if it ends in a zero, as well as if it has too many.
+    ///
+    /// Each round takes one code from every string of a step. So no lookup waits for another, and neither a branch nor the address
+    /// of a store depends on the text.
+    pub fn pack(&self, bytes: &[u8], strings: impl Iterator<Item = (usize, usize)>) -> Packed {
+        let tables = self.tables();
+        let (mut reads, ends): (Vec<_>, Vec<_>) =
+            strings.map(|(start, length)| (start, start + length)).unzip();
+        let ends_in_zero = |(&start, &end): (&usize, &usize)| u64::from(start < end && bytes[end - 1] == 0);
+        let mut mismatches = Vec::from_iter(reads.iter().zip(&ends).map(ends_in_zero));
+        let mut words = vec![vec![0; ends.len()]; self.words()];
+        for (step, (reads, ends)) in reads.chunks_mut(STEP_STRINGS).zip(ends.chunks(STEP_STRINGS)).enumerate()
+        {
+            let mut matches = [NOT_ESCAPE; STEP_STRINGS];
+            for round in 0..8 * words.len() {
+                let words = &mut words[round / 8][step * STEP_STRINGS..];
+                let mut unread = 0;
+                for (((read, &end), found), word) in reads.iter_mut().zip(ends).zip(&mut matches).zip(words) {
+                    *found = tables.next(bytes, *read, end, *found);
+                    *word |= i64::from(*found as u8) << (round % 8 * 8);
+                    *read += usize::from(*found >> 8);
+                    unread |= end - *read;
+                }
+                if unread == 0 {
+                    break;
+                }
             }
-            mismatches.extend(starts.iter().zip(ends).map(|(&start, &end)| {
-                let ends_in_zero = end > start && bytes[end as usize - 1] == 0;
-                u64::from(ends_in_zero | ((end - start) as usize > 8 * self.words()))
-            }));
-        });
+        }
+        for (mismatch, (read, end)) in mismatches.iter_mut().zip(reads.iter().zip(&ends)) {
+            *mismatch |= (end - read) as u64;
+        }
         Packed { words, mismatches }
     }
 
@@ -305,7 +249,7 @@ mod tests {
             let word = |symbol: &Vec<u8>| symbol.iter().take(symbol.len() % 9).fold(0, |word, &byte| word << 8 | u64::from(byte));
             let symbols = Symbols { symbols: symbols.iter().map(word).collect(), words: 3, tables: Arc::default() };
             let spans = strings.iter().scan(0, |end, it| Some((std::mem::replace(end, *end + it.len()), it.len())));
-            let Packed { words, mismatches } = symbols.pack(&strings.concat(), Vec::from_iter(spans).into_iter());
+            let Packed { words, mismatches } = symbols.pack(&strings.concat(), spans);
             let words = Vec::from_iter(words.into_iter().map(ScalarBuffer::from));
             for (row, string) in strings.iter().enumerate() {
                 let alone = symbols.pack(string, [(0, string.len())].into_iter());
@@ -314,7 +258,11 @@ mod tests {
                 let mut restored = Vec::new();
                 match mismatches[row] {
                     0 => symbols.decompress_words(&words, row, &mut restored),
-                    _ => symbols.compress(string, [(0, string.len())].into_iter(), |codes| symbols.decompress(codes, &mut restored)),
+                    _ => {
+                        let mut codes = Vec::new();
+                        symbols.compress(string, &mut codes);
+                        symbols.decompress(&codes, &mut restored);
+                    }
                 }
                 prop_assert_eq!(&restored, string);
             }
