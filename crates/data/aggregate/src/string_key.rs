@@ -125,12 +125,24 @@ impl StringCodec {
     }
 
     pub fn build_tables(&self) {
-        if let Packing::Symbols(symbols) = &self.packing {
-            symbols.build_tables();
+        if let Some(symbols) = self.compressing_symbols() {
+            symbols.compressor();
         }
         if matches!(self.packing, Packing::Template(_) | Packing::Symbols(_)) {
             self.packed_codes();
         }
+    }
+
+    fn compressing_symbols(&self) -> Option<&Symbols> {
+        let Packing::Symbols(symbols) = &self.packing else { return None };
+        symbols.compresses().then_some(symbols)
+    }
+
+    /// Words are quicker to look up than strings. But compressing is slower than either, and a file's small dictionary is looked up
+    /// once for all its rows.
+    fn looks_up_first(&self, strings: &Strings) -> bool {
+        let is_remapped = strings.keys.is_some() && strings.values.len() <= MAX_REMAPPED_ENTRIES;
+        self.words() == 0 || !self.entries.is_empty() && (is_remapped || self.compressing_symbols().is_some())
     }
 
     fn packed_codes(&self) -> &PackedCodes {
@@ -175,12 +187,7 @@ impl StringCodec {
             Packing::TemplateFirst(template) => {
                 self.encode_by_template(template, &strings, rows, nulls, vectors)
             }
-            // A file's small dictionary is looked up once for all its rows. Otherwise words are quicker to look up than strings.
-            _ if self.words() == 0
-                || !self.entries.is_empty()
-                    && strings.keys.is_some()
-                    && strings.values.len() <= MAX_REMAPPED_ENTRIES =>
-            {
+            _ if self.looks_up_first(&strings) => {
                 let codes = look_up();
                 let missed = all_rows_where(&codes, |code| code == LITERAL);
                 let packed =
@@ -226,21 +233,15 @@ impl StringCodec {
         let rows = Vec::from_iter(
             all_rows_where(&codes, |code| code == LITERAL).into_iter().map(|row| row as usize),
         );
-        let mut compressed = Vec::new();
-        let mut offsets = vec![0];
-        if let Packing::Symbols(symbols) = &self.packing {
-            for &row in &rows {
-                symbols.compress(strings.get(row), &mut compressed);
-                offsets.push(compressed.len());
-            }
-        }
+        let originals = Vec::from_iter(rows.iter().map(|&row| strings.get(row)));
+        let compressed = self.compressing_symbols().map(|symbols| symbols.compress(&originals));
         let count = codes.len();
-        let literal = |(at, &row): (usize, &usize)| match offsets.get(at..at + 2) {
-            Some(&[start, end]) if end - start < strings.get(row).len() => {
+        let literal = |(at, &row): (usize, &usize)| match &compressed {
+            Some(compressed) if compressed.get(at).len() < originals[at].len() => {
                 codes[row] = PACKED;
-                (row, &compressed[start..end])
+                (row, compressed.get(at))
             }
-            _ => (row, strings.get(row)),
+            _ => (row, originals[at]),
         };
         let literals = literal_vector(count, rows.iter().enumerate().map(literal));
         codes.iter_mut().for_each(|code| *code -= PACKED);

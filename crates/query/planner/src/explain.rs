@@ -373,7 +373,7 @@ fn groups(physical: &AggregationPlan, sample: &SampleStats) -> Vec<String> {
         lines.push(format!("Values of {} that follow its usual pattern travel as numbers.", key.name()));
     }
     for (key, _) in keys.iter().zip(&physical.key_dictionaries).filter(|(_, it)| it.has_symbols()) {
-        lines.push(format!("Values of {} travel compressed.", key.name()));
+        lines.push(format!("Values of {} travel packed.", key.name()));
     }
     lines
 }
