@@ -13,7 +13,9 @@ use tidewater_vector::all_rows_where;
 use super::SetRows;
 use super::packing::{KeyPacking, fair_shares};
 use super::placement::filter;
-use crate::{BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind, random_seed};
+use crate::{
+    BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind, random_seed,
+};
 
 const COUNT_BYTES: usize = size_of::<u16>();
 const WORD_BYTES: usize = size_of::<i64>();
@@ -99,14 +101,23 @@ impl<'a> ValueCounts<'a> {
 
         let cached = filter(&others, |row| places[row as usize] != u32::MAX);
         let slots = Vec::from_iter(cached.iter().map(|&row| places[row as usize] - positions as u32));
-        let (cache, keys) = (&mut self.memory.words_mut()[first_word..], &rows.packed.words[..]);
-        // The usual sizes get loops of their own, with no inner loop.
-        let evicted = match (keys.len(), self.columns.len()) {
-            (1, 1) => update_cache(cache, &keys[..1], 1, 0, &cached, &slots),
-            (1, 2) => update_cache(cache, &keys[..1], 2, lane, &cached, &slots),
-            (_, columns) => update_cache(cache, keys, columns, lane, &cached, &slots),
-        };
-        self.emit_entries(rows.set, &evicted, emit)
+        let step = self.batch_rows(rows.set);
+        for (cached, slots) in cached.chunks(step).zip(slots.chunks(step)) {
+            let (cache, keys) = (&mut self.memory.words_mut()[first_word..], &rows.packed.words[..]);
+            // The usual sizes get loops of their own, with no inner loop.
+            let evicted = match (keys.len(), self.columns.len()) {
+                (1, 1) => update_cache(cache, &keys[..1], 1, 0, cached, slots),
+                (1, 2) => update_cache(cache, &keys[..1], 2, lane, cached, slots),
+                (_, columns) => update_cache(cache, keys, columns, lane, cached, slots),
+            };
+            self.emit_entries(rows.set, &evicted, emit)?;
+        }
+        Ok(())
+    }
+
+    /// How many of a set's groups may leave at once. A query may have hundreds of DISTINCT columns.
+    fn batch_rows(&self, set: usize) -> usize {
+        (BATCH_BYTES / (WORD_BYTES * (self.packings[set].words() + self.columns.len()))).clamp(1, BATCH_ROWS)
     }
 
     /// Emits its counts, and clears them.
@@ -115,7 +126,8 @@ impl<'a> ValueCounts<'a> {
         for (set, &Region { first_byte, positions, first_word, slots }) in self.regions.iter().enumerate() {
             let key_words = self.packings[set].words();
             let width = key_words + self.columns.len();
-            for cache in self.memory.words()[first_word..][..slots * width].chunks(BATCH_ROWS * width) {
+            let step = self.batch_rows(set);
+            for cache in self.memory.words()[first_word..][..slots * width].chunks(step * width) {
                 let used =
                     cache.chunks_exact(width).filter(|entry| entry[key_words..].iter().any(|&it| it != 0));
                 entries.clear();
@@ -123,10 +135,10 @@ impl<'a> ValueCounts<'a> {
                 self.emit_entries(set, &entries, emit)?;
             }
             // The rarest keys come first, so that the encoder's fields only widen.
-            for first in (0..positions).step_by(BATCH_ROWS).rev() {
+            for first in (0..positions).step_by(step).rev() {
                 let counts_of = |lane: usize| {
                     let all = &self.memory[first_byte..].as_chunks::<COUNT_BYTES>().0[lane * positions..];
-                    &all[first..positions.min(first + BATCH_ROWS)]
+                    &all[first..positions.min(first + step)]
                 };
                 let mut is_used = vec![false; counts_of(0).len()];
                 for lane in 0..self.columns.len() {
