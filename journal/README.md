@@ -367,6 +367,7 @@ These record searches and the leads that were followed:
 - [Writing partials by their form](forms-of-partials.md)
 - [Packed keys, narrow counts and bitmaps in the distinct stage](packed-keys-and-narrow-counts.md)
 - [Each argument of a single row travels once](single-rows.md)
+- [Strings without a pattern, as words](strings-as-words.md)
 - [Why the link is idle on the rented night](idle-links.md)
 - [Times and counts through Arrow's JDBC driver](jdbc-times-and-counts.md)
 - [Large requests to S3](large-requests-to-s3.md)

@@ -15,7 +15,7 @@ The distinct stage was fast only for a key of one word and one DISTINCT column. 
 | Question | Options | Choice |
 |---|---|---|
 | Who gives composite keys positions | The plan, as in the compact shuffle. Or each task, from its first rows | The task. Its rows come in the order of a hash, so the first batch is a fair sample, and no format changes. A key outside the ranges takes the old path, and many such keys cause a new packing |
-| Keys that are too wide for positions | The combiner, as before. Or a cache with up to four words of key | The cache. It also serves UUIDs and compressed strings |
+| Keys that are too wide for positions | The combiner, as before. Or a cache with up to four words of key | The cache. It also serves UUIDs and [compressed strings](strings-as-words.md) |
 | The size of a count | A group of four words, 32 bits, or 16 | 16 bits. A count that wraps leaves as a partial of 65,536. The CUBE's 300,000 groups then take 1.2 MB for two columns |
 | An oversized partition | Larger batches, which need memory in proportion to the input. Or a bitmap of positions for each frequent value | Bitmaps. Values that the first part does not show, and keys without positions, still become pairs |
 | Seeking a set's duplicates among a finer set's first rows | | Not built. All searches for duplicates are 7% of `cube`, and the finest set removes few rows |
