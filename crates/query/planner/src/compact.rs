@@ -20,7 +20,7 @@ use tidewater_types::{ByteCount, InputFormat};
 use crate::compression::RowEncoding;
 use crate::cost::ClusterModel;
 use crate::input_sample::RowSample;
-use crate::key_sample::LargeSample;
+use crate::key_sample::{LargeSample, has_long_list};
 use crate::sample::SampleStats;
 use crate::strategy::Strategy;
 
@@ -181,7 +181,8 @@ impl CompactPlanner<'_> {
         let split_rows = self
             .fixed_split_share
             .map_or(rows_per_slot / MIN_SPLITS_PER_SLOT, |share| self.sample.total_rows * share.min(1.0));
-        let rows = split_rows.min(MAX_SAMPLE_ROWS) as usize;
+        let max_rows = if has_long_list(table) { MAX_SAMPLE_ROWS / 2.0 } else { MAX_SAMPLE_ROWS };
+        let rows = split_rows.min(max_rows) as usize;
         let may_be_compact = plan.compresses
             && plan.query.aggregates().iter().any(|aggregate| aggregate.distinct)
             && (rows_per_slot >= MIN_ROWS_PER_SLOT || self.is_forced);

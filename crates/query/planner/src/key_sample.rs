@@ -9,12 +9,19 @@ use std::thread::{self, JoinHandle};
 
 use tidewater_datasource::{FileOpener, InputTable};
 use tidewater_expr::{AggregateQuery, EvaluatedRows, NamedExpr, RowEvaluator, schema_of};
-use tidewater_sys::CancellationToken;
+use tidewater_sys::{CancellationToken, process};
+use tidewater_types::ByteCount;
 
 /// Expressions are evaluated by recursion. This is twice what a task has.
 const STACK_BYTES: usize = 8 << 20;
 
+/// Such a table's list of files leaves the client less memory for a sample.
+pub fn has_long_list(table: &InputTable) -> bool {
+    table.files.packed_size() > ByteCount::mib(16)
+}
+
 pub struct LargeSample {
+    is_short_of_memory: bool,
     reading: Cell<Option<JoinHandle<Option<Vec<EvaluatedRows>>>>>,
     cancel: CancellationToken,
 }
@@ -28,15 +35,19 @@ impl LargeSample {
         open: &Arc<dyn FileOpener>,
     ) -> Option<Self> {
         let cancel = CancellationToken::default();
+        let is_short_of_memory = has_long_list(table);
+        is_short_of_memory.then(process::release_free_memory);
         let (query, table, open, own) = (query.clone(), table.clone(), open.clone(), cancel.clone());
         let read = move || sample_keys(&query, &table, rows, &*open, &own);
         let reading = thread::Builder::new().stack_size(STACK_BYTES).spawn(read).ok()?;
-        Some(Self { reading: Cell::new(Some(reading)), cancel })
+        Some(Self { is_short_of_memory, reading: Cell::new(Some(reading)), cancel })
     }
 
     /// Waits for the rows, which can be taken once.
     pub fn take(&self) -> Option<Vec<EvaluatedRows>> {
-        self.reading.take()?.join().expect("a panic ends the process")
+        let rows = self.reading.take().and_then(|it| it.join().expect("a panic ends the process"));
+        self.is_short_of_memory.then(process::release_free_memory);
+        rows
     }
 }
 
