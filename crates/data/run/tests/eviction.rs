@@ -234,3 +234,17 @@ fn an_eviction_file_that_is_cut_short_is_an_error() {
     }
     assert!(read(slices_of(&runs, 0..BUCKETS).into_iter().map(|(_, slice)| slice).collect()).is_err());
 }
+
+#[test]
+fn room_is_made_for_the_spills_of_open_runs_before_they_come() {
+    let folder = tempfile::tempdir().unwrap();
+    let memory = RunMemory::with_background_eviction(MEMORY_BYTES).unwrap();
+    let runs = write(folder.path(), &memory, 0, 0..60);
+    assert_eq!(memory.take_evicted_bytes(JOB), 0);
+    let open = Vec::from_iter((60..100).map(|run| Writer::new(folder.path(), &memory, 0, run)));
+    while memory.take_evicted_bytes(JOB) == 0 {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    check(&runs, 0..BUCKETS);
+    drop(open);
+}
