@@ -19,3 +19,20 @@ between narrow ones therefore keeps small requests.
 
 **Not measured:** the time, and what the smaller shuffle buffer costs. **Not built:** spreading the running splits over prefixes, and
 a common backoff when the store throttles. Each request still backs off by itself.
+
+## Later
+
+**Prefixes need nothing.** Each worker starts with its own contiguous part of the list of files, so the running splits are already spread over the keys.
+
+**Slowing down together.** A refusal now widens the gap between any two of a process's requests by a quarter, up to 100 ms, and an accepted request narrows it by as much. A common pause after each refusal was
+rejected, because a store that refuses 30% of requests at random would then stop a scan. So the gap grows only once refusals are the majority. In a unit test's model of a rate limit, it sends
+about two requests for each accepted one. It was not timed against a store that limits its rate, and a worker's slots do not share it.
+
+**The time.** The rollup of 192 million rows on one worker of three slots and 12 GB, from and to the mock store, in 392 requests of 14 MB with the footers:
+
+| Cores for the worker and the store together | Local, seconds | From and to S3 |
+|---|---|---|
+| Seven | 14.3, 13.5 | 16.3, 14.6 |
+| Five, with a build whose local map is faster | 15.7, 11.7, 12.3 | 15.3, 15.7, 16.0 |
+
+The machine's load was about 200. The target of 1.15 holds in the first row and **is missed in the second,** where receiving and the mock compete with the map. Planning and the export add 1.5 s in both.

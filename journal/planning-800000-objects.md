@@ -42,3 +42,28 @@ The check of an unfinished export assumed that keys after `_SUCCESS` were listed
 took 34 processor seconds, half of them in turning pages into files, where one thread unpacked what sixteen others freed. With whole pages
 for each thread, two runs took 19 and 31 processor seconds, so that gain is not established. They started the job after 83 and 45 s, at loads of 230 and 110,
 and peaked at 246 and 244 MiB. Five million objects were not tried.
+
+## The allocator's lock
+
+With five cores to itself, and a mock that prepares its pages beforehand, an optimised client took 25 s. Most samples were in the kernel's wait for the lock of the planner's one arena.
+
+| Change | Seconds until the job runs |
+|---|---|
+| None | 25 |
+| A larger cache for each thread | 19. Growing a string bypasses that cache |
+| Parsing and packing on one thread at a time | 20, in a lightly optimised client |
+| Four arenas | 13 |
+| Sixteen | 9, and 13 in the lightly optimised client |
+
+Arenas had been limited because each grows page by page, which cost a small statement 16 ms. Starting each at 2 MiB removes that: 108 ms against 107. **Eight were chosen,** since each keeps some free memory. Counting an input's splits once also saves two passes over the list.
+
+Those objects have 500 rows each. With two million each, the large sample runs too, and the client peaked at 314 MiB. Half the sample beside a long list, and returning free pages around it, leave
+**258 and 263 MiB, and 16 and 15 s,** in two runs of the lightly optimised client. That is just over both targets. Those runs ended when the leader refused the job for its size. The other figures are single runs. Five million objects were not tried.
+
+## The large sample
+
+This is `EXPLAIN` of the rollup for 16 workers, from a store with 30 ms of latency. It took 1.11, 1.32 and 1.13 s, and now takes 1.05, 0.92 and 0.95. About 0.4 s of that is still the large sample, so it is not free.
+
+- Its reads now run beside the analysis of the ordinary sample, and are cancelled if that shows no use for them. By itself this gained under 0.1 s.
+- Four threads count each key's words, each those of some hashes. Dividing the words into 64 parts that fit the cache, on one thread, was no faster than one large table.
+- What is left is seven round trips in sequence. More strata would shorten them, but the ordinary sample must be a part of the large one.
