@@ -1,5 +1,7 @@
 # The compact shuffle
 
+[A second design](compact-columns.md) has replaced point 5 below, and the figures.
+
 ## The problem
 
 The clean night is bound by bytes. Every row of the rollup crossed the disk and the network as 18.8 bytes, and the distinct stage's partials added 1.6.

@@ -158,8 +158,8 @@ pub struct Ranks {
     base: i64,
     /// The offset of each rank.
     offsets: Vec<i64>,
-    /// The table is direct-mapped, so that a lookup has no branch. If two words share a slot, the rarer one gets no rank. The hash
-    /// is a bijection whose high bits choose the slot. So a slot has room for the other bits, which confirm the word, above its rank.
+    /// A word can be in only one pair of slots, so that a lookup has no branch. If three words share a pair, the rarest gets no rank. The
+    /// hash is a bijection whose high bits choose the pair. So a slot has room for the other bits, which confirm the word, above its rank.
     slots: PageBuffer,
     /// The code of each uncommon word whose offset is a rank, by that offset.
     displaced: Vec<i64>,
@@ -179,13 +179,14 @@ impl Ranks {
         let words = Some(common.count()).filter(|count| (1..=MAX_WORDS).contains(count))?;
         let slots = (MIN_SLOTS_PER_WORD * words).max((AMPLE_SLOTS_PER_WORD * words).min(MAX_AMPLE_SLOTS));
         let mut table = PageBuffer::huge(size_of::<i64>() * slots.next_power_of_two());
-        let slots = table.words_mut();
-        slots.fill(EMPTY);
+        table.words_mut().fill(EMPTY);
+        let pairs = table.words_mut().as_chunks_mut().0;
         let mut offsets = Vec::with_capacity(words);
         for offset in common.iter().map(|word| word.wrapping_sub(common.base)) {
-            let (slot, confirmation) = slot_of(offset, slots.len());
-            if slots[slot] == EMPTY {
-                slots[slot] = (confirmation | offsets.len() as u64) as i64;
+            let (pair, confirmation) = pair_of(offset, pairs.len());
+            let is_new = rank_in(pairs[pair], confirmation) >= offsets.len() as u64;
+            if let Some(slot) = pairs[pair].iter_mut().find(|slot| **slot == EMPTY && is_new) {
+                *slot = (confirmation | offsets.len() as u64) as i64;
                 offsets.push(offset);
             }
         }
@@ -211,25 +212,27 @@ impl Ranks {
     }
 
     fn find(&self, offset: i64) -> Option<usize> {
-        let (slot, confirmation) = slot_of(offset, self.slots.words().len());
-        Some((self.slots.words()[slot] as u64 ^ confirmation) as usize).filter(|&rank| rank < self.count())
+        let pairs = self.slots.words().as_chunks().0;
+        let (pair, confirmation) = pair_of(offset, pairs.len());
+        Some(rank_in(pairs[pair], confirmation) as usize).filter(|&rank| rank < self.count())
     }
 
     pub fn encode(&self, words: &[i64]) -> Vec<i64> {
-        let (base, offsets, slots) = (self.base, &self.offsets[..], self.slots.words());
+        let (base, offsets, pairs) = (self.base, &self.offsets[..], self.slots.words().as_chunks::<2>().0);
         let mut positions = vec![0; words.len()];
         vectorized!(
             &mut positions[..],
             |positions| for (position, word) in positions.iter_mut().zip(words) {
-                *position = slot_of(word.wrapping_sub(base), slots.len()).0 as u32;
+                *position = pair_of(word.wrapping_sub(base), pairs.len()).0 as u32;
             }
         );
-        let mut codes = look_up(slots, &positions, |position| position as usize, |_, slot| slot);
+        let found = look_up(pairs, &positions, |position| position as usize, |_, pair| pair);
+        let (found, mut codes) = (&found[..], vec![0; words.len()]);
         let least_uncommon = vectorized!(&mut codes[..], |codes| {
             let mut least_uncommon = u64::MAX;
-            for (code, word) in codes.iter_mut().zip(words) {
+            for ((code, word), &pair) in codes.iter_mut().zip(words).zip(found) {
                 let offset = word.wrapping_sub(base);
-                let rank = *code as u64 ^ slot_of(offset, slots.len()).1;
+                let rank = rank_in(pair, pair_of(offset, pairs.len()).1);
                 let is_common = -i64::from(rank < offsets.len() as u64);
                 *code = rank as i64 & is_common | offset & !is_common;
                 least_uncommon = least_uncommon.min((offset | is_common) as u64);
@@ -257,11 +260,17 @@ impl Ranks {
     }
 }
 
-/// Returns an offset's slot, and the bits that confirm it there. `slots` is a power of two.
+/// Returns an offset's pair of slots, and the bits that confirm it there. `pairs` is a power of two.
 #[inline(always)]
-fn slot_of(offset: i64, slots: usize) -> (usize, u64) {
+fn pair_of(offset: i64, pairs: usize) -> (usize, u64) {
     let hash = (offset as u64).wrapping_mul(MULTIPLIER);
-    ((hash >> (u64::BITS - slots.trailing_zeros())) as usize, hash << slots.trailing_zeros())
+    ((hash >> (u64::BITS - pairs.trailing_zeros())) as usize, hash << pairs.trailing_zeros())
+}
+
+/// Returns a number above all ranks if neither slot is confirmed.
+#[inline(always)]
+fn rank_in([first, second]: [i64; 2], confirmation: u64) -> u64 {
+    (first as u64 ^ confirmation).min(second as u64 ^ confirmation)
 }
 
 #[cfg(test)]

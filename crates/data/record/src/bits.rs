@@ -1,12 +1,13 @@
 //! The three ways in which a [block of columns](crate::columns) packs bits.
 
-use wide::{i8x32, u64x4};
+use tidewater_sys::vectorized;
+use wide::i8x32;
 
 use crate::CorruptBlock;
 use crate::chunk::{TRUNCATED, word};
 use crate::layout::mask;
 
-pub const LANES: usize = 4;
+pub const LANES: usize = 8;
 type Chunk = [[u8; 8]; LANES];
 
 /// Packs columns of fixed width. Number `i` goes to lane `i % LANES`, so all lanes shift alike (Lemire and Boytsov, 2015).
@@ -28,19 +29,21 @@ impl LaneWriter {
         let (groups, width) = (words.as_chunks::<LANES>().0, width as usize);
         let end = self.bits + groups.len() * width;
         self.chunks.resize(self.chunks.len().max(end / 64 + 1), Chunk::default());
-        let (chunks, mut at) = (&mut self.chunks[..], self.bits);
-        let mut held = load(&chunks[at / 64]) & u64x4::splat(mask(at % 64));
-        let (base, kept) = (u64x4::splat(base), u64x4::splat(mask(width)));
-        for &group in groups {
-            let (numbers, used) = (((u64x4::from(group) >> shift) - base) & kept, at as u32 % 64);
-            held |= numbers << used;
-            chunks[at / 64] = held.to_array().map(u64::to_le_bytes);
-            let is_full = (u64::from(used) + width as u64) / 64;
-            held = held & u64x4::splat(is_full.wrapping_sub(1)) | numbers >> 1u32 >> (63 - used);
-            at += width;
-        }
-        chunks[at / 64] = held.to_array().map(u64::to_le_bytes);
-        self.bits = end;
+        let mut at = std::mem::replace(&mut self.bits, end);
+        vectorized!(&mut self.chunks[..], |chunks| {
+            let (mut held, kept) = (load(&chunks[at / 64]), mask(width));
+            held = each(|lane| held[lane] & mask(at % 64));
+            for group in groups {
+                let (numbers, used) =
+                    (each(|lane| (group[lane] >> shift).wrapping_sub(base) & kept), at % 64);
+                held = each(|lane| held[lane] | numbers[lane] << used);
+                chunks[at / 64] = each(|lane| held[lane].to_le_bytes());
+                let unless_full = ((used + width) as u64 / 64).wrapping_sub(1);
+                held = each(|lane| held[lane] & unless_full | numbers[lane] >> 1 >> (63 - used));
+                at += width;
+            }
+            chunks[at / 64] = each(|lane| held[lane].to_le_bytes());
+        })
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -48,9 +51,19 @@ impl LaneWriter {
     }
 }
 
+/// The compiler turns this into one vector operation.
 #[inline(always)]
-fn load(chunk: &Chunk) -> u64x4 {
-    u64x4::from(chunk.map(u64::from_le_bytes))
+fn each<T: Copy + Default>(of_lane: impl Fn(usize) -> T) -> [T; LANES] {
+    let mut lanes = [T::default(); LANES];
+    for (lane, value) in lanes.iter_mut().enumerate() {
+        *value = of_lane(lane);
+    }
+    lanes
+}
+
+#[inline(always)]
+fn load(chunk: &Chunk) -> [u64; LANES] {
+    each(|lane| u64::from_le_bytes(chunk[lane]))
 }
 
 pub struct LaneReader<'a> {
@@ -74,14 +87,14 @@ impl<'a> LaneReader<'a> {
             return Err(TRUNCATED);
         }
         let chunks = if chunks.is_empty() { &[[[0; 8]; LANES]] } else { chunks };
-        let chunk = |index: usize| load(&chunks[index.min(chunks.len() - 1)]);
-        let [base, kept, below] = [base, mask(width), mask(shift as usize)].map(u64x4::splat);
-        for group in groups {
-            let used = at as u32 % 64;
-            let numbers = (chunk(at / 64) >> used | chunk(at / 64 + 1) << 1u32 << (63 - used)) & kept;
-            *group = (u64x4::from(*group) & below | (numbers + base) << shift).to_array();
+        let (last, kept, below) = (chunks.len() - 1, mask(width), mask(shift as usize));
+        vectorized!(groups, |groups| for group in groups {
+            let (low, high, used) =
+                (load(&chunks[last.min(at / 64)]), load(&chunks[last.min(at / 64 + 1)]), at % 64);
+            let numbers = each(|lane| (low[lane] >> used | high[lane] << 1 << (63 - used)) & kept);
+            *group = each(|lane| group[lane] & below | numbers[lane].wrapping_add(base) << shift);
             at += width;
-        }
+        });
         Ok(())
     }
 

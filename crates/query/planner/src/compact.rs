@@ -22,13 +22,16 @@ use crate::cost::ClusterModel;
 use crate::input_sample::RowSample;
 use crate::key_sample::{LargeSample, has_long_list};
 use crate::sample::SampleStats;
+use crate::split_size::SPLITS_PER_SLOT;
 use crate::strategy::Strategy;
 
 /// A job with fewer rows for each slot would spend more on planning than it saves.
 const MIN_ROWS_PER_SLOT: f64 = 2e6;
 /// Tasks are lengthened only while each slot keeps this many, for balance and for quick recovery.
-const MIN_SPLITS_PER_SLOT: f64 = 6.0;
+const MIN_SPLITS_PER_SLOT: f64 = 5.0;
 const MAX_SPLIT_ROWS: f64 = 8e6;
+/// The plain route that it is compared with has shorter tasks, which combine less.
+const PLAIN_SPLIT_ROWS: f64 = 1e6;
 /// A longer task would gain little for each of its common groups.
 const AMPLE_ROWS_PER_GROUP: f64 = 48.0;
 /// With fewer rows for each common group, the map's partials would cost more time than the rows save.
@@ -51,7 +54,7 @@ const PARTIAL_GROWTH: f64 = 1.7;
 const MAX_BYTES_SHARE: f64 = 0.9;
 const MAX_BYTES_SHARE_FOR_CORES: f64 = 0.76;
 /// Without such a limit, the large sample is worth its time only if a row without measures is at most this share of a full one.
-const MAX_BARE_SHARE_FOR_CORES: f64 = 0.5;
+const MAX_BARE_SHARE_FOR_CORES: f64 = 0.6;
 /// Workers whose tasks have less memory are limited by their cores even when they spill.
 const MIN_DISK_BOUND_TASK: ByteCount = ByteCount::mib(100);
 
@@ -85,7 +88,9 @@ impl CompactPlanner<'_> {
             return None;
         }
         let mut plain = AggregationPlan { budget: TaskBudget::from_bytes(self.task_memory), ..plan.clone() };
-        Strategy::choose(stats, &mut plain, (slots * MIN_SPLITS_PER_SLOT) as u32);
+        let plain_splits_per_slot =
+            (stats.rows / slots / PLAIN_SPLIT_ROWS).clamp(MIN_SPLITS_PER_SLOT, SPLITS_PER_SLOT as f64);
+        Strategy::choose(stats, &mut plain, (slots * plain_splits_per_slot) as u32);
         let by_value = plain.routes.iter().position(|route| matches!(route, DistinctRoute::ByValue { .. }));
         let column = plain.measure_carrier.or(by_value)?;
         let grouping = plan.grouping().with_common_codes(&vec![1; plan.key_dictionaries.len()]);

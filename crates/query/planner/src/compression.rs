@@ -13,7 +13,7 @@ const MIN_BLOCK_ROWS: f64 = 400.0;
 /// their rows fit the processor's cache.
 const MIN_SORTED_BLOCK_ROWS: f64 = 1200.0;
 /// The rows of a compact shuffle's bucket, of both forms. Fewer buckets are faster to fill, until a block leaves the cache.
-const COMPACT_BUCKET_ROWS: f64 = 8192.0;
+const COMPACT_BUCKET_ROWS: f64 = 12_000.0;
 /// What a block of columns saves, against a row of bits.
 const COLUMNS_SAVING_BYTES: f64 = 1.3;
 
