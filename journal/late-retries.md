@@ -38,6 +38,7 @@ guess was that a modification time says when a file came. `mv`, `cp -p` and `rsy
 - The record of a refill vouches only for files that came before it.
 - A folder between the table and the partition may have been moved in too. Its change time alone would refuse 29 of a backfill's 30 days in one month. Comparing that
   with its modification time finds a move only until the next partition is written. So a replacement first records, on each such folder, its place and since when it has been there.
-- A whole table that is put at the output's path is taken as that output.
+- We first left out the table's own folder, and let a label vouch for a partition that was moved away and back, since those rows are older than the job's.
+  A model tester showed that both undo an operator's rollback. The table's folder now counts too, and a label counts only until its folder next changes.
 
 The cost is a refusal, if `chmod` touches an unlabelled partition, or another engine writes beside it in a table of several levels, between a job and its late delivery.

@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import time
 
 import deltalake
 from fixtures.retrying import BY_DAY, PLAIN_BY_DAY, last_line, rows, run
@@ -257,6 +258,7 @@ def a_late_result_spares_older_rows_that_were_moved_in(folder):
         "copy": lambda new, old: shutil.copy2(file_in(new), file_in(old)),
         "partition": move_folder,
         "month": lambda new, old: move_folder(new.parent, old.parent),
+        "table": lambda new, old: move_folder(new.parents[1], old.parents[1]),
     }
     with local_cluster(folder, workers=1) as cluster:
         for name, move in moves.items():
@@ -270,6 +272,22 @@ def a_late_result_spares_older_rows_that_were_moved_in(folder):
             ok(run(folder, "SELECT 2 AS day, 'fix' AS v, 1 AS month", "--output", name, *flags))
             found = deliver(folder, cluster, job, "--output", name, *flags).returncode, sorted(values(folder, name))
             expect(found == ((0, ["fix", "late"]) if name in ("control", "tiny") else (1, ["fix"])), f"{name}: got {found}")
+
+
+@case
+def a_late_result_does_not_undo_a_rollback(folder):
+    """A partition that was set aside, and put back after a job began, is not replaced by that job."""
+    with local_cluster(folder, workers=1) as cluster:
+        flags = "--output", "out", *PLAIN_BY_DAY
+        ok(run(folder, day_one("good"), *flags, *cluster, "--request-id=good"))
+        (folder / "out/day=1").rename(folder / "kept")
+        ok(run(folder, day_one("bad"), *flags, *cluster, "--request-id=bad"))
+        job = undelivered(folder, cluster, day_one("late"))
+        time.sleep(0.5)
+        shutil.rmtree(folder / "out/day=1")
+        (folder / "kept").rename(folder / "out/day=1")
+        found = deliver(folder, cluster, job, *flags).returncode, values(folder, "out")
+    expect(found == (1, ["good"]), f"expected a refusal, and got {found}")
 
 
 @case

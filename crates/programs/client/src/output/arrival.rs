@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use tidewater_datasource::is_exported_file_name;
@@ -15,8 +16,12 @@ use crate::unix_ms;
 
 /// Holds a digest of a partition's files and place. It is apart from the partition's label, which release 0.3.1 must still parse.
 const FILES_ATTRIBUTE: &str = "user.tidewater.files";
-/// Holds a digest of the place of a folder above partitions, and a time at which it was there.
+/// Holds a digest of the place of the table or a folder above partitions, and a time at which it was there.
 const SINCE_ATTRIBUTE: &str = "user.tidewater.since";
+/// Holds the time at which a partition was put in its place.
+const SETTLED_ATTRIBUTE: &str = "user.tidewater.settled";
+/// Setting that attribute is itself a change, a moment later.
+const SETTLING_MS: u64 = 250;
 
 /// `mv`, `cp -p` and `rsync -a` keep a file's modification time, but nothing can keep its change time.
 pub(super) fn changed_ms(file: &Metadata) -> io::Result<u64> {
@@ -52,7 +57,7 @@ pub(super) fn record_folders_above(table: &Path, place: &Path) {
 }
 
 fn folders_above(place: &Path) -> impl Iterator<Item = &Path> {
-    place.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty())
+    place.ancestors().skip(1)
 }
 
 fn in_place_since_ms(table: &Path, folder: &Path) -> io::Result<u64> {
@@ -67,13 +72,32 @@ fn in_place_since_ms(table: &Path, folder: &Path) -> io::Result<u64> {
 /// Records the files of the folder `partition`, which is to become `place` below `table`.
 pub(super) fn record_files(partition: &Path, table: &Path, place: &Path) -> io::Result<()> {
     let digest = digest_of_files(partition, table, place)?;
-    Ok(setxattr(partition, FILES_ATTRIBUTE, &digest.to_le_bytes(), XattrFlags::empty())?)
+    setxattr(partition, FILES_ATTRIBUTE, &digest.to_le_bytes(), XattrFlags::empty())?;
+    record_settled(partition);
+    Ok(())
 }
 
+/// Call this after a partition with recorded files has been moved. Without it, the record no longer counts.
+pub(super) fn record_settled(partition: &Path) {
+    _ = setxattr(
+        partition,
+        SETTLED_ATTRIBUTE,
+        &unix_ms(SystemTime::now()).to_le_bytes(),
+        XattrFlags::empty(),
+    );
+}
+
+/// Whether the partition has its recorded files, and has not been taken away and put back.
 pub(super) fn has_recorded_files(table: &Path, place: &Path) -> bool {
-    let (partition, mut recorded) = (table.join(place), [0; 8]);
-    getxattr(&partition, FILES_ATTRIBUTE, &mut recorded[..]).is_ok()
-        && digest_of_files(&partition, table, place).is_ok_and(|digest| digest.to_le_bytes() == recorded)
+    let partition = table.join(place);
+    let recorded = |name| {
+        let mut bytes = [0; 8];
+        getxattr(&partition, name, &mut bytes[..]).ok().map(|_| u64::from_le_bytes(bytes))
+    };
+    let changed_ms = partition.symlink_metadata().and_then(|it| changed_ms(&it));
+    recorded(SETTLED_ATTRIBUTE)
+        .is_some_and(|at| changed_ms.is_ok_and(|it| it <= at.saturating_add(SETTLING_MS)))
+        && digest_of_files(&partition, table, place).is_ok_and(|it| Some(it) == recorded(FILES_ATTRIBUTE))
 }
 
 /// Covers the names, sizes and times of the files that are named like an export's, and where they belong.

@@ -135,7 +135,9 @@ impl Intent {
     fn swap(&self, partition: &Path) -> io::Result<()> {
         let target = self.table.join(partition);
         fs::create_dir_all(target.parent().expect("it is in the table"))?;
-        move_or_exchange(&self.staged().join(partition), &target)
+        move_or_exchange(&self.staged().join(partition), &target)?;
+        super::arrival::record_settled(&target);
+        Ok(())
     }
 
     fn sync_swaps(&self) -> io::Result<()> {
