@@ -158,7 +158,16 @@ pub enum DataFolderError {
 /// A data folder that this process has locked.
 pub struct DataFolder {
     pub layout: DataFolderLayout,
-    _lock: File,
+    _lock: FolderLock,
+}
+
+struct FolderLock(File);
+
+impl Drop for FolderLock {
+    /// Closing the file is not enough while another thread is starting a process, which has a copy until its `exec`.
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 impl DataFolder {
@@ -171,7 +180,7 @@ impl DataFolder {
             Err(TryLockError::WouldBlock) => return Err(DataFolderError::InUse(root.into())),
             Err(TryLockError::Error(source)) => return Err(unusable(source)),
         }
-        let folder = Self { layout, _lock: lock };
+        let folder = Self { layout, _lock: FolderLock(lock) };
         // In a new folder, this also makes the ownership marker durable.
         create_dir_durably(&folder.files()).map_err(unusable)?;
         folder.make_private().map_err(unusable)?;
