@@ -57,6 +57,21 @@ old one: a rollback and an empty append, in one commit. A replacement has no par
 A 429 is not a possible commit, and is sent again. Other failed commits are retried for 45 s, where three tries took about 1 s (1564). A lasting 4xx exits with 2,
 and names the request (1560). Manifests are named as the Java library names them, which SeaweedFS insists on (1528).
 
+## Altering a cluster table
+
+A swap keeps its table's schema, and exports, recovery and late inserts all assume that each file has the table's columns. A version with new columns and old files
+would change all three, and the log's format. So ADD COLUMN, comments and properties replace the table by a query of itself. That costs a rewrite, even for a comment.
+
+## Grants
+
+A name is judged by its text before any lookup, at each level of a view's expansion. Views that run with their owner's rights were not built, since the cluster does not record
+who made one. Filtering the page was not built either: a job records no list of the tables that it reads, and its errors and hottest keys quote data. A limited user gets no page.
+
+## dbt
+
+An attached catalog has no views. Building view models as tables would make them stale without a word, so the adapter gives them the cluster's database. dbt's own snapshot goes through a
+temporary table, and ours is one MERGE of the same query.
+
 ## Not built
 
 Vended credentials must reach the workers, and be renewed during a job, without entering the Raft log. That needs a new message and credentials for each

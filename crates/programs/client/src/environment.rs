@@ -40,6 +40,8 @@ pub struct QueryEnvironment {
     /// Tables by name and path. They hide any cluster table of the same name.
     pub paths: Vec<(String, String)>,
     pub catalogs: Vec<AttachedCatalog>,
+    /// `None` allows every schema.
+    pub grants: Option<crate::Grants>,
     /// What USE has chosen. See [`Self::in_current_schema`].
     pub current: CurrentSchema,
     /// Where those tables' files may be.
@@ -71,6 +73,7 @@ impl QueryEnvironment {
         Self {
             paths,
             catalogs: Vec::new(),
+            grants: None,
             current: CurrentSchema::default(),
             allowed: AllowedPaths::unrestricted(),
             time_zone: None,
@@ -83,7 +86,9 @@ impl QueryEnvironment {
     }
 
     pub(crate) fn require(&self, access: PathAccess) -> Result<(), Failure> {
-        if self.path_access < access {
+        if self.path_access < access && self.grants.is_some() && access == PathAccess::Any {
+            return Err(Failure::invalid("this user may use only its schemas, and no path"));
+        } else if self.path_access < access {
             let more = if access == PathAccess::Any { " and --paths-in-sql" } else { "" };
             return Err(Failure::invalid(format!(
                 "to read this table's path, the gateway needs --allow-path{more}"
@@ -128,6 +133,7 @@ impl QueryEnvironment {
 
     /// Returns the columns of a table of any kind, or of a view.
     pub async fn table_schema(&self, client: &Client, name: &str, planner: &Planner) -> Result<SchemaRef> {
+        self.check_access(&TableName::from_key(name), crate::names::Access::Read)?;
         if let Some(path) = find_path(&self.paths, name)?
             .map(String::from)
             .map_or_else(|| self.given_path(&TableName::from_key(name)), |it| Ok(Some(it)))?

@@ -47,7 +47,7 @@ pub use client::Client;
 pub use environment::{PathAccess, QueryEnvironment, UTC, time_zone_of};
 pub use error::{Error, Result, run_blocking};
 pub use founding::InitializedCluster;
-pub use names::{AttachedCatalog, Listing, Relation, TemporarySchema};
+pub use names::{AttachedCatalog, Grants, Listing, Relation, TemporarySchema};
 pub use options::JobOptions;
 pub use output::{ExportSummary, JobStaging, OutputFormat, OutputLocation, OutputOptions, OutputRequest};
 pub use planner::{

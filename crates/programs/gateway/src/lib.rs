@@ -42,6 +42,12 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    pub(crate) fn environment_of(&self, user: &User) -> QueryEnvironment {
+        user.grants
+            .as_ref()
+            .map_or_else(|| self.environment.clone(), |grants| self.environment.restricted_to(grants))
+    }
+
     /// Serves until `stop` completes, and then gives running requests a grace period. The jobs of those that
     /// do not finish in it are cancelled.
     pub async fn serve(self, flight: GatewayListener, http: GatewayListener, stop: impl Future<Output = ()>) {

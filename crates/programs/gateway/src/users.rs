@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::HeaderMap;
+use tidewater_client::Grants;
 use tidewater_types::{Failure, Priority};
 
 use crate::BearerToken;
@@ -13,6 +14,8 @@ pub struct User {
     pub name: Option<String>,
     pub token: BearerToken,
     pub may_write: bool,
+    /// The only schemas that the user may use, if there is such a limit.
+    pub grants: Option<Grants>,
     pub max_priority: Priority,
 }
 
@@ -21,7 +24,7 @@ pub struct Users(Arc<[Arc<User>]>);
 
 impl User {
     pub(crate) fn may_cancel_job_of(&self, owner: Option<&str>) -> bool {
-        self.may_write || (owner.is_some() && owner == self.name.as_deref())
+        self.may_write && self.grants.is_none() || (owner.is_some() && owner == self.name.as_deref())
     }
 }
 

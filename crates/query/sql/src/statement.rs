@@ -36,6 +36,10 @@ pub struct StatementSummary {
     /// The USING of a CREATE TABLE: `delta` or `iceberg`.
     pub format: Option<String>,
     pub location: Option<String>,
+    /// The names of the columns that an ALTER TABLE adds.
+    pub added_columns: Vec<String>,
+    /// What follows `CREATE OR REPLACE TABLE` in a statement that leaves the same rows as this [alteration](StatementKind::Alter) does.
+    pub rewrite: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

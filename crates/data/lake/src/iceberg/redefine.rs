@@ -275,7 +275,11 @@ fn settable(properties: &BTreeMap<String, String>) -> Result<BTreeMap<String, St
     properties.retain(|key, value| key != "format-version" || value != "2");
     for (key, value) in &properties {
         let is_reserved = iceberg::spec::TableProperties::RESERVED_PROPERTIES.contains(&key.as_str());
-        if is_reserved || key.starts_with("encryption.") || key == NAME_MAPPING {
+        if is_reserved
+            || key.starts_with("encryption.")
+            || key == NAME_MAPPING
+            || key.starts_with("write.") && key.ends_with(".path")
+        {
             return Err(format!("cannot have its property {key} set by Tidewater: use Spark"));
         } else if key.starts_with("history.expire.") && !value.parse::<i64>().is_ok_and(|it| it >= 0) {
             return Err(format!("needs a number for {key}, and not '{value}'"));

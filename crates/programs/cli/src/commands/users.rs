@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde::Deserialize;
+use tidewater_client::Grants;
 use tidewater_gateway::{BearerToken, User, Users};
 use tidewater_rpc::credentials::{self, TOKEN_FILE};
 use tidewater_types::{Failure, Priority};
@@ -18,6 +19,8 @@ struct Entry {
     token: String,
     #[serde(default)]
     may_write: bool,
+    read: Option<Vec<String>>,
+    write: Option<Vec<String>>,
     #[serde(default)]
     max_priority: Priority,
 }
@@ -29,7 +32,7 @@ pub fn read(args: &ServeArgs) -> Result<Users, Failure> {
     if let Some(path) = args.token_file.clone().or(usual.map(|folder| folder.join(TOKEN_FILE))) {
         let token = BearerToken::read(&path)?;
         credentials::read_secret(&path)?;
-        users.push(User { name: None, token, may_write: true, max_priority: Priority::High });
+        users.push(User { name: None, token, may_write: true, grants: None, max_priority: Priority::High });
     }
     if users.is_empty() {
         return Err(Failure::invalid("give --token-file, or --credentials with a token, or --users-file"));
@@ -45,20 +48,29 @@ fn read_users_file(path: &Path) -> Result<Vec<User>, Failure> {
     let entries: BTreeMap<String, Entry> = toml::from_slice(&text).map_err(|error| {
         let before = &text[..error.span().map_or(0, |span| span.start)];
         refuse(format!(
-            "line {} is not valid. Each user has a line [NAME] and a line token = \"…\", and may have may_write = true \
-             and max_priority = \"low\", \"normal\" or \"high\". A name with a dot or an @ needs quotes",
+            "line {} is not valid. Each user has a line [NAME] and a line token = \"…\", and may have may_write = true, \
+             read = [\"SCHEMA\"], write = [\"SCHEMA\"] and max_priority = \"low\", \"normal\" or \"high\". A name with a dot or an @ needs quotes",
             before.split(|&byte| byte == b'\n').count()
         ))
     })?;
     if entries.is_empty() {
         return Err(refuse("it has no users".into()));
     }
-    let user = |(name, Entry { token, may_write, max_priority }): (String, Entry)| {
+    let user = |(name, Entry { token, may_write, read, write, max_priority }): (String, Entry)| {
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
             return Err(refuse(format!("a user's name must have from 1 to {MAX_NAME_BYTES} bytes")));
         }
         let token = BearerToken::new(&token).map_err(|why| refuse(format!("the token of {name}: {why}")))?;
-        Ok(User { name: Some(name), token, may_write, max_priority })
+        let is_limited = read.is_some() || write.is_some();
+        if is_limited && may_write {
+            return Err(refuse(format!(
+                "{name} has schemas, so write must list those that it may change, in place of may_write"
+            )));
+        }
+        let grants =
+            is_limited.then(|| Grants { read: read.unwrap_or_default(), write: write.unwrap_or_default() });
+        let may_write = may_write || grants.as_ref().is_some_and(|it| !it.write.is_empty());
+        Ok(User { name: Some(name), token, may_write, grants, max_priority })
     };
     entries.into_iter().map(user).collect()
 }

@@ -71,6 +71,16 @@ fn each_user_has_a_token_a_right_to_write_and_a_highest_priority() {
 }
 
 #[test]
+fn a_user_with_grants_can_neither_list_nor_use_another_schema() {
+    let users = tempfile::NamedTempFile::new().unwrap();
+    let text = "[bob]\ntoken = 'token-of-bob'\nread = ['sales', 'lake.open']\nwrite = ['scratch']";
+    std::fs::write(&users, text).unwrap();
+    let lake = tempfile::tempdir().unwrap();
+    let catalog = format!("--catalog=lake={}", lake.path().display());
+    check(1, &["--users-file", users.path().to_str().unwrap(), &catalog], "sharing", "grants");
+}
+
+#[test]
 fn a_bad_file_of_users_is_refused_without_showing_a_token() {
     let users = tempfile::NamedTempFile::new().unwrap();
     for (text, words) in [

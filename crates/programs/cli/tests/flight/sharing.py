@@ -4,6 +4,8 @@ import os
 import signal
 import threading
 import time
+import urllib.error
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -68,6 +70,35 @@ def users():
             rows(connection, "SELECT 1")
     tidewater("run", "SELECT count(DISTINCT n) FROM t", "--priority=high")
     assert_equal(ask("job", "list")[-1]["priority"], "high")
+
+
+def grants():
+    [catalog] = [word for word in Path(f"/proc/{GATEWAY_PID}/cmdline").read_text().split("\0") if word.startswith("--catalog=")]
+    tables = ["sales.t", "secret.t", "t", "lake.open.t", "lake.secret.t"]
+    script = [f"CREATE SCHEMA {name}" for name in ["sales", "scratch", "secret"]] + [f"CREATE TABLE {name} AS SELECT 1 AS n" for name in tables]
+    tidewater("run", ";".join([*script, "CREATE VIEW sales.v AS SELECT * FROM secret.t"]), catalog)
+    with connect_as("bob") as bob:
+        rows(bob, "CREATE TABLE scratch.own AS SELECT * FROM sales.t UNION ALL SELECT * FROM lake.open.t")
+        assert_equal(rows(bob, "SELECT sum(n) FROM scratch.own"), [(2,)])
+        for sql in [
+            *(f"SELECT * FROM {name}" for name in ["secret.t", "secret.absent", '"secret.t"', "t", "sales.v", "lake.secret.t VERSION AS OF 0"]),
+            *(f"SELECT * FROM {name}" for name in ['"lake.secret.t"', "partitions(lake.secret.t)", "'/etc/hostname'"]),
+            *(f"{words} lake.secret.t" for words in ["DESCRIBE", "DESCRIBE HISTORY", "DESCRIBE EXTENDED", "SHOW TBLPROPERTIES", "VACUUM"]),
+            "SHOW TABLES IN lake.secret",
+            "INSERT INTO sales.t VALUES (2)",
+            "ALTER TABLE scratch.own RENAME TO sales.own",
+            "CREATE VIEW scratch.v AS SELECT * FROM secret.t",
+            "DROP SCHEMA secret CASCADE",
+        ]:
+            with raises(dbapi.Error, "this user may"):
+                rows(bob, sql)
+        listed = rows(bob, "SELECT table_schema, table_name FROM information_schema.tables ORDER BY 1, 2")
+        assert_equal(listed, [("open", "t"), ("sales", "t"), ("sales", "v"), ("scratch", "own")])
+        catalogs = bob.adbc_get_objects(depth="tables").read_all().to_pylist()
+        schemas = {(it["catalog_name"], schema["db_schema_name"]) for it in catalogs for schema in it["catalog_db_schemas"]}
+        assert_equal(schemas, {("lake", "open"), ("tidewater", "sales"), ("tidewater", "scratch")})
+    with raises(urllib.error.HTTPError, "403"):
+        urllib.request.urlopen(urllib.request.Request(f"{os.environ['HTTP_URL']}/api/overview", headers={"Authorization": "Bearer token-of-bob"}))
 
 
 def overtaking():

@@ -5,7 +5,7 @@ use tidewater_lake::{DEFAULT_NAMESPACE, LakeCatalog};
 use tidewater_sql::{CATALOG, CurrentSchema, SCHEMA, TableName};
 use tidewater_types::{Definition, Failure};
 
-use super::{Listing, Relation};
+use super::{Access, Listing, Relation};
 use crate::{Client, Planner, QueryEnvironment, Result, run_blocking};
 
 /// A catalog's tables are `name.namespace.table`.
@@ -81,9 +81,9 @@ impl QueryEnvironment {
     pub async fn schema_to_use(&self, parts: &[String], client: Option<&Client>) -> Result<CurrentSchema> {
         let chosen = self.schema_named(parts)?;
         let name = chosen.schema.join(".");
-        let exists = match (chosen.catalog.as_ref().and_then(|it| self.catalog(it)), client) {
+        let exists = match (&chosen.catalog, client) {
             // A folder in S3 exists only once it has a table.
-            (Some(LakeCatalog::Folder(_)), _) => true,
+            (Some(catalog), _) if matches!(self.catalog(catalog), Some(LakeCatalog::Folder(_))) => true,
             (Some(catalog), _) => {
                 name == DEFAULT_NAMESPACE || self.namespaces(catalog).await?.contains(&name)
             }
@@ -117,13 +117,17 @@ impl QueryEnvironment {
         planner.qualify(sql, self.current.clone(), kept).await
     }
 
-    pub(crate) async fn namespaces(&self, catalog: &LakeCatalog) -> Result<Vec<String>> {
-        let (catalog, allowed) = (catalog.clone(), self.allowed.clone());
-        run_blocking(move || Ok(catalog.namespaces(&allowed)?)).await
+    pub(crate) async fn namespaces(&self, name: &str) -> Result<Vec<String>> {
+        let (catalog, allowed) = (self.require_catalog(name)?.clone(), self.allowed.clone());
+        let mut namespaces = run_blocking(move || Ok(catalog.namespaces(&allowed)?)).await?;
+        namespaces.retain(|namespace| self.allows_schema(name, namespace, Access::Read));
+        Ok(namespaces)
     }
 
-    pub(crate) async fn tables_in(&self, catalog: &LakeCatalog, namespace: &str) -> Result<Vec<String>> {
-        let (catalog, allowed, namespace) = (catalog.clone(), self.allowed.clone(), namespace.to_owned());
+    pub(crate) async fn tables_in(&self, name: &str, namespace: &str) -> Result<Vec<String>> {
+        self.check_schema(name, namespace, Access::Read)?;
+        let (catalog, allowed, namespace) =
+            (self.require_catalog(name)?.clone(), self.allowed.clone(), namespace.to_owned());
         run_blocking(move || Ok(catalog.tables(&allowed, &namespace)?)).await
     }
 }
@@ -139,11 +143,11 @@ impl Listing {
         for AttachedCatalog { name: attached, catalog } in
             environment.catalogs.iter().filter(|it| is_wanted(&it.name))
         {
-            let schemas = environment.namespaces(catalog).await?;
+            let schemas = environment.namespaces(attached).await?;
             let mut relations = Vec::new();
             for schema in &schemas {
                 for table in
-                    environment.tables_in(catalog, schema).await?.iter().filter(|name| !name.contains('.'))
+                    environment.tables_in(attached, schema).await?.iter().filter(|name| !name.contains('.'))
                 {
                     let Ok(path) = catalog.table_path(&format!("{schema}.{table}")) else { continue };
                     let name = format!("{attached}.{schema}.{table}");

@@ -29,6 +29,10 @@ impl ListedRows {
     }
 }
 
+pub(crate) fn is_information_view(name: &str) -> bool {
+    ["schemata", "tables", "views", "columns"].contains(&&*name.to_lowercase())
+}
+
 /// Returns the text of the view and the rows that it reads, if the name is that of one.
 pub(crate) async fn information_view(
     name: &TableName,

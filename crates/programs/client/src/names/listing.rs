@@ -4,6 +4,7 @@ use tidewater_control::protocol::CatalogEntry;
 use tidewater_sql::{CATALOG, SCHEMA};
 use tidewater_types::{Definition, Namespace, TEMPORARY_PREFIX};
 
+use super::Access;
 use crate::{Client, QueryEnvironment, Result};
 
 /// The contents of one catalog.
@@ -40,7 +41,8 @@ impl Listing {
             let definition = if let CatalogEntry::Defined(it) = entry { Some(it.clone()) } else { None };
             Some(Relation { name: name.into(), is_temporary, definition })
         });
-        let mut relations = Vec::from_iter(given.chain(stored));
+        let schemas = schemas.filter(|name| environment.allows_schema(CATALOG, name, Access::Read));
+        let mut relations = Vec::from_iter(given.chain(stored).filter(|it| environment.may_read(&it.name)));
         relations.sort_by(|a, b| a.name.cmp(&b.name).then(b.is_temporary.cmp(&a.is_temporary)));
         relations.dedup_by(|later, earlier| later.name == earlier.name);
         Ok(Self { catalog: CATALOG.into(), schemas: schemas.map(String::from).collect(), relations })
@@ -51,7 +53,8 @@ impl Listing {
         if self.catalog != CATALOG {
             return name[self.catalog.len() + 1..].rsplit_once('.').expect("it has a namespace");
         }
-        let has_schema = |(schema, _): &(&str, &str)| self.schemas[1..].iter().any(|it| it == schema);
+        let has_schema =
+            |(schema, _): &(&str, &str)| *schema != SCHEMA && self.schemas.iter().any(|it| it == schema);
         name.split_once('.').filter(has_schema).unwrap_or((SCHEMA, name))
     }
 }

@@ -1,6 +1,7 @@
 //! Views, macros, schemas, remembered paths and temporary tables: listing them, and changing them.
 
 mod attached;
+mod grants;
 mod information_schema;
 mod listing;
 mod resolver;
@@ -18,7 +19,9 @@ use tidewater_types::{
 };
 
 pub use self::attached::AttachedCatalog;
-pub(crate) use self::information_schema::{ListedRows, information_view};
+pub(crate) use self::grants::Access;
+pub use self::grants::Grants;
+pub(crate) use self::information_schema::{ListedRows, information_view, is_information_view};
 pub use self::listing::{Listing, Relation};
 pub(crate) use self::resolver::{NewName, Resolver};
 pub(crate) use self::shown::shown_rows;

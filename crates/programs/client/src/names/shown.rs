@@ -7,7 +7,7 @@ use tidewater_lake::{FileTally, LakeWriter, time_text};
 use tidewater_sql::{CATALOG, CurrentSchema, SCHEMA, Shown, TableRef, sql_type_name};
 use tidewater_types::{Definition, Failure, TableDescription};
 
-use super::{ListedRows, Listing, Resolver};
+use super::{Access, ListedRows, Listing, Resolver};
 use crate::{Client, PathAccess, Planner, QueryEnvironment, Result, TableSnapshot, no_table, run_blocking};
 
 type Rows = Vec<Vec<Option<String>>>;
@@ -59,7 +59,7 @@ impl Lister<'_> {
         let CurrentSchema { catalog, schema } = self.environment.schema_named(within)?;
         match (catalog, self.client) {
             (Some(name), _) => {
-                let mut names = self.environment.namespaces(self.environment.require_catalog(&name)?).await?;
+                let mut names = self.environment.namespaces(&name).await?;
                 let is_whole_catalog =
                     within.is_empty() || within.len() == 1 && self.environment.catalog(&within[0]).is_some();
                 names.retain(|name| is_whole_catalog || name.starts_with(&format!("{}.", schema.join("."))));
@@ -77,10 +77,7 @@ impl Lister<'_> {
     async fn tables(&self, within: &[String]) -> Result<Vec<String>> {
         let CurrentSchema { catalog, schema } = self.environment.schema_named(within)?;
         if let Some(name) = catalog {
-            return self
-                .environment
-                .tables_in(self.environment.require_catalog(&name)?, &schema.join("."))
-                .await;
+            return self.environment.tables_in(&name, &schema.join(".")).await;
         }
         let given = || self.environment.paths.iter().map(|(name, _)| name.clone()).collect();
         let schema = schema.first().map_or(SCHEMA, String::as_str);
@@ -110,6 +107,7 @@ impl Lister<'_> {
             }
             TableRef::Name(name) => name,
         };
+        self.environment.check_access(&name, Access::Read)?;
         if let Some(path) = self.environment.given_path(&name)? {
             return Ok(Found::Path(path));
         }

@@ -9,6 +9,7 @@
 //! Its cluster tables are opened once, at one version of the catalog, and all its jobs see them as they were then.
 
 mod changes;
+mod cluster_alterations;
 mod driver;
 mod fingerprints;
 mod lake_actions;
@@ -252,6 +253,7 @@ impl CheckedQuery {
                 crate::names::shown_rows(shown, &self.environment, client, &self.planner.renewed()).await?;
             self.listed_rows.insert(tidewater_sql::SHOWN_ROWS.into(), rows);
         }
+        self.check_added_columns()?;
         // Only as jobs do swaps take turns.
         self.needs_job |= self.swapped_snapshot().is_some();
         self.bind_opened().await

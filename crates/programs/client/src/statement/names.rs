@@ -14,7 +14,7 @@ use tidewater_types::{
 };
 
 use super::{CheckedQuery, QueryTable};
-use crate::names::{self, NewName, Resolver, information_view};
+use crate::names::{self, Access, NewName, Resolver, information_view};
 use crate::target::TargetTable;
 use crate::{Client, PathAccess, Result, TableSnapshot, no_table};
 
@@ -28,6 +28,7 @@ type OpenTables = BTreeMap<(String, TableState), Arc<TableSnapshot>>;
 impl CheckedQuery {
     /// Says which of the statement's tables have paths, as far as their names have been resolved.
     pub(super) fn locate_tables(&mut self) -> Result<()> {
+        self.check_grants()?;
         for key in &self.summary.named_in_catalogs {
             let name = TableName::from_key(TableRef::split_moment(key).0);
             if self.given_path(&name)?.is_none() {
@@ -62,6 +63,32 @@ impl CheckedQuery {
         };
         self.tables = self.summary.tables.iter().map(table).collect::<Result<_, Failure>>()?;
         Ok(())
+    }
+
+    fn check_grants(&self) -> Result<(), Failure> {
+        if self.environment.grants.is_none() {
+            return Ok(());
+        }
+        if let StatementKind::Define { change, .. } | StatementKind::DefineInCatalog { change, .. } =
+            self.kind()
+        {
+            match &change.action {
+                action if action.kind().namespace() != Namespace::Relations => {
+                    return Err(Failure::invalid(
+                        "this user may use only its schemas, and not create or drop a schema or a macro",
+                    ));
+                }
+                NameAction::Rename { to } => {
+                    self.environment.check_access(&TableName::from_key(to), Access::Write)?
+                }
+                _ => {}
+            }
+        }
+        self.target_name().map_or(Ok(()), |name| self.environment.check_access(&name, Access::Write))?;
+        self.summary.tables.iter().try_for_each(|key| match TableRef::from_key(key) {
+            TableRef::Name(name) => self.environment.check_access(&name, Access::Read),
+            TableRef::Path(_) => self.environment.require(PathAccess::Any),
+        })
     }
 
     fn given_path(&self, name: &TableName) -> Result<Option<String>, Failure> {
@@ -144,6 +171,7 @@ impl CheckedQuery {
         }
         self.names = Resolver::new(&self.environment);
         while !self.expand(client).await? {}
+        self.restate_alteration().await?;
         self.find_target()
     }
 

@@ -120,7 +120,7 @@ impl CheckedQuery {
                         let (manifest, risk) = upload_rows(
                             client,
                             destination,
-                            self.described(&rows.schema).unwrap_or(rows.schema.clone()),
+                            self.described(&rows.schema)?.unwrap_or(rows.schema.clone()),
                             rows.batches(),
                         )
                         .await?;
@@ -140,7 +140,7 @@ impl CheckedQuery {
                 let snapshot = |table: usize| self.tables[table].snapshot();
                 let (mut plan, tables) = (planned.plan, planned.tables);
                 if is_final {
-                    if let Some(schema) = self.described(&*decode_schema(&plan.result_schema)?) {
+                    if let Some(schema) = self.described(&*decode_schema(&plan.result_schema)?)? {
                         plan.result_schema = tidewater_datasource::encode_schema(&schema);
                     }
                     plan.result_schema = with_inputs(plan.result_schema, &self.path_inputs());
@@ -241,12 +241,6 @@ impl CheckedQuery {
         let fresh = Self { restarts, conflicts, identity, claim, earlier_inputs, needs_job, ..parsed };
         std::mem::replace(self, fresh).close().await;
         self.bind(Some(client)).await
-    }
-
-    /// Returns the schema of a new cluster table, if the statement gives that comments or properties.
-    fn described(&self, schema: &arrow::datatypes::Schema) -> Option<arrow::datatypes::SchemaRef> {
-        let description = Some(&self.summary.description).filter(|it| **it != Default::default())?;
-        Some(crate::written_types::with_description(schema, description).into())
     }
 
     fn local_result(&self, schema: &[u8]) -> Result<LocalResult> {

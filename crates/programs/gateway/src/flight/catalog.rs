@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::{Command, CommandGetDbSchemas, CommandGetTables};
-use tidewater_client::{Error, Listing};
+use tidewater_client::{Error, Listing, QueryEnvironment};
 use tidewater_sql::CATALOG;
 use tidewater_types::Definition;
 use tonic::Status;
@@ -40,17 +40,16 @@ pub fn schema(command: Command) -> Result<SchemaRef, Status> {
 }
 
 pub async fn answer(gateway: &Gateway, user: &crate::User, command: Command) -> Result<RecordBatch, Status> {
-    let catalogs = gateway.environment.catalogs.iter().map(|it| it.name.clone()).collect();
+    let environment = &gateway.environment_of(user);
+    let catalogs = environment.catalogs.iter().map(|it| it.name.clone()).collect();
     let mut contents = Contents { catalogs, ..Contents::default() };
     if let Command::CommandGetTables(CommandGetTables { catalog, .. })
     | Command::CommandGetDbSchemas(CommandGetDbSchemas { catalog, .. }) = &command
     {
         let is_wanted = |name: &str| catalog.as_ref().is_none_or(|wanted| wanted == name);
-        for listing in
-            Listing::of_catalogs(&gateway.client, &gateway.environment, is_wanted).await.map_err(status)?
-        {
+        for listing in Listing::of_catalogs(&gateway.client, environment, is_wanted).await.map_err(status)? {
             if let Command::CommandGetTables(request) = &command {
-                contents.tables.extend(tables(gateway, &listing, request).await?);
+                contents.tables.extend(tables(gateway, environment, &listing, request).await?);
             }
             contents
                 .schemas
@@ -63,6 +62,7 @@ pub async fn answer(gateway: &Gateway, user: &crate::User, command: Command) -> 
 /// The tables whose names match, with their columns if those were asked for.
 async fn tables(
     gateway: &Gateway,
+    environment: &QueryEnvironment,
     listing: &Listing,
     request: &CommandGetTables,
 ) -> Result<Vec<ListedTable>, Status> {
@@ -84,7 +84,7 @@ async fn tables(
             && list(request.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
         {
             let planner = gateway.planners.planner();
-            match gateway.environment.table_schema(&gateway.client, &relation.name, &planner).await {
+            match environment.table_schema(&gateway.client, &relation.name, &planner).await {
                 Ok(schema) => entry.columns = schema,
                 // A table that was just dropped, or whose files are missing, must not hide the others.
                 Err(Error::Failed(failure)) => {

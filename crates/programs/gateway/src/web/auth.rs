@@ -25,6 +25,8 @@ use parking_lot::Mutex;
 use crate::{User, Users};
 
 const SIGN_OUT: &str = "/sign-out";
+/// The page and the metrics show every statement and table.
+const NOT_FOR_GRANTS: &str = "A user who is limited to some schemas cannot use the page.";
 const SESSION_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A further sign-in ends the oldest session.
 const MAX_SESSIONS: usize = 4096;
@@ -119,8 +121,11 @@ pub async fn authenticate(
             .into_response()
     } else if request.method() == Method::POST {
         sign_in(&sessions, request).await
-    } else if request.extensions().get::<Arc<User>>().is_some() {
-        next.run(request).await
+    } else if let Some(user) = request.extensions().get::<Arc<User>>() {
+        match user.grants {
+            Some(_) => (StatusCode::FORBIDDEN, NOT_FOR_GRANTS).into_response(),
+            None => next.run(request).await,
+        }
     } else if header_contains(headers, ACCEPT, "text/html") {
         form("")
     } else {
@@ -140,6 +145,9 @@ async fn sign_in(sessions: &Sessions, request: Request) -> Response {
         tracing::warn!("refused a sign-in with the wrong token");
         return form("That is not this gateway’s token.");
     };
+    if user.grants.is_some() {
+        return form(NOT_FOR_GRANTS);
+    }
     let session = sessions.begin(user, Instant::now());
     let cookie = format!(
         "{COOKIE_NAME}{session}; Max-Age={}; {COOKIE_ATTRIBUTES}{secure}",
@@ -184,9 +192,14 @@ mod tests {
     #[test]
     fn a_session_cannot_be_forged_or_prolonged() {
         let token = crate::BearerToken::new("our-token-of-some-length").unwrap();
-        let users =
-            Users::new(vec![User { name: None, token, may_write: true, max_priority: Default::default() }])
-                .unwrap();
+        let users = Users::new(vec![User {
+            name: None,
+            token,
+            may_write: true,
+            grants: None,
+            max_priority: Default::default(),
+        }])
+        .unwrap();
         let user = || users.with_token(b"our-token-of-some-length").unwrap();
         let [ours, theirs] = [(); 2].map(|()| Sessions::new(users.clone()));
         let is_open = |headers: &HeaderMap, now| ours.user_of(headers, now).is_some();

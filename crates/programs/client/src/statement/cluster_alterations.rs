@@ -1,0 +1,95 @@
+//! ALTER TABLE and COMMENT ON for a cluster table. Its files must all have its columns, so it is replaced by a query of itself.
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use tidewater_control::protocol::CatalogEntry;
+use tidewater_datasource::decode_schema;
+use tidewater_sql::{StatementKind, StatementSummary, declare_like};
+use tidewater_types::{Alteration, Failure, TableDescription};
+
+use super::CheckedQuery;
+use crate::Result;
+use crate::written_types::{description_in, with_description};
+
+impl CheckedQuery {
+    /// Puts that query in the statement's place, if the statement alters a cluster table in a way that it can.
+    pub(super) async fn restate_alteration(&mut self) -> Result<()> {
+        let (StatementKind::Alter { .. }, Some(rewrite), None) =
+            (self.kind(), &self.summary.rewrite, &self.lake_path)
+        else {
+            return Ok(());
+        };
+        let name = self.target_name().expect("it has a table");
+        let Some((stored, CatalogEntry::Table(_))) = self.names.find_target(&name)? else { return Ok(()) };
+        let temporary = if self.names.is_temporary(stored) { "TEMPORARY " } else { "" };
+        self.expanded = format!("CREATE OR REPLACE {temporary}TABLE {rewrite}");
+        self.summary = self.planner.summarize(&self.expanded).await?;
+        self.locate_tables()
+    }
+
+    /// Returns the schema to store with a new cluster table, if that is more than the `result` has.
+    pub(super) fn described(&self, result: &Schema) -> Result<Option<SchemaRef>, Failure> {
+        let StatementSummary { kind, description: given, declared_types, .. } = &self.given_summary;
+        let (StatementKind::Alter { alteration, .. }, Some(table)) =
+            (kind, self.tables.first().and_then(|it| it.snapshot()))
+        else {
+            return Ok(
+                (*given != TableDescription::default()).then(|| with_description(result, given).into())
+            );
+        };
+        let old = decode_schema(&table.manifest().schema)?;
+        let mut fields = Vec::from_iter(result.fields().iter().map(|it| Field::clone(it)));
+        let (kept, added) = fields.split_at_mut(result.fields().len() - declared_types.len());
+        kept.iter_mut().zip(old.fields()).for_each(|(field, old)| declare_like(field, old));
+        added
+            .iter_mut()
+            .zip(declared_types)
+            .for_each(|(field, declared)| declared.iter().for_each(|it| it.record_in(field)));
+        let mut description = description_in(&old);
+        description.column_comments.extend(given.column_comments.clone());
+        alter(&mut description, alteration, &old)?;
+        Ok(Some(
+            with_description(&Schema::new_with_metadata(fields, result.metadata().clone()), &description)
+                .into(),
+        ))
+    }
+
+    /// A query would give a second column of one name another name.
+    pub(super) fn check_added_columns(&self) -> Result<(), Failure> {
+        let (StatementKind::Alter { .. }, Some(table)) =
+            (&self.given_summary.kind, self.tables.first().and_then(|it| it.snapshot()))
+        else {
+            return Ok(());
+        };
+        let mut names = Vec::from_iter(table.schema().fields().iter().map(|it| it.name().to_lowercase()));
+        for name in &self.given_summary.added_columns {
+            if names.contains(&name.to_lowercase()) {
+                return Err(Failure::invalid(format!("the table has a column \"{name}\" already")));
+            }
+            names.push(name.to_lowercase());
+        }
+        Ok(())
+    }
+}
+
+fn alter(description: &mut TableDescription, alteration: &Alteration, table: &Schema) -> Result<(), Failure> {
+    match alteration {
+        Alteration::Comment { column: None, text } => description.comment.clone_from(text),
+        Alteration::Comment { column: Some(name), text } => {
+            if !table.fields().iter().any(|it| it.name().to_lowercase() == name.to_lowercase()) {
+                return Err(Failure::invalid(format!("the table has no column \"{name}\"")));
+            }
+            description.column_comments.remove(&name.to_lowercase());
+            description.column_comments.extend(text.clone().map(|text| (name.to_lowercase(), text)));
+        }
+        Alteration::SetProperties(properties) => description.properties.extend(properties.clone()),
+        Alteration::UnsetProperties { keys, must_exist } => {
+            for key in keys {
+                if description.properties.remove(key).is_none() && *must_exist {
+                    return Err(Failure::invalid(format!("the table has no property {key}")));
+                }
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
