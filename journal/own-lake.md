@@ -57,6 +57,9 @@ old one: a rollback and an empty append, in one commit. A replacement has no par
 A 429 is not a possible commit, and is sent again. Other failed commits are retried for 45 s, where three tries took about 1 s (1564). A lasting 4xx exits with 2,
 and names the request (1560). Manifests are named as the Java library names them, which SeaweedFS insists on (1528).
 
+A bucket's region is learnt from the header of S3's refusal, and the request is signed again (1561). Asking each bucket first would cost every process a request, also
+in its own region. The change of Amazon's host name has only a unit test.
+
 ## Altering a cluster table
 
 A swap keeps its table's schema, and exports, recovery and late inserts all assume that each file has the table's columns. A version with new columns and old files

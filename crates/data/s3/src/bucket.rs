@@ -6,17 +6,20 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use object_store::ClientConfigKey;
-use object_store::aws::{AmazonS3, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3ConfigKey, AwsCredential};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::http::Connector;
+use crate::region::{Signing, learnt_region};
 use crate::retry::REQUEST_RETRIES;
 use crate::role::Role;
 use crate::settings::builder_from_env;
 use crate::url::S3Url;
 
+/// The library's own default.
+const DEFAULT_REGION: &str = "us-east-1";
 /// Each client holds its own connections and its own copy of the trusted certificates.
 const MAX_CLIENTS: usize = 2;
 /// One thread can decrypt the input of about this many tasks.
@@ -149,7 +152,12 @@ fn connect(
     });
     let mut builder = timed
         .with_allow_http(endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")))
-        .with_http_connector(Connector { runtime: None, direction: TransferDirection::Download, role: None });
+        .with_http_connector(Connector {
+            runtime: None,
+            direction: TransferDirection::Download,
+            role: None,
+            signing: None,
+        });
     let mut role = None;
     let fixed_keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey];
     if fixed_keys.iter().all(|key| builder.get_config_value(key).is_none()) {
@@ -158,5 +166,21 @@ fn connect(
         let role = role.insert(Role { settings: Arc::new(builder.clone()), runtime });
         builder = builder.with_credentials(Arc::new(role.clone()));
     }
-    builder.with_http_connector(Connector { runtime, direction, role }).with_retry(REQUEST_RETRIES).build()
+    if let Some(region) = learnt_region(bucket) {
+        builder = builder.with_region(region);
+    }
+    let setting = |key| builder.get_config_value(&key);
+    let [key_id, secret_key] = fixed_keys.map(setting);
+    let token = setting(AmazonS3ConfigKey::Token);
+    let signing = Some(Signing {
+        bucket: bucket.into(),
+        region: setting(AmazonS3ConfigKey::Region).unwrap_or(DEFAULT_REGION.into()),
+        fixed_keys: key_id
+            .zip(secret_key)
+            .map(|(key_id, secret_key)| AwsCredential { key_id, secret_key, token }.into()),
+    });
+    builder
+        .with_http_connector(Connector { runtime, direction, role, signing })
+        .with_retry(REQUEST_RETRIES)
+        .build()
 }

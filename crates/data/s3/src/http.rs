@@ -19,6 +19,7 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use crate::bucket::TransferDirection;
 use crate::listing_page;
+use crate::region::{RegionClient, Signing};
 use crate::renewal::RenewingClient;
 use crate::role::Role;
 use crate::sending::unless_silent;
@@ -30,6 +31,8 @@ pub(crate) struct Connector {
     pub direction: TransferDirection,
     /// The source of new keys, unless the keys are fixed.
     pub role: Option<Role>,
+    /// It is `None` for the requests that fetch keys.
+    pub signing: Option<Signing>,
 }
 
 impl HttpConnector for Connector {
@@ -38,7 +41,10 @@ impl HttpConnector for Connector {
             Some(runtime) => SpawnedReqwestConnector::new(runtime.clone()).connect(options)?,
             None => ReqwestConnector::default().connect(options)?,
         };
-        let inner = HttpClient::new(Client { inner, direction: self.direction });
+        let mut inner = HttpClient::new(Client { inner, direction: self.direction });
+        if let Some(signing) = self.signing.clone() {
+            inner = HttpClient::new(RegionClient { inner, signing });
+        }
         Ok(match self.role.clone() {
             Some(role) => HttpClient::new(RenewingClient { inner, role }),
             None => inner,

@@ -18,6 +18,7 @@ mod listing_page;
 mod pace;
 mod read;
 mod redact;
+mod region;
 mod renewal;
 mod retry;
 mod role;

@@ -81,6 +81,19 @@ impl Definition {
         self.properties.extend(other.properties.clone().into_iter().filter(|(key, _)| is_setting(key)));
     }
 
+    /// For a commit without rows, which the kernel would refuse because it cannot enforce these.
+    pub fn without_rules_for_rows(mut self) -> Self {
+        const RULES: [&str; 4] =
+            ["delta.constraints.", "delta.generationexpression", "delta.identity.", "delta.invariants"];
+        let is_rule = |key: &str| RULES.iter().any(|rule| key.to_lowercase().starts_with(rule));
+        self.properties.retain(|key, _| !is_rule(key));
+        self.fields
+            .iter_mut()
+            .filter_map(|field| field["metadata"].as_object_mut())
+            .for_each(|it| it.retain(|key, _| !is_rule(key)));
+        self
+    }
+
     pub fn into_action(mut self) -> Value {
         self.rest["schemaString"] = json!({"type": "struct", "fields": self.fields}).to_string().into();
         self.rest["configuration"] = json!(self.properties);

@@ -64,27 +64,14 @@ pub(super) fn without_unused_features(snapshot: SnapshotRef) -> KernelResult<Sna
     let schema = metadata.schema_string().to_lowercase();
     let has_constraints =
         metadata.configuration().keys().any(|key| key.to_lowercase().starts_with("delta.constraints."));
-    with_features_that(snapshot, |feature| match feature {
+    let matters = |feature: &&TableFeature| match feature {
         CheckConstraints => has_constraints,
         GeneratedColumns => schema.contains("\"delta.generationexpression\""),
         IdentityColumns => schema.contains("\"delta.identity."),
         // A statement that would need a default is refused.
         AllowColumnDefaults => false,
         _ => true,
-    })
-}
-
-/// For a commit that has no files.
-pub(super) fn without_rules_for_rows(snapshot: SnapshotRef) -> KernelResult<SnapshotRef> {
-    with_features_that(snapshot, |feature| {
-        !matches!(feature, CheckConstraints | GeneratedColumns | IdentityColumns)
-    })
-}
-
-fn with_features_that(
-    snapshot: SnapshotRef,
-    matters: impl Fn(&&TableFeature) -> bool,
-) -> KernelResult<SnapshotRef> {
+    };
     let table = snapshot.table_configuration();
     let protocol = table.protocol();
     let implied = Vec::from_iter(IMPLIED.into_iter().filter(|feature| table.is_feature_supported(feature)));

@@ -18,7 +18,7 @@ use super::LOG_FOLDER;
 use super::checkpoint::interval_seconds;
 use super::committer::CountingCommitter;
 use super::definition::{DROPPED, Definition};
-use super::features::without_rules_for_rows;
+use super::features::{with_definition, without_unused_features};
 use super::redefine::as_json;
 use super::write::{DeltaWriter, UpdateKind};
 use crate::commit::{self, CommitOutcome, CommitRecord, Rejection, TableHistory};
@@ -30,7 +30,7 @@ const DEFAULT_RETENTION_S: u64 = 7 * 24 * 3600;
 /// The version that is recorded with this transaction id is the oldest that RESTORE accepts.
 const FENCE_ID: &str = "tidewater-vacuum";
 /// The commits that are read together.
-const COMMITS_PER_BATCH: usize = 64;
+const COMMITS_PER_BATCH: usize = 16;
 
 pub(crate) struct DeltaVacuum {
     writer: DeltaWriter,
@@ -154,18 +154,23 @@ impl DeltaVacuum {
             return Err(Rejection::Redefined);
         };
         let committer = CountingCommitter::default();
-        let update = without_rules_for_rows(snapshot).and_then(|snapshot| {
-            if !latest.is_dropped() {
+        let mut definition = Definition::of(&snapshot);
+        let update = if latest.is_dropped() {
+            definition.properties.insert(DROPPED.into(), latest.next_version().to_string());
+            latest.begin_redefinition(&snapshot, definition, Vec::new(), OPERATION, &committer)
+        } else {
+            let begin = || {
+                let metadata = serde_json::from_value(definition.without_rules_for_rows().into_action())?;
+                let shown =
+                    with_definition(&snapshot, metadata, snapshot.table_configuration().protocol().clone())?;
                 let kind = UpdateKind {
                     operation: UpdateTableOperation::Custom(OPERATION.into()),
                     ..UpdateKind::WRITE
                 };
-                return latest.begin_update(&snapshot, kind, &committer);
-            }
-            let mut definition = Definition::of(&snapshot);
-            definition.properties.insert(DROPPED.into(), latest.next_version().to_string());
-            latest.begin_redefinition(&snapshot, definition, Vec::new(), OPERATION, &committer)
-        });
+                latest.begin_update(&without_unused_features(shown)?, kind, &committer)
+            };
+            begin()
+        };
         let oldest = self.oldest_kept.max(latest.oldest_restorable_version()?);
         let update = update
             .map_err(|error| latest.table.failure(error))?
