@@ -46,6 +46,11 @@ Nothing but the log says that the table exists, and no data file may go.
 
 A `--table` is still not dropped. For a remembered path DROP only forgets the name, and the same words should not empty a table because of a flag.
 
+## Ids in Iceberg's REPLACE
+
+The first version kept a column's id by its name, as the Java library does. Replacing a table that was partitioned by `day(ts)` with one whose `ts` is text then left Apache's test
+catalog not answering. We take the cause to be that it binds the old spec to the new type. Such a column now gets a new id, and every spec is checked against the new schema before the commit.
+
 ## Iceberg's RESTORE
 
 The first design was a new snapshot on top of the bad one, with the old manifests. But the Java library's incremental expiry deletes the files that an

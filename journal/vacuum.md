@@ -16,4 +16,7 @@
 | A kill after the expiry leaves files that look like orphans | They would wait for three days | The earlier metadata files still name those snapshots. Manifests are deleted after their data files |
 | RETAIN is longer than the checkpoint's tombstones last | Spark goes by tombstones alone | Every commit that the log still has is read too |
 
+**Memory.** On a local Delta table of a million empty files in 20 JSON commits, deleting half took 860 MiB and 55 processor seconds. After a checkpoint, a run over the remaining half took
+335 MiB. Each is one run of a lightly optimised build, with 64 commits read at once, which is now 16. So memory still grows with the log, far beyond the 35 bytes a file of our own table. We did not profile it.
+
 Delta's log and Iceberg's metadata files are left, since retries look for their commits there. The cost is that statistics may keep single values of erased rows.

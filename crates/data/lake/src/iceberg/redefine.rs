@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use iceberg::spec::{Schema, SnapshotRef, TableMetadata};
+use iceberg::spec::{NestedFieldRef, Schema, SnapshotRef, TableMetadata, Transform, Type};
 use serde_json::{Value, json};
 use tidewater_types::{Alteration, TableDescription};
 
@@ -32,20 +32,50 @@ impl Redefinition {
         Self { updates: Vec::new(), metadata: json!(table) }
     }
 
+    /// The Java library binds every earlier partition spec and sort order to the current schema too, and cannot load a table if that fails.
     pub fn outcome(&self) -> Result<Arc<TableMetadata>, String> {
-        serde_json::from_value(self.metadata.clone())
+        let table: Arc<TableMetadata> = serde_json::from_value(self.metadata.clone())
             .map(Arc::new)
-            .map_err(|error| format!("would not be valid: {error}"))
+            .map_err(|error| format!("would not be valid: {error}"))?;
+        let schema = table.current_schema();
+        let misfit = transforms(&table).find_map(|(id, transform)| {
+            schema
+                .field_by_id(id)
+                .filter(|it| transform.result_type(&it.field_type).is_err())
+                .map(|it| it.name.as_str())
+        });
+        let mut partitions = table.partition_specs_iter().flat_map(|spec| spec.fields());
+        let namesake =
+            partitions.find(|it| schema.field_id_by_name(&it.name).is_some_and(|id| id != it.source_id));
+        match misfit.or(namesake.map(|it| it.name.as_str())) {
+            Some(name) => Err(format!(
+                "is or was partitioned or sorted in a way that such a column \"{name}\" would not fit: give it another name"
+            )),
+            None => Ok(table.clone()),
+        }
     }
 
-    /// As in Spark, a column keeps its id if it keeps its name, and the table keeps the properties that the statement does not set.
+    /// As in Spark, the table keeps the properties that the statement does not set, and a column keeps its id if it keeps its name. But
+    /// the source of a transform, in any version, does not keep it under another type.
     pub fn replace(&mut self, table: &TableMetadata, intent: &ChangeIntent) -> Result<(), String> {
         let mut last_id = table.last_column_id();
+        let unnumbered = written_schema::described_fields(intent, &mut |_| 0)?;
+        let keeps_id = |old: &&NestedFieldRef| {
+            let is_transformed = transforms(table)
+                .any(|(id, transform)| id == old.id && transform != Transform::Identity)
+                || intent.partition_by.iter().any(|(column, transform)| {
+                    column.eq_ignore_ascii_case(&old.name) && transform != "identity"
+                });
+            let new = unnumbered
+                .iter()
+                .find(|it| name_of(it) == old.name)
+                .map(|it| serde_json::from_value::<Type>(it["type"].clone()));
+            !is_transformed || new.is_none_or(|it| it.is_ok_and(|it| it == *old.field_type))
+        };
         let mut id_of = |path: &str| {
-            table.current_schema().field_id_by_name(path).unwrap_or_else(|| {
-                last_id += 1;
-                last_id
-            })
+            let kept = table.current_schema().field_by_name(path).filter(keeps_id);
+            last_id += i32::from(kept.is_none());
+            kept.map_or(last_id, |it| it.id)
         };
         let fields = written_schema::described_fields(intent, &mut id_of)?;
         let mut last_id = table.last_partition_id().max(FIRST_PARTITION_FIELD_ID - 1);
@@ -259,6 +289,15 @@ impl Redefinition {
         self.updates
             .extend((!keys.is_empty()).then(|| json!({"action": "remove-properties", "removals": keys})));
     }
+}
+
+/// The source and the transform of each field of all its partition specs and sort orders.
+fn transforms(table: &TableMetadata) -> impl Iterator<Item = (i32, Transform)> {
+    let partitions =
+        table.partition_specs_iter().flat_map(|spec| spec.fields()).map(|it| (it.source_id, it.transform));
+    partitions.chain(
+        table.sort_orders_iter().flat_map(|order| &order.fields).map(|it| (it.source_id, it.transform)),
+    )
 }
 
 /// The properties of a new table.

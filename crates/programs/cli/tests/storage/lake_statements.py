@@ -85,6 +85,10 @@ def definitions(lake):
         lake.run("USE lake.db; INSERT INTO t VALUES (5000000000, 2, 'x'); ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t")
         lake.check("t", ["key", "day", "note"], [(7, 1, None), (5000000000, 2, "x")])
         lake.refuses("ALTER TABLE lake.db.t DROP COLUMN day", "partitioned")
+        # A catalog cannot load a table whose old transform no longer fits its column.
+        lake.run("CREATE TABLE lake.db.p PARTITIONED BY (month(at)) AS SELECT DATE '2027-01-01' AS at, 1 AS n")
+        lake.run("CREATE OR REPLACE TABLE lake.db.p PARTITIONED BY (at) AS SELECT 'soon' AS at, 2 AS n")
+        lake.check("p", ["at", "n"], [("soon", 2)])
     else:
         lake.refuses("ALTER TABLE lake.db.t RENAME COLUMN id TO key", "no column mapping")
         lake.refuses("ALTER TABLE lake.db.t SET TBLPROPERTIES ('delta.enableRowTracking' = 'true')", "use Spark")
