@@ -522,3 +522,4 @@ four 429s. Exit code 4, with the same checks of jobs and rows, is required after
 | The unit test in `client/src/output/owner.rs` | It no longer asserts that release 0.2.0 recognises new records | A record now says how its request wrote (1513), which no older release can compare |
 | The cases of bugs 797 and 1302 | They must now pass, and that of 797 also checks retries | The bugs are fixed |
 | The mock of `s3`'s test of listings | It filters first pages too | Ranges now overlap by a page |
+`changes.slt` required `ADD COLUMN` on a table in the cluster to be refused. It works now, so the file checks its result, and the refusal of `RENAME COLUMN`.
