@@ -71,6 +71,6 @@ TPC-DS 21, 37 and 39, which join a few dates to 49 million rows in the order of 
 |---|---|
 | Decode the deciding column in the footer's place | Not built. It needs a second column reader inside the selection of row groups |
 | Give the scan all of the keys' bounds as its filter | Built first. TPC-DS 21 fell only from 1.4 to 1.0 processor seconds, and 37 not at all: the other key is a plain column, and decompressing it was half of the time |
-| **After a batch that no join kept, give the scan the one bound that rejects it** | Chosen. It relies on no statistics, so it is safe for any writer |
+| **After a batch that no join kept, give the scan the one bound that rejects it** | Chosen. It relies on no statistics, so it is safe for any writer. TPC-DS 21, 37 and 39 took 0.4, 0.6 and 1.6 processor seconds, from 1.4, 1.6 and 2.7 |
 
 From S3 the skipped columns are still downloaded, so there only the processor time comes back.

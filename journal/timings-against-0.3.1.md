@@ -94,3 +94,18 @@ These passed 10% by less than the script's least difference, 0.03 s or 0.1 proce
 The last command reached our limit of 200 s. TPC-H had ended, but the two rollup suites had not both ended, and their partial output was lost. We cannot say whether they only needed longer,
 which is likely, or one stalled. So the rollup with string ids, near-unique groups or several DISTINCT columns on scans, and the shapes on large workers, have no figures here.
 TPC-DS and the suite of 16 GiB were not run.
+
+## The flagged cases again
+
+0.3.1 and `930e1f16` took turns seven times on six workers of 256 MiB. The machine was overloaded, so only processor seconds are given, as the least and the median.
+
+| Case | 0.3.1 | New |
+|---|---|---|
+| TPC-H 14 | 0.63, 0.85 | 0.52, 0.78 |
+| TPC-H 18 | 1.34, 1.74 | 1.25, 1.75 |
+| TPC-H 20 | 1.06, 1.30 | 1.07, 1.46 |
+| TPC-H 22 | 0.45, 0.66 | 0.48, 0.56 |
+| Few groups, from a table in the cluster | 0.70, 0.72 | 0.63, 0.75 |
+| 20 lookups through Flight SQL | 0.58, 0.74 | 0.73, 0.87 |
+
+Only the lookups look dearer again, and the cause is not known. Added waiting would not show here. The lost pruning of DuckDB's files does cost TPC-DS 21, 37 and 39, and is [mostly recovered](confirming-statistics.md#skipping-by-the-keys-themselves).
