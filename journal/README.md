@@ -369,6 +369,7 @@ These record searches and the leads that were followed:
 - [Packed keys, narrow counts and bitmaps in the distinct stage](packed-keys-and-narrow-counts.md)
 - [Each argument of a single row travels once](single-rows.md)
 - [Strings without a pattern, as words](strings-as-words.md)
+- [Nine shapes beside 0.3.1](timings-of-nine-shapes.md)
 - [Why the link is idle on the rented night](idle-links.md)
 - [Times and counts through Arrow's JDBC driver](jdbc-times-and-counts.md)
 - [Large requests to S3](large-requests-to-s3.md)

@@ -32,7 +32,7 @@ The distinct stage was fast only for a key of one word and one DISTINCT column. 
 | `flat` | 15.4, 15.4 | 22.9, 22.9 |
 | `plain` | 5.9, 6.5 | 2.8, 2.8 |
 
-The three mechanisms were measured only together.
+The three mechanisms were measured only together. [The final timings](timings-of-nine-shapes.md) have three runs each.
 
 On small workers the CUBE's finest set still misses: its measures need 7.8 MB, and the counter has 5. Adding them at the map would suit it, because a split
 sees only one or two hours. The planner does not choose that, since it counts neither the locality of keys nor the partials that the distinct stage evicts.

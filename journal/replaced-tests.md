@@ -523,3 +523,9 @@ four 429s. Exit code 4, with the same checks of jobs and rows, is required after
 | The cases of bugs 797 and 1302 | They must now pass, and that of 797 also checks retries | The bugs are fixed |
 | The mock of `s3`'s test of listings | It filters first pages too | Ranges now overlap by a page |
 `changes.slt` required `ADD COLUMN` on a table in the cluster to be refused. It works now, so the file checks its result, and the refusal of `RENAME COLUMN`.
+
+## With packed single rows
+
+| Test | Change | Why |
+|---|---|---|
+| The two unit tests of `aggregate/src/sum/residuals.rs`, and the two of `forms.rs` | Replaced by `packed_rows_and_partials_give_the_same_groups_to_the_bit`, which compares results. It asserts neither that an amount's residual is zero nor that empty extremes are constants | The extra vector of residuals and the form with shared extremes are gone |
