@@ -96,6 +96,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Hot keys of joins and windows](hot-rows.md) | Spread probe rows and copy build rows, with witnesses for an outer build side. Cut a partition into segments, with carries from its producers | |
 | [The session's time zone](time-zones.md) | Put the zone into the type of each instant | |
 | [INSERT INTO](inserting-rows.md) | Add the files to the table's current version, and check the save's mode at its commit | |
+| [The Spark dialect](spark-dialect.md) | Respell the tokens, mark each statement and view with its dialect, and refuse every function that is not compared with Spark | |
 | [Spark's arithmetic, casts and comparisons](spark-semantics.md) | Use our own type tables, and test them against Spark with random expressions | |
 | [The meaning of operators and functions](scalar-semantics.md) | Follow what Spark and DuckDB agree on, and refuse the rest. **Partly superseded** by [spark-semantics.md](spark-semantics.md) | `06cae0e` |
 | [One reference engine for each function](one-reference-engine.md) | Parse every pattern by its engine's grammar, refuse the rest, and declare each function once | |

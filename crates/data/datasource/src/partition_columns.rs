@@ -28,6 +28,19 @@ pub const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 /// How other writers name the folder of NULL. In a column of text, these are ordinary values.
 pub(crate) const NULL_WORDS: [&str; 3] = ["NULL", "null", "None"];
 
+/// A partition column whose name starts like this has the location of its file.
+pub(crate) const FILE_NAME_PREFIX: &str = "input_file_name()";
+
+/// A file's location as Spark gives it.
+fn uri_of(name: &str) -> String {
+    let escape = |it: char| match it.is_ascii_control() || " \"#%<>?[\\]^`{|}".contains(it) {
+        true => format!("%{:02X}", it as u8),
+        false => it.into(),
+    };
+    let scheme = if name.starts_with('/') { "file://" } else { "" };
+    scheme.to_owned() + &String::from_iter(name.chars().map(escape))
+}
+
 /// Returns the partition names and values in a file's path, starting with the outermost folder.
 pub(crate) fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
     let mut folders = Vec::new();
@@ -103,6 +116,9 @@ pub(crate) fn texts(
         partition_values(&file.name()).collect()
     };
     let text = |name: &String| {
+        if name.starts_with(FILE_NAME_PREFIX) && columns.names.contains(name) {
+            return Some(Some(uri_of(&file.name())));
+        }
         let is_named = |column: &String| match columns.are_listed {
             true => column == name,
             // The files may spell the column in another case than the folders.

@@ -58,7 +58,7 @@ pub fn open_files(
     if format != InputFormat::Parquet && !(partition_fields.is_empty() && folder_columns.is_empty()) {
         sampled = without_refused_objects(sampled, open)?;
     }
-    let mut stated = stated_types(&mut spec)?;
+    let mut stated = spec.take_fields("types")?;
     stated.extend(declared.iter().flatten().cloned());
     let has_unseen_files = declared.is_none() && sampled.len() < files.len();
     let may_lack_columns = declared.is_none() && (format == InputFormat::Json || sampled.len() < files.len());
@@ -78,9 +78,13 @@ pub fn open_files(
             }
         }
         (_, declared) => {
+            let only_columns = declared.clone().filter(|_| !are_values_listed);
             let inference = TextInference::new(format, &mut spec, &mut stated, declared, &sampled, open)?;
             spec.finish(&format!("{format} files"))?;
-            let (fields, options, checks) = inference.infer(&sampled, &stated, open)?;
+            let (mut fields, options, checks) = inference.infer(&sampled, &stated, open)?;
+            if let Some(columns) = only_columns {
+                fields = in_order_of(columns, fields);
+            }
             InferredSchema { fields, options, checks, ..InferredSchema::default() }
         }
     };
@@ -146,6 +150,17 @@ pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
     Ok(merger.finish().0.into_iter().map(field).chain(partition_types.into_iter().map(partition)).collect())
 }
 
+/// Returns the declared columns, whether or not the files have them, and then the fields that were found in them.
+fn in_order_of(mut declared: Vec<Field>, mut found: Vec<Field>) -> Vec<Field> {
+    found.retain(|field| {
+        declared.iter().any(|it| {
+            it.data_type().is_nested() && is_within(field.name(), it.name()) && field.name() != it.name()
+        })
+    });
+    declared.append(&mut found);
+    declared
+}
+
 /// Ignores case as [`ReadOptions::find_column`] does, also beyond ASCII.
 fn is_same_name(one: &str, other: &str) -> bool {
     one.to_lowercase() == other.to_lowercase()
@@ -161,15 +176,6 @@ fn sample_files(files: &FileList, spec: &mut TableSpec) -> Result<Vec<InputFile>
     };
     let count = limit.min(files.len());
     Ok((0..count).map(|index| files.get((index * (files.len() - 1) / (count - 1).max(1)) as u32)).collect())
-}
-
-fn stated_types(spec: &mut TableSpec) -> Result<Vec<Field>, Failure> {
-    let field = |(name, data_type): (String, Option<DataType>)| match data_type {
-        Some(data_type) => Ok(Field::new(name, data_type, true)),
-        None => Err(format!("the option types must give \"{name}\" a type, as in {name}:BIGINT")),
-    };
-    let fields: Result<_, _> = spec.take_columns("types")?.into_iter().map(field).collect();
-    fields.map_err(|message| spec.invalid(message))
 }
 
 #[derive(Default)]

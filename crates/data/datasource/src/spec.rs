@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, TimeUnit};
 use percent_encoding::percent_decode_str;
 use tidewater_nested::{MAX_DEPTH, list_of, map_of, struct_of};
 use tidewater_s3::without_passwords;
 use tidewater_types::{Failure, StatisticsPolicy};
 
 /// A `#` starts the options only if one of these follows it, so a file's name may contain the character.
-const OPTION_NAMES: [&str; 24] = [
+const OPTION_NAMES: [&str; 27] = [
     "catalog",
     "columns",
     "date_format",
@@ -23,9 +23,12 @@ const OPTION_NAMES: [&str; 24] = [
     "format",
     "header",
     "null",
+    "overwrite",
     "partition_times",
+    "partitions",
     "quote",
     "sample_rows",
+    "schema",
     "schema_files",
     "skip",
     "snapshot",
@@ -114,6 +117,19 @@ impl TableSpec {
             None => Ok((item.trim().into(), None)),
         };
         split_list(&list).map(column).collect::<Result<_, _>>().map_err(|error: String| self.invalid(error))
+    }
+
+    /// Takes such a list in which every column has a type.
+    pub fn take_fields(&mut self, option: &str) -> Result<Vec<Field>, Failure> {
+        let columns = self.take_columns(option)?;
+        let field = |(name, data_type): (String, Option<DataType>)| match data_type {
+            Some(data_type) => Ok(Field::new(name, data_type, true)),
+            None => {
+                Err(self
+                    .invalid(format!("the option {option} must give \"{name}\" a type, as in {name}:BIGINT")))
+            }
+        };
+        columns.into_iter().map(field).collect()
     }
 
     /// Refuses the options that nothing has taken. `kind` says what the table turned out to be.

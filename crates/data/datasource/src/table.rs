@@ -146,6 +146,15 @@ impl InputTable {
             Schema::new(Vec::from_iter(self.schema.fields().iter().cloned().chain([column]))).into();
     }
 
+    /// Adds a column that has the location of each row's file.
+    pub fn add_file_names(&mut self, column: &str) {
+        assert!(column.starts_with(partition_columns::FILE_NAME_PREFIX));
+        self.partition_columns.names.push(column.into());
+        let column = Arc::new(arrow::datatypes::Field::new(column, DataType::Utf8, true));
+        self.schema =
+            Schema::new(Vec::from_iter(self.schema.fields().iter().cloned().chain([column]))).into();
+    }
+
     /// States the time zone of the statement that reads the table.
     pub fn set_time_zone(&mut self, zone: &str) {
         if !is_utc(zone) {

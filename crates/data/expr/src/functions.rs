@@ -11,7 +11,7 @@ use datafusion_functions::{core, crypto, datetime, encoding, math, string, unico
 use datafusion_functions_nested as nested;
 use datafusion_spark::function::{
     array as spark_array, bitmap as spark_bitmap, datetime as spark_datetime, hash as spark_hash,
-    map as spark_map, math as spark_math, string as spark_string,
+    map as spark_map, math as spark_math, string as spark_string, url as spark_url,
 };
 
 use crate::compile::OPTIONS;
@@ -45,9 +45,10 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
     spark_array: slice;
     spark_bitmap: bitmap_bit_position bitmap_bucket_number;
     spark_datetime: last_day;
-    spark_hash: crc32 sha1 sha2;
+    spark_hash: crc32 sha1 sha2 xxhash64;
+    spark_url: url_encode;
     spark_map: map_from_arrays map_from_entries;
-    spark_math: expm1 hex hypot rint;
+    spark_math: bin expm1 hex hypot rint unhex;
     spark_string: soundex;
     @configured from_unixtime to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos
         to_timestamp_seconds;

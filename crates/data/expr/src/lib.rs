@@ -48,6 +48,7 @@ mod zones;
 
 pub use casts::intervals::parse_interval;
 pub use casts::numbers::{decimal_to_float, float_to_decimal};
+pub use casts::to_text;
 pub use engine::Engine;
 pub use evaluate::{
     EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, is_failure_to_compute, to_logical,

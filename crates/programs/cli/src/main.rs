@@ -66,6 +66,7 @@ fn execute(command: Command) -> Result<()> {
         Command::Demo(demo) => as_client(commands::demo::demo(demo)),
         Command::Run(run) => as_client(commands::run::run(*run)),
         Command::Shell(shell) => as_client(commands::shell::shell(shell)),
+        Command::Check(check) => commands::check::check(&check),
         Command::Cluster(command) => as_client(commands::cluster::execute(command)),
         Command::Table(command) => as_client(commands::table::execute(command)),
         Command::Job(command) => as_client(commands::job::execute(command)),

@@ -30,6 +30,8 @@ pub enum Matching {
     ByName,
 }
 
+/// As the first of the columns that an INSERT names, this stands for all that it does not name.
+pub const OTHER_COLUMNS: &str = "all other columns of the table";
 const ROW_NUMBER: &str = "row of VALUES";
 
 const AMBIGUOUS_OFFSET: &str = " has an offset from UTC, but its column has no zone: CAST it to TIMESTAMP to apply the \
@@ -49,9 +51,11 @@ pub fn conform(
         TargetColumns::Listed(listed) => (&listed[..], Matching::ByPosition),
         TargetColumns::ByName => (names, Matching::ByName),
     };
-    let mut targets = named.iter().map(|name| position_of(table, name)).collect::<Result<Vec<_>>>()?;
-    if named.is_empty() {
-        targets.extend(0..table.fields().len());
+    let own_names = named.iter().filter(|it| *it != OTHER_COLUMNS);
+    let mut targets = own_names.map(|name| position_of(table, name)).collect::<Result<Vec<_>>>()?;
+    if named.first().is_none_or(|it| it == OTHER_COLUMNS) {
+        let others = Vec::from_iter((0..table.fields().len()).filter(|it| !targets.contains(it)));
+        targets.splice(..0, others);
     }
     let mut sources = Vec::from_iter(query.schema().columns().into_iter().map(Expr::Column));
     if sources.len() != targets.len() {

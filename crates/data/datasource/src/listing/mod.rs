@@ -66,11 +66,38 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
             declaration_digest,
         });
     }
+    let columns = spec.take_fields("schema")?;
+    if columns.is_empty() {
+        return list_found(spec, allowed, false);
+    }
+    let partition_fields = spec.take_fields("partitions")?;
+    // Only writers read this.
+    spec.take("overwrite");
+    let listing = list_found(spec, allowed, true)?;
+    let is_declared =
+        |name: &str| partition_fields.iter().any(|it| it.name().to_lowercase() == name.to_lowercase());
+    if let Some(other) = listing.folder_columns.iter().find(|it| it.is_discovered && !is_declared(&it.name)) {
+        return Err(spec.invalid(format!(
+            "it has folders of \"{}\", which is not one of its partition columns",
+            other.name
+        )));
+    }
+    // The path has the declaration, so no digest is needed.
+    Ok(Listing { declared: Some(columns), partition_fields, folder_columns: Vec::new(), ..listing })
+}
+
+/// A table that `is_declared` may have no files yet.
+fn list_found(spec: &mut TableSpec, allowed: &AllowedPaths, is_declared: bool) -> Result<Listing, Failure> {
     let stated = spec.take_parsed("format", "parquet, csv or json", names::parse_format)?;
     let mut found = match S3Url::parse(&spec.path)? {
         Some(url) => {
             allowed.check_listable(&url.to_string())?;
-            objects::list(&url, spec.path.ends_with('/'), stated)?
+            match objects::list(&url, spec.path.ends_with('/'), stated)? {
+                found if found.is_empty() && !is_declared => {
+                    return Err(Failure::invalid(format!("no Parquet, CSV or JSON file is at {url}")));
+                }
+                found => found,
+            }
         }
         None if Path::new(&spec.path).is_file() => local::list(&spec.path, stated, allowed)?,
         None => replacements::between_replacements(|| local::list(&spec.path, stated, allowed))?,

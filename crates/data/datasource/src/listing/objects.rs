@@ -126,9 +126,6 @@ pub(super) fn list(
             parallel_map_with(&Vec::from_iter(page.objects()), || (), file_of)?.into_iter().flatten(),
         );
     }
-    if found.is_empty() {
-        return Err(Failure::invalid(format!("no Parquet, CSV or JSON file is at {url}")));
-    }
     Ok(found)
 }
 

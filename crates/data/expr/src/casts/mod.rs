@@ -81,6 +81,11 @@ pub(crate) fn find(from: &DataType, to: &DataType) -> Option<Cast> {
     Some(Cast { conversion, to: to.clone() })
 }
 
+/// Casts an array to strings, as a CAST in SQL does.
+pub fn to_text(values: &ArrayRef) -> Result<ArrayRef> {
+    apply(values, &DataType::Utf8, true)
+}
+
 /// Casts an array as a CAST in SQL does, or else as a TRY_CAST.
 pub(crate) fn apply(values: &ArrayRef, to: &DataType, is_strict: bool) -> Result<ArrayRef> {
     match find(values.data_type(), to) {

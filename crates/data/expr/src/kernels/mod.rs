@@ -12,6 +12,7 @@ mod numbers;
 pub(crate) mod operands;
 mod text;
 mod tuple;
+mod url;
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -74,6 +75,7 @@ pub const UNPACK_INTERVAL: Kernel = Kernel::of_arrays(
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const ASSERT_TRUE: Kernel = Kernel::of_arrays("assert_true", 2, |_| DataType::Boolean, text::assert_true);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
+pub const PARSE_URL: Kernel = Kernel::of_arrays("parse_url", 3, |_| DataType::Utf8, url::parse_url);
 const SPLIT_PART: Kernel = Kernel::of_arrays("split_part", 3, |_| DataType::Utf8, text::split_part);
 const SUBSTRING_INDEX: Kernel =
     Kernel::of_arrays("substr_index", 3, |_| DataType::Utf8, text::substring_index);
@@ -116,6 +118,7 @@ const ALL: &[Kernel] = &[
     NEXT_DAY,
     WIDTH_BUCKET,
     SPLIT_PART,
+    PARSE_URL,
     SUBSTRING_INDEX,
     DIV,
     INITCAP,

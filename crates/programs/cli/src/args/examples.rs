@@ -24,6 +24,10 @@ Examples:
   tidewater shell --table trips=trips.csv
   tidewater shell --cluster night";
 
+pub const CHECK: &str = "\
+Examples:
+  tidewater check jobs --dialect spark";
+
 pub const RUN: &str = "\
 Examples:
   Print a result, from a cluster that lasts as long as the command:

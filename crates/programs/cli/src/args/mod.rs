@@ -42,6 +42,9 @@ pub enum Command {
     /// Run statements at a prompt, with history and completion
     #[command(after_help = examples::SHELL)]
     Shell(ShellArgs),
+    /// Say what a folder of Spark SQL scripts would need, without running them
+    #[command(after_help = examples::CHECK)]
+    Check(CheckArgs),
     /// Start, stop and inspect a cluster
     #[command(subcommand, after_help = examples::CLUSTER)]
     Cluster(ClusterCommand),
@@ -446,6 +449,22 @@ pub struct PlanningArgs {
 pub enum Dialect {
     Tidewater,
     Spark,
+}
+
+#[derive(Debug, Args)]
+pub struct CheckArgs {
+    /// Scripts, or folders in which to find those that end in .sql or .hql
+    #[arg(value_name = "PATH", required = true)]
+    pub paths: Vec<PathBuf>,
+    /// Whose syntax and meaning the scripts have
+    #[arg(long, value_enum, default_value = "spark")]
+    pub dialect: Dialect,
+    /// The value of ${NAME}, if it is more than a name or a number. May be repeated
+    #[arg(long = "var", value_name = "NAME=VALUE", value_parser = variable)]
+    pub variables: Vec<(String, String)>,
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
 }
 
 fn variable(text: &str) -> Result<(String, String), String> {

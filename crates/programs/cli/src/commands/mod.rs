@@ -1,5 +1,6 @@
 //! One module for each command.
 
+pub mod check;
 pub mod cluster;
 pub mod credentials;
 pub mod demo;

@@ -1,11 +1,15 @@
 """Runs the same text in Spark and in the Spark dialect, over seeded random rows, and compares names, types and values."""
 
+import bz2
 import datetime
+import glob
+import gzip
 import math
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from pathlib import Path
 from random import Random
 
 import pyarrow as pa
@@ -59,7 +63,36 @@ SELECT date_trunc('MONTH', ts) AS m, to_date(ts) AS day, max(datediff(d, ts)) AS
 WITH `a b` AS (SELECT * EXCEPT (s) FROM t WHERE s LIKE '%\_%' OR s RLIKE '\\d') SELECT DISTINCT k, b FROM `a b`
 SET first = 3; SET last=${first} + 4; SELECT '${first}' AS v, count(*) FROM t WHERE n BETWEEN ${first} AND ${hivevar:last} -- ${none}
 SET TIME ZONE 'Asia/Kolkata'; SELECT string(ts) AS local, hour(ts), to_date(ts) AS day, make_timestamp(2024, 1, 2, 3, 4, 5) AS made FROM t
-CREATE OR REPLACE TEMPORARY VIEW v (a, c) AS SELECT concat(k, s), avg(price) FROM t GROUP BY 1; SELECT * FROM v ORDER BY a
+SELECT input_file_name() AS file, count(*) FROM t GROUP BY 1
+CREATE OR REPLACE TEMPORARY VIEW w (a, c) AS SELECT concat(k, s), avg(price) FROM t GROUP BY 1; SELECT * FROM w ORDER BY a
+CREATE OR REPLACE GLOBAL TEMP VIEW t AS SELECT id, n AS offset, k AS cluster FROM t WHERE b; SELECT t.id, offset, cluster FROM global_temp.t
+"""
+
+# Each statement runs in both engines, with a folder of its own as `${dir}`. Then the table or the directory that it wrote is compared.
+WRITES = r"""
+f: CREATE TABLE IF NOT EXISTS f (y INT COMMENT "it's", k STRING, s STRING, at TIMESTAMP, z STRUCT<n: BIGINT COMMENT 'x', l: ARRAY<DECIMAL(9,2)>>)
+  USING parquet OPTIONS ('compression' = 'gzip') PARTITIONED BY (y, k) COMMENT 'rows' LOCATION '${dir}/f' TBLPROPERTIES (a.b = 1)
+f: INSERT OVERWRITE TABLE f PARTITION (y, k) SELECT s, ts, struct(n, array(price)), id % 3, nullif(concat(k, '/%'), 'c/%') FROM t
+f: WITH u AS (SELECT * FROM t WHERE b) INSERT OVERWRITE f PARTITION (k = 'a/%', y = '01') SELECT n, ts, NULL FROM u
+f: INSERT OVERWRITE f PARTITION (y = 2, k = 'b/%') SELECT s, ts, NULL FROM t WHERE id < 0
+f: INSERT OVERWRITE f PARTITION (y = 0, k) SELECT s, ts, NULL, '' FROM t WHERE id < 5
+f: INSERT INTO f PARTITION (y = 7, k = 'new') (at, s) VALUES (DATE '2024-01-02', 'x')
+f: SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE f PARTITION (y = 1, k) SELECT 'd', ts, NULL, 'b/%' FROM t
+m: CREATE TABLE m USING parquet PARTITIONED BY (k) AS SELECT k, n, s FROM t
+m: INSERT INTO TABLE m PARTITION (k = 'z') SELECT 1, 'one'
+m: SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE m PARTITION (k) SELECT 2, 'two', 'a'
+m: SET spark.sql.sources.partitionOverwriteMode=static; INSERT OVERWRITE m PARTITION (k) SELECT 3, 'three', 'b'
+out: INSERT OVERWRITE DIRECTORY '${dir}/out' USING csv OPTIONS (header 'true', sep '\t', 'compression' 'gzip')
+  SELECT s AS `a b`, x, price, b, d, ts, CAST(ts AS TIMESTAMP_NTZ) AS local, price / 1000000000 AS tiny FROM t ORDER BY id
+out: INSERT OVERWRITE DIRECTORY '${dir}/out' USING csv SELECT col, col AS again
+  FROM explode(array('a,b', 'q"q', '"', 'a\\', 'a\\,"', ' pad ', ' ', '', NULL, '#c', 'l\nf', 'c\rr', "'", 'é\t'))
+out: INSERT OVERWRITE DIRECTORY '${dir}/out' USING csv OPTIONS (emptyValue '', nullValue 'NA') SELECT explode(array('', ' ', NULL, 'NA'))
+out: INSERT OVERWRITE DIRECTORY '${dir}/out' USING csv OPTIONS (header true) SELECT k FROM t WHERE id < 0
+out: INSERT OVERWRITE DIRECTORY '${dir}/out' USING text OPTIONS (compression 'bzip2') SELECT s FROM t ORDER BY id
+v: CREATE TEMPORARY VIEW v (id INT, s STRING, x DOUBLE) USING csv OPTIONS (path 'in.csv', header 'true'); CREATE TABLE v_rows AS SELECT * FROM v
+i: CREATE TEMPORARY VIEW i USING csv OPTIONS (path 'typed.csv', header true, inferSchema true); CREATE TABLE i_rows AS SELECT * FROM i
+c: CREATE TEMPORARY VIEW c USING csv OPTIONS (path 'typed.csv'); CREATE TABLE c_rows AS SELECT * FROM c
+j: CREATE TEMPORARY VIEW j (id INT, z STRUCT<l: ARRAY<STRING>>, none DATE) USING json OPTIONS (path 'in.json'); CREATE TABLE j_rows AS SELECT * FROM j
 """
 
 
@@ -126,7 +159,7 @@ def in_utc(table: pa.Table) -> list[pa.ChunkedArray]:
 
 
 def check() -> None:
-    path = os.path.abspath("t.parquet")
+    path = os.path.abspath("t #1é.parquet")
     write_rows(path)
     spark.read.parquet(path).createOrReplaceTempView("t")
     queries = QUERIES.strip().replace("\n ", "").splitlines()
@@ -139,4 +172,33 @@ def check() -> None:
             for query, answer in zip(chosen, answers, strict=True):
                 if problem := difference(answer.result(), sparks(query), " ORDER BY " in query.rsplit(")", 1)[-1]):
                     differences.append(f"ANSI {mode}: {query[:150]}\n    {problem}")
+    differences += differences_of_writes(path)
     assert not differences, "\n".join(differences)
+
+
+def text_in(folder: str) -> str:
+    files = sorted(glob.glob(f"{folder}/part-*"))
+    readers = {".gz": gzip.decompress, ".bz2": bz2.decompress}
+    return b"".join(readers.get(Path(it).suffix, bytes)(Path(it).read_bytes()) for it in files).decode()
+
+
+def differences_of_writes(path: str) -> list[str]:
+    Path("in.csv").write_text('other,names,here\n1,"a,\\"b",1e3\n2,,\n3,"",-0.5\n4,NULL,7\n5, pad ,1\n')
+    Path("typed.csv").write_text("n,1.28,long,day,b,s,none\n007,1.50,1,2024-01-31,TRUE,1,\n-2,3,3000000000,,false,1st,\n")
+    Path("in.json").write_text('{"id": 1, "z": {"l": ["a", null]}, "extra": 2}\n{"z": null}\n')
+    spark.conf.set("spark.sql.ansi.enabled", "true")
+    spark.conf.set("dir", os.path.abspath("theirs"))
+    differences = []
+    for line in WRITES.strip().replace("\n ", "").splitlines():
+        name, script = line.split(": ", 1)
+        query = "SELECT 1" if name == "out" else f"SELECT * FROM {name}" + "_rows" * (" VIEW " in script)
+        found, wanted = ours(f"{script}; {query}", f"--table=t={path}", "--var=dir=ours"), sparks(f"{script}; {query}")
+        problem = difference(found, wanted)
+        if name == "out" and not problem and text_in("ours/out") != text_in("theirs/out"):
+            problem = f"Tidewater wrote {text_in('ours/out')[:400]!r},\n    and Spark {text_in('theirs/out')[:400]!r}"
+        differences += [f"{script[:150]}\n    {problem}"] if problem else []
+    # Spark reads Tidewater's folder as its own.
+    schema = spark.table("f").schema
+    if problem := difference(spark.read.schema(schema).parquet("ours/f").toArrow(), spark.table("f").toArrow()):
+        differences.append(f"Spark's reading of the folder: {problem}")
+    return differences

@@ -88,3 +88,70 @@ fn what_could_change_an_answer_is_refused_before_anything_runs() {
     }
     assert_eq!(csv(&cluster, "spark", "SHOW TABLES"), "");
 }
+
+#[test]
+fn a_hive_table_keeps_the_partitions_that_an_overwrite_has_no_rows_for() {
+    let cluster = Cluster::start(2);
+    let folder = cluster.path("hive/t");
+    let script = format!(
+        "CREATE EXTERNAL TABLE t (n INT) PARTITIONED BY (month INT) STORED AS PARQUET LOCATION '{folder}'; \
+         INSERT OVERWRITE TABLE t PARTITION (month) VALUES (1, 1), (2, 2), (3, 3); \
+         INSERT OVERWRITE TABLE t PARTITION (month) VALUES (20, 2)"
+    );
+    csv(&cluster, "spark", &script);
+    std::fs::rename(format!("{folder}/month=1"), format!("{folder}/month=01")).unwrap();
+    csv(
+        &cluster,
+        "spark",
+        "INSERT OVERWRITE t PARTITION (month = 1) SELECT sum(n) FROM t; MSCK REPAIR TABLE t",
+    );
+    assert_eq!(csv(&cluster, "tidewater", "SELECT * FROM t ORDER BY month"), "24,1 20,2 3,3");
+}
+
+#[test]
+fn an_overwrite_that_fails_or_is_refused_leaves_the_folder_as_it_was() {
+    let cluster = Cluster::start(2);
+    let folder = cluster.path("out");
+    csv(
+        &cluster,
+        "spark",
+        &format!("CREATE TABLE t (n INT) LOCATION '{folder}/t'; INSERT INTO t VALUES (1)"),
+    );
+    for (sql, words) in [
+        ("INSERT OVERWRITE t SELECT n / 0 FROM t".into(), "zero"),
+        ("INSERT OVERWRITE t SELECT 2, 3".into(), "needs 1 columns"),
+        ("INSERT INTO t VALUES (2)".into(), "not empty"),
+        (format!("INSERT OVERWRITE DIRECTORY '{folder}/t' USING text SELECT 2"), "one column of strings"),
+        (
+            format!("INSERT OVERWRITE DIRECTORY '{folder}' USING csv SELECT 2"),
+            "t is a folder, and no partition",
+        ),
+    ] {
+        let refusal = cluster.run(&["run", &sql, "--dialect=spark"]);
+        assert!(refusal.stderr.contains(words), "{sql}: {}", refusal.stderr);
+        assert_eq!(csv(&cluster, "spark", "SELECT n FROM t"), "1");
+        assert_eq!(crate::common::names_in(&folder), ["t"]);
+    }
+}
+
+#[test]
+fn a_check_lists_what_each_script_needs() {
+    let folder = tempfile::tempdir().unwrap();
+    let good = "CREATE TEMPORARY VIEW v AS SELECT * FROM ${source} WHERE day = '${day}';\nINSERT INTO totals SELECT * FROM v";
+    std::fs::write(folder.path().join("good.sql"), good).unwrap();
+    std::fs::write(
+        folder.path().join("bad.hql"),
+        "-- A comment\nADD JAR x;\n\nSELECT geocode(reflect(ip)) FROM t",
+    )
+    .unwrap();
+    let outcome = crate::common::tidewater(&["check", folder.path().to_str().unwrap()]);
+    assert!(outcome.stderr.contains("1 script would be refused"), "{}", outcome.stderr);
+    for words in [
+        "line 2: the statement ADD JAR is not supported",
+        "line 4: the function geocode is not supported",
+        "line 4: the function reflect is not supported",
+        "good.sql: accepted\n  needs the variables day, source\n  needs the tables $source, totals\n",
+    ] {
+        assert!(outcome.stdout.contains(words), "{}", outcome.stdout);
+    }
+}

@@ -100,6 +100,7 @@ impl PlannerSession {
             }
         }
         let change = PendingChange::of(&request, &mut opened)?;
+        let target = request.kind.target().map(String::from);
         let BindRequest { sql, tables, listed_rows, time_zone, now_us, .. } = request;
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
@@ -113,11 +114,16 @@ impl PlannerSession {
             let mut input = match source {
                 TableSource::Path(path) => {
                     // A listing may be large, so its last name takes it without a copy.
-                    let input = match paths[position + 1..].iter().flatten().any(|later| *later == path) {
+                    let mut input = match paths[position + 1..].iter().flatten().any(|later| *later == path) {
                         true => opened[&path].clone(),
                         false => opened.remove(&path).expect("every path has been opened"),
                     };
                     path_inputs.push(PathInput::new(&path, &input.table.files));
+                    if let Some(column) =
+                        tidewater_sql::reads_file_names(&sql).filter(|_| target.as_ref() != Some(&name))
+                    {
+                        input.table.add_file_names(column);
+                    }
                     input
                 }
                 TableSource::Stored(table) => open_stored(&table, &stored_files)?,

@@ -84,7 +84,7 @@ impl Scope {
                 None => ast::Expr::Identifier(quoted(&column.id)),
             },
             is_merged: false,
-            is_hidden: false,
+            is_hidden: column.name == crate::functions::spark::FILE_NAME_COLUMN,
             is_named_by_call: column.is_named_by_call,
             data_type: column.data_type.clone(),
             is_field: column.is_field,

@@ -11,6 +11,7 @@
 pub mod arrays;
 mod conditions;
 mod date_patterns;
+mod format_string;
 mod json;
 pub mod lambdas;
 pub mod maps;

@@ -28,6 +28,15 @@ pub const PIVOTED: &str = "of_spark.pivoted";
 pub const SUBSCRIPT: &str = "of_spark.subscript";
 pub const INVERTED: &str = "of_spark.inverted";
 
+/// `input_file_name()` reads this column. The caller adds it to the tables of a statement that [`reads_file_names`].
+pub const FILE_NAME_COLUMN: &str = "input_file_name() of a file's table";
+
+/// Returns the name of the column that the statement's tables need for `input_file_name()`, if it may call that.
+pub fn reads_file_names(sql: &str) -> Option<&'static str> {
+    (sql.contains(crate::spark::QUERY_MARK) && sql.to_lowercase().contains("input_file_name"))
+        .then_some(FILE_NAME_COLUMN)
+}
+
 pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&[NUMBER]).taking(&[Number]).lowered(number),
     unlisted(&[PIVOTED]).lowered(pivoted),
@@ -82,6 +91,13 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&["spark.months_between"]).taking(&[Time, Time, Any]).lowered(months_between),
     unlisted(&["spark.size", "spark.cardinality"]).lowered(size),
     unlisted(&[SUBSCRIPT]).lowered(subscript),
+    unlisted(&["spark.xxhash64"]).lowered(super::numbers::hash),
+    unlisted(&["spark.parse_url"]).taking(&[Text]).lowered(|call| parse_url(call, !is_lenient())),
+    unlisted(&["spark.try_parse_url"]).taking(&[Text]).lowered(|call| parse_url(call, false)),
+    unlisted(&["spark.format_string", "spark.printf"]).lowered(super::format_string::lower),
+    unlisted(&["spark.unhex"]).taking(&[Text]),
+    unlisted(&["spark.url_encode"]).taking(&[Text]),
+    unlisted(&["spark.bin"]).taking(&[Integer]),
     unlisted(&["spark.str_to_map"]).taking(&[Text]).lowered(str_to_map),
 ];
 
@@ -92,7 +108,7 @@ const OF_INT: [&str; 5] = ["size", "regexp_count", "regexp_instr", "json_array_l
 
 /// Nearly all of Spark's functions take an INT where the default dialect's take a BIGINT.
 pub(super) fn integer(function: &str, value: TypedExpr) -> Result<TypedExpr> {
-    let takes_int = !["chr", "from_unixtime", "width_bucket", "interval_of"].contains(&function);
+    let takes_int = !["bin", "chr", "from_unixtime", "width_bucket", "interval_of"].contains(&function);
     let is_wider =
         value.storage == Utf8 || value.storage.is_numeric() && value.storage.primitive_width() > Some(2);
     argument(if takes_int && is_wider { value.cast(&Int32)? } else { value }, Integer)
@@ -361,4 +377,23 @@ fn str_to_map(call: Call) -> Result<TypedExpr> {
         })
     };
     super::maps::of_arrays(part(0)?, part(1)?)
+}
+
+fn parse_url(call: Call, is_strict: bool) -> Result<TypedExpr> {
+    let ([url, part] | [url, part, _]) = &call.args[..] else { return call.mismatch() };
+    let of = |part| {
+        TypedExpr::call(kernels::PARSE_URL.name(), vec![url.clone(), part, TypedExpr::constant(is_strict)?])
+    };
+    let Some(key) = call.args.get(2) else { return of(part.clone()) };
+    // As in Spark, the key is a regular expression. One with a group would move that of the value.
+    let (Some("QUERY"), Some(key)) =
+        (part.text().as_deref(), key.text().filter(|it| !it.contains(['(', '|'])))
+    else {
+        return not_impl_err!(
+            "parse_url with a key, unless that is a plain constant and the part is 'QUERY',"
+        );
+    };
+    let (query, pattern) = (of(part.clone())?, TypedExpr::constant(format!("(&|\\A){key}=([^&]*)"))?);
+    let value = call.other("regexp_extract", [query.clone(), pattern.clone(), TypedExpr::constant(2i64)?])?;
+    TypedExpr::case(vec![call.other("regexp_like", [query, pattern])?, value])
 }

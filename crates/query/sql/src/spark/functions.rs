@@ -26,7 +26,7 @@ const SHARED: &str = "\
     covar_pop corr median percentile percentile_cont percentile_disc percentile_approx approx_percentile any_value mode \
     min_by max_by first last collect_list collect_set listagg grouping grouping_id \
     row_number rank dense_rank percent_rank cume_dist ntile first_value last_value nth_value lag lead \
-    explode explode_outer posexplode posexplode_outer inline inline_outer";
+    explode explode_outer posexplode posexplode_outer inline inline_outer input_file_name";
 
 /// Spark's other names for those.
 const SYNONYMS: [(&str, &str); 9] = [
@@ -45,7 +45,9 @@ const SYNONYMS: [(&str, &str); 9] = [
 pub fn own_name(name: &str) -> Option<String> {
     let own = format!("{PREFIX}{name}");
     let synonym = SYNONYMS.iter().find(|it| it.0 == name).map(|it| it.1);
-    let shared = SHARED.split_whitespace().find(|it| *it == name);
+    // The parser writes these itself, or takes them for calls.
+    let syntax = ["not", "rollup", "cube", crate::precedence::BOUND_BEFORE_COMPARISON];
+    let shared = SHARED.split_whitespace().chain(syntax).find(|it| *it == name);
     ScalarFunction::named(&own).map(|_| own).or(synonym.or(shared).map(String::from))
 }
 

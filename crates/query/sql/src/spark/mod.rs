@@ -1,7 +1,8 @@
 //! The Spark dialect. There is still one grammar, one binder and one plan.
 //!
 //! 1. A [`SparkSession`] carries out a script's SET and USE, and respells each other statement as Tidewater spells it:
-//!    `lexer` reads Spark's strings and comments, and `statements` its DDL. The new text starts with a mark that names
+//!    `lexer` reads Spark's strings and comments, and `statements`, `tables` and `inserts` its statements.
+//!    The new text starts with a mark that names
 //!    its [`Dialect`]. So a request id, a job's report and a prepared statement all have the dialect, and need no field for it.
 //! 2. After parsing, `rewrite` makes Spark's defaults explicit, and refuses each function that `functions` does not list.
 //! 3. The binder and the rules of types read [`Dialect::current`]. `rules` has those that differ from the default dialect's.
@@ -10,16 +11,22 @@
 
 mod column_names;
 mod dialect;
+mod folders;
 mod functions;
+mod inserts;
 mod lexer;
+mod needs;
 mod rewrite;
 pub(crate) mod rules;
 mod session;
 mod settings;
 mod statements;
+mod tables;
 
 pub(crate) use self::dialect::{Dialect, IN_DIALECT, QUERY_MARK};
+pub use self::folders::{Compression, CsvFormat, CsvSource, Export, PartitionValue, Replaced, TextFormat};
 pub use self::functions::spark_function_names;
 pub use self::lexer::{is_complete_spark_script, spark_statements_of};
+pub use self::needs::Needs;
 pub(crate) use self::rewrite::rewrite;
-pub use self::session::{SparkSession, Step};
+pub use self::session::{SparkSession, Step, Target};

@@ -1,5 +1,6 @@
 //! Rewrites the parts of a syntax tree that are in the Spark dialect, so that they say what Spark leaves to its defaults.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use datafusion_common::{DataFusionError, Result, not_impl_err, plan_err};
@@ -10,7 +11,7 @@ use datafusion_sql::sqlparser::ast::{
 
 use super::{Dialect, column_names, functions};
 use crate::bind::{call_of, number, plain_arguments, string, unnamed};
-use crate::functions::spark::{AVERAGE, INVERTED, NUMBER, PREFIX, SUBSCRIPT};
+use crate::functions::spark::{AVERAGE, FILE_NAME_COLUMN, INVERTED, NUMBER, PREFIX, SUBSCRIPT};
 use crate::parse::{control_flow, refuse};
 use crate::walk::WalkMut;
 
@@ -27,16 +28,28 @@ const MAX_ARGUMENTS: [(&str, usize); 7] = [
     ("array_sort", 1),
 ];
 
+/// One error names all the functions that are refused.
+pub const BETWEEN_REFUSALS: &str = ", and also ";
+
 pub fn rewrite(statement: &mut ast::Statement, dialect: Dialect) -> Result<()> {
-    statement.walk_mut(&mut Rewriter(vec![dialect])).break_value().map_or(Ok(()), Err)
+    let mut rewriter = Rewriter { dialects: vec![dialect], unknown_functions: BTreeSet::new() };
+    let error = statement.walk_mut(&mut rewriter).break_value();
+    let refusal = |name| format!("the function {name} is not supported in the Spark dialect");
+    match Vec::from_iter(rewriter.unknown_functions.iter().map(refusal)) {
+        refusals if refusals.is_empty() => error.map_or(Ok(()), Err),
+        refusals => plan_err!("{}", refusals.join(BETWEEN_REFUSALS)),
+    }
 }
 
-/// The dialects of the enclosing queries.
-struct Rewriter(Vec<Dialect>);
+struct Rewriter {
+    /// Those of the enclosing queries.
+    dialects: Vec<Dialect>,
+    unknown_functions: BTreeSet<String>,
+}
 
 impl Rewriter {
     fn dialect(&self) -> Dialect {
-        self.0[self.0.len() - 1]
+        self.dialects[self.dialects.len() - 1]
     }
 
     fn apply<T>(&self, node: &mut T, rewrite: fn(&mut T) -> Result<()>) -> ControlFlow<DataFusionError> {
@@ -48,7 +61,7 @@ impl VisitorMut for Rewriter {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
-        self.0.push(self.dialect().within(query));
+        self.dialects.push(self.dialect().within(query));
         self.apply(query, |query| {
             sort_by_as_order(query);
             minus_as_except(&mut query.body);
@@ -57,7 +70,7 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Self::Break> {
-        self.0.pop();
+        self.dialects.pop();
         ControlFlow::Continue(())
     }
 
@@ -81,6 +94,12 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        if let Expr::Function(call) = expr
+            && self.dialect().is_spark()
+            && functions::own_name(&name_of(call)).is_none()
+        {
+            self.unknown_functions.insert(name_of(call));
+        }
         self.apply(expr, expression)
     }
 }
@@ -229,16 +248,14 @@ fn expression(expr: &mut Expr) -> Result<()> {
     Ok(())
 }
 
+fn name_of(call: &ast::Function) -> String {
+    call.name.to_string().to_lowercase().replace('`', "")
+}
+
 fn call(expr: &mut Expr) -> Result<()> {
     let Expr::Function(call) = expr else { return Ok(()) };
-    let written = call.name.to_string().to_lowercase().replace('`', "");
-    // The parser writes these itself, or takes them for calls.
-    if matches!(&*written, "not" | "rollup" | "cube" | crate::precedence::BOUND_BEFORE_COMPARISON) {
-        return Ok(());
-    }
-    let Some(mut name) = functions::own_name(&written) else {
-        return plan_err!("the function {written} is not supported in the Spark dialect");
-    };
+    let written = name_of(call);
+    let Some(mut name) = functions::own_name(&written) else { return Ok(()) };
     let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
     let arguments = plain_arguments(list).unwrap_or_default();
     if MAX_ARGUMENTS.iter().any(|&(limited, most)| limited == name && arguments.len() > most) {
@@ -269,6 +286,7 @@ fn call(expr: &mut Expr) -> Result<()> {
     *expr = match &*name {
         // The types decide which of these are needed, and the others are pruned.
         "avg" => call_of(AVERAGE, ["avg", "sum", "count", "max"].map(named)),
+        "input_file_name" => Expr::Identifier(Ident::with_quote('"', FILE_NAME_COLUMN)),
         "percentile_disc" => spark_call("double", [&named(&name)]),
         "grouping" => spark_call("tinyint", [&named(&name)]),
         _ => named(&name),

@@ -131,8 +131,8 @@ fn with_exponent(decimal: TypedExpr, scale: i8) -> Result<TypedExpr> {
     TypedExpr::case(vec![is_tiny, written, plain])
 }
 
-fn replaced(text: TypedExpr, pattern: &str, replacement: &str) -> Result<TypedExpr> {
-    let constants = [pattern, Engine::Spark.name(), "", replacement].map(TypedExpr::constant);
+pub fn replaced(text: TypedExpr, pattern: &str, replacement: &str) -> Result<TypedExpr> {
+    let constants = [pattern, Engine::Spark.name(), "g", replacement].map(TypedExpr::constant);
     TypedExpr::call(
         kernels::REGEXP_REPLACE.name(),
         [Ok(text)].into_iter().chain(constants).collect::<Result<_>>()?,

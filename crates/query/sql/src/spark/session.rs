@@ -1,18 +1,20 @@
-//! The state of a script in the Spark dialect: its variables, its settings and its current schema.
+//! The state of a script in the Spark dialect: its variables, its settings and its temporary views.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::Failure;
 
+use super::folders::{Column, CsvSource, Export, Insert, listed, unknown_columns};
 use super::lexer::{as_written, spark_statements_of, tokenize};
 use super::statements::{self, Statement};
 use super::{Dialect, settings};
 use crate::MAX_SQL_BYTES;
 
-/// The rest of the state is kept in variables too, so that one process can hand all of it to another.
-const SCHEMA: &str = "tidewater.schema";
+/// The names of those views are kept in variables too, so that one process can hand all of it to another.
 const TEMPORARY_VIEW: &str = "tidewater.temporary_view.";
+/// A variable whose name is this and the start of a location gives the text that replaces that start.
+pub(super) const RELOCATION: &str = "tidewater.location.";
 const MAX_VARIABLE_DEPTH: usize = 32;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,6 +29,42 @@ pub struct Step {
     pub sql: String,
     /// The zone that the script has set.
     pub time_zone: Option<String>,
+    pub target: Target,
+}
+
+/// The files that a step is about, if its SQL alone does not say enough.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Target {
+    #[default]
+    None,
+    /// The step declares a table in this folder, which may have to be made.
+    NewFolder(String),
+    /// The step declares a table or a view of these files, and must be [given its columns](Step::with_columns).
+    Csv(CsvSource),
+    /// The step is a query.
+    Folder(Export),
+    /// The step is an INSERT, which must be [resolved](Step::resolved) once its table is known.
+    Table(Insert),
+}
+
+impl Step {
+    pub fn with_columns(self, columns: &[Column]) -> Result<Self, Failure> {
+        let sql = self.sql.replacen(&listed(&unknown_columns())?, &listed(columns)?.replace('\'', "''"), 1);
+        Ok(Self { sql, target: Target::None, ..self })
+    }
+
+    /// Takes the path of the table of an INSERT, if that has one.
+    pub fn resolved(self, path: Option<&str>) -> Result<Self, Failure> {
+        let Target::Table(insert) = &self.target else { return Ok(self) };
+        match (path.map(|it| insert.to_folder(it)).transpose()?.flatten(), &insert.refusal) {
+            (Some((query, export)), _) => {
+                let sql = Dialect::of_statement(&self.sql).statement_mark() + &query;
+                Ok(Self { sql, target: Target::Folder(export), ..self })
+            }
+            (None, Some(refusal)) => Err(Failure::invalid(refusal)),
+            (None, None) => Ok(Self { target: Target::None, ..self }),
+        }
+    }
 }
 
 impl SparkSession {
@@ -63,7 +101,10 @@ impl SparkSession {
             return Err(Failure::invalid(format!("expected one statement, but found {}", statements.len())));
         };
         match <[Step; 1]>::try_from(self.translate(statement)?) {
-            Ok([step]) => Ok(step.sql),
+            Ok([Step { target: Target::Folder(_) | Target::Csv(_), .. }]) => {
+                statements::unsupported("through the gateway, writing a directory or inferring columns")
+            }
+            Ok([step]) => Ok(step.resolved(None)?.sql),
             Err(_) => Err(Failure::invalid(
                 "this statement needs a session, and the gateway keeps none: start it with --var",
             )),
@@ -71,26 +112,26 @@ impl SparkSession {
     }
 
     /// One statement may become several steps, or none.
-    fn translate(&mut self, statement: &str) -> Result<Vec<Step>, Failure> {
+    pub(super) fn translate(&mut self, statement: &str) -> Result<Vec<Step>, Failure> {
         let text = self.substitute(&as_written(&tokenize(statement)), 0)?;
         let mut steps = Vec::new();
         for statement in statements::read(&tokenize(&text), self)? {
             match statement {
                 Statement::Set(name, value) => self.set(&name, &value)?,
                 Statement::Reset(name) => _ = self.variables.remove(&name),
-                Statement::Use(schema) => self.set(SCHEMA, &schema)?,
                 Statement::Temporary(view) => self.set(&format!("{TEMPORARY_VIEW}{view}"), "")?,
                 Statement::Dropped(view) => _ = self.variables.remove(&format!("{TEMPORARY_VIEW}{view}")),
-                Statement::Sql(sql) => steps.push(self.step(sql)),
+                Statement::Targeted(sql, target) => steps.push(self.step(sql, target)),
+                Statement::Sql(sql) => steps.push(self.step(sql, Target::None)),
             }
         }
         Ok(steps)
     }
 
-    fn step(&self, sql: String) -> Step {
+    fn step(&self, sql: String, target: Target) -> Step {
         let dialect =
             if self.has(settings::ANSI, "false") { Dialect::SparkWithoutAnsi } else { Dialect::Spark };
-        Step { sql: dialect.statement_mark() + &sql, time_zone: self.time_zone().map(String::from) }
+        Step { sql: dialect.statement_mark() + &sql, time_zone: self.time_zone().map(String::from), target }
     }
 
     pub fn time_zone(&self) -> Option<&str> {
@@ -101,14 +142,18 @@ impl SparkSession {
         self.variables.get(setting).is_some_and(|it| it.eq_ignore_ascii_case(value))
     }
 
-    /// The schema of a table whose name has none, unless that is the default one.
-    pub(super) fn schema_of(&self, table: &str) -> Option<&String> {
-        let is_temporary = self.variables.contains_key(&format!("{TEMPORARY_VIEW}{}", table.to_lowercase()));
-        self.schema().filter(|_| !is_temporary)
+    pub(super) fn is_temporary(&self, view: &str) -> bool {
+        self.variables.contains_key(&format!("{TEMPORARY_VIEW}{}", view.to_lowercase()))
     }
 
-    pub(super) fn schema(&self) -> Option<&String> {
-        self.variables.get(SCHEMA).filter(|it| *it != statements::DEFAULT_SCHEMA)
+    /// The longest start that ends at a slash applies.
+    pub(super) fn relocated(&self, location: &str) -> String {
+        let moved = |(name, value): (&String, &String)| {
+            let rest = location.strip_prefix(name.strip_prefix(RELOCATION)?.trim_end_matches('/'))?;
+            (rest.is_empty() || rest.starts_with('/'))
+                .then(|| format!("{}{rest}", value.trim_end_matches('/')))
+        };
+        self.variables.iter().rev().find_map(moved).unwrap_or(location.into())
     }
 
     fn set(&mut self, name: &str, value: &str) -> Result<(), Failure> {
@@ -118,20 +163,24 @@ impl SparkSession {
         Ok(())
     }
 
+    pub(super) fn unknown_variables(&self, mut text: &str) -> Vec<String> {
+        let mut names = Vec::new();
+        while let Some([_, name, after]) = first_variable(text) {
+            names.extend((!self.variables.contains_key(name)).then(|| name.into()));
+            text = after;
+        }
+        names
+    }
+
+    pub(super) fn stand_in(&mut self, name: &str, value: String) {
+        self.variables.insert(name.into(), value);
+    }
+
     /// Spark puts an empty text in place of a variable that has no value, which hides a mistake.
-    fn substitute(&self, text: &str, depth: usize) -> Result<String, Failure> {
+    fn substitute(&self, mut text: &str, depth: usize) -> Result<String, Failure> {
         let mut out = String::new();
-        let mut rest = text;
-        while let Some((before, after)) = rest.split_once("${") {
-            out += before;
-            let Some((name, after)) =
-                after.split_once('}').filter(|it| !it.0.is_empty() && !it.0.contains(char::is_whitespace))
-            else {
-                out += "${";
-                rest = after;
-                continue;
-            };
-            let value = self.variables.get(without_namespace(name)).ok_or_else(|| {
+        while let Some([before, name, after]) = first_variable(text) {
+            let value = self.variables.get(name).ok_or_else(|| {
                 Failure::invalid(format!("the variable {name} has no value: give --var {name}=VALUE"))
             })?;
             if depth == MAX_VARIABLE_DEPTH || out.len() > MAX_SQL_BYTES {
@@ -139,11 +188,21 @@ impl SparkSession {
                     "the variable {name} refers to itself, or is too long"
                 )));
             }
-            out += &self.substitute(value, depth + 1)?;
-            rest = after;
+            out.extend([before, &self.substitute(value, depth + 1)?]);
+            text = after;
         }
-        Ok(out + rest)
+        Ok(out + text)
     }
+}
+
+/// Returns the text before the first `${name}`, the name, and the text after it.
+fn first_variable(text: &str) -> Option<[&str; 3]> {
+    text.match_indices("${").find_map(|(start, _)| {
+        let rest = &text[start + "${".len()..];
+        let (name, after) = rest.split_at(rest.find(|it: char| it == '}' || it.is_whitespace())?);
+        let after = after.strip_prefix('}').filter(|_| !name.is_empty())?;
+        Some([&text[..start], without_namespace(name), after])
+    })
 }
 
 fn without_namespace(name: &str) -> &str {

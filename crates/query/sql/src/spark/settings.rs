@@ -5,6 +5,7 @@ use tidewater_types::Failure;
 pub const ANSI: &str = "spark.sql.ansi.enabled";
 pub const TIME_ZONE: &str = "spark.sql.session.timeZone";
 pub const OVERWRITE_MODE: &str = "spark.sql.sources.partitionOverwriteMode";
+pub const HIVE_DYNAMIC_MODE: &str = "hive.exec.dynamic.partition.mode";
 
 /// These may have only the listed values, in any case.
 const LIMITED: [(&str, &[&str]); 12] = [

@@ -3,19 +3,26 @@
 use tidewater_types::Failure;
 
 use super::lexer::{Kind, Token, as_written, quoted, respell};
-use super::{SparkSession, settings};
+use super::session::RELOCATION;
+use super::{SparkSession, Target, settings};
 
 /// Spark's name for the default schema.
-pub const DEFAULT_SCHEMA: &str = "default";
+const DEFAULT_SCHEMA: &str = "default";
+/// The schema of global temporary views. They last as long as the others do, and have it as a part of their names.
+const GLOBAL_SCHEMA: &str = "global_temp";
+
+/// The starts of the statements that only keep Spark's caches, statistics and lists of partitions up to date.
+const WITHOUT_EFFECT: [&str; 6] =
+    ["ANALYZE TABLE", "CLEAR CACHE", "MSCK REPAIR", "REFRESH TABLE", "REPAIR TABLE", "UNCACHE TABLE"];
 
 pub enum Statement {
     Set(String, String),
     Reset(String),
-    Use(String),
     /// A temporary view of this name exists from now on.
     Temporary(String),
     Dropped(String),
     Sql(String),
+    Targeted(String, Target),
 }
 
 pub(super) type Outcome<T> = Result<T, Failure>;
@@ -34,13 +41,35 @@ pub fn local_path(location: &str) -> Outcome<String> {
         _ if location.contains('#') => unsupported("a location with #"),
         Some(("s3" | "s3a" | "s3n", rest)) => Ok(format!("s3://{rest}")),
         Some(("file", rest)) => Ok(rest.into()),
-        Some((scheme, _)) => unsupported(format!("a location in {scheme}://")),
+        Some((scheme, _)) => Err(Failure::invalid(format!(
+            "a location in {scheme}:// needs --var {RELOCATION}{scheme}://HOST=FOLDER"
+        ))),
         None => Ok(location.into()),
     }
 }
 
 fn dotted(parts: &[String]) -> String {
     Vec::from_iter(parts.iter().map(|it| quoted(it))).join(".")
+}
+
+fn in_default_schema(parts: &[String]) -> Option<String> {
+    let [schema, name] = parts else { return None };
+    schema.eq_ignore_ascii_case(DEFAULT_SCHEMA).then(|| format!("{}.{}", crate::SCHEMA, quoted(name)))
+}
+
+fn global_view(parts: &[String]) -> Option<String> {
+    let [schema, name] = parts else { return None };
+    schema.eq_ignore_ascii_case(GLOBAL_SCHEMA).then(|| quoted(&format!("{GLOBAL_SCHEMA}:{name}")))
+}
+
+/// A text that cannot be parsed stays as it is, and is refused later.
+pub fn with_own_schemas(sql: String) -> String {
+    let rename = |parts: &[String], lacks_alias| match global_view(parts) {
+        Some(view) if lacks_alias => Some(format!("{view} AS {}", quoted(&parts[1]))),
+        view => view.or_else(|| in_default_schema(parts)),
+    };
+    let may_name_one = [DEFAULT_SCHEMA, GLOBAL_SCHEMA].iter().any(|it| sql.to_lowercase().contains(it));
+    may_name_one.then(|| crate::expand::rename_tables(&sql, rename).ok()).flatten().unwrap_or(sql)
 }
 
 #[derive(Clone, Copy)]
@@ -95,34 +124,15 @@ impl<'a> Reader<'a> {
         Ok(parts)
     }
 
-    /// Reads the name of a table or a view, and gives it its schema.
+    /// Reads the name of a table or a view.
     pub fn table(&mut self) -> Outcome<String> {
-        let mut parts = self.dotted_name()?;
-        match &parts[..] {
-            [name] => parts.splice(..0, self.session.schema_of(name).cloned()).for_each(drop),
-            [schema, _] if schema.eq_ignore_ascii_case(DEFAULT_SCHEMA) => parts[0] = crate::SCHEMA.into(),
-            _ => {}
-        }
-        Ok(dotted(&parts))
+        let parts = self.dotted_name()?;
+        Ok(in_default_schema(&parts).or_else(|| global_view(&parts)).unwrap_or_else(|| dotted(&parts)))
     }
 
-    /// Respells the rest of the statement, and gives its tables their schemas.
+    /// Respells the rest of the statement.
     pub fn remainder(&mut self) -> Outcome<String> {
-        let sql = respell(std::mem::take(&mut self.rest))?;
-        self.qualified(sql)
-    }
-
-    pub fn qualified(&self, sql: String) -> Outcome<String> {
-        if self.session.schema().is_none() && !sql.to_lowercase().contains(DEFAULT_SCHEMA) {
-            return Ok(sql);
-        }
-        crate::expand::rename_tables(&sql, |parts| match parts {
-            [name] => self.session.schema_of(name).map(|it| format!("{}.{}", quoted(it), quoted(name))),
-            [schema, name] if schema.eq_ignore_ascii_case(DEFAULT_SCHEMA) => {
-                Some(format!("{}.{}", crate::SCHEMA, quoted(name)))
-            }
-            _ => None,
-        })
+        respell(std::mem::take(&mut self.rest)).map(with_own_schemas)
     }
 
     fn statement(mut self) -> Outcome<Vec<Statement>> {
@@ -132,21 +142,73 @@ impl<'a> Reader<'a> {
         } else if self.takes("RESET") && !self.rest.is_empty() {
             Statement::Reset(as_written(self.rest).replace('`', ""))
         } else if self.takes("USE") {
-            let _ = self.takes("DATABASE") || self.takes("SCHEMA") || self.takes("NAMESPACE");
-            let schema = self.dotted_name()?.join(".").to_lowercase();
-            self.end().map(|()| Statement::Use(schema))?
+            let _ = ["CATALOG", "DATABASE", "NAMESPACE", "SCHEMA"].iter().any(|it| self.takes(it));
+            let schema = match &self.dotted_name()?[..] {
+                [name] if name.eq_ignore_ascii_case(DEFAULT_SCHEMA) => crate::SCHEMA.into(),
+                parts => dotted(parts),
+            };
+            self.end().map(|()| Statement::Sql(format!("USE {schema}")))?
         } else if self.takes("CREATE") {
             return self.create();
         } else if self.takes("DROP") {
             return self.drop();
-        } else if self.rest.first().is_some_and(|it| {
-            it.is_any("select with values from table ( explain describe desc show insert delete update merge")
-        }) {
+        } else if self.takes("ALTER TABLE") {
+            return self.alter();
+        } else if self.takes("TRUNCATE TABLE") {
+            Statement::Sql(format!("TRUNCATE TABLE {} {}", self.table()?, respell(self.rest)?))
+        } else if self.takes("CACHE TABLE") || self.takes("CACHE LAZY TABLE") {
+            return self.cache();
+        } else if WITHOUT_EFFECT.iter().any(|it| self.takes(it)) {
+            return Ok(Vec::new());
+        } else if self.starts_with("insert with") && let Some(at) = super::inserts::after_ctes(self.rest) {
+            Self { rest: &self.rest[at + 1..], ..self }.insert(&self.rest[..at])?
+        } else if self.starts_with("select with values ( explain describe desc show delete update merge optimize vacuum restore comment") {
             Statement::Sql(self.remainder()?)
         } else {
             return whole.refuse();
         };
         Ok(vec![statement])
+    }
+
+    fn starts_with(&self, words: &str) -> bool {
+        self.rest.first().is_some_and(|it| it.is_any(words))
+    }
+
+    /// With a query, it defines a temporary view.
+    fn cache(mut self) -> Outcome<Vec<Statement>> {
+        let name = self.dotted_name()?.join(".");
+        if self.takes("OPTIONS") {
+            self.list()?;
+        }
+        if self.rest.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.takes("AS");
+        let sql = format!("CREATE TEMPORARY VIEW {} AS {}", quoted(&name), self.remainder()?);
+        Ok(vec![Statement::Sql(sql), Statement::Temporary(name.to_lowercase())])
+    }
+
+    fn alter(mut self) -> Outcome<Vec<Statement>> {
+        let table = self.table()?;
+        let has_location = self.rest.iter().any(|it| it.is("location"));
+        // The order in which rows are written changes no answer, and a folder's partitions are found whenever it is read.
+        if self.takes("WRITE") || self.takes("RECOVER PARTITIONS") {
+            return Ok(Vec::new());
+        } else if self.takes("ADD PARTITION") || self.takes("ADD IF NOT EXISTS PARTITION") {
+            return if has_location {
+                unsupported("a partition with a LOCATION of its own")
+            } else {
+                Ok(Vec::new())
+            };
+        } else if self.takes("ADD COLUMNS") {
+            let columns = if self.has_list() { self.list()? } else { vec![self] };
+            let additions = columns.into_iter().map(|it| Ok(format!("ADD COLUMN {}", it.column_sql()?)));
+            return Ok(vec![Statement::Sql(format!(
+                "ALTER TABLE {table} {}",
+                additions.collect::<Outcome<Vec<_>>>()?.join(", ")
+            ))]);
+        }
+        Ok(vec![Statement::Sql(format!("ALTER TABLE {table} {}", respell(self.rest)?))])
     }
 
     pub fn refuse<T>(&self) -> Outcome<T> {
@@ -176,26 +238,24 @@ impl<'a> Reader<'a> {
 
     fn create(mut self) -> Outcome<Vec<Statement>> {
         let replaces = if self.takes("OR REPLACE") { "OR REPLACE " } else { "" };
-        let is_temporary = self.takes("TEMPORARY") || self.takes("TEMP");
+        let is_global = self.takes("GLOBAL TEMPORARY") || self.takes("GLOBAL TEMP");
+        let is_temporary = is_global || self.takes("TEMPORARY") || self.takes("TEMP");
         if self.takes("VIEW") {
-            return self.view(replaces, is_temporary);
+            let prefix = if is_global { format!("{GLOBAL_SCHEMA}:") } else { String::new() };
+            return self.view(replaces, is_temporary.then_some(prefix));
         } else if self.takes("DATABASE") || self.takes("SCHEMA") {
             let if_absent = self.optional("IF NOT EXISTS");
             let name = dotted(&self.dotted_name()?);
-            return self.end().map(|()| vec![Statement::Sql(format!("CREATE SCHEMA {if_absent}{name}"))]);
-        } else if !is_temporary && self.takes("TABLE") {
-            let if_absent = self.optional("IF NOT EXISTS");
-            let name = self.table()?;
-            if self.takes("AS") {
-                return Ok(vec![Statement::Sql(format!(
-                    "CREATE {replaces}TABLE {if_absent}{name} AS {}",
-                    self.remainder()?
-                ))]);
+            // Only the tables that have no LOCATION of their own would be there, and the cluster stores those.
+            while self.takes("COMMENT") || self.takes("LOCATION") {
+                self.string()?;
             }
-            return Ok(vec![Statement::Sql(format!(
-                "CREATE {replaces}TABLE {if_absent}{name} {}",
-                respell(self.rest)?
-            ))]);
+            return self.end().map(|()| vec![Statement::Sql(format!("CREATE SCHEMA {if_absent}{name}"))]);
+        } else if !is_temporary && (self.takes("TABLE") || self.takes("EXTERNAL TABLE")) {
+            let if_absent = self.optional("IF NOT EXISTS");
+            let has_catalog = self.clone().dotted_name()?.len() > 2;
+            let head = format!("CREATE {replaces}TABLE {if_absent}{}", self.table()?);
+            return Ok(vec![self.create_table(&head, has_catalog)?]);
         }
         unsupported(format!("CREATE {}", self.rest.first().map_or("", |it| it.text).to_uppercase()))
     }
@@ -229,15 +289,21 @@ impl<'a> Reader<'a> {
         Err(Failure::invalid("syntax error: a parenthesis is not closed"))
     }
 
+    pub fn location(&self, written: &str) -> Outcome<String> {
+        local_path(&self.session.relocated(written))
+    }
+
     pub fn has_list(&self) -> bool {
         self.rest.first().is_some_and(|it| it.is("("))
     }
 
-    fn view(mut self, replaces: &str, is_temporary: bool) -> Outcome<Vec<Statement>> {
+    /// Only a temporary view has a `prefix` for its name.
+    fn view(mut self, replaces: &str, prefix: Option<String>) -> Outcome<Vec<Statement>> {
         let if_absent = self.optional("IF NOT EXISTS");
-        let own_name = if is_temporary { Some(self.name()?) } else { None };
+        let own_name = prefix.map(|prefix| self.name().map(|it| prefix + &it)).transpose()?;
         let name = own_name.as_deref().map_or_else(|| self.table(), |it| Ok(quoted(it)))?;
         let mut columns = String::new();
+        let with_columns = self;
         if self.has_list() {
             let names = self.list()?.into_iter().map(|mut it| Ok(quoted(&it.name()?)));
             columns = format!("({})", names.collect::<Outcome<Vec<_>>>()?.join(", "));
@@ -245,13 +311,15 @@ impl<'a> Reader<'a> {
         if self.takes("COMMENT") {
             self.string()?;
         }
-        if !self.takes("AS") {
-            return self.expected("AS");
-        }
-        let kind = if is_temporary { "TEMPORARY VIEW" } else { "VIEW" };
-        let sql = format!("CREATE {replaces}{kind} {if_absent}{name}{columns} AS {}", self.remainder()?);
+        let kind = if own_name.is_some() { "TEMPORARY VIEW" } else { "VIEW" };
+        let head = format!("CREATE {replaces}{kind} {if_absent}{name}");
+        let statement = match self.takes("AS") {
+            true => Statement::Sql(format!("{head}{columns} AS {}", self.remainder()?)),
+            false if self.starts_with("using") => with_columns.view_of_files(&head)?,
+            false => return self.expected("AS"),
+        };
         let temporary = own_name.map(|it| Statement::Temporary(it.to_lowercase()));
-        Ok([Statement::Sql(sql)].into_iter().chain(temporary).collect())
+        Ok([statement].into_iter().chain(temporary).collect())
     }
 
     fn drop(mut self) -> Outcome<Vec<Statement>> {
@@ -262,9 +330,14 @@ impl<'a> Reader<'a> {
             return unsupported("this form of DROP");
         };
         let if_present = self.optional("IF EXISTS");
-        let written = self.clone().dotted_name()?.join(".").to_lowercase();
+        let written = self.clone().dotted_name()?.join(":").to_lowercase();
+        let kind = if self.session.is_temporary(&written) { "VIEW" } else { kind };
         let name = self.table()?;
+        let purge = self.optional("PURGE");
         self.end()?;
-        Ok(vec![Statement::Sql(format!("DROP {kind} {if_present}{name}")), Statement::Dropped(written)])
+        Ok(vec![
+            Statement::Sql(format!("DROP {kind} {if_present}{name} {purge}")),
+            Statement::Dropped(written),
+        ])
     }
 }

@@ -17,7 +17,9 @@ CHOICES = {
     "zone": ["'Europe/Oslo'", "'America/New_York'", "'UTC'", "'+05:30'"],
     "time": ["d", "ts", "instant", "loose", "'2024-01-31'", "DATE '2024-02-29'", "TIMESTAMP '2023-11-30 10:00:00.25'"],
     "json": ["""'{"a": 1, "b": {"c": [1, "x", null]}}'""", "'[1, 2.50]'", "to_json(named_struct('a', small, 'b', s))", "s"],
-    "url": ["'https://me@a.org:80/x/y%20z?q=1&r=a+b#top'", "concat('http://a.org/', s, '?q=', kg)", "concat(s, '://', digits)", "s"],
+    "url": ["'https://me@a.org:80/x/y%20z?q=1&r=a+b#top'", "concat('http://a.org/', s, '?q=', kg)", "concat(s, '://', digits)", "s",
+            "concat('http://', kg, '.Org:', digits, '#', b)", "concat('//', kg, '@[::1]/é', s)", "concat('ftp://1.2.3.', u8, '?', d)",
+            "concat('a://', s)", "concat('mailto:', s)", "concat('http://a_b/', s, '%', digits)"],
     "part": ["'HOST'", "'PATH'", "'QUERY'", "'REF'", "'PROTOCOL'", "'FILE'", "'AUTHORITY'", "'USERINFO'", "'host'"],
 }
 
@@ -78,6 +80,10 @@ map_contains_key({m}, {word}); map_filter({m}, (k, v) -> v IS NOT NULL); transfo
 transform_values({m}, (k, v) -> concat(k, v)); named_struct('a', {a}, 'b', 1); string({l}); string({m})
 get_json_object({json}, '$.b.c[1]'); get_json_object({json}, '$.a'); from_json({json}, 'a INT, b STRING')
 to_json(named_struct('a', {a}, 'b', {l})); to_json({m}); json_array_length({json}); json_object_keys({json})
+xxhash64({a}); xxhash64({a}, {a}); xxhash64({l}); xxhash64(struct(s, price, fine)); unhex({s}); url_encode({s}); bin({i})
+parse_url({url}, {part}); parse_url({url}, {part}); try_parse_url({url}, {part}); try_parse_url({url}, 'QUERY', 'q')
+format_string('%s|%5s|%-5s|%%', s, digits, n); printf('%d %05d %4d %x %x', n, small, tiny, small, m); format_string('%s %s', b, price)
+format_string('%.2f %8.1f %f', price, rate, double(rate)); format_string('%07.2f|%.0f', double(price), float(price))
 """) + listed("""
 pow({n}, {few}); cbrt({n}); hypot({n}, {n}); expm1({n}); log({n}); log(2, {n}); log2({n}); sin({n}); cos({n}); tan({n}); cot({n})
 asin({n}); acos({n}); atan2({n}, {n}); sinh({n}); cosh({n}); tanh({n}); acosh(price); atanh(rate); degrees({n}); radians({n})

@@ -1,7 +1,11 @@
 //! `tidewater run`, which checks a query, plans it, submits it, follows the job and fetches the result.
 
+mod csv_columns;
+mod folder_export;
 mod retries;
+mod spark_steps;
 mod steps;
+mod text_files;
 
 use std::io;
 use std::path::Path;
@@ -10,12 +14,14 @@ use std::sync::Arc;
 use tidewater_client::{
     AttachedCatalog, CheckedQuery, Client, CurrentSchema, ExplainMode, Explanation, JobIdentity, JobOptions,
     OutputRequest, PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState,
-    QueryEnvironment, RequestFingerprint, StatementKind, StatementTracker, Step, TemporarySchema, UTC,
-    check_table_names, defines_names, is_plainly_a_query, split_script,
+    QueryEnvironment, RequestFingerprint, StatementKind, StatementTracker, Step, Target, TemporarySchema,
+    UTC, check_table_names, defines_names, is_plainly_a_query,
 };
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
 
+use self::folder_export::FolderExport;
+use self::spark_steps::steps_of;
 use super::failure::left_open;
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, outcome};
@@ -131,21 +137,6 @@ async fn read_script(args: &RunArgs) -> Result<String> {
     Ok(reading.await.map_err(io::Error::from)??)
 }
 
-/// A script in the Spark dialect has no steps if it only sets variables.
-fn steps_of(script: &str, args: &RunArgs) -> Result<Vec<Step>> {
-    let Some(mut session) = args.planning.spark_session()? else {
-        return Ok(split_script(script)?
-            .into_iter()
-            .map(|sql| Step { sql: sql.into(), ..Step::default() })
-            .collect());
-    };
-    let mut steps = session.translate_script(script)?;
-    for step in &mut steps {
-        step.time_zone.get_or_insert_with(|| args.planning.time_zone.clone().unwrap_or(UTC.into()));
-    }
-    Ok(steps)
-}
-
 /// Runs one statement.
 struct QueryRun<'a> {
     args: &'a RunArgs,
@@ -184,65 +175,94 @@ impl QueryRun<'_> {
     async fn run_script(&mut self, script: Result<Vec<Step>>, interrupts: &Interrupts) -> Result<()> {
         check_table_names(&self.args.tables)?;
         let statements = script?;
-        let Some((last, earlier)) = statements.split_last() else {
-            self.refuse_destination()?;
-            self.is_recorded = false;
-            self.monitor.succeed_locally(None);
-            return Ok(());
-        };
-        self.tracker.set_sql(&last.sql);
-        if !earlier.is_empty() && (self.args.detach || self.name.repeatable) {
+        self.tracker.set_sql(statements.last().map_or("", |it| &it.sql));
+        let needs_one_job = self.args.detach || self.name.repeatable;
+        if statements.len() > 1 && needs_one_job {
             return Err(
                 Failure::invalid("--detach and --request-id are for one statement, not for several").into()
             );
         }
+        let mut statements = statements.into_iter().peekable();
+        while let Some(statement) = statements.next() {
+            let statement = interrupts.guard(self.resolved(statement)).await?;
+            let writes_folder = matches!(statement.target, Target::Folder(_));
+            match statements.peek() {
+                None if !writes_folder => return self.run(&statement, interrupts).await,
+                None if needs_one_job => {
+                    return Err(Failure::invalid(
+                        "--detach and --request-id are not for an INSERT into a plain folder",
+                    )
+                    .into());
+                }
+                None => self.refuse_destination()?,
+                Some(_) => {}
+            }
+            self.run_separately(&statement, interrupts).await?;
+        }
+        self.refuse_destination()?;
+        self.is_recorded = false;
+        self.monitor.succeed_locally(None);
+        Ok(())
+    }
+
+    /// Runs a statement to which the command's options for the result do not apply.
+    async fn run_separately(&mut self, statement: &Step, interrupts: &Interrupts) -> Result<()> {
         // A program that has the last result written gives no format, and could not tell a drawn table from a plan.
         let is_written_for_a_program = self.args.events && (self.save.is_some() || self.monitor.has_output());
-        for statement in earlier {
-            let name = JobIdentity::new(None);
-            let delivery = DeliveryArgs {
-                format: self.monitor.format().or(is_written_for_a_program.then_some(Format::Arrow)),
-                deadline: self.monitor.deadline(),
-                ..DeliveryArgs::default()
-            };
-            let monitor = JobMonitor::new(name.id, delivery).await?;
-            let mut run = QueryRun {
-                args: self.args,
-                name,
-                tracker: StatementTracker::new(name, None, monitor.deadline().map(Into::into), None)
-                    .for_user(user_name().as_deref(), self.args.priority),
-                is_recorded: true,
-                client: None,
-                monitor,
-                save: None,
-                time_zone: self.time_zone.take(),
-                zone_of_next_script: None,
-                catalogs: self.catalogs.clone(),
-                current: self.current.clone(),
-                path_inputs: std::mem::take(&mut self.path_inputs),
-                temporary: None,
-                temporary_schema: self.temporary_schema.clone(),
-                is_retry: false,
-                new_request: None,
-                only_reads: false,
-                has_checked_lake: false,
-                has_begun_rows: false,
-                plan: self.plan.take(),
-            };
-            let outcome = run.run(statement, interrupts).await;
-            self.time_zone = run.time_zone.take();
-            self.current = run.current.clone();
+        let export = match &statement.target {
+            Target::Folder(export) => Some(FolderExport::prepare(export)?),
+            _ => None,
+        };
+        let name = JobIdentity::new(None);
+        let delivery = DeliveryArgs {
+            format: self.monitor.format().or(is_written_for_a_program.then_some(Format::Arrow)),
+            deadline: self.monitor.deadline(),
+            ..DeliveryArgs::default()
+        };
+        let delivery = export
+            .as_ref()
+            .map_or(delivery, |it| DeliveryArgs { deadline: self.monitor.deadline(), ..it.delivery() });
+        let monitor = JobMonitor::new(name.id, delivery).await?;
+        let mut run = QueryRun {
+            args: self.args,
+            name,
+            tracker: StatementTracker::new(name, None, monitor.deadline().map(Into::into), None)
+                .for_user(user_name().as_deref(), self.args.priority),
+            is_recorded: true,
+            client: None,
+            monitor,
+            save: None,
+            time_zone: self.time_zone.take(),
+            zone_of_next_script: None,
+            catalogs: self.catalogs.clone(),
+            current: self.current.clone(),
+            path_inputs: self.path_inputs.clone(),
+            temporary: None,
+            temporary_schema: self.temporary_schema.clone(),
+            is_retry: false,
+            new_request: None,
+            only_reads: false,
+            has_checked_lake: false,
+            has_begun_rows: false,
+            plan: self.plan.take(),
+        };
+        let outcome = run.run(statement, interrupts).await;
+        self.time_zone = run.time_zone.take();
+        self.current = run.current.clone();
+        // The definition of a table reads none of its rows.
+        if !matches!(statement.target, Target::NewFolder(_)) {
             self.path_inputs = std::mem::take(&mut run.path_inputs);
-            self.plan = run.plan.take();
-            let id = run.name.id;
-            run.finish(outcome, interrupts).await?;
-            if self.args.events && PUBLICATION.state() == PublicationState::Published {
-                events::Event::Changed.emit();
-            }
-            PUBLICATION.start_statement();
-            interrupts.guard(self.monitor.accept_commit_of(id)).await?;
         }
-        self.run(last, interrupts).await
+        self.plan = run.plan.take();
+        let id = run.name.id;
+        run.finish(outcome, interrupts).await?;
+        export.map_or(Ok(()), |it| it.publish(self.time_zone.as_deref().unwrap_or(UTC)))?;
+        if self.args.events && PUBLICATION.state() == PublicationState::Published {
+            events::Event::Changed.emit();
+        }
+        PUBLICATION.start_statement();
+        interrupts.guard(self.monitor.accept_commit_of(id)).await?;
+        Ok(())
     }
 
     /// Tells a standing cluster the statement's outcome, and writes the report.

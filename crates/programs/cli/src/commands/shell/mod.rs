@@ -118,7 +118,7 @@ fn read_statements(
                 continue;
             }
             let outcome = match is_spark {
-                true => session.execute_spark(statement, temporary, client),
+                true => session.execute_spark(&format!("{uses}{statement}"), temporary, client),
                 false => session
                     .share_temporary_schema(statement, temporary, client)
                     .and_then(|()| session.execute(&format!("{setting}{uses}{statement}"))),

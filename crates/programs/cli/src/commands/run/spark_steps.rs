@@ -1,0 +1,54 @@
+//! Divides a script into steps, and completes those of the Spark dialect that depend on what is in the catalog or on the disk.
+
+use std::path::Path;
+
+use tidewater_client::{CheckedQuery, Step, Target, UTC, split_script};
+
+use super::{QueryRun, csv_columns};
+use crate::args::RunArgs;
+use crate::error::{Result, invalid_path};
+
+/// A script in the Spark dialect has no steps if it only sets variables.
+pub(super) fn steps_of(script: &str, args: &RunArgs) -> Result<Vec<Step>> {
+    let Some(mut session) = args.planning.spark_session()? else {
+        return Ok(split_script(script)?
+            .into_iter()
+            .map(|sql| Step { sql: sql.into(), ..Step::default() })
+            .collect());
+    };
+    let mut steps = session.translate_script(script)?;
+    for step in &mut steps {
+        step.time_zone.get_or_insert_with(|| args.planning.time_zone.clone().unwrap_or(UTC.into()));
+    }
+    Ok(steps)
+}
+
+impl QueryRun<'_> {
+    /// Call this just before the step runs.
+    pub(super) async fn resolved(&self, step: Step) -> Result<Step> {
+        match step.target.clone() {
+            Target::NewFolder(location)
+                if !location.contains("://") && !location.contains(['*', '?', '[']) =>
+            {
+                let folder = Path::new(&location);
+                if !folder.exists() {
+                    std::fs::create_dir_all(folder).map_err(invalid_path(folder))?;
+                }
+                Ok(step)
+            }
+            Target::Csv(source) => {
+                let columns = tokio::task::spawn_blocking(move || csv_columns::of(&source));
+                Ok(step.with_columns(&columns.await.map_err(std::io::Error::from)??)?)
+            }
+            Target::Table(insert) => {
+                let sql = format!("INSERT INTO {} SELECT 1", insert.table);
+                let mut query = CheckedQuery::parse(sql, self.environment(), self.planner()).await?;
+                if let Some(cluster) = self.args.cluster.as_ref().filter(|_| query.changed_path().is_none()) {
+                    query.resolve_names(Some(&self.connect(cluster)?)).await?;
+                }
+                Ok(step.resolved(query.changed_path())?)
+            }
+            _ => Ok(step),
+        }
+    }
+}

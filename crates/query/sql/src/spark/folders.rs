@@ -1,0 +1,267 @@
+//! Tables that are plain folders of files, and the results that are written to such folders.
+//!
+//! The catalog remembers such a table as a path, whose options have its declared columns.
+
+use serde::{Deserialize, Serialize};
+
+use super::lexer::{quoted, string_literal};
+use super::statements::{Outcome, unsupported};
+
+/// The name and the type of a column. The type is spelled so that both a path's options and SQL can have it.
+pub type Column = (String, String);
+
+#[derive(Default)]
+pub struct FolderTable {
+    pub location: String,
+    /// The options that say how to read the files.
+    pub options: Vec<(String, String)>,
+    pub columns: Vec<Column>,
+    pub partition_columns: Vec<Column>,
+    /// Whether it is `STORED AS` a format, so that an overwrite keeps the partitions for which it has no rows.
+    pub is_of_hive: bool,
+}
+
+/// A query's rows go to a folder.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Export {
+    pub location: String,
+    /// The column and the value of each level below the location that leads to the folder. It is `None` for NULL.
+    pub partition: Vec<(String, Option<PartitionValue>)>,
+    pub partition_by: Vec<String>,
+    pub replaces: Replaced,
+    /// Without this, the files are Parquet.
+    pub text: Option<TextFormat>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PartitionValue {
+    /// It is also the value of a folder such as `month=01`.
+    Integer(i64),
+    Text(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Replaced {
+    #[default]
+    Everything,
+    /// The partitions that the result has rows for.
+    OwnPartitions,
+    /// The folder must be new or empty.
+    Nothing,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TextFormat {
+    /// Without this, the result has one column of lines.
+    pub csv: Option<CsvFormat>,
+    pub compression: Option<Compression>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Compression {
+    Gzip,
+    Bzip2,
+}
+
+/// CSV files whose columns are not declared.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CsvSource {
+    pub location: String,
+    pub delimiter: char,
+    pub has_header: bool,
+    pub null: String,
+    /// Otherwise all the columns are strings.
+    pub infers_types: bool,
+}
+
+/// The one column that the path of a [`CsvSource`] has until its own are known.
+pub fn unknown_columns() -> Vec<Column> {
+    vec![("columns still to be inferred".into(), "STRING".into())]
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CsvFormat {
+    pub delimiter: char,
+    pub has_header: bool,
+    /// The fields that stand for NULL and for an empty string.
+    pub null: String,
+    pub empty: String,
+}
+
+/// An INSERT, for the case that its table turns out to be a folder.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Insert {
+    pub table: String,
+    pub(super) overwrites: bool,
+    /// Whether the session's overwrites keep the partitions for which they have no rows.
+    pub(super) is_dynamic: bool,
+    /// The columns to which PARTITION gives a value, with its SQL.
+    pub(super) constants: Vec<(String, String)>,
+    pub(super) columns: Vec<String>,
+    pub(super) is_by_name: bool,
+    pub(super) query: String,
+    /// Why the statement cannot run on any other kind of table.
+    pub refusal: Option<String>,
+}
+
+fn escaped(value: &str) -> String {
+    value.replace('%', "%25").replace('&', "%26")
+}
+
+/// The value of an option that lists columns.
+pub fn listed(columns: &[Column]) -> Outcome<String> {
+    if let Some((name, _)) =
+        columns.iter().find(|it| it.0.contains([',', ':', '<', '>', '(', ')']) || it.0.trim() != it.0)
+    {
+        return unsupported(format!("the name \"{name}\" for a column of files"));
+    }
+    Ok(escaped(
+        &Vec::from_iter(columns.iter().map(|(name, data_type)| format!("{name}:{data_type}"))).join(","),
+    ))
+}
+
+fn columns_in(list: &str) -> Vec<Column> {
+    let mut depth = 0;
+    let ends_column = |character: char| {
+        depth += i32::from("<(".contains(character)) - i32::from(">)".contains(character));
+        character == ',' && depth == 0
+    };
+    let columns = list.split(ends_column).filter_map(|it| it.split_once(':'));
+    columns.map(|(name, data_type)| (name.into(), data_type.into())).collect()
+}
+
+impl FolderTable {
+    pub fn path(&self) -> Outcome<String> {
+        let mut options =
+            Vec::from_iter(self.options.iter().map(|(name, value)| format!("{name}={}", escaped(value))));
+        options.push(format!("schema={}", listed(&self.columns)?));
+        if !self.partition_columns.is_empty() {
+            options.push(format!("partitions={}", listed(&self.partition_columns)?));
+            options.extend(self.is_of_hive.then(|| "overwrite=dynamic".into()));
+        }
+        Ok(format!("{}#{}", self.location, options.join("&")))
+    }
+
+    /// Returns `None` for a path that declares no columns.
+    fn of_path(path: &str) -> Option<Self> {
+        let (location, options) = path.split_once('#')?;
+        let mut table = Self { location: location.into(), ..Self::default() };
+        for (name, value) in options.split('&').filter_map(|it| it.split_once('=')) {
+            let value = value.replace("%26", "&").replace("%25", "%");
+            match name {
+                "schema" => table.columns = columns_in(&value),
+                "partitions" => table.partition_columns = columns_in(&value),
+                "overwrite" => table.is_of_hive = value == "dynamic",
+                _ => table.options.push((name.into(), value)),
+            }
+        }
+        (!table.columns.is_empty()).then_some(table)
+    }
+}
+
+impl Insert {
+    /// Returns the query and the export that this statement is, if the table at `path` is a folder with declared columns.
+    pub(super) fn to_folder(&self, path: &str) -> Outcome<Option<(String, Export)>> {
+        let Some(table) = FolderTable::of_path(path) else { return Ok(None) };
+        if table.options.iter().any(|(name, value)| name == "format" && value != "parquet") {
+            return unsupported("an INSERT into a table of text files");
+        } else if self.is_by_name {
+            return unsupported("BY NAME for a table that is a plain folder");
+        }
+        let constant =
+            |column: &Column| self.constants.iter().find(|it| it.0.eq_ignore_ascii_case(&column.0));
+        let fixed = table.partition_columns.iter().map_while(|it| Some((it, &constant(it)?.1)));
+        let fixed = Vec::from_iter(fixed);
+        if fixed.len() < self.constants.len() {
+            return unsupported(
+                "a PARTITION whose values are not those of the table's first partition columns",
+            );
+        }
+        let dynamic = &table.partition_columns[fixed.len()..];
+        let replaces = match self.overwrites {
+            false => Replaced::Nothing,
+            true if !dynamic.is_empty() && (self.is_dynamic || table.is_of_hive) => Replaced::OwnPartitions,
+            true => Replaced::Everything,
+        };
+        let mut items = self.items(&table.columns, dynamic)?;
+        let mut export = Export { location: table.location.clone(), replaces, ..Export::default() };
+        export.partition_by = dynamic.iter().map(|it| it.0.clone()).collect();
+        for (position, ((name, data_type), sql)) in fixed.into_iter().enumerate() {
+            let value = partition_value(sql, data_type)?;
+            // A replacement of partitions holds the lock of the whole table, which its readers wait for.
+            if replaces == Replaced::OwnPartitions {
+                items.push(format!(
+                    "CAST({} AS {data_type}) AS {}",
+                    if value.is_some() { sql } else { "NULL" },
+                    quoted(name)
+                ));
+                export.partition_by.insert(position, name.clone());
+            } else {
+                export.partition.push((name.clone(), value));
+            }
+        }
+        let given =
+            if self.columns.is_empty() { table.columns.len() + dynamic.len() } else { self.columns.len() };
+        let aliases = Vec::from_iter((0..given).map(|position| format!("`value {position}`"))).join(", ");
+        Ok(Some((
+            format!("SELECT {} FROM ({}) AS inserted({aliases})", items.join(", "), self.query),
+            export,
+        )))
+    }
+
+    /// The select list that gives the query's values the names and the types of these columns.
+    fn items(&self, columns: &[Column], partition_columns: &[Column]) -> Outcome<Vec<String>> {
+        let mut items = Vec::new();
+        let mut unused = self.columns.len();
+        for (position, (name, data_type)) in columns.iter().chain(partition_columns).enumerate() {
+            let listed = self.columns.iter().position(|it| it.eq_ignore_ascii_case(name));
+            unused -= usize::from(listed.is_some());
+            let source = listed.or(self.columns.is_empty().then_some(position));
+            let mut value = format!(
+                "CAST({} AS {data_type})",
+                source.map_or("NULL".into(), |it| format!("`value {it}`"))
+            );
+            // Spark has one folder for NULL and for the empty string.
+            if position >= columns.len() && data_type == "STRING" {
+                value = format!("nullif({value}, '')");
+            }
+            items.push(format!("{value} AS {}", quoted(name)));
+        }
+        if unused > 0 {
+            return Err(tidewater_types::Failure::invalid(
+                "INSERT names a column twice, or one that the table lacks",
+            ));
+        }
+        Ok(items)
+    }
+}
+
+fn partition_value(sql: &str, data_type: &str) -> Outcome<Option<PartitionValue>> {
+    let untyped = sql.get(..4).filter(|it| it.eq_ignore_ascii_case("date")).map_or(sql, |_| sql[4..].trim());
+    let string = untyped.get(1..untyped.len().saturating_sub(1)).map(|it| it.replace("''", "'"));
+    let string = string.filter(|it| string_literal(it) == untyped);
+    let text = string.as_deref().unwrap_or(sql);
+    let is_date = || {
+        text.len() == "2027-01-31".len() && {
+            <arrow::datatypes::Date32Type as arrow::compute::kernels::cast_utils::Parser>::parse(text)
+                .is_some()
+        }
+    };
+    let bits = [("TINYINT", 8), ("SMALLINT", 16), ("INT", 32), ("BIGINT", 64)]
+        .into_iter()
+        .find(|it| it.0 == data_type);
+    Ok(Some(match (data_type, text.parse::<i64>().ok()) {
+        _ if text.is_empty() || sql.eq_ignore_ascii_case("null") => return Ok(None),
+        (_, Some(number)) if bits.is_some_and(|(_, bits)| matches!(number >> (bits - 1), -1 | 0)) => {
+            PartitionValue::Integer(number)
+        }
+        ("STRING", number) if string.is_some() || number.is_some_and(|it| it.to_string() == text) => {
+            PartitionValue::Text(text.into())
+        }
+        ("DATE", _) if is_date() => PartitionValue::Text(text.into()),
+        ("BOOLEAN", _) if matches!(&*text.to_lowercase(), "true" | "false") => {
+            PartitionValue::Text(text.to_lowercase())
+        }
+        _ => return unsupported(format!("{sql} as the value of a partition of type {data_type}")),
+    }))
+}

@@ -1,0 +1,48 @@
+# The Spark dialect
+
+**The problem.** Teams have folders of Spark SQL, and the same text often has another meaning here: a string in double quotes, a
+backslash, the place of NULL in an order, `concat` with NULL, an array's first index. So running such a file must give Spark's
+answer or an error, and the default dialect must not change.
+
+## Where the dialect is kept
+
+| Option | Outcome |
+|---|---|
+| A field of the statement, like the time zone | Rejected by reasoning. A view made in one dialect can be read in the other, and every message and fingerprint would need the field |
+| Translate the syntax tree into default SQL, as the plug-in does with plans | Rejected by reasoning. The parser does not print every tree faithfully, and implicit casts cannot be written out before the types are known |
+| A mark on each operator | Rejected by reasoning. It doubles the depth of expressions, which is limited |
+| **Respell the tokens, and mark the statement and each view's query** | Chosen. The binder reads one value. Request ids, prepared statements and reports have the dialect because they have the text |
+
+Functions are allowed by a list, and a test fails if one on the list is never compared with Spark. So a function that the default dialect
+gains is refused until somebody has compared it.
+
+## Hive's tables
+
+Making each `STORED AS PARQUET` table a Delta table would have given atomic writes for nothing. But it would look empty, with no
+error, as soon as another job wrote plain files to its location. So such a table is a remembered path whose options hold the declared
+columns. An overwrite exchanges two folders, and what cannot be done in one step is refused.
+
+## What the comparisons found
+
+Each of these had been written from Spark's manual or from memory, and was wrong:
+
+- With ANSI mode off, a small decimal becomes the text `1E-7`. `to_json` does the same, and is refused beyond 6 places.
+- `unix_timestamp` has a default pattern, and does not cast.
+- `PIVOT` gives NULL for the count of an empty cell, `percentile_disc` gives a DOUBLE, and `posexplode` an INT.
+- `try_divide` types a literal by its digits. The default dialect keeps its wider scale.
+- Spark's `asinh` is inexact, so it was dropped from the list.
+
+One difference was Spark's: after a row fails, `str_to_map` keeps that row's keys. The writer of CSV matched at the first try.
+
+## Public SQL
+
+Both were run with ANSI mode off, on generated rows, beside Spark 4.1. Only variables, names and locations were supplied.
+
+@@MEASURED@@
+
+## Not done
+
+- Avro, which is nearly all of the table scripts that are refused.
+- Wrapping on overflow with ANSI mode off. It is an error, so no answer differs.
+- `INSERT INTO` a plain folder that has files, and overwrites in S3. Neither can be one step without a log.
+- `approx_count_distinct`, whose estimate would not be Spark's, and `spark.sql.mapKeyDedupPolicy=LAST_WIN`.
