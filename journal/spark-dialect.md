@@ -30,7 +30,19 @@ Each of these had been written from Spark's manual or from memory, and was wrong
 - `unix_timestamp` has a default pattern, and does not cast.
 - `PIVOT` gives NULL for the count of an empty cell, `percentile_disc` gives a DOUBLE, and `posexplode` an INT.
 - `try_divide` types a literal by its digits. The default dialect keeps its wider scale.
+- With ANSI mode off, a string is compared with a decimal as a DOUBLE, unless the decimal has no places. Only the sixth seed met this.
+- `datafusion-spark`'s `xxhash64` hashes other bytes of a decimal with over 18 digits. That is refused.
+- Inside an expression of `ORDER BY`, an alias wins over a column. And `(a, b) IN ((1, 2))` compares structs, so it is never NULL.
+- As a value, `x IN (subquery)` is false where it should be NULL. A date plus a `CASE` of months is a date. Both are refused.
+  A `CASE` of days has lost its unit by then, and still gives a timestamp.
+- With ANSI mode off, a timestamp with a zone such as `PST` became NULL here. It is an error.
 - Spark's `asinh` is inexact, so it was dropped from the list.
+
+Neither the random expressions nor the public SQL showed the differences in clauses. About 110 queries that were written to probe
+them did, so more probing would probably find more.
+
+CI runs two seeds. Over 24 seeds, 26 of 12,530 expressions still differ: 11 fail only here, 4 fail only in Spark, 8 have another type, and 3
+have another value (the sign of zero, and Spark's rounding to 34 digits).
 
 One difference was Spark's: after a row fails, `str_to_map` keeps that row's keys. The writer of CSV matched at the first try.
 
@@ -38,7 +50,17 @@ One difference was Spark's: after a row fails, `str_to_map` keeps that row's key
 
 Both were run with ANSI mode off, on generated rows, beside Spark 4.1. Only variables, names and locations were supplied.
 
-@@MEASURED@@
+| Wikimedia's `analytics-refinery` at `866dbf86`, which steered the work | Files |
+|---|---|
+| Table scripts that run | 93 of 154. Of the others, 58 are Avro |
+| Jobs that need a JVM, or that could not be run in Spark for want of a schema or of inputs | 22 and 35, of 194 |
+| Jobs that give Spark's rows | 130 of the other 137. Of these, 41 ran only as a query because their destination has no script, and 17 gave no rows |
+| Jobs that give other rows | 3. All take `lag`, `first` or `row_number` over ties |
+| Jobs that are refused | 4 |
+
+NHS Digital's `mental-health-monthly-statistics` at `4e8e867` was kept aside until then. Spark parses 4,650 of its distinct statements, and
+`tidewater check` accepted 4,127. Nearly all the others made global temporary views, which were then added. Of 200 queries drawn at
+random, Spark could run 158 on the declared tables. All of those gave the same rows, once the clock was left out, and 15 gave none.
 
 ## Not done
 

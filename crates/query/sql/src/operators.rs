@@ -1,7 +1,7 @@
 //! The semantics of each operator, for each pair of operand types.
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
-use datafusion_common::{Result, ScalarValue, plan_err};
+use datafusion_common::{Result, ScalarValue, not_impl_err, plan_err};
 use datafusion_expr::Operator::{self, *};
 use datafusion_expr::type_coercion::binary::BinaryTypeCoercer;
 
@@ -302,6 +302,10 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
         }
         (Time64(_), Plus | Minus, Time64(_)) => {
             time_arithmetic(since_midnight(left)?, operator, since_midnight(right)?)
+        }
+        // Spark gives a date or a timestamp, according to units that are no longer known.
+        (Date32, Plus | Minus, _) if spark::rules::is_spark() && is_computed_interval(&right) => {
+            not_impl_err!("a date plus an interval that differs by row; use date_add or add_months")
         }
         // Arrow would drop the hours, to keep the result a date.
         (Date32, Plus | Minus, _) if may_have_time_of_day(&right) => {

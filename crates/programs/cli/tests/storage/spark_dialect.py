@@ -58,6 +58,9 @@ SELECT * FROM (SELECT k, b, s FROM t) PIVOT (max(s) AS top, count(s) AS known FO
 SELECT * FROM VALUES (1, 'a'), (2, NULL) AS v(n, s) ORDER BY s
 SELECT id, id * 2 AS twice, twice + 1 AS odd FROM range(2, 9, 3)
 SELECT CAST(n AS STRING), CAST(n + 1 AS BIGINT), -n, (x), upper(s), n IS NULL, 'y', 1, NOT b, n <> 1, `k`, t.d, 1 AS 7up FROM t
+SELECT -n AS n, id, (k, n) IN (('a', 1), ('b', 2)) AS listed, (k, s) < ('b', 'a') AS less FROM t ORDER BY n + 1, t.n, id
+SELECT k, -sum(n) AS n FROM t GROUP BY k ORDER BY min(t.id) < 0, n + 1, k
+SELECT id, if(n IN (SELECT n FROM t WHERE b), 1, 0) AS a, CASE WHEN NOT (b OR n IN (SELECT id FROM t)) THEN 1 END AS c FROM t
 SELECT id, n FROM t DISTRIBUTE BY k SORT BY n
 SELECT date_trunc('MONTH', ts) AS m, to_date(ts) AS day, max(datediff(d, ts)) AS gap FROM t GROUP BY 1, 2
 WITH `a b` AS (SELECT * EXCEPT (s) FROM t WHERE s LIKE '%\_%' OR s RLIKE '\\d') SELECT DISTINCT k, b FROM `a b`

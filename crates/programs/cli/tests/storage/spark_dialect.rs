@@ -80,6 +80,7 @@ fn what_could_change_an_answer_is_refused_before_anything_runs() {
         ("SELECT '${day}'", "--var day=VALUE"),
         ("SET a=b; SELECT approx_count_distinct(1)", "approx_count_distinct is not supported"),
         ("SELECT strftime(now(), '%Y')", "strftime is not supported"),
+        ("SELECT 1 IN (SELECT 2)", "as a value"),
         ("ADD JAR x.jar", "ADD JAR is not supported"),
     ] {
         let refusal =
@@ -87,6 +88,16 @@ fn what_could_change_an_answer_is_refused_before_anything_runs() {
         assert!(refusal.stderr.contains(words), "{sql}: {}", refusal.stderr);
     }
     assert_eq!(csv(&cluster, "spark", "SHOW TABLES"), "");
+    for (sql, words) in [
+        (
+            "SELECT DATE '2024-01-01' + if(id = 0, INTERVAL 1 MONTH, INTERVAL 2 MONTH) FROM range(2)",
+            "use date_add",
+        ),
+        ("SELECT timestamp(concat('2024-01-01 10:00:0', id, ' PST')) FROM range(2)", "Cannot cast"),
+    ] {
+        let refusal = cluster.run(&["run", sql, "--dialect=spark", "--var=spark.sql.ansi.enabled=false"]);
+        assert!(refusal.stderr.contains(words), "{sql}: {}", refusal.stderr);
+    }
 }
 
 #[test]

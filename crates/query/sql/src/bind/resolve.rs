@@ -127,7 +127,9 @@ impl<'a> ExprBinder<'a> {
             let mut own =
                 found.map(|it| (Reading::of(scope, it), it.0.data_type.is_some() || it.1.is_empty()));
             if depth == 0
-                && own.as_ref().is_none_or(|(column, _)| !is_in_aggregate && self.is_ungrouped(&column.value))
+                && own.as_ref().is_none_or(|(column, _)| {
+                    !is_in_aggregate && (self.aliases_hide_columns || self.is_ungrouped(&column.value))
+                })
                 && let Some((_, item)) = self.alias(first).filter(|(_, it)| !gives_way(&it.data_type))
                 && !(self.prefers_outer
                     && self.scopes().skip(1).any(|it| !matches!(column_in(it, parts), Ok(None))))

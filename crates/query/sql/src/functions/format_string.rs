@@ -55,9 +55,7 @@ impl<'a> Conversion<'a> {
                     .binary(Operator::BitwiseAnd, TypedExpr::constant(i64::from(u32::MAX))?)?;
                 TypedExpr::call("to_hex", vec![unsigned])?.cast(&Utf8)?
             }
-            ('f', Float32 | Float64 | Decimal128(..), places) => {
-                fixed(value, places.unwrap_or(DEFAULT_PLACES))?
-            }
+            ('f', Float32 | Float64, places) => fixed(value, places.unwrap_or(DEFAULT_PLACES))?,
             _ => return Ok(None),
         };
         // A precision also cuts the word for NULL.

@@ -91,7 +91,8 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&["spark.months_between"]).taking(&[Time, Time, Any]).lowered(months_between),
     unlisted(&["spark.size", "spark.cardinality"]).lowered(size),
     unlisted(&[SUBSCRIPT]).lowered(subscript),
-    unlisted(&["spark.xxhash64"]).lowered(super::numbers::hash),
+    unlisted(&["spark.xxhash64"]).lowered(xxhash64),
+    unlisted(&["spark.date_sub"]).written(&[(2, "date_add($1, -CAST($2 AS INT))")]),
     unlisted(&["spark.parse_url"]).taking(&[Text]).lowered(|call| parse_url(call, !is_lenient())),
     unlisted(&["spark.try_parse_url"]).taking(&[Text]).lowered(|call| parse_url(call, false)),
     unlisted(&["spark.format_string", "spark.printf"]).lowered(super::format_string::lower),
@@ -377,6 +378,15 @@ fn str_to_map(call: Call) -> Result<TypedExpr> {
         })
     };
     super::maps::of_arrays(part(0)?, part(1)?)
+}
+
+/// The library hashes other bytes of a wide decimal than Spark does.
+fn xxhash64(call: Call) -> Result<TypedExpr> {
+    let mut leaves = call.args.iter().flat_map(|it| tidewater_nested::leaves(&it.nominal));
+    if leaves.any(|it| matches!(it, Decimal128(19.., _) | UInt64)) {
+        return not_impl_err!("xxhash64 of a decimal with over 18 digits");
+    }
+    super::numbers::hash(call)
 }
 
 fn parse_url(call: Call, is_strict: bool) -> Result<TypedExpr> {

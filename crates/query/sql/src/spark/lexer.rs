@@ -263,7 +263,8 @@ pub fn respell(tokens: &[Token]) -> Result<String, Failure> {
 fn respell_first(before: Option<&Token>, tokens: &[Token]) -> Result<(String, usize), Failure> {
     const BEFORE_OPERANDS: &str =
         "select distinct where having on by and or not case when then else between as in";
-    const UNRESERVED: &str = "analyze cluster distribute exclude explain limit offset returning sort top view";
+    const UNRESERVED: &str =
+        "analyze cluster distribute exclude explain limit offset returning sort top view";
     let is_text = |token: &Token| matches!(token.kind, Kind::Text(_));
     let ends_operand =
         before.is_some_and(|it| (it.kind != Kind::Symbol || it.is_any(") ]")) && !it.is_any(BEFORE_OPERANDS));
@@ -300,7 +301,9 @@ fn respell_first(before: Option<&Token>, tokens: &[Token]) -> Result<(String, us
             (string_literal(&super::statements::local_path(&path.value())?), 3)
         }
         // The parser would take the comma for one that ends a list.
-        [first, ..] if before.is_some_and(|it| it.is(",")) && first.is_any(UNRESERVED) => (quoted(first.text), 1),
+        [first, ..] if before.is_some_and(|it| it.is(",")) && first.is_any(UNRESERVED) => {
+            (quoted(first.text), 1)
+        }
         [first, ..] if first.kind == Kind::Word => (respell_word(first.text), 1),
         _ => (tokens[0].text.into(), 1),
     })

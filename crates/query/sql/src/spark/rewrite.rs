@@ -1,5 +1,6 @@
 //! Rewrites the parts of a syntax tree that are in the Spark dialect, so that they say what Spark leaves to its defaults.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
@@ -10,7 +11,7 @@ use datafusion_sql::sqlparser::ast::{
 };
 
 use super::{Dialect, column_names, functions};
-use crate::bind::{call_of, number, plain_arguments, string, unnamed};
+use crate::bind::{call_of, find_node, number, plain_arguments, string, unnamed};
 use crate::functions::spark::{AVERAGE, FILE_NAME_COLUMN, INVERTED, NUMBER, PREFIX, SUBSCRIPT};
 use crate::parse::{control_flow, refuse};
 use crate::walk::WalkMut;
@@ -76,6 +77,7 @@ impl VisitorMut for Rewriter {
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Self::Break> {
         self.apply(select, |select| {
+            refuse_in_subquery_as_value(select)?;
             name_columns(select);
             select.distribute_by.clear();
             grouping_sets(select)
@@ -127,6 +129,39 @@ fn minus_as_except(body: &mut SetExpr) {
         }
         minus_as_except(left);
         minus_as_except(right);
+    }
+}
+
+/// In a select list, Spark's `x IN (subquery)` is false where it should be NULL. Only a condition treats both alike.
+fn refuse_in_subquery_as_value(select: &ast::Select) -> Result<()> {
+    let unguarded = Cell::new(0);
+    find_node(&select.projection, |node| {
+        let guarded = match node {
+            Expr::Case { operand: None, conditions, .. } => {
+                conditions.iter().map(|it| in_subqueries(&it.condition)).sum()
+            }
+            Expr::Function(call @ ast::Function { args: FunctionArguments::List(list), .. })
+                if matches!(&*name_of(call), "if" | "count_if") =>
+            {
+                plain_arguments(list).unwrap_or_default().first().map_or(0, in_subqueries)
+            }
+            _ => 0,
+        };
+        unguarded.set(unguarded.get() + i32::from(matches!(node, Expr::InSubquery { .. })) - guarded);
+        None::<()>
+    });
+    refuse(&[(unguarded.get() > 0, "IN (subquery) as a value; put it in the condition of CASE or if")])
+}
+
+/// Counts those that a condition combines with AND, OR and NOT.
+fn in_subqueries(condition: &Expr) -> i32 {
+    match condition {
+        Expr::InSubquery { .. } => 1,
+        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Not, expr: inner } => in_subqueries(inner),
+        Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
+            in_subqueries(left) + in_subqueries(right)
+        }
+        _ => 0,
     }
 }
 
@@ -227,6 +262,8 @@ fn expression(expr: &mut Expr) -> Result<()> {
         Expr::BinaryOp { op: op @ (BinaryOperator::Arrow | BinaryOperator::LongArrow), .. } => {
             return not_impl_err!("{op} in this place");
         }
+        Expr::BinaryOp { left, right, .. } => [left, right].into_iter().for_each(|it| row_as_struct(it)),
+        Expr::InList { expr: row, list, .. } => list.iter_mut().chain([&mut **row]).for_each(row_as_struct),
         Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr: value } => *expr = call_of(INVERTED, [&**value]),
         Expr::Extract { field, expr: time, .. } => {
             *expr = spark_call("date_part", [&string(&field.to_string()), time])
@@ -246,6 +283,13 @@ fn expression(expr: &mut Expr) -> Result<()> {
         _ => {}
     }
     Ok(())
+}
+
+/// So NULL fields are equal, unlike in the standard's comparison of rows.
+fn row_as_struct(expr: &mut Expr) {
+    if let Expr::Tuple(values) = expr {
+        *expr = Expr::Struct { values: std::mem::take(values), fields: Vec::new() };
+    }
 }
 
 fn name_of(call: &ast::Function) -> String {

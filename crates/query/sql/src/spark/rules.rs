@@ -65,7 +65,7 @@ pub fn operands(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result
     let is_of_times = [&left, &right].iter().any(|it| it.storage.is_temporal() || it.is_days());
     let convert = |value: TypedExpr, other: &TypedExpr| match (&value.storage, &other.nominal) {
         (Utf8, _) if is_arithmetic && !is_of_times => value.cast(&Float64),
-        (Utf8, Decimal128(..)) if is_comparison => value.cast(&Float64),
+        (Utf8, Decimal128(_, 1..)) if is_comparison => value.cast(&Float64),
         (Utf8, to) if is_comparison && is_parsed(to) => coerce::cast_exactly(value, to, OnFailure::Error),
         (Boolean, to) if is_comparison && to.is_numeric() => value.cast(&Int8),
         // A quotient of integers and floats is computed from doubles.
@@ -142,8 +142,21 @@ pub fn replaced(text: TypedExpr, pattern: &str, replacement: &str) -> Result<Typ
 /// With ANSI mode off, a string that cannot be cast gives NULL, and an integer may be written with a fraction.
 fn parsed(text: TypedExpr, to: &DataType) -> Result<TypedExpr> {
     const WITH_FRACTION: &str = r"\A[\x00-\x20\x7f]*([+-]?)([0-9]*)\.[0-9]*[\x00-\x20\x7f]*\z";
+    // A time of day alone, or one of Java's short names of zones.
+    const ONLY_SPARK_READS: &str = concat!(
+        r"\A\s*T?(?:[01]?\d|2[0-3]):[0-5]?\d(?::[0-5]?\d(?:\.\d*)?)?\s*\z|",
+        r":\d\d?(?:\.\d*)?\s*(?:[ABCEHIJMNPSV]ST|A[CEGR]T|[BIN]ET|C[ANT]T|E[AC]T|MIT|P[LNR]T)\s*\z"
+    );
     let try_cast = |text| TypedExpr::apply(Operation::TryCast(SerializedType(to.clone())), vec![text]);
-    if !to.is_integer() {
+    if matches!(to, Timestamp(..)) {
+        let constants = [ONLY_SPARK_READS, Engine::Spark.name(), ""].map(TypedExpr::constant);
+        let operands = [Ok(text.clone())].into_iter().chain(constants).collect::<Result<_>>()?;
+        let must_not_be_null = TypedExpr::call(kernels::REGEXP_LIKE.name(), operands)?;
+        // Any other constant would fail as it is folded.
+        let chosen = TypedExpr::case(vec![must_not_be_null.clone(), text.clone()])?;
+        let cast = TypedExpr::apply(Operation::Cast(SerializedType(to.clone())), vec![chosen])?;
+        return TypedExpr::case(vec![must_not_be_null, cast, try_cast(text)?]);
+    } else if !to.is_integer() {
         return try_cast(text);
     }
     let has_point = TypedExpr::call("contains", vec![text.clone(), TypedExpr::constant(".")?])?;

@@ -13,6 +13,9 @@ use super::folders::{Column, CsvSource, FolderTable, unknown_columns};
 use super::lexer::{Kind, as_written, quoted, respell, string_literal};
 use super::statements::{Outcome, Reader, Statement, unsupported};
 
+/// The names and values that follow the `#` of a path.
+type PathOptions = Vec<(String, String)>;
+
 /// The options of a format, by their names in lower case. Whoever obeys one takes it out.
 #[derive(Default)]
 pub struct Options(BTreeMap<String, String>);
@@ -314,7 +317,7 @@ impl Table {
     }
 
     /// Turns the format and its options into the options of a path.
-    fn read_options(&mut self, location: &str) -> Outcome<(Vec<(String, String)>, Option<CsvSource>)> {
+    fn read_options(&mut self, location: &str) -> Outcome<(PathOptions, Option<CsvSource>)> {
         let of_csv = |delimiter: String, quote: &str, null: String, skipped: String| {
             let escape = if quote.is_empty() { "" } else { "\\" };
             let fixed = [("format", "csv"), ("header", "false"), ("totals", "keep"), ("empty_rows", "keep")];

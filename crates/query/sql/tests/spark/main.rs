@@ -22,7 +22,8 @@ use tidewater_types::Failure;
 const FLOAT_TOLERANCE: f64 = 1e-14;
 
 /// Parts of the messages for what Spark answers, and docs/reference/spark-differences.md lists as refused.
-const LISTED_REFUSALS: [&str; 9] = [
+const LISTED_REFUSALS: [&str; 10] = [
+    "xxhash64 of a decimal with over 18 digits",
     "JSON of a decimal with over six places",
     "abs cannot take the arguments",
     "Unsupported CAST from Duration",
