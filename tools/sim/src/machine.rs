@@ -187,6 +187,8 @@ pub struct Process {
     pub writing: Option<LogWrite>,
     /// The running attempts, each with its cancellation flag.
     pub attempts: BTreeMap<(JobId, AttemptId), Rc<Cell<bool>>>,
+    /// Those of them that are in extra slots.
+    pub extras: BTreeSet<(JobId, AttemptId)>,
     pub activities: BTreeMap<(JobId, AttemptId), Activity>,
     pub runs: BTreeMap<(JobId, AttemptId), Run>,
     /// The files of unlogged jobs.

@@ -295,6 +295,7 @@ impl World {
             call_ids: BTreeMap::new(),
             writing: None,
             attempts: BTreeMap::new(),
+            extras: BTreeSet::new(),
             activities: BTreeMap::new(),
             runs,
             transient_files: BTreeMap::new(),
@@ -481,14 +482,17 @@ impl World {
             ControlAction::StartAttempt { plan, task, accepted, is_extra, .. } => {
                 let cancel = Rc::<Cell<bool>>::default();
                 let is_new = process.attempts.insert((task.job, task.attempt), cancel.clone()).is_none();
-                let count = process.attempts.len();
+                process.extras.extend(is_extra.then_some((task.job, task.attempt)));
+                let extras = process.extras.len();
+                let count = process.attempts.len() - extras;
                 let Member { memory, cores, .. } = self.machines[pid.at].member;
                 let budget = tidewater_memory::WorkerBudget::new(memory, cores);
                 if is_extra {
                     self.recorder.count("attempts in extra slots", task.attempt);
                 }
                 if !is_new
-                    || count > (budget.slots + tidewater_control::ExtraSlots::of(&budget).count) as usize
+                    || count > budget.slots as usize
+                    || extras > tidewater_control::ExtraSlots::of(&budget).count as usize
                 {
                     self.recorder.violate(
                         Invariant::AtMostOnce,
