@@ -22,7 +22,7 @@ const BUCKETS_PER_RANGE: f64 = 10.0;
 /// A copy asks for this share of its holder's disk.
 const COPY_SHARE: f64 = 0.4;
 /// A reader that lacks a source fails if it hears nothing of that for so long.
-const REDIRECT_TIMEOUT_S: f64 = 6.0;
+const REDIRECT_TIMEOUT_S: f64 = 5.0;
 /// It reports the source when it learns of its death.
 const REFUSAL_S: f64 = 2.0;
 /// An extra slot waits this long for each loan before its own and for that, unless its worker has just had one.
