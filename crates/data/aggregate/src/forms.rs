@@ -93,3 +93,49 @@ fn pack_single_rows(
     exact.iter().for_each(|&at| forms[rows[at as usize] as usize] = SINGLE);
     (!exact.is_empty()).then(|| packed.take(&exact))
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn rows_of(batch: &ColumnarBatch) -> impl Iterator<Item = Vec<i64>> {
+        (0..batch.rows).map(|row| batch.vectors.iter().map(|vector| vector.word(row)).collect())
+    }
+
+    fn split_without_packing(schema: &TableSchema, partials: &ColumnarBatch) -> Option<Vec<ColumnarBatch>> {
+        split_by_form(schema, &SingleRows::new(&[], &[], 0), partials)
+    }
+
+    proptest! {
+        #[test]
+        fn every_partial_is_in_one_part_unchanged(
+            ops in prop::collection::vec(prop::sample::select(vec![MergeOp::COUNT, MergeOp::Min, MergeOp::Max]), 1..6),
+            rows in prop::collection::vec((0..4u8, prop::array::uniform6(prop::sample::select(vec![i64::MIN, 0, 1, i64::MAX]))), 1..80),
+        ) {
+            let state = |at: usize, (form, words): &(u8, [i64; 6])| match form {
+                0 => ops[at].identity(),
+                1 | 2 => words[0],
+                _ => words[at],
+            };
+            let states = (0..ops.len()).map(|at| rows.iter().map(|row| state(at, row)).collect());
+            let vectors = [(0..rows.len() as i64).collect()].into_iter().chain(states).collect();
+            let partials = ColumnarBatch { rows: rows.len(), vectors };
+            if let Some(parts) = split_without_packing(&TableSchema { keys: 1, ops: ops.into() }, &partials) {
+                let mut found = Vec::from_iter(parts.iter().flat_map(rows_of));
+                found.sort();
+                prop_assert_eq!(found, Vec::from_iter(rows_of(&partials)));
+            }
+        }
+    }
+
+    #[test]
+    fn extremes_become_constants() {
+        let vectors = [[i64::MAX, 5, 6, 1], [i64::MIN, 5, 6, 9]].map(ColumnVector::from_iter).into();
+        let schema = TableSchema { keys: 0, ops: [MergeOp::Min, MergeOp::Max].into() };
+        let parts = split_without_packing(&schema, &ColumnarBatch { rows: 4, vectors }).unwrap();
+        assert!(matches!(parts[0].vectors[0], ColumnVector::Constant(i64::MAX)));
+        assert_eq!(Vec::from_iter(parts.iter().map(|it| it.rows)), [1, 3]);
+    }
+}

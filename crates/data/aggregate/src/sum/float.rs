@@ -231,3 +231,27 @@ pub fn unless_zero(words: Vec<i64>) -> ColumnVector {
 pub fn outlier_state(value: f64) -> [u8; 8] {
     if value.is_nan() { f64::NAN } else { value }.to_le_bytes()
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::{ColumnVector, RESIDUAL, SCALED, encode, with_predictions};
+
+    proptest! {
+        #[test]
+        fn an_amount_needs_no_residual(amounts in prop::collection::vec(-1i64 << 40..1 << 40, 1..20)) {
+            let values = Vec::from_iter(amounts.iter().map(|&amount| amount as f64 / 10_000.0));
+            let sums = encode(&values);
+            prop_assert!(with_predictions(&sums[SCALED], &sums[RESIDUAL], values.len(), i64::wrapping_sub).is_zero());
+        }
+
+        #[test]
+        fn any_residual_is_restored(integer: i64, shift in 0..64, residual: i64) {
+            let integers = ColumnVector::Constant(integer >> shift);
+            let written = with_predictions(&integers, &ColumnVector::Constant(residual), 1, i64::wrapping_sub);
+            let restored = with_predictions(&integers, &written, 1, i64::wrapping_add);
+            prop_assert_eq!(restored.words(1)[0], residual);
+        }
+    }
+}
