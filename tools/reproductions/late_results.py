@@ -209,14 +209,19 @@ def a_late_result_does_not_undo_a_later_restore(folder):
 
     Bug: 1088
     """
-    flags = "--output", "out", *DELTA, *BY_DAY
+    restores = {
+        "theirs": lambda: deltalake.DeltaTable(folder / "theirs").restore(0),
+        "ours": lambda: ok(run(folder, "RESTORE t VERSION AS OF 0", "--table", "t=ours")),
+    }
     with local_cluster(folder, workers=1) as cluster:
-        for value in "good", "bad":
-            ok(run(folder, day_one(value), *flags))
-        job = undelivered(folder, cluster, day_one("late"))
-        deltalake.DeltaTable(folder / "out").restore(0)
-        found = deliver(folder, cluster, job, *flags).returncode, values(folder, "out")
-    expect(found == (1, ["good"]), f"expected a refusal, and got {found}")
+        for output, restore in restores.items():
+            flags = "--output", output, *DELTA, *BY_DAY
+            for value in "good", "bad":
+                ok(run(folder, day_one(value), *flags))
+            job = undelivered(folder, cluster, day_one("late"))
+            restore()
+            found = deliver(folder, cluster, job, *flags).returncode, values(folder, output)
+            expect(found == (1, ["good"]), f"{output}: expected a refusal, and got {found}")
 
 
 @case

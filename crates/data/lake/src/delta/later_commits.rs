@@ -59,11 +59,12 @@ impl DeltaWriter {
             }
             let files =
                 |kind| actions.iter().map(move |action| &action[kind]).filter(|it| it["dataChange"] == true);
-            let is_own = |action: &Value| {
+            let is_own_write = |action: &Value| {
                 action["commitInfo"]["engineInfo"].as_str().is_some_and(|it| it.starts_with("Tidewater/"))
+                    && action["commitInfo"]["operation"] != "RESTORE"
             };
-            // Tidewater's files have the time of their commit. Another engine's may be old, as after a RESTORE.
-            let (dated, undated): (Vec<_>, Vec<_>) = match actions.iter().any(is_own) {
+            // The files that Tidewater writes have the time of their commit. Restored ones, or another engine's, may be old.
+            let (dated, undated): (Vec<_>, Vec<_>) = match actions.iter().any(is_own_write) {
                 true => (files("add").collect(), Vec::new()),
                 false => (Vec::new(), files("add").collect()),
             };
