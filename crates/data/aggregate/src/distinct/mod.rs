@@ -45,6 +45,8 @@ const MAX_CACHE_BYTES: u64 = 16 << 20;
 const BITMAPS_DIVISOR: usize = 16;
 /// Beside whole groups, narrow counts get at most this fraction of the memory, and their caches half of that.
 const COUNTS_DIVISOR: usize = 2;
+/// This is enough for some hundreds of grouping sets.
+const MAX_PACKING_BYTES: usize = 256 << 10;
 /// A part is counted in steps of this many rows. More could use up the overflow groups.
 const PART_STEP_ROWS: usize = 4 << 10;
 /// Keys are packed anew after this many misfits, and after four times as many each further time.
@@ -278,8 +280,7 @@ impl<'a> DistinctCounter<'a> {
             self.flush(emit)?;
         }
         let ranges = self.counters.take().map_or_else(|| KeyRanges::of(grouping, rows), |old| old.ranges);
-        let packings: Rc<[_]> =
-            grouping.aggregated_sets().map(|set| KeyPacking::new(grouping, set, &ranges)).collect();
+        let packings = KeyPacking::of_each_set(grouping, &ranges, MAX_PACKING_BYTES);
         let is_narrow =
             |column: &usize| self.carrier != Some(*column) && !grouping.columns()[*column].has_sum();
         let narrow = Vec::from_iter((0..grouping.distinct_columns()).filter(is_narrow));

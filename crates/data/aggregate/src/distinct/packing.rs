@@ -4,6 +4,8 @@
 //! sample. If the ranges are small, a packed key is its group's position in an array. A key that is outside the ranges, or that
 //! has a literal string, is a *misfit*. Packed keys never leave the task, so tasks need not agree on them.
 
+use std::rc::Rc;
+
 use arrow::buffer::ScalarBuffer;
 use tidewater_sys::vectorized;
 use tidewater_vector::{FrameOfReference, ValueRange, all_rows_where};
@@ -19,6 +21,8 @@ const MAX_WORD_VALUES: u64 = 1 << 63;
 const MAX_POSITIONS: u64 = 1 << 22;
 /// A range is extended by this fraction at each end, for the values that the first rows lack.
 const SLACK_DIVISOR: u64 = 64;
+/// What a packing holds for each vector of its key, with the spare capacity of its lists.
+const BYTES_PER_VECTOR: usize = 2 * size_of::<(Digit, Option<i64>)>();
 
 /// The range that each vector of the query's keys has had.
 pub struct KeyRanges(Vec<ValueRange>);
@@ -116,7 +120,20 @@ pub struct PackedKeys {
 }
 
 impl KeyPacking {
-    pub fn new(grouping: &Grouping, set: usize, ranges: &KeyRanges) -> Self {
+    /// Returns one for each aggregated set. A CUBE may have thousands, and those beyond the `memory` pack no key.
+    pub fn of_each_set(grouping: &Grouping, ranges: &KeyRanges, mut memory: usize) -> Rc<[Self]> {
+        let packing = |set| {
+            if memory == 0 {
+                return Self { words: Vec::new(), constants: Vec::new(), is_dense: false, positions: 0 };
+            }
+            let packing = Self::new(grouping, set, ranges);
+            memory = memory.saturating_sub(packing.constants.len() * BYTES_PER_VECTOR);
+            packing
+        };
+        grouping.aggregated_sets().map(packing).collect()
+    }
+
+    fn new(grouping: &Grouping, set: usize, ranges: &KeyRanges) -> Self {
         let mut digits = Vec::new();
         for (vector, (source, codes)) in grouping.codes_of_vectors(set).enumerate() {
             digits.push((codes.is_none(), Digit::new(vector, ranges.0[source], codes.unwrap_or(0))));
