@@ -513,7 +513,7 @@ ever published, so the case requires 4. Its steps, its check of the rows and its
 Not yet judged by a second reader. The table of faults in `changes_cases.py` required exit code 4 after three 503s, which is bug 1564. It now requires one commit after four 503s and
 four 429s. Exit code 4, with the same checks of jobs and rows, is required after 503s that outlast the 45 s of retries.
 
-`a_rest_catalog_is_retried_while_it_is_unavailable` required exit code 1 after a 403, which is bug 1560. It now requires 2.
+`a_rest_catalog_is_retried_while_it_is_unavailable` required exit code 1 after a 403, which is bug 1560. It now requires 2. So does `check_rest_catalog`, after a wrong secret.
 
 ## With bound requests and write modes
 

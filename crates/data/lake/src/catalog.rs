@@ -1,6 +1,7 @@
 //! A catalog that is attached under a name: an Iceberg REST catalog, or a folder of Delta tables.
 //!
-//! In a folder, the table `ns.t` is the subfolder `ns/t`, and `default.t` is `t`, as in Spark's warehouse.
+//! In a folder, the table `ns.t` is the subfolder `ns/t`, and `default.t` is `t`, as in Spark's warehouse. As there, every
+//! spelling of a name means the folder in lower case.
 
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use tidewater_datasource::{AllowedPaths, TableSpec, parallel_map_with};
@@ -49,7 +50,7 @@ impl LakeCatalog {
                 format!("{name}#catalog={}{warehouse}", escaped(uri))
             }
             (Self::Folder(root), Some((namespace, table))) if !table.contains('.') => {
-                format!("{}/{table}#format=delta", folder_of(root, namespace))
+                format!("{}/{}#format=delta", folder_of(root, namespace), table.to_lowercase())
             }
             (Self::Folder(_), _) => {
                 return Err(Failure::invalid(format!("{name}: a folder's schemas are not nested")));
@@ -103,7 +104,9 @@ impl LakeCatalog {
         is_wanted: impl Fn(&str) -> Result<bool, Failure> + Sync,
     ) -> Result<Vec<String>, Failure> {
         let mut names = storage::subfolders(allowed, parent)?;
-        names.retain(|name| !name.contains('.') && self.check_name(name).is_ok());
+        names.retain(|name| {
+            !name.contains('.') && *name == name.to_lowercase() && self.check_name(name).is_ok()
+        });
         let if_wanted =
             |name: &String, (): &mut ()| Ok(is_wanted(&format!("{parent}/{name}"))?.then(|| name.clone()));
         parallel_map_with(&names, || (), if_wanted).map(|names| names.into_iter().flatten().collect())
@@ -129,7 +132,9 @@ impl LakeCatalog {
         self.check_namespace(allowed, namespace)?;
         match self {
             Self::Rest(catalog) => catalog.checked(allowed)?.create_namespace(namespace),
-            Self::Folder(_) if self.namespaces(allowed)?.iter().any(|it| it == namespace) => Ok(false),
+            Self::Folder(_) if self.namespaces(allowed)?.iter().any(|it| *it == namespace.to_lowercase()) => {
+                Ok(false)
+            }
             Self::Folder(root) => storage::create_folder(allowed, &folder_of(root, namespace)).map(|()| true),
         }
     }
@@ -139,11 +144,15 @@ impl LakeCatalog {
         self.check_namespace(allowed, namespace)?;
         match self {
             Self::Rest(catalog) => catalog.checked(allowed)?.drop_namespace(namespace),
-            Self::Folder(_) if !self.namespaces(allowed)?.iter().any(|it| it == namespace) => Ok(false),
+            Self::Folder(_)
+                if !self.namespaces(allowed)?.iter().any(|it| *it == namespace.to_lowercase()) =>
+            {
+                Ok(false)
+            }
             Self::Folder(root) => {
                 let folder = folder_of(root, namespace);
                 allowed.check(&folder)?;
-                match namespace != DEFAULT_NAMESPACE && std::fs::remove_dir(&folder).is_ok() {
+                match folder != *root && std::fs::remove_dir(&folder).is_ok() {
                     true => Ok(true),
                     false => Err(Failure::invalid(format!(
                         "the schema {namespace} is the folder {folder}, which has files, if only those of dropped tables"
@@ -155,9 +164,17 @@ impl LakeCatalog {
 }
 
 fn folder_of(root: &str, namespace: &str) -> String {
+    let namespace = namespace.to_lowercase();
     if namespace == DEFAULT_NAMESPACE { root.into() } else { format!("{root}/{namespace}") }
 }
 
 fn is_table(allowed: &AllowedPaths, folder: &str) -> Result<bool, Failure> {
     Ok(!storage::first_names(allowed, folder, LOG_FOLDER)?.is_empty())
+}
+
+#[test]
+fn every_spelling_of_a_name_in_a_folder_is_one_table() {
+    let path = |name| LakeCatalog::Folder("/Lake".into()).table_path(name).unwrap();
+    assert_eq!(path("Sales.Orders"), "/Lake/sales/orders#format=delta");
+    assert_eq!(path("DEFAULT.T"), "/Lake/t#format=delta");
 }

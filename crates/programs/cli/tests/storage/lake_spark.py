@@ -108,7 +108,7 @@ def check_rest_catalog():
         spark.conf.set(f"spark.sql.catalog.rest.{name}", value)
     at = f"#catalog={uri}&warehouse=night"
     for variable, secret in [("TIDEWATER_ICEBERG_TOKEN", "wrong-secret"), ("TIDEWATER_ICEBERG_CREDENTIAL", "night:wrong-secret")]:
-        assert "wrong-secret" not in refused(FIRST, f"db.v2{at}", "401", 1, env={**os.environ, variable: secret})
+        assert "wrong-secret" not in refused(FIRST, f"db.v2{at}", "401", 2, env={**os.environ, variable: secret})
     refused(FIRST, f"db.none{at}", "no such table", env={**os.environ, "TIDEWATER_ICEBERG_TOKEN": rest_catalog.TOKEN})
     os.environ["TIDEWATER_ICEBERG_CREDENTIAL"] = rest_catalog.CREDENTIAL
     for table in ["db.v2", "db.v3", "logistics.north.scans"]:

@@ -40,7 +40,8 @@ impl CheckedQuery {
                 if self.environment.catalog_of(&TableName::from_key(&name)).is_none() =>
             {
                 return Err(Failure::invalid(format!(
-                    "\"{name}\" is a --table, and SQL can drop only a cluster's own tables and those of a --catalog. TRUNCATE deletes its rows"
+                    "\"{name}\" is the --table at {}, and SQL can drop only a cluster's own tables and those of a --catalog. TRUNCATE deletes its rows",
+                    tidewater_s3::without_passwords(path)
                 ))
                 .into());
             }
