@@ -120,6 +120,25 @@ fn a_hive_table_keeps_the_partitions_that_an_overwrite_has_no_rows_for() {
 }
 
 #[test]
+fn a_dynamic_overwrite_keeps_the_partitions_of_a_column_that_it_does_not_name() {
+    let cluster = Cluster::start(2);
+    for (table, location) in [("own", String::new()), ("delta", format!("LOCATION '{}'", cluster.path("d")))] {
+        let create = format!(
+            "CREATE TABLE {table} (v INT, a STRING, b INT) USING delta PARTITIONED BY (a, b) {location}; \
+             INSERT INTO {table} VALUES (1, 'x', 1), (2, 'x', 2), (3, 'y', 1)"
+        );
+        csv(&cluster, "spark", &create);
+        let overwrite = format!("SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE {table}");
+        for rest in ["PARTITION (a = 'x') VALUES (9, 1)", "PARTITION (a = 'y', b = 1) SELECT 9 WHERE false"] {
+            let refusal = cluster.run(&["run", &format!("{overwrite} {rest}"), "--dialect=spark"]);
+            assert!(refusal.stderr.contains("a column without a value"), "{rest}: {}", refusal.stderr);
+        }
+        csv(&cluster, "spark", &format!("{overwrite} PARTITION (a = 'x', b) VALUES (9, 1)"));
+        assert_eq!(csv(&cluster, "spark", &format!("SELECT v FROM {table} ORDER BY v")), "2 3 9");
+    }
+}
+
+#[test]
 fn an_overwrite_that_fails_or_is_refused_leaves_the_folder_as_it_was() {
     let cluster = Cluster::start(2);
     let folder = cluster.path("out");

@@ -57,6 +57,13 @@ impl Reader<'_> {
             insert.refusal = Some(
                 "a dynamic INSERT OVERWRITE needs a PARTITION clause that names the partition columns".into(),
             );
+        } else if overwrites && is_dynamic && dynamic.is_empty() {
+            // Spark keeps the partitions of any column that is not named. For no rows, it depends on the format.
+            insert.refusal = Some(format!(
+                "a dynamic INSERT OVERWRITE needs a column without a value in PARTITION: name every partition \
+                 column there, and select the last one. Or, to replace all that has these values, SET \
+                 {OVERWRITE_MODE}=static"
+            ));
         } else if overwrites
             && !has_mode
             && insert.constants.len() + dynamic.len() != insert.constants.len()
