@@ -14,7 +14,6 @@ use crate::time_zone::{self, instant};
 use crate::typed::{CALENDAR_DURATION, DURATION, KindOfRows, TypedExpr};
 use crate::{guards, spark};
 use tidewater_expr::kernels;
-use tidewater_expr::{Operation, SerializedType};
 
 pub const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
@@ -68,9 +67,7 @@ pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) ->
     // As an interval, elapsed time must not have its hours carried to days.
     let keeps_kind = *to == CALENDAR_DURATION && (is_elapsed(&operand) || operand.is_mixed());
     let result = match on_failure {
-        OnFailure::Null if operand.storage != *to => {
-            TypedExpr::apply(Operation::TryCast(SerializedType(to.clone())), vec![operand])?
-        }
+        OnFailure::Null if operand.storage != *to => spark::rules::try_cast(operand, to)?,
         _ => operand.cast(to)?,
     };
     Ok(match nominal {

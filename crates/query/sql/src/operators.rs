@@ -292,6 +292,9 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
         }
         (Date32 | Timestamp(..) | Utf8, Minus, Date32 | Timestamp(..) | Utf8) => {
             let [left, right] = unify_pair(left, right)?;
+            if spark::rules::is_spark() {
+                return spark::rules::difference_of_local_times(left, right);
+            }
             left.binary(Minus, right)
         }
         (Utf8, Plus | Minus, length) if is_length_of_time(length) => {
@@ -304,8 +307,11 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
             time_arithmetic(since_midnight(left)?, operator, since_midnight(right)?)
         }
         // Spark gives a date or a timestamp, according to units that are no longer known.
-        (Date32, Plus | Minus, _) if spark::rules::is_spark() && is_computed_interval(&right) => {
-            not_impl_err!("a date plus an interval that differs by row; use date_add or add_months")
+        (Date32, Plus | Minus, _) if spark::rules::is_spark() && has_unknown_units(&right) => {
+            not_impl_err!(
+                "a date plus an interval that is chosen or stored; use date_add or add_months, or cast the date \
+                 to a timestamp"
+            )
         }
         // Arrow would drop the hours, to keep the result a date.
         (Date32, Plus | Minus, _) if may_have_time_of_day(&right) => {
@@ -333,7 +339,7 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
             let _ansi = spark::rules::strictly();
             let has_days = has_calendar_days(&left);
             let scaled = binary(microseconds(left.clone())?.cast(&Decimal128(19, 0))?, operator, right)?;
-            let scaled = coerce::duration_of(scaled)?;
+            let scaled = TypedExpr { had_hours: spark::rules::is_spark(), ..coerce::duration_of(scaled)? };
             Ok(if left.is_mixed() {
                 scaled.with_nominal_of(&left)
             } else {
@@ -354,7 +360,9 @@ fn add_lengths(lengths: [TypedExpr; 2], operator: Operator) -> Result<TypedExpr>
     let [left, right] = lengths.clone();
     let sum = if gives_duration {
         let [left, right] = unify_pair(left, right)?;
-        left.binary(operator, right)?
+        let has_hours = |it: &TypedExpr| !has_unknown_units(it) && may_have_time_of_day(it);
+        let had_hours = spark::rules::is_spark() && lengths.iter().any(has_hours);
+        TypedExpr { had_hours, ..left.binary(operator, right)? }
     } else {
         // Beside months, the hours of an interval are not carried to days later on.
         let is_carried = |it: &TypedExpr| is_duration(it) && has_calendar_days(it);
@@ -482,6 +490,11 @@ fn is_computed_interval(length: &TypedExpr) -> bool {
         && length.value().is_none()
         && length.nominal != DURATION
         && !matches!(&length.scalar, ScalarExpr::Apply(Operation::Call(name), _) if name == kernels::INTERVAL_OF.name())
+}
+
+/// Whether Spark's type of this length of time could end in days or months as well as in a smaller unit.
+fn has_unknown_units(length: &TypedExpr) -> bool {
+    is_computed_interval(length) || matches!(length.storage, DataType::Duration(_)) && !length.had_hours
 }
 
 /// Does for each row what [`with_balanced_days`] does for a constant. Arrow adds intervals field by field, so it takes

@@ -54,6 +54,7 @@ pub struct TypedExpr {
     /// The number of digits of an integer literal. Combined with a decimal, it has only this precision.
     pub literal_digits: Option<u8>,
     /// Whether this sum of intervals had hours before they were carried to days. A date plus it is still a timestamp.
+    /// In the Spark dialect, a duration has this if Spark's type of it is known to have a unit smaller than days.
     pub had_hours: bool,
     /// Whether this number is computed from `extract(second FROM t)`, which has six decimal places in Spark and none here.
     pub has_seconds: bool,

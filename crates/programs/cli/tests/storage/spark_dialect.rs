@@ -81,6 +81,11 @@ fn what_could_change_an_answer_is_refused_before_anything_runs() {
         ("SET a=b; SELECT approx_count_distinct(1)", "approx_count_distinct is not supported"),
         ("SELECT strftime(now(), '%Y')", "strftime is not supported"),
         ("SELECT 1 IN (SELECT 2)", "as a value"),
+        (
+            "CREATE TEMP VIEW v AS SELECT hour(now()); SET TIME ZONE 'Asia/Tokyo'; SELECT * FROM V",
+            "another time zone",
+        ),
+        ("SELECT grouping_id() FROM range(2) GROUP BY GROUPING SETS ((id), (ID))", "spelled alike"),
         ("ADD JAR x.jar", "ADD JAR is not supported"),
     ] {
         let refusal =
@@ -93,10 +98,55 @@ fn what_could_change_an_answer_is_refused_before_anything_runs() {
             "SELECT DATE '2024-01-01' + if(id = 0, INTERVAL 1 MONTH, INTERVAL 2 MONTH) FROM range(2)",
             "use date_add",
         ),
+        (
+            "SELECT DATE '2024-01-01' + if(id = 0, INTERVAL 1 DAY, INTERVAL 2 DAY) FROM range(2)",
+            "use date_add",
+        ),
+        (
+            "SELECT DATE '2024-01-01' + i FROM VALUES (INTERVAL 1 DAY), (INTERVAL 2 DAY) AS v(i)",
+            "use date_add",
+        ),
+        (
+            "SELECT try_cast(concat('2024-01-01 10:00:0', id, ' PST') AS TIMESTAMP) FROM range(2)",
+            "Cannot cast",
+        ),
+        ("SELECT try_to_timestamp(concat('10:00:0', id, 'Z')) FROM range(2)", "Cannot cast"),
+        ("SELECT try_cast(concat('0x1p', id) AS DOUBLE) FROM range(2)", "Cannot cast"),
+        (r#"SELECT get_json_object(concat("{'a':", id, '}'), '$.a') FROM range(2)"#, "single quotes"),
         ("SELECT timestamp(concat('2024-01-01 10:00:0', id, ' PST')) FROM range(2)", "Cannot cast"),
     ] {
         let refusal = cluster.run(&["run", sql, "--dialect=spark", "--var=spark.sql.ansi.enabled=false"]);
         assert!(refusal.stderr.contains(words), "{sql}: {}", refusal.stderr);
+    }
+}
+
+/// The expected values are those of Spark 4.1.
+#[test]
+fn intervals_keys_and_percentiles_have_the_meaning_of_spark() {
+    let cluster = Cluster::start(2);
+    for (sql, expected) in [
+        ("SELECT DATE '2024-01-31' + INTERVAL 1 year -1 month", "2024-12-31"),
+        (
+            "SELECT string(DATE '2024-01-31' + INTERVAL -1 day + 2 hours -1.5 seconds)",
+            "2024-01-30 01:59:58.5",
+        ),
+        ("SELECT string(DATE '2024-01-31' + INTERVAL 0 hours)", "2024-01-31 00:00:00"),
+        ("SELECT string(DATE '2024-01-31' + INTERVAL 1 DAY * id) FROM range(1, 2)", "2024-02-01 00:00:00"),
+        (
+            "SET TIME ZONE 'America/New_York'; \
+             SELECT extract(hour FROM TIMESTAMP '2024-03-10 12:00:00' - TIMESTAMP '2024-03-10 00:00:00')",
+            "12",
+        ),
+        ("SELECT int(percentile_approx(n, 0.5)) FROM VALUES ('9'), ('10'), ('100') AS v(n)", "10"),
+        ("SELECT id, -id FROM range(3) ORDER BY 2L, id LIMIT 1", "0,0"),
+        (r#"SELECT get_json_object('{"a":"it\'s"}', '$.a')"#, "it's"),
+        (
+            "SELECT (SELECT max(g) FROM (SELECT grouping_id() AS g FROM range(2) GROUP BY CUBE(id, -id))) \
+             FROM range(2) GROUP BY ROLLUP(id) LIMIT 1",
+            "3",
+        ),
+    ] {
+        assert_eq!(csv(&cluster, "spark", sql), expected, "{sql}");
     }
 }
 
@@ -122,13 +172,15 @@ fn a_hive_table_keeps_the_partitions_that_an_overwrite_has_no_rows_for() {
 #[test]
 fn a_dynamic_overwrite_keeps_the_partitions_of_a_column_that_it_does_not_name() {
     let cluster = Cluster::start(2);
-    for (table, location) in [("own", String::new()), ("delta", format!("LOCATION '{}'", cluster.path("d")))] {
+    for (table, location) in [("own", String::new()), ("delta", format!("LOCATION '{}'", cluster.path("d")))]
+    {
         let create = format!(
             "CREATE TABLE {table} (v INT, a STRING, b INT) USING delta PARTITIONED BY (a, b) {location}; \
              INSERT INTO {table} VALUES (1, 'x', 1), (2, 'x', 2), (3, 'y', 1)"
         );
         csv(&cluster, "spark", &create);
-        let overwrite = format!("SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE {table}");
+        let overwrite =
+            format!("SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE {table}");
         for rest in ["PARTITION (a = 'x') VALUES (9, 1)", "PARTITION (a = 'y', b = 1) SELECT 9 WHERE false"] {
             let refusal = cluster.run(&["run", &format!("{overwrite} {rest}"), "--dialect=spark"]);
             assert!(refusal.stderr.contains("a column without a value"), "{rest}: {}", refusal.stderr);

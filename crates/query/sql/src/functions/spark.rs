@@ -11,13 +11,17 @@ use crate::coerce::{self, OnFailure, argument};
 use crate::operators::binary;
 use crate::rules::Parameter::{Any, Date, Integer, Number, Text, Time};
 use crate::rules::{Digits, TIMESTAMP};
-use crate::spark::rules::{is_lenient, may_have_exponent, narrowed, or_null};
+use crate::spark::rules::{is_lenient, is_match, may_have_exponent, narrowed, or_null};
 use crate::typed::TypedExpr;
 
 /// The registry has Spark's function `f` as `spark.f`, which no macro can be called.
 pub const PREFIX: &str = "spark.";
 /// The argument of an aggregate of numbers.
 pub const NUMBER: &str = "of_spark.number";
+/// The argument of a percentile that also takes times.
+pub const NUMBER_OR_TIME: &str = "of_spark.number_or_time";
+/// An interval that was written with hours, minutes or seconds.
+pub const WITH_HOURS: &str = "of_spark.with_hours";
 /// Takes the average, the sum, the count and the maximum of the same values.
 pub const AVERAGE: &str = "of_spark.average";
 
@@ -39,6 +43,8 @@ pub fn reads_file_names(sql: &str) -> Option<&'static str> {
 
 pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&[NUMBER]).taking(&[Number]).lowered(number),
+    unlisted(&[NUMBER_OR_TIME]).lowered(number_or_time),
+    unlisted(&[WITH_HOURS]).lowered(with_hours),
     unlisted(&[PIVOTED]).lowered(pivoted),
     unlisted(&[AVERAGE]).lowered(average),
     unlisted(&["spark.boolean"]).written(&[(1, "CAST($1 AS BOOLEAN)")]),
@@ -104,6 +110,7 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
 
 /// With ANSI mode off, these give NULL for the arguments that they would otherwise fail on.
 const LENIENT: [&str; 5] = ["make_date", "make_timestamp", "next_day", "to_date", "to_timestamp"];
+const OF_JSON: [&str; 4] = ["get_json_object", "from_json", "json_array_length", "json_object_keys"];
 /// These give an INT in Spark.
 const OF_INT: [&str; 5] = ["size", "regexp_count", "regexp_instr", "json_array_length", "date_part"];
 
@@ -116,7 +123,10 @@ pub(super) fn integer(function: &str, value: TypedExpr) -> Result<TypedExpr> {
 }
 
 /// Gives the result of any function what only the Spark dialect does to it.
-pub(super) fn finish(name: &str, arguments: &[TypedExpr], result: TypedExpr) -> Result<TypedExpr> {
+pub(super) fn finish(name: &str, arguments: &[TypedExpr], mut result: TypedExpr) -> Result<TypedExpr> {
+    if OF_JSON.contains(&name) && arguments[0].storage == Utf8 {
+        result = unless_single_quoted(&arguments[0], result)?;
+    }
     match name {
         _ if is_lenient() && LENIENT.contains(&name) && (arguments.len() > 1) => or_null(arguments, result),
         _ if OF_INT.contains(&name) && result.storage == Int64 => Ok(result.with_nominal(Int32)),
@@ -156,6 +166,24 @@ fn number(call: Call) -> Result<TypedExpr> {
     }
 }
 
+fn number_or_time(call: Call) -> Result<TypedExpr> {
+    let [value] = &call.args[..] else { return call.mismatch() };
+    if value.storage == Utf8 { value.clone().cast(&Float64) } else { Ok(value.clone()) }
+}
+
+fn with_hours(call: Call) -> Result<TypedExpr> {
+    let [interval] = &call.args[..] else { return call.mismatch() };
+    Ok(TypedExpr { had_hours: true, ..coerce::as_duration(interval.clone())? })
+}
+
+/// Spark also reads JSON whose strings are in single quotes, for which the kernels would give NULL.
+fn unless_single_quoted(document: &TypedExpr, result: TypedExpr) -> Result<TypedExpr> {
+    const SINGLE_QUOTED: &str = r#"(?s)\A\s*[\[{](?:[^"']|"(?:[^"\\]|\\.)*")*'"#;
+    let has_quote = TypedExpr::call("contains", vec![document.clone(), TypedExpr::constant("'")?])?;
+    let is_quoted = TypedExpr::case(vec![has_quote, is_match(document.clone(), SINGLE_QUOTED)?])?;
+    check(is_quoted.negated_if(true)?, "JSON with strings in single quotes is not supported", result)
+}
+
 /// The average of decimals is a decimal with four more places.
 fn average(call: Call) -> Result<TypedExpr> {
     let [as_double, sum, count, maximum] = &call.args[..] else { return call.mismatch() };
@@ -185,6 +213,9 @@ fn try_operator(call: Call, operator: Operator) -> Result<TypedExpr> {
 
 fn try_call(call: Call, name: &str) -> Result<TypedExpr> {
     let 1..=2 = call.args.len() else { return call.mismatch() };
+    if let ("to_timestamp", [Utf8]) = (name, &call.types()[..]) {
+        return coerce::cast(call.args[0].clone(), &TIMESTAMP, OnFailure::Null);
+    }
     or_null(
         &call.args,
         ScalarFunction::named(name).expect("it is listed").lower(call.args.clone(), call.now)?,

@@ -313,17 +313,27 @@ fn unexpected(symbol: &str) -> Failure {
     Failure::invalid(format!("syntax error: Spark's SQL has no {symbol}"))
 }
 
-/// `INTERVAL 1 DAY 2 HOURS` becomes `INTERVAL '1 DAY 2 HOURS'`.
+/// `INTERVAL 1 DAY -2 HOURS` becomes `INTERVAL '1 DAY -2 HOURS'`.
 fn interval_of_several_units(tokens: &[Token]) -> Option<(String, usize)> {
     const UNITS: [&str; 9] =
         ["year", "month", "week", "day", "hour", "minute", "second", "millisecond", "microsecond"];
-    let is_part = |[count, unit]: &&[Token; 2]| {
-        count.value().parse::<i64>().is_ok()
-            && UNITS.contains(&unit.text.to_lowercase().trim_end_matches('s'))
-    };
-    let parts = tokens.as_chunks().0.iter().take_while(is_part);
-    let words = Vec::from_iter(parts.flatten().map(Token::value));
-    (words.len() > 2).then(|| (format!("INTERVAL '{}'", words.join(" ")), words.len() + 1))
+    let mut parts = Vec::new();
+    let mut length = 0;
+    loop {
+        let sign = tokens.get(length).filter(|it| it.is_any("+ -"));
+        let start = length + usize::from(sign.is_some());
+        let Some([count, unit]) = tokens.get(start..start + 2) else { break };
+        let count = count.value();
+        let is_unit = UNITS.contains(&unit.text.to_lowercase().trim_end_matches('s'));
+        if !is_unit || count.parse::<f64>().is_err() {
+            break;
+        }
+        let is_negative = sign.is_some_and(|it| it.is("-")) != count.starts_with('-');
+        let sign = if is_negative { "-" } else { "" };
+        parts.push(format!("{sign}{} {}", count.trim_start_matches(['+', '-']), unit.text));
+        length = start + 2;
+    }
+    (parts.len() > 1).then(|| (format!("INTERVAL '{}'", parts.join(" ")), length + 1))
 }
 
 /// A number may have a suffix that gives its type. With any other, it is a name.

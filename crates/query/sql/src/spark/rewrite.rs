@@ -12,7 +12,9 @@ use datafusion_sql::sqlparser::ast::{
 
 use super::{Dialect, column_names, functions};
 use crate::bind::{call_of, find_node, number, plain_arguments, string, unnamed};
-use crate::functions::spark::{AVERAGE, FILE_NAME_COLUMN, INVERTED, NUMBER, PREFIX, SUBSCRIPT};
+use crate::functions::spark::{
+    AVERAGE, FILE_NAME_COLUMN, INVERTED, NUMBER, NUMBER_OR_TIME, PREFIX, SUBSCRIPT, WITH_HOURS,
+};
 use crate::parse::{control_flow, refuse};
 use crate::walk::WalkMut;
 
@@ -89,7 +91,8 @@ impl VisitorMut for Rewriter {
     }
 
     fn pre_visit_order_by_expr(&mut self, key: &mut ast::OrderByExpr) -> ControlFlow<Self::Break> {
-        self.apply(&mut key.options, |options| {
+        self.apply(key, |ast::OrderByExpr { expr, options, .. }| {
+            long_as_constant(expr);
             options.nulls_first.get_or_insert(options.sort != Some(ast::OrderBySort::Desc));
             Ok(())
         })
@@ -119,6 +122,15 @@ fn sort_by_as_order(query: &mut ast::Query) {
         query
             .order_by
             .get_or_insert(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None });
+    }
+}
+
+/// As a key, `2` is a position and `2L` is not.
+fn long_as_constant(key: &mut Expr) {
+    if let Expr::Value(number) = crate::bind::without_parentheses(key)
+        && matches!(number.value, ast::Value::Number(_, true))
+    {
+        *key = call_of("bigint", [&*key]);
     }
 }
 
@@ -186,28 +198,69 @@ fn keys_in(entries: &[Expr], keys: &mut Vec<Expr>) {
     }
 }
 
+/// Gives `grouping_id()` its arguments, except in a subquery, which has keys of its own.
+struct GroupingIds {
+    keys: Vec<Expr>,
+    depth: usize,
+}
+
+impl VisitorMut for GroupingIds {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Self::Break> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Self::Break> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        let is_own_name = self.depth == 0 && matches!(expr, Expr::Identifier(_) | Expr::Function(_));
+        if !is_own_name || !matches!(&*expr.to_string().to_lowercase(), "grouping__id" | "grouping_id()") {
+            return ControlFlow::Continue(());
+        }
+        *expr = call_of("grouping_id", &self.keys);
+        let may_repeat = BTreeSet::from_iter(self.keys.iter().map(loose_spelling)).len() < self.keys.len();
+        control_flow(refuse(&[(
+            may_repeat,
+            "grouping_id() with keys that are spelled alike; give it arguments",
+        )]))
+    }
+}
+
+/// Two spellings of one key have the same result.
+fn loose_spelling(key: &Expr) -> String {
+    let mut key = key.clone();
+    let _ = crate::walk::expressions_mut(&mut key, |expr| {
+        if let Expr::CompoundIdentifier(parts) = expr {
+            *expr = Expr::Identifier(parts[parts.len() - 1].clone());
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    key.to_string().to_lowercase().replace(['`', '(', ')'], "")
+}
+
 fn grouping_sets(select: &mut ast::Select) -> Result<()> {
     let has_sets = crate::bind::has_grouping_sets(&select.group_by);
     let is_all = matches!(select.group_by, GroupByExpr::All(_));
     let mut keys = Vec::new();
     if let GroupByExpr::Expressions(entries, modifiers) = &mut select.group_by {
+        entries.iter_mut().for_each(long_as_constant);
         keys_in(entries, &mut keys);
         if let [GroupByWithModifier::GroupingSets(sets)] = &modifiers[..] {
             *entries = vec![sets.clone()];
             modifiers.clear();
         }
     }
-    let mut spell_out_id = |expr: &mut Expr| {
-        let text =
-            matches!(expr, Expr::Identifier(_) | Expr::Function(_)).then(|| expr.to_string().to_lowercase());
-        if matches!(text.as_deref(), Some("grouping__id" | "grouping_id()")) {
-            *expr = call_of("grouping_id", &keys);
-        }
-        ControlFlow::<()>::Continue(())
-    };
     if has_sets {
-        let _ = crate::walk::expressions_mut(&mut select.projection, &mut spell_out_id);
-        let _ = crate::walk::expressions_mut(&mut select.having, &mut spell_out_id);
+        let mut ids = GroupingIds { keys, depth: 0 };
+        if let Some(error) = select.projection.walk_mut(&mut ids).break_value() {
+            return Err(error);
+        }
+        select.having.walk_mut(&mut ids).break_value().map_or(Ok(()), Err)?;
     }
     // Spark has no row for an empty set, or for keys that are constants, if the input has none.
     let is_constant = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { expr, .. } if !crate::bind::has_aggregate(expr));
@@ -252,6 +305,7 @@ fn spark_call<const N: usize>(name: &str, arguments: [&Expr; N]) -> Expr {
 fn expression(expr: &mut Expr) -> Result<()> {
     match expr {
         Expr::Function(_) => return call(expr),
+        Expr::Interval(interval) if hides_its_hours(interval) => *expr = call_of(WITH_HOURS, [&*expr]),
         Expr::Like { escape_char, .. } | Expr::ILike { escape_char, .. } => {
             escape_char.get_or_insert_with(|| string("\\").into());
         }
@@ -285,6 +339,13 @@ fn expression(expr: &mut Expr) -> Result<()> {
     Ok(())
 }
 
+/// Whether it has a unit smaller than days, which its value does not show, as in `INTERVAL 0 HOURS`.
+fn hides_its_hours(interval: &ast::Interval) -> bool {
+    let text = interval.to_string().to_lowercase().replace("interval", "").replace(['\'', '(', ')'], "");
+    ["hour", "minute", "second"].iter().any(|unit| text.contains(unit))
+        && tidewater_expr::parse_interval(text.trim()).is_some_and(|it| it.nanoseconds == 0)
+}
+
 /// So NULL fields are equal, unlike in the standard's comparison of rows.
 fn row_as_struct(expr: &mut Expr) {
     if let Expr::Tuple(values) = expr {
@@ -316,6 +377,12 @@ fn call(expr: &mut Expr) -> Result<()> {
         }
         ("date_diff" | "datediff" | "date_add" | "dateadd", [unit, _, _]) => {
             refuse(&[(!matches!(unit, Expr::Identifier(_)), "a unit of time in quotes")])?;
+        }
+        ("percentile_approx" | "approx_percentile", [first, ..]) => {
+            list.args[0] = unnamed(call_of(NUMBER_OR_TIME, [first]));
+        }
+        ("percentile_cont" | "percentile_disc", _) => {
+            call.within_group.iter_mut().for_each(|key| key.expr = call_of(NUMBER_OR_TIME, [&key.expr]));
         }
         (_, [first, others @ ..]) if OF_NUMBERS.split(' ').any(|it| it == name) => {
             list.args[0] = unnamed(call_of(NUMBER, [first]));

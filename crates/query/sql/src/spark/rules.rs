@@ -142,26 +142,52 @@ pub fn replaced(text: TypedExpr, pattern: &str, replacement: &str) -> Result<Typ
 /// With ANSI mode off, a string that cannot be cast gives NULL, and an integer may be written with a fraction.
 fn parsed(text: TypedExpr, to: &DataType) -> Result<TypedExpr> {
     const WITH_FRACTION: &str = r"\A[\x00-\x20\x7f]*([+-]?)([0-9]*)\.[0-9]*[\x00-\x20\x7f]*\z";
-    // A time of day alone, or one of Java's short names of zones.
-    const ONLY_SPARK_READS: &str = concat!(
-        r"\A\s*T?(?:[01]?\d|2[0-3]):[0-5]?\d(?::[0-5]?\d(?:\.\d*)?)?\s*\z|",
-        r":\d\d?(?:\.\d*)?\s*(?:[ABCEHIJMNPSV]ST|A[CEGR]T|[BIN]ET|C[ANT]T|E[AC]T|MIT|P[LNR]T)\s*\z"
-    );
-    let try_cast = |text| TypedExpr::apply(Operation::TryCast(SerializedType(to.clone())), vec![text]);
-    if matches!(to, Timestamp(..)) {
-        let constants = [ONLY_SPARK_READS, Engine::Spark.name(), ""].map(TypedExpr::constant);
-        let operands = [Ok(text.clone())].into_iter().chain(constants).collect::<Result<_>>()?;
-        let must_not_be_null = TypedExpr::call(kernels::REGEXP_LIKE.name(), operands)?;
-        // Any other constant would fail as it is folded.
-        let chosen = TypedExpr::case(vec![must_not_be_null.clone(), text.clone()])?;
-        let cast = TypedExpr::apply(Operation::Cast(SerializedType(to.clone())), vec![chosen])?;
-        return TypedExpr::case(vec![must_not_be_null, cast, try_cast(text)?]);
-    } else if !to.is_integer() {
-        return try_cast(text);
+    if !to.is_integer() {
+        return try_cast(text, to);
     }
     let has_point = TypedExpr::call("contains", vec![text.clone(), TypedExpr::constant(".")?])?;
     let whole = replaced(text.clone(), WITH_FRACTION, "$10$2")?;
-    try_cast(TypedExpr::case(vec![has_point, whole, text])?)
+    try_cast(TypedExpr::case(vec![has_point, whole, text])?, to)
+}
+
+/// Gives NULL for a value that cannot be cast. But in the Spark dialect, a string that only Spark can read fails.
+pub fn try_cast(value: TypedExpr, to: &DataType) -> Result<TypedExpr> {
+    // A time of day without a date, or one of Java's short names of zones.
+    const OF_TIMES: &str = concat!(
+        r"\A\s*(?:T(?:[01]?\d|2[0-3])\s*\z|T?(?:[01]?\d|2[0-3]):[0-5]?\d(?::[0-5]?\d(?:\.\d*)?(?:\s*[A-Z+-]\S*)?)?\s*\z)|",
+        r":\d\d?(?:\.\d*)?\s*(?:[ABCEHIJMNPSV]ST|A[CEGR]T|[BIN]ET|C[ANT]T|E[AC]T|MIT|P[LNR]T|SystemV/\w+)\s*\z"
+    );
+    const OF_FLOATS: &str = r"\A\s*[+-]?0[xX][0-9a-fA-F.]+[pP][+-]?\d+[dDfF]?\s*\z";
+    let or_null = TypedExpr::apply(Operation::TryCast(SerializedType(to.clone())), vec![value.clone()])?;
+    let only_spark_reads = match to {
+        _ if !is_spark() || value.storage != Utf8 => return Ok(or_null),
+        Timestamp(..) => OF_TIMES,
+        Float32 | Float64 => OF_FLOATS,
+        _ => return Ok(or_null),
+    };
+    let must_not_be_null = is_match(value.clone(), only_spark_reads)?;
+    // Any other constant would fail as it is folded.
+    let chosen = TypedExpr::case(vec![must_not_be_null.clone(), value])?;
+    let cast = TypedExpr::apply(Operation::Cast(SerializedType(to.clone())), vec![chosen])?;
+    TypedExpr::case(vec![must_not_be_null, cast, or_null])
+}
+
+pub fn is_match(text: TypedExpr, pattern: &str) -> Result<TypedExpr> {
+    let constants = [pattern, Engine::DuckDb.name(), ""].map(TypedExpr::constant);
+    TypedExpr::call(
+        kernels::REGEXP_LIKE.name(),
+        [Ok(text)].into_iter().chain(constants).collect::<Result<_>>()?,
+    )
+}
+
+/// Spark subtracts the clock's readings, so the result has days of the calendar.
+pub fn difference_of_local_times(left: TypedExpr, right: TypedExpr) -> Result<TypedExpr> {
+    let local = |time: TypedExpr| match time.storage {
+        Timestamp(unit, Some(_)) => coerce::cast_exactly(time, &Timestamp(unit, None), OnFailure::Error),
+        _ => Ok(time),
+    };
+    let difference = local(left)?.binary(Operator::Minus, local(right)?)?;
+    Ok(TypedExpr { had_hours: true, ..coerce::with_calendar_days(difference, !crate::time_zone::is_utc()) })
 }
 
 /// Refuses the casts that would give another value than Spark's.

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::Failure;
 
 use super::folders::{Column, CsvSource, Export, Insert, listed, unknown_columns};
-use super::lexer::{as_written, spark_statements_of, tokenize};
+use super::lexer::{Token, as_written, spark_statements_of, tokenize};
 use super::statements::{self, Statement};
 use super::{Dialect, settings};
 use crate::MAX_SQL_BYTES;
 
-/// The names of those views are kept in variables too, so that one process can hand all of it to another.
+/// The names of those views are kept in variables too, with the time zones that they were made in, so that one process can hand all of it to another.
 const TEMPORARY_VIEW: &str = "tidewater.temporary_view.";
 /// A variable whose name is this and the start of a location gives the text that replaces that start.
 pub(super) const RELOCATION: &str = "tidewater.location.";
@@ -115,17 +115,41 @@ impl SparkSession {
     pub(super) fn translate(&mut self, statement: &str) -> Result<Vec<Step>, Failure> {
         let text = self.substitute(&as_written(&tokenize(statement)), 0)?;
         let mut steps = Vec::new();
-        for statement in statements::read(&tokenize(&text), self)? {
+        let tokens = tokenize(&text);
+        let statements = statements::read(&tokens, self)?;
+        self.check_zones_of_views(&tokens, &statements)?;
+        for statement in statements {
             match statement {
                 Statement::Set(name, value) => self.set(&name, &value)?,
                 Statement::Reset(name) => _ = self.variables.remove(&name),
-                Statement::Temporary(view) => self.set(&format!("{TEMPORARY_VIEW}{view}"), "")?,
+                Statement::Temporary(view) => {
+                    let zone = self.time_zone().unwrap_or_default().to_owned();
+                    self.set(&format!("{TEMPORARY_VIEW}{view}"), &zone)?;
+                }
                 Statement::Dropped(view) => _ = self.variables.remove(&format!("{TEMPORARY_VIEW}{view}")),
                 Statement::Targeted(sql, target) => steps.push(self.step(sql, target)),
                 Statement::Sql(sql) => steps.push(self.step(sql, Target::None)),
             }
         }
         Ok(steps)
+    }
+
+    /// In Spark a view keeps the time zone that it was made in, but a plan has only one.
+    fn check_zones_of_views(&self, tokens: &[Token], statements: &[Statement]) -> Result<(), Failure> {
+        for (name, zone) in &self.variables {
+            let Some(view) = name.strip_prefix(TEMPORARY_VIEW) else { continue };
+            let ends_it = |it: &Statement| matches!(it, Statement::Temporary(own) | Statement::Dropped(own) if own == view);
+            let names_it = |it: &Token| view.rsplit(':').next() == Some(&it.value().to_lowercase());
+            if zone != self.time_zone().unwrap_or_default()
+                && tokens.iter().any(names_it)
+                && !statements.iter().any(ends_it)
+            {
+                return statements::unsupported(format!(
+                    "the view {view}, which was made in another time zone,"
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn step(&self, sql: String, target: Target) -> Step {
