@@ -34,7 +34,6 @@ Each of these had been written from Spark's manual or from memory, and was wrong
 - `datafusion-spark`'s `xxhash64` hashes other bytes of a decimal with over 18 digits. That is refused.
 - Inside an expression of `ORDER BY`, an alias wins over a column. And `(a, b) IN ((1, 2))` compares structs, so it is never NULL.
 - As a value, `x IN (subquery)` is false where it should be NULL. A date plus a `CASE` of months is a date. Both are refused.
-  A `CASE` of days has lost its unit by then, and still gives a timestamp.
 - With ANSI mode off, a timestamp with a zone such as `PST` became NULL here. It is an error.
 - Spark's `asinh` is inexact, so it was dropped from the list.
 
@@ -45,6 +44,18 @@ CI runs two seeds. Over 24 seeds, 26 of 12,530 expressions still differ: 11 fail
 have another value (the sign of zero, and Spark's rounding to 34 digits).
 
 One difference was Spark's: after a row fails, `str_to_map` keeps that row's keys. The writer of CSV matched at the first try.
+
+## What a second reader found
+
+| Difference | Choice |
+|---|---|
+| A dynamic overwrite with only values in `PARTITION` deleted the partitions of unnamed columns | Refused, except for plain folders. Making it a dynamic overwrite would be right for Delta, but for no rows Spark's result depends on the format, and a cluster's table does not know its partition columns. For the same reason such a table takes `USING delta` with at most one |
+| A date plus a duration, from `CASE` or a column | Refused, unless it is a product or a difference of timestamps, which always has seconds in Spark. Listing the ways to choose a value would have missed some |
+| Timestamps were subtracted as instants | They are subtracted as local times, and the result has days of the calendar |
+| Signed parts of an interval, `INTERVAL 0 HOURS`, `ORDER BY 2L`, percentiles of strings, `grouping_id()` in a subquery | Equal to Spark |
+| NULL from `try_cast` of what only Spark reads, and from JSON in single quotes | An error in that row |
+| A view's time zone | Refused for a temporary view. A lasting one would need a plan with two zones, and is a known issue |
+| `-2.5F * -3000000000L` as a string | Taken for a rounding of the integer. It is Java 17's longer text for the same float |
 
 ## Public SQL
 

@@ -86,6 +86,7 @@ fn what_could_change_an_answer_is_refused_before_anything_runs() {
             "another time zone",
         ),
         ("SELECT grouping_id() FROM range(2) GROUP BY GROUPING SETS ((id), (ID))", "spelled alike"),
+        ("CREATE TABLE d (v INT, a INT, b INT) USING delta PARTITIONED BY (a, b)", "no LOCATION or catalog"),
         ("ADD JAR x.jar", "ADD JAR is not supported"),
     ] {
         let refusal =
@@ -113,6 +114,7 @@ fn what_could_change_an_answer_is_refused_before_anything_runs() {
         ("SELECT try_to_timestamp(concat('10:00:0', id, 'Z')) FROM range(2)", "Cannot cast"),
         ("SELECT try_cast(concat('0x1p', id) AS DOUBLE) FROM range(2)", "Cannot cast"),
         (r#"SELECT get_json_object(concat("{'a':", id, '}'), '$.a') FROM range(2)"#, "single quotes"),
+        ("SELECT try_cast(array('10:00:00') AS ARRAY<TIMESTAMP>)", "for each element"),
         ("SELECT timestamp(concat('2024-01-01 10:00:0', id, ' PST')) FROM range(2)", "Cannot cast"),
     ] {
         let refusal = cluster.run(&["run", sql, "--dialect=spark", "--var=spark.sql.ansi.enabled=false"]);
@@ -172,10 +174,10 @@ fn a_hive_table_keeps_the_partitions_that_an_overwrite_has_no_rows_for() {
 #[test]
 fn a_dynamic_overwrite_keeps_the_partitions_of_a_column_that_it_does_not_name() {
     let cluster = Cluster::start(2);
-    for (table, location) in [("own", String::new()), ("delta", format!("LOCATION '{}'", cluster.path("d")))]
-    {
+    let in_lake = format!("delta LOCATION '{}'", cluster.path("d"));
+    for (table, format) in [("own", "parquet"), ("delta", &in_lake)] {
         let create = format!(
-            "CREATE TABLE {table} (v INT, a STRING, b INT) USING delta PARTITIONED BY (a, b) {location}; \
+            "CREATE TABLE {table} (v INT, a STRING, b INT) USING {format} PARTITIONED BY (a, b); \
              INSERT INTO {table} VALUES (1, 'x', 1), (2, 'x', 2), (3, 'y', 1)"
         );
         csv(&cluster, "spark", &create);

@@ -158,6 +158,14 @@ pub fn try_cast(value: TypedExpr, to: &DataType) -> Result<TypedExpr> {
         r":\d\d?(?:\.\d*)?\s*(?:[ABCEHIJMNPSV]ST|A[CEGR]T|[BIN]ET|C[ANT]T|E[AC]T|MIT|P[LNR]T|SystemV/\w+)\s*\z"
     );
     const OF_FLOATS: &str = r"\A\s*[+-]?0[xX][0-9a-fA-F.]+[pP][+-]?\d+[dDfF]?\s*\z";
+    let has = |it, is_wanted: fn(&DataType) -> bool| tidewater_nested::leaves(it).into_iter().any(is_wanted);
+    if is_spark()
+        && to.is_nested()
+        && has(&value.storage, |it| *it == Utf8)
+        && has(to, |it| matches!(it, Timestamp(..)))
+    {
+        return not_impl_err!("try_cast of nested strings to timestamps; write it for each element");
+    }
     let or_null = TypedExpr::apply(Operation::TryCast(SerializedType(to.clone())), vec![value.clone()])?;
     let only_spark_reads = match to {
         _ if !is_spark() || value.storage != Utf8 => return Ok(or_null),

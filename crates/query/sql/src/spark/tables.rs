@@ -242,6 +242,9 @@ impl Reader<'_> {
             if !table.partition_by.is_empty() {
                 clauses += &format!(" PARTITIONED BY ({})", table.partition_by.join(", "));
             }
+        } else if is_in_lake && table.partition_by.len() > 1 {
+            // The cluster's table would not know which columns a dynamic overwrite has left out.
+            return unsupported("a Delta table with several partition columns, but no LOCATION or catalog,");
         } else if !is_in_lake && !table.partition_by.is_empty() {
             table.move_partition_columns_last()?;
         }
