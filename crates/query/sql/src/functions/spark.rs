@@ -178,7 +178,7 @@ fn with_hours(call: Call) -> Result<TypedExpr> {
 
 /// Spark also reads JSON whose strings are in single quotes, for which the kernels would give NULL.
 fn unless_single_quoted(document: &TypedExpr, result: TypedExpr) -> Result<TypedExpr> {
-    const SINGLE_QUOTED: &str = r#"(?s)\A\s*[\[{](?:[^"']|"(?:[^"\\]|\\.)*")*'"#;
+    const SINGLE_QUOTED: &str = r#"(?s)\A\s*[\[{](?:[^"']|"(?:[^"\x5c]|\x5c.)*")*'"#;
     let has_quote = TypedExpr::call("contains", vec![document.clone(), TypedExpr::constant("'")?])?;
     let is_quoted = TypedExpr::case(vec![has_quote, is_match(document.clone(), SINGLE_QUOTED)?])?;
     check(is_quoted.negated_if(true)?, "JSON with strings in single quotes is not supported", result)
