@@ -510,7 +510,7 @@ ever published, so the case requires 4. Its steps, its check of the rows and its
 
 ## A catalog that answers commits with 503
 
-Not yet judged by a second reader. The table of faults in `changes_cases.py` required exit code 4 after three 503s, which is bug 1564. It now requires one commit after four 503s and
+[A second reader](#the-changes-with-catalogs-and-the-spark-dialect) has judged this. The table of faults in `changes_cases.py` required exit code 4 after three 503s, which is bug 1564. It now requires one commit after four 503s and
 four 429s. Exit code 4, with the same checks of jobs and rows, is required after 503s that outlast the 45 s of retries.
 
 `a_rest_catalog_is_retried_while_it_is_unavailable` required exit code 1 after a 403, which is bug 1560. It now requires 2. So does `check_rest_catalog`, after a wrong secret.
@@ -522,6 +522,7 @@ four 429s. Exit code 4, with the same checks of jobs and rows, is required after
 | The unit test in `client/src/output/owner.rs` | It no longer asserts that release 0.2.0 recognises new records | A record now says how its request wrote (1513), which no older release can compare |
 | The cases of bugs 797 and 1302 | They must now pass, and that of 797 also checks retries | The bugs are fixed |
 | The mock of `s3`'s test of listings | It filters first pages too | Ranges now overlap by a page |
+
 `changes.slt` required `ADD COLUMN` on a table in the cluster to be refused. It works now, so the file checks its result, and the refusal of `RENAME COLUMN`.
 
 ## With packed single rows
@@ -529,3 +530,37 @@ four 429s. Exit code 4, with the same checks of jobs and rows, is required after
 | Test | Change | Why |
 |---|---|---|
 | The two unit tests of `aggregate/src/sum/residuals.rs`, and the two of `forms.rs` | Replaced by `packed_rows_and_partials_give_the_same_groups_to_the_bit`, which compares results. It asserts neither that an amount's residual is zero nor that empty extremes are constants | The extra vector of residuals and the form with shared extremes are gone |
+
+## The changes with catalogs and the Spark dialect
+
+An independent model reader judged the existing tests that changed between `930e1f16` and `d1cf8cf8`, which include those of the last three sections. It built and ran nothing, not even its restorations.
+
+**These were weaker, and are restored.**
+
+| Test | What was lost | What restores it |
+|---|---|---|
+| The simulator's limit on attempts | It bounded only the sum of ordinary and extra slots, so ordinary attempts could exceed theirs | Each kind has its own limit |
+| The scheduler's model | Its readers timed out after 6 s in place of 5, although the real timeout had not changed | 5 s again |
+| The property tests of `aggregate/tests/distinct.rs` | Every dictionary learned to compress strings, which many plans do not | Half of them do |
+| The four unit tests of residuals and forms | They were deleted, although the prediction and the constant extremes remain | They are back, without the form that is gone |
+
+**These test less, because the product promises less.**
+
+- `owner.rs` no longer requires that 0.2.0 recognises a new record. The changelog says that even 0.3.1 does not. A retry with changed input, whose original request the leader cannot tell, is now checked only against a record with the old digests.
+- The comparison with Spark excuses two more refusals: JSON of a decimal with over six places, and `xxhash64` of one with over 18 digits. Only the new dialect's forms reach them.
+
+**The others are as strict, or stricter.** No seed changed.
+
+| Tests | Why |
+|---|---|
+| `the_fourth_congested_leader_in_a_row_does_not_give_way` (144) | Only its name changed. It still requires that live workers are declared dead, which remains a known issue, but its name no longer says so |
+| The cases of bugs 797, 846, 1088 and 1302 | The same faults and checks, which must pass, and more of them. That of 797 now also exports. What remains of 1302 has a new expected failure |
+| The mock of S3's listings | It changes only pages that are out of order, and hides the keys that a real store would |
+| The scheduler's model, otherwise | Extra slots pay for their memory and share the processor. It follows the product's ticks and reports of refusals. The limit on passes fell from 16 to 15 |
+| The order of seeds | Each seed still runs once |
+| A catalog's 503, 403 and 401 | Each still has one exact exit code. The unknown outcome keeps its checks of jobs and rows |
+| Refusals of `VACUUM`, `CREATE OR REPLACE`, `ADD COLUMN` and `PARTITION (city)` | Those statements now work and are tested, and another refusal takes each place |
+| The limits of downloads, and one join order | Exact values, for a new rule and a new plan |
+| The property tests of codecs, counters and selections, the fuzzer, and the test of labels | They add forms and cases. Those of codecs and counters now share their cases between the old and the new forms |
+| Golden files | Only those of format 14 changed, which is unreleased |
+| The others | They follow new names and signatures, or moved |
