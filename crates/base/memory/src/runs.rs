@@ -53,7 +53,7 @@ impl RunBudget {
     /// Estimates for the planner how large the read of one bucket is, on a worker that holds `spills` spills of
     /// `spill` bytes each.
     pub fn read_size(self, spills: f64, spill: f64, buckets: f64) -> f64 {
-        let indexes = (spills * buckets) as usize * Self::INDEX_BYTES_PER_BLOCK;
+        let indexes = (spills * buckets * Self::INDEX_BYTES_PER_BLOCK as f64) as usize;
         let limit = self.pool().saturating_sub(indexes);
         let are_merged =
             indexes <= self.max_indexes() && Self::admits(limit, 0, spill as usize, buckets as usize);
