@@ -45,7 +45,7 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
     spark_array: slice;
     spark_bitmap: bitmap_bit_position bitmap_bucket_number;
     spark_datetime: last_day;
-    spark_hash: crc32 sha1 sha2 xxhash64;
+    spark_hash: crc32 sha1 sha2;
     spark_url: url_encode;
     spark_map: map_from_arrays map_from_entries;
     spark_math: bin expm1 hex hypot rint unhex;

@@ -1,4 +1,4 @@
-//! Spark's `hash`. It is MurmurHash3, except that each of a string's last bytes is mixed in as a whole word, so no library has it.
+//! Spark's `xxhash64` and `hash`. The second is MurmurHash3, except that each of a string's last bytes is mixed in as a whole word, so no library has it.
 
 use std::sync::Arc;
 
@@ -81,4 +81,19 @@ fn of_bytes(bytes: &[u8], seed: u32) -> u32 {
     let hash = (hash ^ hash >> 16).wrapping_mul(0x85eb_ca6b);
     let hash = (hash ^ hash >> 13).wrapping_mul(0xc2b2_ae35);
     hash ^ hash >> 16
+}
+
+/// The library's function panics if all its operands are constants, so it is given only arrays.
+pub fn xxhash64(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    use datafusion_expr::{ColumnarValue, ScalarFunctionArgs};
+    let field = |kind: &DataType| Arc::new(arrow::datatypes::Field::new("", kind.clone(), true));
+    let rows = operands.first().map_or(0, |it| it.len());
+    let call = ScalarFunctionArgs {
+        args: operands.iter().cloned().map(ColumnarValue::Array).collect(),
+        arg_fields: operands.iter().map(|it| field(it.data_type())).collect(),
+        number_rows: rows,
+        return_field: field(&DataType::Int64),
+        config_options: crate::compile::OPTIONS.clone(),
+    };
+    datafusion_spark::function::hash::xxhash64().invoke_with_args(call)?.into_array(rows)
 }

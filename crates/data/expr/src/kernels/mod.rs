@@ -102,6 +102,7 @@ pub const REGEXP_EXTRACT_ALL: Kernel =
     Kernel::of_rows("regexp_extract_all", 5, |_| list_of(DataType::Utf8), regex::kernels::extract_all);
 const BITMAP_COUNT: Kernel = Kernel::of_arrays("bitmap_count", 1, |_| DataType::Int64, numbers::bitmap_count);
 const HASH: Kernel = Kernel::of_arrays("hash", ANY_NUMBER, |_| DataType::Int32, hash::murmur3);
+const XXHASH64: Kernel = Kernel::of_arrays("xxhash64", ANY_NUMBER, |_| DataType::Int64, hash::xxhash64);
 pub const INTERVAL_OF: Kernel = Kernel::of_arrays(
     "interval_of",
     2,
@@ -160,7 +161,7 @@ const ALL: &[Kernel] = &[
     REGEXP_REPLACE,
     REGEXP_SPLIT,
     REGEXP_EXTRACT_ALL,
-    HASH,
+    HASH, XXHASH64,
     BITMAP_COUNT,
 ];
 
