@@ -12,3 +12,35 @@ So 16 machines of one core each hold a sixteenth of the files, and a relay besid
 
 **The prediction, written first.** A worker reads 22.5 GB in all, which takes its link 480 s. With 0.3.1 it then receives 15.5 GB of runs, and with the link 75% busy the night takes 950 s.
 The new build sends 11 GB, and takes 800 s. A spot night takes 1.55 times as long with 0.3.1, and 1.3 times with the new build.
+
+## Measured
+
+Each night ran once, on shared machines whose speeds differ. The links' shaper has a queue of 50 ms, and drops what does not fit.
+
+| Build | Night | Outcome |
+|---|---|---|
+| 0.3.1 | Clean, the stores sending packets of 60 KB | **Given up** at 9% after 247 s, with 255 declared deaths and 20 leaders. No machine had failed |
+| 0.3.1 | Clean, segments of 9 KB, as in all later rows | **Given up** after 1,553 s, at 69%, where it had been at 62% after 898 s. All 16 live workers had been declared dead |
+| dc3fd52e | Meant to be clean, but one machine vanished after 448 s | **1,107 s, exact.** No other worker was declared dead. A worker peaked at 7,179 MiB, and the client at 26 |
+| 2e4a6ad5 | Spot | **Spoiled.** It had finished 1,377 of 1,408 ranges after 1,258 s. A machine of the store then vanished, and the job waited for its files until they were reported missing |
+
+**The prediction was wrong about 0.3.1, which does not hold.** Its downloads overflow the link's queue: 3 of 12 connection attempts were lost with large packets, and 1 of 20 with small ones.
+A control connection that loses a few packets in a row backs off beyond the 3 s that make a death. One such death costs little, since the worker returns and its runs are adopted.
+But a worker's *second* one within an hour marked it as one that keeps being lost, and then none of its runs was adopted. On a night of two minutes that never happens. Here the map of one worker after another was done again.
+
+Two changes answer that, and the third row has both, so neither has a figure of its own here. [Control messages are retransmitted soon](data-gives-way-to-heartbeats.md), and a worker that
+had stayed up for a minute keeps its runs. Part of the loss is the harness: the shuffle's own packets are still of 60 KB, and only 39 fit the queue.
+
+| Stage of the third row | Seconds | Bytes a row | The first machine's link |
+|---|---|---|---|
+| Map | 701 | 14.1 | 94 to 100% busy, but for two dips |
+| Distinct | 356 | 0.9 | 83 to 98%, while its disk read up to its limit |
+| Group | 39 | | |
+
+**The prediction of 800 s was missed by 38%.** The lost machine explains about 80 s. The larger cause is waste: the job took 408 GB from the store for an input of 322, where the lost machine had held about 14.
+It started 1,052 of its 1,867 splits again, while the three small statements took within 0.5% of their inputs, or 14% for the one that met the loss.
+
+**The likeliest cause, not yet confirmed, is preemption.** A statement of a twentieth of the size is owed nearly half of the slots, and takes each after waiting 200 ms. It gives them back at the end of each of its five stages.
+The attempt that is cancelled has downloaded up to 96 MiB ahead, on the link that limits the night. With splits of 18 s, some slot of the 64 comes free every 0.3 s anyway. So a job that has already run for a minute could wait a few seconds for its share.
+
+**Also seen.** Equal disks were called slow about six times in two nights, at 0 to 7% of their peers, mostly for four seconds. The spoiled night lost seven workers where six were planned.

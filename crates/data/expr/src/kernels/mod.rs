@@ -161,7 +161,8 @@ const ALL: &[Kernel] = &[
     REGEXP_REPLACE,
     REGEXP_SPLIT,
     REGEXP_EXTRACT_ALL,
-    HASH, XXHASH64,
+    HASH,
+    XXHASH64,
     BITMAP_COUNT,
 ];
 
