@@ -363,6 +363,7 @@ These record searches and the leads that were followed:
 - [Combining coarser grouping sets from finer ones](coarser-sets-from-finer.md)
 - [The compact shuffle on separate machines](compact-on-separate-machines.md)
 - [A long night on separate machines](long-night.md)
+- [The check of bound requests, catalogs and the Spark dialect](promise-check-lakes-and-dialect.md)
 - [Comparing decimals that together need over 38 digits](comparing-wide-decimals.md)
 - [Confirming Parquet statistics before they prune](confirming-statistics.md)
 - [dbt's unknown settings, and the macros of dbt_utils](dbt-settings-and-packages.md)
