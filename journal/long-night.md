@@ -23,6 +23,7 @@ Each night ran once, on shared machines whose speeds differ. The links' shaper h
 | 0.3.1 | Clean, segments of 9 KB, as in all later rows | **Given up** after 1,553 s, at 69%, where it had been at 62% after 898 s. All 16 live workers had been declared dead |
 | dc3fd52e | Meant to be clean, but one machine vanished after 448 s | **1,107 s, exact.** No other worker was declared dead. A worker peaked at 7,179 MiB, and the client at 26 |
 | 2e4a6ad5 | Spot | **Spoiled.** It had finished 1,377 of 1,408 ranges after 1,258 s. A machine of the store then vanished, and the job waited for its files until they were reported missing |
+| dc2d7097 | Spot | **1,326 s, exact.** A worker peaked at 7,176 MiB, and the client at 27. The store sent 365 GB |
 
 **The prediction was wrong about 0.3.1, which does not hold.** Its downloads overflow the link's queue: 3 of 12 connection attempts were lost with large packets, and 1 of 20 with small ones.
 A control connection that loses a few packets in a row backs off beyond the 3 s that make a death. One such death costs little, since the worker returns and its runs are adopted.
@@ -44,3 +45,7 @@ It started 1,052 of its 1,867 splits again, while the three small statements too
 The attempt that is cancelled has downloaded up to 96 MiB ahead, on the link that limits the night. With splits of 18 s, some slot of the 64 comes free every 0.3 s anyway. So a job that has already run for a minute could wait a few seconds for its share.
 
 **Also seen.** Equal disks were called slow about six times in two nights, at 0 to 7% of their peers, mostly for four seconds. The spoiled night lost seven workers where six were planned.
+The last lost nine: a minute after the planned election there was another, whose winner declared three live workers dead. Its cause was not examined.
+
+**The spot night has no true ratio,** since its build never ran a clean night. Its events were timed for one of 1,000 s. It took 1.2 times as long as the third row, which had an older build and a loss of its own.
+It wasted far less than that row, although it lost six machines, so the later limit on downloads may have removed some of the waste. Its slow worker had 0.8 of a core, which hardly slows a machine that is bound by its link.
