@@ -38,3 +38,6 @@ Six workers with links of 1 MB/s lost one of them 2 s into the distinct stage. T
 | The leader, killed | **22.3, 1.1** | 46.5, 40.4 |
 
 **Not built:** redirecting those readers by coverage, which would keep their progress. It is half a task, or about 1% of a night at full size.
+
+**An open failure.** `a_long_task_ends_although_the_leader_keeps_changing` (bug 833) failed in a full run of the tests on 75f6d137: a task of 21 s had not ended after 85 s and 11 changes of leader.
+It had passed on dc2d7097, which has the same scheduler. The cause is not known, nor whether these changes have a part in it. The test is unchanged.

@@ -49,3 +49,14 @@ The last lost nine: a minute after the planned election there was another, whose
 
 **The spot night has no true ratio,** since its build never ran a clean night. Its events were timed for one of 1,000 s. It took 1.2 times as long as the third row, which had an older build and a loss of its own.
 It wasted far less than that row, although it lost six machines, so the later limit on downloads may have removed some of the waste. Its slow worker had 0.8 of a core, which hardly slows a machine that is bound by its link.
+
+## A short night, which 0.3.1 can finish
+
+The same machines rolled up 560 million rows alone, on workers of 1,800 MiB, with no faults. The builds took turns.
+
+| Build | Seconds | Live workers declared dead | Checked |
+|---|---|---|---|
+| 0.3.1 | 80.9, 61.9, 58.2 | 3, 1, 0 | The last two were exact. The first ran out of time for its check |
+| dc2d7097 | 49.3, 52.9, 60.6 | 0, 0, 0 | All exact |
+
+The medians give 0.85 and the worst runs 0.75, but the ranges overlap. One earlier run of 0.3.1 is left out, because the machines began it 20 s apart, and it was not checked.
