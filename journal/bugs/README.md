@@ -1,7 +1,7 @@
 # Notes on bugs
 
 Each note gives a bug's cause, its fix and its test. The design decisions are in [the journal](../README.md).
-[The full notes of 0.2.1](release-notes-0.2.md) say how a user can tell whether each bug struck.
+The full notes of [0.2.1](release-notes-0.2.md) and [0.3.1](release-notes-0.3.md) say how a user can tell whether each bug struck.
 
 ## Bugs found before 0.2.0
 
@@ -477,7 +477,7 @@ See also [format version 11](../format-version-11.md), [the checks of the promis
 
 ## The bugs of 0.3.0
 
-Numbers from 900 were found while the others were being fixed. Those still open are in [the known issues](../../README.md#known-issues).
+Numbers from 900 were found while the others were being fixed. Those still open are in [the known issues](../../docs/reference/known-issues.md).
 
 | Bug | What was wrong |
 |---|---|
