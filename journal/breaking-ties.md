@@ -58,3 +58,10 @@ Processor seconds on 8 million scans, one worker of six cores, the lesser of two
 | Its last event, the fifth | 13.5 | 6.6 | 3.3 |
 
 **A statement that reads the table's last column gains nothing.** `differential/ties.py` compares stacked windows with DuckDB, which gets the whole list in each `ORDER BY`.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+`row_number`, `lag` and the like read every column up to the last one that is used, unless a subquery selects fewer. There, a computed column that
+could fail counts as those that it is computed from, and a value that cannot be read as NULL.

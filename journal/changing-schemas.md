@@ -42,3 +42,9 @@ levels that are wider than one bit. Top-level columns keep the old one-bit path.
 This work also split the reader into the `fileio` and `parquet` crates, which could have cost inlining. With the `scan` example on
 24 million scans in memory, the median of seven alternated runs on a loaded machine was 21.2 ns a row both before and after. For
 3 million of them as CSV it was 417 ns before and 419 after.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+If a subquery over a sampled table takes a name from the enclosing query, the client reads every footer to see that no file has that column.

@@ -84,3 +84,11 @@ A rewrite is limited by the Parquet writer, at about 0.9 million rows a second o
 Those would not reach the target. On 200,000 rows, a DELETE's search takes 0.02 s and its rewrite 0.24 s, and DuckDB's whole statement 0.01 s. Only deletion vectors would spare the rewrite.
 
 Comparing with Spark also found [an older bug that lost data](bugs/vacuum-deleted-escaped-paths.md).
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+Conditions on a table's own columns prune the search for affected files. A change loses no other writer's rows under whichever names it reads its
+table. The cluster records its request id before its first job, refuses the id to other SQL or another table, and knows its outcome for 8,192 ids.
+Inserts that read their own table take turns, as changes do.

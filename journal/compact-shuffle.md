@@ -102,3 +102,11 @@ On the rented night of `bench/rented.py`, with four workers and real limits on l
 - A sample that the workers take. The planner reads up to three million rows from 16 places, and only from a plain scan of Parquet. Any other input gets the ordinary sample's words.
 - Large dictionaries of strings, DISTINCT sums and percentiles.
 - Encoding bare rows in place, without a copy, and a cheaper sort. These are the likeliest ways to the targets.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+The map adds up the other aggregates of the common groups, so their rows travel without those inputs. Planning then reads the keys of up to three
+million rows, and map tasks are longer. The planner chooses it where a link or a disk is the limit, or where the other aggregates are two fifths of a
+row.

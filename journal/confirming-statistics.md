@@ -74,3 +74,11 @@ TPC-DS 21, 37 and 39, which join a few dates to 49 million rows in the order of 
 | **After a batch that no join kept, give the scan the one bound that rejects it** | Chosen. It relies on no statistics, so it is safe for any writer. TPC-DS 21, 37 and 39 took 0.4, 0.6 and 1.6 processor seconds, from 1.4, 1.6 and 2.7 |
 
 From S3 the skipped columns are still downloaded, so there only the processor time comes back.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+Confirming by Spark's page index takes about one more read for each file. pyarrow's headers take a read for each page, or in S3 the filter's column.
+DuckDB's files have neither, so each row group's filter columns and join keys are read. In a lake table, the client reads the footer of each file that
+the log rules out. Spark's INT96 times, and the files of unlisted writers, can never agree with the log.

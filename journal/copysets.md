@@ -51,3 +51,9 @@ the others 0.4. A worker's files were spread over its copysets at random, it map
 | Other workers map the splits, reading them from the partners | About 0.08% | The same | Only reasoned about. The partners' disks are the limit, and they would still do the reading |
 
 The chances are by arithmetic, and the shares are from a small simulation of the map stage. [The nights on separate machines](separate-machines.md) have the times.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+While no job runs, replicas move to workers that hold under 60% of the mean share, such as new ones.

@@ -87,3 +87,14 @@ These runs, at `ce4eda1b` and soon after, were made after its constants were las
 The two clean nights on 800 workers took over twice the estimate. In one the measuring script overloaded the leader, and the other
 was encrypted and followed a restart of every worker. For 40 TB on 800 workers of four cores and 16 GB, with disks of 500 MB/s, the model
 expects **about 270 s**. That plan sends 25 TiB, spills 16 TiB once, and reads about 290 KiB at a time. Nothing of that size has been run.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+For 100 TB in S3, on 200 machines of four cores and 16 GB whose links carry 235 MB/s and whose disks write 151 MB/s, `--prices
+machine-hour=0.23,million-reads=0.4,million-writes=5` gives about 70: 67 for 88 minutes of machines, and 3 to read the input. The job needs 52 TiB of
+disk, and 200 disks of 237 GB have 43. If all the runs went to a spill store, its requests would add 56. Three zones at 0.02 a GB add about 650.
+
+The rollup takes about 200 ns of processor time a row, whatever its skew. A worker of 64 MiB needs tens of thousands of small reads a second, and
+holds only about 15 MiB of Parquet dictionaries. With 200 MiB for each core it spills half as much.

@@ -1,7 +1,7 @@
 # Earlier benchmark results
 
 These are the results that were published before the present row format, in the words of their time. A *sitting* is one
-benchmark run. The current results are in [docs/reference/benchmarks.md](../docs/reference/benchmarks.md).
+benchmark run. [The figures of 0.3.0](#the-figures-of-030) follow them. The current results are in [docs/reference/benchmarks.md](../docs/reference/benchmarks.md).
 
 On 8 cores and 512 MiB in all, Tidewater rolls up 384 million scans (11 GB) in **15 to 16 s**, from a cold cache to
 three fsynced copies. DuckDB takes 34 to 37 s with 18 GB, and just reading the data takes 3.4 s. In another sitting, a
@@ -388,3 +388,185 @@ Larkspur has. Its errors on runs that it was not fitted to:
 
 It mostly errs low, above all on small workers, whose extra pass and small transfers it leaves out. With its worst error on
 large workers the bad night would take 9 min 27 s, and with its worst of all 10 min 42 s. Nothing was measured with four cores to a separate machine, or on more than 100 of them.
+
+## The figures of 0.3.0
+
+The main workload is [the rollup](../tools/datagen/src/rollup.sql): three grouping sets and an exact distinct count
+over generated parcel scans, in which one depot has 30% of the rows. Times run from submitting to saved output.
+
+Figures are for development builds of 0.3.0, unless a section says otherwise. They come from shared VMs whose speed
+varies, so do not compare figures from different tables. Answers were checked against DuckDB or a reference computation.
+Missed targets are in bold. Release 0.3.1 only fixes bugs, and [the journal](cost-of-the-fixes.md#the-fixes-since-030)
+has what that costs.
+
+These commands compare two binaries alternately, and make their own data. Each has a `--help`.
+
+| Command | What it shows |
+|---|---|
+| `bench/regressions.py OLD NEW --folder FOLDER` | Which of about 200 cases are over 10% slower. It does not cover Iceberg |
+| `bench/every_shape.py OLD NEW --folder FOLDER` | Processor time and shuffled bytes a row for six shapes of the rollup, beside DuckDB |
+| `bench/rented.py OLD NEW --folder FOLDER` | Each stage's share of the link, the disk and the cores, on throttled machines that read from S3. `--time-line` draws them. It needs root |
+
+### The rollup on one machine
+
+The builds took turns on an idle AMD EPYC VM of 32 cores, three times each, with workers of 64 MiB. A lost worker goes
+silent and loses its disk. Ratios compare medians, and [the journal](release-timings-0.3.md) has every run.
+
+| Cluster | Fault | 0.3.0, seconds | 0.2.1, seconds | Ratio | Target |
+|---|---|---|---|---|---|
+| 48 slowed workers with links of 10 MB/s, 144 million rows in memory | None | 12.5 to 12.9 | 16.9 to 20.5 | 0.66 | |
+| | One lost at 30% | 13.9 to 16.4 | 23.7 to 26.4 | 0.60 | 0.6 |
+| | One lost at 60% | 13.4 to 16.2 | 24.6 to 26.7 | 0.51 | 0.6 |
+| | One lost at 90% | 12.9 to 14.8 | 30.0 (two runs ended before the fault) | 0.44 | 0.6 |
+| 8 workers on 8 cores, 384 million rows (11 GB) from a cold disk | None | 12.0 to 12.9 | 11.8 to 12.7 | **1.05** | 0.7 |
+| | One lost at 60% | 14.8 to 18.6 | 14.3 to 18.7 | **1.02** | 0.6 |
+
+Much of the gain on slow links comes from a better choice of plan. With one plan forced on both, an earlier build's
+worst night took **0.78** of 0.2.1's time.
+
+These ran on the second cluster's machine, cores and rows:
+
+| Engine | Seconds | Peak memory |
+|---|---|---|
+| Tidewater's first working commit, `1f456c8` | 25.0 to 25.9, and 33.2 to 34.7 with the loss | 54 MiB a worker |
+| DuckDB 2.0 | 35.9 to 38.2 | 18 GiB |
+| Spark 4.3, tuned, one run | 172 | 15 GiB |
+
+The scripts that timed Tidewater are not in this repository, but `cargo xtask bench --only main` runs the second
+cluster, and the other engines.
+
+The next cases alternated release builds on other idle VMs, and compare medians. The last two kept their data in memory.
+
+| Other cases on 8 cores | 0.3.0, seconds | Result | Target |
+|---|---|---|---|
+| One worker of 16 GiB | 7.4 to 7.8 | **0.97** of 0.2.1's time | 0.7 |
+| Two of 1,800 MiB, with disks of 500 MB/s | 16.9 to 17.1 | **1.53** times the input's read | 1.15 |
+| 48 million realistic scans | 2.9 to 3.7 | **0.75** of 0.2.1's time, **0.63** of DuckDB's | 0.7, 0.33 |
+| 144 million rows, with disks for 30% of the shuffle | 11.0 to 11.1 | 2.6 times the usual time | 3, for 25% |
+
+Of the benchmark's 19 other workloads, none has a higher median than in 0.2.1. **Four take 1.3 to 1.7 times DuckDB's
+time:** few groups, a pivot, a narrow time filter, and the most frequent strings. `cargo xtask bench` runs them all.
+
+### The rollup on separate machines
+
+`bench/night.py` ran these on four-core VMs, with the input stored in the cluster. In each cluster both releases used
+the same machines, one release after the other. Each figure is one run.
+
+| Cluster | Fault | 0.3.0, seconds | 0.2.1, seconds |
+|---|---|---|---|
+| 800 workers of 64 MiB on 200 machines, 38.4 billion rows (1.1 TB) | None | **54.7** | 54.7 |
+| | Two machines lost at 60% | **54.2** | 65.6 |
+| | Two machines lost at 80% | **55.4** | Not run |
+| | The leader's machine lost at 60% | **68.2** | Not run |
+| 188 workers of 64 MiB on 47 machines, 9 billion rows | None | 35.2 | 35.3 |
+| | One machine lost, at the worst time tried | **40.1** | 43.9 |
+| 47 workers of 1,800 MiB with disks of 125 MiB/s, 9 billion rows | None | 68.8 | 66.8 |
+| | One machine lost at 85% | 72.9 | 75.6 |
+
+The targets were 30 s on 800 workers, and 2 s more for a loss on 188.
+
+#### The planner's estimates
+
+`EXPLAIN` expected 30.5, 25.6 and 65.3 s for these three clusters, which is 44%, 27% and 5% too low. It is closest where
+the disks are the limit. Before 0.2.0, its network and spilled bytes were 6% to 13% too high.
+
+**These are projections, and nothing of their size has been run.** They assume machines of four cores and 16 GB, with
+disks of 500 MB/s that hold the input, and links of 10 Gbit/s.
+
+| The rollup | `EXPLAIN`, minutes | Corrected by its least and its worst error |
+|---|---|---|
+| 40 TB on 800 machines | 4.3 | 4.5 to 7.7 |
+| 100 TB on 200 machines | 36 | 38 to 65 |
+
+A late loss should add about 6%. With the 100 TB in S3, writing and reading the shuffle alone takes 22 minutes, so the
+target of 25 would need an error near the least.
+
+### Spot machines and S3
+
+`bench/spot.py FOLDER --rows 160000000` runs the rollup from a simulated S3 on 16 workers, while some vanish and are
+replaced. These runs were on a busy machine of 32 cores.
+
+| Event | Time over that of an undisturbed run | Target |
+|---|---|---|
+| 30% vanish, including the leader, and then one more (five seeds) | 1.63 to **2.21** | 1.5 |
+| 60% vanish at once, all elastic | 1.64 | 2.2 |
+| 30% vanish after notice | 1.19 | 1.3 |
+| 4 workers grow to 16 | 0.48 | 0.6 |
+
+On 16 separate machines, the first row's ratio was 1.21 to 1.42. The vanishing workers were members, and **a saved table
+is lost if all three holders of a file vanish within a few seconds.** Make spot machines
+[elastic](../docs/operations/elastic.md).
+
+With one of 20 workers restarting every second, the rollup took 1.6 to 1.9 times as long. **If each restart also lost
+its disk, two runs of three did not end in the time allowed.**
+
+`cargo xtask bench --only s3` uses a store with 30 ms of latency and 90 MB/s for each connection. On six workers of
+64 MiB, 160 million rows took **10.4 s** from and to that store, against 6.6 s on local files.
+
+`cargo bench -p tidewater-scheduler --bench full_size -- spot:0.1 churn:0.3` drives the real scheduler through the plan of the
+100 TB night, on 200 modelled workers whose task times are assumed. The spot night takes 1.25 times a clean one. Replacing 30% of the
+fleet in each night's time takes about 1.8 times, and 60% takes 2.4.
+
+### A whole night
+
+`bench/steps.py BINARY --folder FOLDER --spark` runs [15 steps of a nightly pipeline](../bench/steps.sql) on
+48 million rows. Each engine ran them once, on the same six cores of an idle VM. Tidewater had six workers of 256 MiB,
+and DuckDB had 8 GiB.
+
+| Tidewater's time over | Geometric mean | Target | Worst step |
+|---|---|---|---|
+| DuckDB 2.0's | 0.62 | 1 | 2.7 |
+| Spark 4.3's | 0.15 | 0.2 | 0.42 |
+
+DuckDB is faster on four steps. Without the running total, on which it is 52 times slower, the mean is 0.79. The ordered
+`string_agg` takes **15** times as long as on a tenth of the rows, where the target was 12.
+
+### Other queries
+
+Tidewater and DuckDB 2.0 took turns on the same cores of a busy machine. DuckDB had no memory limit, and the data fits
+in memory. Each ratio is the geometric mean of Tidewater's times over DuckDB's.
+
+| Suite | Script | Data | Workers | Ratio |
+|---|---|---|---|---|
+| ClickBench, 43 queries | `bench/standard.py` | 100 million rows | One of 16 GiB | 0.98, and 2.1 at worst |
+| h2o group-by, 10 queries | `bench/standard.py` | 30 million rows | One of 16 GiB | **1.38**, and 3.9 at worst |
+| TPC-H, 22 queries | `bench/tpc.py` | Scale 5 | Six of 256 MiB | **1.8** |
+| TPC-DS, 99 queries | `bench/tpc.py` | Scale 5 | Six of 256 MiB | **2.4** |
+
+ClickBench and h2o are the best of up to three runs on 8 cores, and the others are single runs. All rows are generated
+and no run is audited, so do not compare these with published results. TPC-DS query 49 matches only after rounding
+DuckDB's floats, which miss an exact tie. About 0.15 s of each query is spent outside its job.
+
+### Changing tables
+
+`bench/changes.py` changes a table of 20 million rows (1 GB) on 8 cores, with four workers of 512 MiB. These are single
+runs, in seconds. The target was twice the time of DuckDB, which changes its own database file in place.
+
+| | Create | Merge 1 MB | Delete a customer | Overwrite a day |
+|---|---|---|---|---|
+| Tidewater, Delta | 3.32 | **1.07** | **0.99** | 1.09 |
+| Spark, Delta | 39.63 | 14.91 | 10.58 | 5.07 |
+| DuckDB | 5.99 | 0.17 | 0.02 | 1.55 |
+
+### Sharing a cluster
+
+`bench/sharing.py NEW OLD --folder FOLDER --rows 60000000` runs the rollup and Flight SQL clients on six workers of
+256 MiB. These are single runs on a busy machine.
+
+| Case | 0.3.0 | 0.2.1 | Target |
+|---|---|---|---|
+| The rollup beside 200 clients, over its time alone | 1.39 and 1.50 | 20.4 | 1.5 |
+| Queries a second, each of 200,000 rows, with `--cores 4` | **90** | 24 | 240 |
+| The 99th percentile of 20 clients' queries, beside a rollup that loses a worker | 1.44 s | 1.06 s | 2 s |
+
+### The Spark plug-in
+
+`bench/spark_plugin.py` times the rollup of 384 million rows from PySpark, in seconds. **These figures are for release
+0.2, and have not been repeated.**
+
+| Machines | Engine | First query | Later queries | Losing a machine |
+|---|---|---|---|---|
+| Eight of 4 cores | Spark 4.3, tuned | 86 to 88 | 68 to 71 | 108 to 110 |
+| | With the plug-in | 14.8 to 18.1 | 6.8 to 8.8 | 12.6 to 15.8 |
+| One of 8 cores | Spark 4.3, tuned | 202 to 209 | 210 to 214 | |
+| | With the plug-in | 18.2 to 18.8 | 12.8 to 15.2 | |

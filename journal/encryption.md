@@ -58,3 +58,10 @@ row has a job too small for its workers: 6,300 pairs of them shake hands to move
 
 In a profile, AES-GCM itself was under 2% of all samples. The rest was not taken apart: there are two more copies of each byte
 when sending and one when receiving, and smaller system calls. Separate machines were not measured here.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+Encryption takes 8 MiB and 1/64 of the memory cap from a worker's tasks, and 9 MiB more if the cap is under 2 GiB. Our own framing of records saves
+7.4 KB on each connection. It sends no `close_notify` and accepts no key update, so it reconnects after 16 million records.

@@ -40,3 +40,10 @@ A statement with a request id is not planned again, because the id keeps its job
 **Cost.** A stamp has 40 bytes in memory. Its two shared fields pack to nothing, and it comes first in an entry because a list stores each entry as its differences from the last, by
 position. We estimate 11 more bytes for each file of a list. The client no longer reads 64 MiB of a table, nor a task 64 KiB of a file. A request's fingerprint leaves the stamp out, so the markers
 of 0.2.1's exports still match. An object in an explicit list had no version at all if the list gave its size. The client now looks up its ETag, with one page of a listing for up to 1,000 objects.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+A change of only `ctime` restarts a statement. If a job has a request id or is detached, and reads at most 1 GiB in 10,000 local files, the client
+hashes them first, and a file with the same bytes counts as unchanged. A larger job restarts under the same request id, but fails if it is detached.

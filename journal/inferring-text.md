@@ -64,3 +64,79 @@ A first fraction after the sample of a larger table still fails the job, with th
 | `id = '0123'` matched the JSON string `"123"` | Reading quoted numbers as text, which would sort BigQuery's exports wrongly. Reading them as text only when compared with a string, which changes ORDER BY in the same query | The two readings differ only for a string that is not how its number prints, so only that comparison is refused |
 | `"101,102"` became 101102 | | Doubtful if every value is groups of three digits. One `1,200` shows that they are numbers |
 | `Jan-27`, `5.1.27` and `0012.50` stayed text | | Doubtful. `5.1.27` is a version if the column has another, such as `1.2.3`. `2027-01` stays text, since it sorts rightly |
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+### Headers, totals and quotes
+
+The first line is taken for a header if it has words above numbers or dates and its fields do not recur below, if the query names one of its fields, or if
+another file has the same header. So `SELECT *`, a bare `count(*)` and `table put` need `header` for a file that has
+only text.
+
+`All`, or `Total` in a later column, is taken for a total only if its row holds the sum of those above it, allowing for their rounding. So is a last row
+that is the only `All` and could be their mean, as in the margins of pandas. Give `totals=keep` for such a file, and filter it.
+
+A labelled row is data if its label is an ordinary value above it, or if it has its own id or time. A bare `Total` beside the
+sum of several rows needs both. `Subtotal` is a label in any column.
+
+Quoting follows RFC 4180. Many programs write TSV without quoting, so a statement fails if a quoted field seems to
+swallow whole rows. Give `quote=` if fields are never quoted, and `quote=%22` if they are.
+
+### Numbers and dates as people write them
+
+Numbers such as `1,234.5`, `1.234,5` and `1'234.5`, and dates, are read in the one notation that fits the whole column.
+If two fit, as for `1.200` or `1/2/2027`, the other columns decide. Failing that, `1.200` has a decimal point, unless
+semicolons, tabs with dates such as `31.01.2027`, or whole numbers such as `950` beside it make that doubtful. If the delimiter is a comma, a decimal comma
+needs `decimal=,`.
+
+### Functions of text
+
+LIKE, `substr`, `replace`, `strptime` and the other functions that read text get a field as the file has it, without the
+white space around it. The column keeps its type everywhere else in the statement. A cast, `concat`, `lpad`, `rpad` and the hashes print the value instead.
+
+A column in a local notation can only be parsed, since a search could mean either of its forms.
+
+| For the field | `x` | `split_part(x, '.', 2)` | `left(x, 5)` | `concat(x, '!')` |
+|---|---|---|---|---|
+| `1.50` | 1.5 | `50` | `1.50` | `1.5!` |
+| `31.01.2027` | 2027-01-31 | `01` | Asks for `types` | Asks for `types` |
+
+The text passes through subqueries, joins and `UNION ALL`. A group's key, an aggregate, or a part of an array or of a struct that
+was passed on whole has none. Nor have timestamps of which only some have a `T`: if that shows after the sample, the job fails. If such a value would print otherwise than the file has it, the statement fails and asks for `types`.
+But `left` and `substr` can cut the date out of a standard timestamp, as in `left(max(ts), 10)`, if the column has no offsets, or if both it and the session are in UTC.
+
+### Doubtful columns
+
+Numbers and dates would sort wrongly as text, so a statement fails if it reads a column that:
+
+- still has two meanings, or may hold lists such as `101,102`;
+- is at least half numbers, dates or times, but has values such as `#REF!`, `12kg`, `$5` or `Jan-27`;
+- is text, and has a marker such as `NA` that means NULL in another column.
+
+A column of whole numbers and codes, such as the routes `31` and `12X`, can be a key of `GROUP BY`, `DISTINCT` or `=`, unless the statement also
+sorts it or computes with it.
+
+`types=NAME:VARCHAR` reads any column as it is written. A numeric type there does not say what `1.200` means, but
+`decimal` does. Mixed columns and ambiguous dates need no option if the query only parses them, as with `strptime` or
+`replace`. `TRY_CAST` is enough only if their numbers and dates are written like `1234.5` and `2027-01-31`.
+
+A statement also fails, and asks for `types`, if it:
+
+- casts words, or the strings of an array, among which are numbers or dates in a local notation;
+- matches strings with whole numbers that are quoted in JSON or are too long for BIGINT, since different ids could
+  then be equal;
+- groups or matches by a CSV column that writes one number in two ways, as the versions `1.2` and `1.20` do. With `1.1` and `1.10`,
+  it may not return or sort the column either. A minus, a `.00` or over 256 distinct fractions rule out versions. Otherwise a
+  key after the sample must be padded with zeros as those in it are, or not at all if none of those is.
+
+A date such as `6.1.7601` may be a code, so it is doubtful unless its year is from 1800 to 2199, it is a usual placeholder such as
+`31.12.9999`, or you give `date_format`. `2027-01-31 08:00-10:00` may be a period, so it is an instant only if `types` says so.
+A column without values is text only where the statement needs no other type.
+
+### Late keys of JSON
+
+- A key that first appears after the sample is not a column unless `types` names it, and it fails `SELECT *` and
+  PIVOT. So does a late field for `event.*`. If a subquery takes a name from the enclosing query, the client first searches the
+  subquery's files for a key of that name. It also searches for the values of a column or a part that the sample saw empty.

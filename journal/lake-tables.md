@@ -37,3 +37,10 @@ The set of keys does not spill, and is loaded again for each data file. A table 
 Only a catalog knows which metadata file is current. We take the highest version, and refuse if two files have the highest or the lowest, which is what a lost
 race or a table that was created twice leaves behind. One uncommitted file alone at the top cannot be detected. The SQL catalog is one `SELECT`, so it uses `rusqlite`
 read-only, and not `iceberg-catalog-sql`, which brings `sqlx`. No real REST catalog was at hand, so that client has met only a stand-in, which PyIceberg's client also accepts.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+An Iceberg table's folder may hold metadata that was never committed, which is why Tidewater does not guess the current version. A rewritten file of a
+Delta table keeps the spelling of its partition's time.

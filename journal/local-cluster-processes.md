@@ -38,3 +38,9 @@ and `cluster down` took 0.17 s for 1,000.
 runs. Removing stale folders at the next `run` would leave them until then, perhaps for ever. So a sweeper process
 holds the reading end of a pipe from the client, and removes the folder when the pipe ends. A normal exit goes the
 same way and waits for the sweeper, so that path is the one that every run exercises.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+A copy of a local cluster's folder has the same addresses, so `cluster up` refuses one of the two while the other runs.

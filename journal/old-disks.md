@@ -73,3 +73,12 @@ Three more guesses failed in the same way, by reading an absence as a fact: [sil
 [silence around a sole member](bugs/backup-of-a-sole-member-led-after-a-wait.md), and [a log that shows no damage](bugs/cut-log-trusted-at-the-next-start.md).
 The rule is now that only an answer, a record in the folder or an operator's word counts. For an empty disk that word is
 [`--replace-lost-disk`](bugs/empty-folder-vouched-for-an-old-disk.md), whose note has the other options.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+If another user can write to the restart marker's folder, the worker warns, and every restart counts as a reboot. `--trust-disk` is ignored for a log
+that was damaged and has not caught up since. Without `--replace-lost-disk`, an empty worker does not end a wait, because its volume may only be
+unmounted. `cluster up` needs that option only if another worker's folder is damaged or may be a copy. The original of a trusted copy must be deleted
+because a member that is down for as long as the copy runs cannot know that the original is old.

@@ -110,3 +110,11 @@ That rule broke the fix of bug 1516, which CI showed: `nightly.sh` took a new tr
 **A successor took a new place in the order of requests.** A model tester found this loss before any release had it. If the first client had died, the retry submitted the successor
 as its own job, compared nothing, and replaced the partition of a request that had come meanwhile. The wrong guess was that a job's submitter always overlaps everything written since its request began.
 A successor that another client submits now has the first job's time and no rank, so it is delivered as a late result, and refuses newer rows.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+An export can never be made, and so closes its id, if its result has expired, a value does not fit, or the output's rows may be newer. One Bloom
+filter keeps the old ids of saves, and grows while half of the catalog's memory is free. A second keeps those of exports, so that a late repeat
+replaces no newer partition.

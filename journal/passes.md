@@ -53,3 +53,9 @@ timed on an idle machine. The seventh pass would bring it to about 3 times the u
 more exchanges in passes a simulated job can reach its time limit, and the test of graphs allows that in 2% of its cases.
 
 [A later entry](passes-through-faults.md) has passes under faults, and the rounding of nested ones.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+Passes of consecutive shuffles multiply, so such a job may need a longer `--time-limit`.

@@ -44,3 +44,9 @@ instead of 5%. Long jobs may now owe 30 s.
 ## What it does not do
 
 Only slots are shared. Planners and the gateway take cores from the workers if they run on the same machine, and disks and links are not divided.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+A job with a small plan may overtake one whose plan does not fit in the queue yet.

@@ -50,3 +50,13 @@ stores may too. So the ETag and size of every answer are compared as well, and a
 
 **Errors.** `object_store` puts the store's whole answer in its errors. An S3 refusal can quote the signed request, session token
 and all, and a failure goes into the replicated log and the report. Only the status and the error's code are kept.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+Each process learns its region from the first refusal. An empty variable counts as unset. A worker fetches its role's keys once for all its slots, and
+again after four minutes or when S3 calls them expired. A failure to fetch them is retried like a server error. If a store lists the first 8,000 keys
+in order, the rest are listed in several ranges at once, and again in sequence if any is out of order. A transfer times out only if it is silent, and
+a scan makes fewer requests at once while they are slow. While the store throttles most of a task's requests, they all slow down together. A refusal
+(400, 401 or 403) counts as an outage once a task of the same stage has succeeded. No refusal counts against a worker.

@@ -30,3 +30,14 @@ The second condition stays for the cluster whose majority was on the lost machin
 
 The first choice held to the rule that the loop of 0.3.0 must still exit with 0. That bought availability with safety: no rule that reads only the folders can be right.
 `--stopped-since` replaced three kinds of record in the output, and the output's own identity.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+A save whose log entry has not reached a second machine exits with 4, although `table list` may already show it. Giving a running member another
+`--failure-domain` meanwhile does not help. A folder also counts as a copy if a backup was restored over it, or if another log shows that its worker
+ran on elsewhere. An earlier run's log counts if it was collected at or after `--stopped-since`, and no other log has been written since. `recover`
+cannot see saves that reached only the lost folders. So if the cluster runs again, even briefly, the next recovery needs a later time. The table files
+of earlier runs are always reused. In the output, names are percent-encoded, as are the underscores of one that a table format reserves, such as
+`_delta_log`. A backup of a worker that no log shows upgraded from release 0.3.0 is as hard to notice as a snapshot.

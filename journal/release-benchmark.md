@@ -111,5 +111,5 @@ The baseline shuffled 8.92 GB, and the new build shuffled 6.86 GB.
 - The new build's three runs of the rollup differ by 17%, which is more than several of the margins above.
 - The VM's 32 cores waited for the host for 54 s in all during the four minutes that covered the few groups, the several DISTINCT columns, the nearly unique groups
   and TPC-H Q1, and for 50 s during the minute that included the baseline's first run. In each of the other parts they waited for under 10 s.
-- Spark was not run. [Its figures](../docs/reference/benchmarks.md#the-spark-plug-in) come from other machines.
+- Spark was not run. [Its figures](earlier-benchmarks.md#the-spark-plug-in) come from other machines.
 - [The default size of `tidewater run`](default-size.md) and [separate machines](release-nights.md) were measured on other occasions.

@@ -36,3 +36,9 @@ A new holder that restarts forgets what it had left to verify. It has just writt
 **Wrong guess.** The failed shrink was first put down to the wait growing again once a removal left few members dead. That can happen, so a deadline now never moves later, but it was not the cause.
 
 A removed worker used to rejoin through its `--peers`, which after a turnover are all gone. It now also uses the member that told it of its removal.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+A dead member's removal does not wait for a file's fourth replica to be replaced.

@@ -20,3 +20,10 @@ Ctrl-Z and `Ctrl-\` arrive as bytes too, so that the shell can [give the termina
 A dumb terminal stays in canonical mode, so that the kernel echoes and edits. Ctrl-C is made an end of line there, and so arrives in order too.
 
 The cost is that the shell consumes what is typed after `exit`.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+Ctrl-C cancels the running statement, and drops those that wait. After Ctrl-Z and `bg`, a statement goes on, and lines that were typed ahead wait for
+`fg`.

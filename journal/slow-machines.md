@@ -66,3 +66,10 @@ were looked at. Three of these outputs were checked against the reference, and a
   100 ms, so the runs were recomputed only at the end of the stage.
 
 The passive signs above now only make a suspect, which a probe must confirm: see [overload.md](overload.md).
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+A slow worker gives up any leadership, unless only its link is slow and the cluster has 64 workers or more. So does a leader behind a saturated link.
+In a large cluster, a worker that falls far behind in a shuffle loses its share of it. An exclusion is shown for 10 minutes after its job has ended.

@@ -111,3 +111,24 @@ which the plug-in cannot change, and 40% in reading and converting the result.
 | Read the driver's result with Spark's own file scan, in columnar batches, in place of one task for each file | About 1% on one machine. On eight, 96 tasks became 32, and 7.9 s became 7.2. Kept |
 | Return integer sums as BIGINT, which spares Spark a `BigDecimal` | About 3%, as a share of the job's own time. Removed |
 | Let Tidewater write the final files | Not built. It would bypass Spark's commit protocol, its options for writing and the table formats |
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+An aggregation stays in Spark wherever Tidewater's answer could differ. The common cases are:
+
+- An expression that depends on a session time zone other than UTC.
+- Arithmetic and casts that could overflow, with `spark.sql.ansi.enabled` off. Sums are still pushed down.
+- Input that Spark has already partitioned or bucketed by the keys.
+- Struct fields, columns with defaults, `input_file_name()` and `_tmp_metadata_row_index`.
+- Filters for which Spark itself can skip matching rows, such as comparing a float with zero or NaN.
+- An aggregation over `UNPIVOT` or a sliding window, unless a key tells a row's copies apart.
+- Delta tables with deletion vectors or column mapping, and Iceberg tables with delete files, imported files or renamed
+  columns.
+- `spark.io.encryption.enabled`, `spark.sql.caseSensitive`, `spark.sql.optimizer.metadataOnly`, or a `LEGACY` rebase
+  mode.
+- Files whose types contradict the table's, or that have a `.crc` file but no page checksums.
+
+Where Spark has no single answer, the plug-in gives one that Spark can give. For example, it keeps a NaN that passes a
+filter, as Spark does with `spark.sql.parquet.filterPushdown` off.

@@ -81,3 +81,11 @@ The history checker found no broken promise in 3,735 calls, with every run saved
 - A run that overflowed through eviction is read back and written again if it is saved.
 - A new leader does not list the store, so the runs of workers that were lost together with the old one are recomputed.
 - Nothing was built or run for Arm. The project needs Rust 1.95, and conda-forge has that target's library only up to 1.94.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+The store's client and buffers take about 7% of a cap of 1 GiB, and 2% of 16 GiB. Reading ahead borrows up to half of the memory for runs. A worker
+whose store does not answer at its start logs an error, and uses the store once that answers. A new leader learns of saved runs from the workers that
+serve them. A job's objects are under `CLUSTER/JOB-VERSION/`, and if the whole cluster was killed, they are deleted once it is back.

@@ -1,6 +1,6 @@
 # Each query of h2o and ClickBench
 
-These are the times behind the summary in [the benchmarks](../docs/reference/benchmarks.md#other-queries), from a development build of 0.3.0.
+These are the times behind the summary in [the benchmarks](earlier-benchmarks.md#other-queries), from a development build of 0.3.0.
 
 ```sh
 python bench/standard.py target/release/tidewater --rows 30000000

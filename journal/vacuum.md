@@ -20,3 +20,15 @@
 335 MiB. Each is one run of a lightly optimised build, with 64 commits read at once, which is now 16. So memory still grows with the log, far beyond the 35 bytes a file of our own table. We did not profile it.
 
 Delta's log and Iceberg's metadata files are left, since retries look for their commits there. The cost is that statistics may keep single values of erased rows.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+VACUUM reports each reason for which it keeps an old file:
+
+- A tag or a branch needs it. VACUUM removes neither.
+- No version names it, and it is under three days old, so it may belong to an open commit. A write must not take longer than that.
+- It is hidden, as the files of an export that was never published are.
+- No version names it, and another Iceberg table has or had the same folder.
+- Its rows are only marked as deleted, by another engine. Run OPTIMIZE first.

@@ -44,3 +44,12 @@ Recolouring 1,000 workers, with layout, takes 10 ms.
 **Still wrong: the time left.** It assumes that the rest goes at the pace so far. With 1,000 workers held to 100 KiB/s each, it said 36 s
 at 36%, and the job was still running 195 s later: only 74 workers had a range of the next stage, and two more workers were lost. At 98% it
 said 3 s while a lost task was being redone. The example alert therefore also fires once the deadline has simply passed.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+A repeat of an earlier request, a superseded export and a change that finds nothing to do leave the alert of another request. Beyond 64 alerts for
+writes, one more names the oldest destinations. On a job's page, the time left is too optimistic while work is being redone. If a statement has
+several jobs, the state, the times and the Cancel button are the statement's. Only an aggregation's keys are counted. The search covers the SQL that a
+job's page shows, and says how many statements it knows only in part. The five hottest keys are estimates until the job succeeds.

@@ -43,3 +43,15 @@ Loopback has almost no latency, so this understates the gain from fetching 64 sm
 
 **Under faults.** A soak of three minutes with `--exports`, encryption, S3 and cgroups had 15 episodes. It compared 420 answers with the
 reference and found no violation, and the largest worker peaked at 50.8 MiB.
+
+## The exact rules
+
+The manual of 0.4.0 leaves out these details.
+
+On a file system, the client verifies the staged files' checksums before it publishes them. It writes an output in tmpfs itself if the workers'
+cgroups allow less than twice their `--memory`. Workers of another release only copy files, and there is no direct output until an upgrade is
+finalized. If neighbouring rows fall in many partitions, the job sorts them by partition first.
+
+Text is not padded for a `CHAR(n)` partition column whose names have no padding. Such a column refuses a `CHAR` of another length, and text with other
+padding. When an emptied output is refilled after its results have left the cluster, a tiny query is computed again with its first `now()`, and a
+request that no cluster remembers runs with the present time.
