@@ -564,3 +564,18 @@ An independent model reader judged the existing tests that changed between `930e
 | The property tests of codecs, counters and selections, the fuzzer, and the test of labels | They add forms and cases. Those of codecs and counters now share their cases between the old and the new forms |
 | Golden files | Only those of format 14 changed, which is unreleased |
 | The others | They follow new names and signatures, or moved |
+
+## Saving runs after a notice and two losses
+
+`notice_and_losses_make_a_job_save_its_runs` waited for a worker to leave, killed two others, and then required as many manifests as the map has tasks. That is wrong
+if the worker leaves late, because [only runs that are still to be read are saved](spill-store.md#a-test-that-required-unneeded-runs). It failed in 2 of 16 runs under load.
+
+| Before | Now |
+|---|---|
+| The job had merges, which make a map run unneeded | It has none. The input, the workers, the links, the three signals and the limit of 60 s are the same |
+| The two losses came after the worker had left | They come once it has saved a run of the map. It must still leave |
+| After the notice, there had to be more manifests than finished ranges | One of that worker's own map runs must have a manifest |
+| After the losses, the manifests of all stages were counted | Only the map's count |
+
+The old steps remain as `a_job_with_merges_outlasts_notice_and_losses`, which requires the departure and an exact answer. What a job with merges saves is checked
+in virtual time, for every moment of the losses, by `after_a_notice_and_two_losses_at_any_moment_further_losses_cost_no_run`. That and the new case both fail if a job needs three losses to write through.

@@ -74,11 +74,26 @@ The history checker found no broken promise in 3,735 calls, with every run saved
 | With SeaweedFS, small objects outlasted their job | The sweep | A new server held the first writes for over 15 s. Each check had a new name, and its write arrived after it was given up. A process now has one name for its checks, and deletes it again 30 s after an outage |
 | Once in CI, a job that wrote through mapped 18 splits again after its elastic workers were replaced | A race in the test, which waits one second for the leader to hear of the saves | Found by reading, and shown in the scheduler's model: when the survivors hold most runs, the rule that maps splits again on newcomers deleted saved runs too. Those are now opened elsewhere. Only retiring them was tried first, and left the running readers on the old links, for a night of 76 s |
 
+## A test that required unneeded runs
+
+`notice_and_losses_make_a_job_save_its_runs` failed twice in CI with "the job does not write through". Eight copies on eight busy cores showed it in 2 of 16 runs.
+The guesses were a lost request to save, two deaths counted as one, and a change of leader. The logs showed none of them.
+
+In both runs the worker that got notice saved its runs within a second, but was in one of the last merges. It finished that after 7 s, and served the reader of its output for 4 s more.
+So it left when 13 of 14 ranges were done and saved. The test then killed two workers, and the job counted both losses, but no run of the map was to be read again. It ended with 20 manifests, and without redoing a task.
+
+| Option | Why not |
+|---|---|
+| Save the runs that nothing will read | It writes most of the shuffle for nothing, and the job may still end first |
+| Cancel a leaving worker's attempts and redirect its readers | It throws work away within the grace period, and the notice may still come at the end of the merges |
+| [Replace the test](replaced-tests.md#saving-runs-after-a-notice-and-two-losses) | Chosen |
+
 ## Not done
 
 - A task's own spills, and the drafts of result files, still need a local disk.
 - The counts of requests are in the workers' logs, and not in the job's report.
 - A run that overflowed through eviction is read back and written again if it is saved.
+- A new leader counts losses from zero, so a job that wrote through because of its losses stops until it has lost two more.
 - A new leader does not list the store, so the runs of workers that were lost together with the old one are recomputed.
 - Nothing was built or run for Arm. The project needs Rust 1.95, and conda-forge has that target's library only up to 1.94.
 

@@ -6,10 +6,11 @@ The store is the mock S3, or SeaweedFS if the variable WEED has the path of its 
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,7 @@ ROWS = ("--rows=6000000", "--rows-per-file=500000")
 NO_DISK, SMALL_DISK = "2m", "90m"
 # With this the distinct stage takes several seconds, so that a fault can be placed in it.
 SLOW_LINKS = "--network-rate=3MiB"
+LOG_ATTEMPTS = "--log-level=info,tidewater_worker::threads=debug"
 
 
 class Store:
@@ -111,12 +113,12 @@ def workers(folder: Path, *flags: str, elastic: int = 3, disk: str | None = None
 class Rollup:
     """The rollup, from its start."""
 
-    def __init__(self, fleet: Fleet, memory_mib: int = 192) -> None:
+    def __init__(self, fleet: Fleet, memory_mib: int = 192, flags: Sequence[str] = ()) -> None:
         self.fleet, self.memory_mib, table = fleet, memory_mib, fleet.folder / "scans"
         if not table.exists():
             ok(tidewater("scans", "write", table, *ROWS))
         words = ["run", ok(tidewater("scans", "sql")).stdout, f"--table=scans={table}", "--split-size=4MiB", "--save=totals"]
-        self.id = fleet.call(*words, "--detach", "--time-limit=10m")
+        self.id = fleet.call(*words, *flags, "--detach", "--time-limit=10m")
 
     def stage(self, name: str) -> dict[str, Any]:
         stages = self.fleet.ask("job", "show", self.id)["stages"]
@@ -183,19 +185,43 @@ def a_job_that_writes_through_maps_nothing_twice(folder: Path) -> None:
         expect(job.stage("map")["redone"] == before, f"{job.stage('map')['redone'] - before} splits were mapped again")
 
 
+def map_runs(log: str) -> set[str]:
+    """Returns the names that the manifests of the map's runs would have."""
+    return {f"run-{attempt}" for attempt in re.findall(r"an attempt succeeded \S+ attempt=(\S+) stage=0 ", log)}
+
+
 @case
 def notice_and_losses_make_a_job_save_its_runs(folder: Path) -> None:
     """A worker saves its runs after SIGTERM. After two losses, all workers do."""
     store = shared_folder(folder)
-    with workers(folder, store.flag, "--network-rate=2MiB", "--grace=5m", elastic=4) as fleet:
+    with workers(folder, store.flag, LOG_ATTEMPTS, "--network-rate=2MiB", "--grace=5m", elastic=4) as fleet:
+        def saved() -> set[str]:
+            return {Path(name).name for name in store.manifests()} & map_runs(fleet.logs())
+
+        # Only runs that are still to be read are saved. Without merges all of the map's are, until the distinct stage ends.
+        job = Rollup(fleet, flags=["--merge-on-reducers=false"])
+        job.reach("map", 1)
+        made = {n: map_runs((folder / f"n{n}.log").read_text(errors="replace")) for n in fleet.elastic()}
+        leaving, *others = sorted(made, key=lambda n: -len(made[n]))
+        fleet.processes[leaving].send_signal(signal.SIGTERM)
+        eventually(lambda: saved() & made[leaving], "it saved none of the map's runs")
+        # The losses do not wait for it to leave, because it serves its readers, who may be the stage's last.
+        fleet.kill(others[:2])
+        eventually(lambda: len(saved()) >= job.stage("map")["tasks"], "the job does not write through")
+        eventually(lambda: fleet.processes[leaving].poll() is not None, "the worker has not left")
+        job.finish()
+
+
+@case
+def a_job_with_merges_outlasts_notice_and_losses(folder: Path) -> None:
+    """The answer is exact if a worker leaves during the merges, and two more are lost once it has left."""
+    with workers(folder, shared_folder(folder).flag, "--network-rate=2MiB", "--grace=5m", elastic=4) as fleet:
         job = Rollup(fleet)
         job.reach("map", 1)
         leaving, *others = fleet.elastic()
         fleet.processes[leaving].send_signal(signal.SIGTERM)
         eventually(lambda: fleet.processes[leaving].poll() is not None, "the worker has not left")
-        expect(len(store.manifests()) > job.stage("distinct")["done"], "it saved none of the map's runs")
         fleet.kill(others[:2])
-        eventually(lambda: len(store.manifests()) >= job.stage("map")["tasks"], "the job does not write through")
         job.finish()
 
 

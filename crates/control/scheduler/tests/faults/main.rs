@@ -16,6 +16,7 @@ mod passes;
 mod random_stages;
 mod remapping;
 mod resuming;
+mod saving;
 mod slow;
 mod splitting;
 
