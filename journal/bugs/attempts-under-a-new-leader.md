@@ -13,3 +13,5 @@ Bug 833, found by an independent model tester of the known issues.
 **Cost.** One more event in format 13.
 
 **Since then.** A new leader [continues a pass](../space-at-full-size.md), which `a_pass_that_outlasts_each_leader_ends` tests. Fragments, and the attempts that are running in a pass, still start again.
+
+A leader that had just restarted did not wait for elastic workers, and [declined their late offers](../resuming-attempts.md#offers-that-come-late) for tasks that awaited a retry. Both are fixed.

@@ -278,6 +278,9 @@ impl ControlPlane {
 
     fn deliver(&mut self, Envelope { cluster, from, to, term, body }: Envelope) {
         let cx = &mut self.cx;
+        if from.is_elastic() && cluster == cx.cluster {
+            self.worker.record_seeker(from);
+        }
         match (body, &mut self.leader) {
             _ if (cluster, to, term) != (cx.cluster, cx.me, cx.term) => {}
             (SessionMessage::CommandBatch(commands), _) => self.worker.handle_commands(cx, commands),
@@ -291,6 +294,7 @@ impl ControlPlane {
         let cx = &mut self.cx;
         match message {
             ElasticMessage::FindLeader { reply_to } => {
+                self.worker.record_seeker(WorkerId::elastic(&reply_to));
                 if let Some(leader) = cx.leader.and_then(|id| cx.worker(id)).cloned() {
                     let answer =
                         ElasticMessage::Leader { cluster: cx.cluster, term: cx.term, leader: Some(leader) };
@@ -446,8 +450,8 @@ impl ControlPlane {
         if leader == Some(cx.me) {
             tracing::info!(term, "leading");
             cx.consensus.set_catalog_size(cx.catalog.footprint());
-            self.leader =
-                Some(Leader::new(cx, &self.worker.down, &self.worker.silent, self.worker.elastic_workers));
+            let elastic_workers = self.worker.expected_elastic_workers(cx);
+            self.leader = Some(Leader::new(cx, &self.worker.down, &self.worker.silent, elastic_workers));
         }
         self.worker.leader_changed();
     }

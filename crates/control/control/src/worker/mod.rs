@@ -41,6 +41,7 @@ use crate::repeated_sources::RepeatedSources;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const URGENT_PAUSE_PERCENT: u8 = 50;
 const MAX_REPORTED_RUNS: usize = 4096;
+const MAX_SEEKERS: usize = 4096;
 
 pub(crate) struct Worker {
     incarnation: u64,
@@ -57,7 +58,9 @@ pub(crate) struct Worker {
     /// Whether an operator has drained this elastic worker.
     is_drained: bool,
     /// See [`CommandBatch::elastic_workers`].
-    pub elastic_workers: u32,
+    elastic_workers: u32,
+    /// The elastic workers that have looked for a leader here, until this process has a session and is told their number.
+    seekers: BTreeSet<WorkerId>,
     /// The elastic peers to ask the leader about.
     lookups: BTreeSet<WorkerId>,
     pub plans: PlanTransfers,
@@ -86,6 +89,7 @@ impl Worker {
             lease: None,
             is_drained: false,
             elastic_workers: 0,
+            seekers: BTreeSet::new(),
             lookups: BTreeSet::new(),
             plans: PlanTransfers::default(),
             down: BTreeSet::new(),
@@ -103,6 +107,7 @@ impl Worker {
             return;
         }
         self.elastic_workers = commands.elastic_workers;
+        self.seekers.clear();
         self.lease.iter_mut().for_each(|lease| lease.renew(cx.uptime, commands.elastic_workers));
         if commands.session_id > self.session_id {
             (self.session_id, self.channel) = (commands.session_id, Channel::new());
@@ -214,6 +219,20 @@ impl Worker {
         if self.lease.as_mut().is_some_and(|lease| lease.follow(cx, cluster, term, leader)) {
             self.leader_changed();
         }
+    }
+
+    /// Records that an elastic worker has asked this member who leads, or has taken it for the leader.
+    pub fn record_seeker(&mut self, worker: WorkerId) {
+        if !self.has_had_session() && self.seekers.len() < MAX_SEEKERS {
+            self.seekers.insert(worker);
+        }
+    }
+
+    /// Returns how many elastic workers this member must wait for if it becomes the leader. Their number is not logged, so
+    /// after a restart it knows only of those that it has heard from, which may have attempts and runs of the open jobs.
+    pub fn expected_elastic_workers(&self, cx: &ControlContext) -> u32 {
+        let is_busy = cx.catalog.jobs.all_open().next().is_some();
+        self.elastic_workers.max(if is_busy { self.seekers.len() as u32 } else { 0 })
     }
 
     pub fn handle_refusal(&self, cx: &mut ControlContext, incarnation: u64, reason: String) {

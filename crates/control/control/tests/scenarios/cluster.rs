@@ -66,6 +66,10 @@ pub struct Machine {
 }
 
 impl Machine {
+    pub fn is_running(&self, attempt: AttemptId) -> bool {
+        self.due.values().any(|due| matches!(due, Pending::Attempt(task, ..) if task.attempt == attempt))
+    }
+
     fn id(&self) -> Option<WorkerId> {
         self.disk.log.as_ref().map(|log| log.id()).or(self.id.filter(|id| id.is_elastic()))
     }

@@ -1,7 +1,7 @@
 //! Tests of elastic workers: what they cost the cluster, and what survives their loss and the leader's.
 
 use tidewater_control::protocol::ClientRequest;
-use tidewater_types::{ByteCount, JobState, StageId};
+use tidewater_types::{ByteCount, JobState, StageId, TaskDescription};
 
 use crate::client::plan;
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -40,6 +40,27 @@ fn a_new_leader_adopts_the_runs_of_elastic_workers() {
     // The old leader had eight runs, and each worker loses at most its running attempt.
     assert!(maps <= 230 + 8 + 23, "{maps}");
     assert!(cluster.machines[3..].iter().all(|it| it.disk.files.is_empty() && it.disk.log.is_none()));
+}
+
+#[test]
+fn a_leader_that_has_just_restarted_waits_for_the_attempts_of_elastic_workers() {
+    let mut cluster = mixed_cluster(3, 2);
+    cluster.submit(plan(5, 600_000, Some("totals")));
+    cluster.run_for(SECOND);
+    let is_on_elastic =
+        |task: &&TaskDescription| cluster.machines[3..].iter().any(|it| it.is_running(task.attempt));
+    let splits = Vec::from_iter(cluster.started.iter().filter(is_on_elastic).map(|it| it.coverage.clone()));
+    let mut reelections = 0;
+    for _ in 0..20 {
+        let leader = cluster.leader().unwrap();
+        cluster.machines[leader].disk.is_log_current = true;
+        cluster.restart(leader);
+        cluster.run_until(10 * SECOND, |cluster| cluster.leader().is_some());
+        reelections += usize::from(cluster.leader() == Some(leader));
+        cluster.run_for(2 * SECOND);
+    }
+    assert!(reelections > 1, "no member led before it had had a session");
+    assert_eq!(cluster.started.iter().filter(|task| splits.contains(&task.coverage)).count(), 2);
 }
 
 #[test]

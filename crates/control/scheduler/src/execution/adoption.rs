@@ -136,7 +136,7 @@ impl Adoption {
             let worker = *worker;
             let State { graph, workers, attempts, .. } = execution.state();
             let may_run = |&task: &TaskId| {
-                matches!(graph.state(task), TaskState::Blocked | TaskState::Ready | TaskState::Running)
+                (graph.state(task).is_runnable() || graph.state(task) == TaskState::Blocked)
                     && workers[worker].is_usable()
                     && !attempts.is_running_on(task, worker)
                     && graph.input_pass(task.stage).or(graph.output_pass(task.stage, &None)).is_none()

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
-use tidewater_types::{ByteCount, JobId, OngoingAttempt, Redirect, StageId, TaskStats, WorkerId};
+use tidewater_types::{
+    ByteCount, Failure, JobId, OngoingAttempt, Redirect, StageId, TaskError, TaskStats, WorkerId,
+};
 
 use crate::cluster::{Fault, SimCluster};
 use crate::common::{exchange, member, plan, succeed};
@@ -101,6 +103,34 @@ fn a_reader_of_runs_that_were_lost_with_the_old_leader_gives_up_its_slot() {
         };
         assert!(!is_cancelled_after_refusal_of(other));
         assert!(is_cancelled_after_refusal_of(old_leader));
+    }
+}
+
+#[test]
+fn a_late_offer_is_taken_although_the_task_has_failed_elsewhere_meanwhile() {
+    let members = Vec::from_iter((0..3).map(|id| member(id, id, 1)));
+    let [unsuitable, late] = [0, 2].map(WorkerId);
+    let plan = Arc::new(plan(external_table(&members, 1), vec![exchange(1, &[])]));
+    let now = Duration::ZERO;
+    let map =
+        JobScheduler::new(JobId(1), 1, plan.clone(), &members, now).next_task(late, false, now).unwrap();
+
+    for is_retry_pinned in [false, true] {
+        let mut second = JobScheduler::new(JobId(1), 2, plan.clone(), &members[..2], now);
+        let doomed = second.next_task(unsuitable, false, now).unwrap();
+        let error = TaskError::UnsuitableWorker(Failure::data("the file may not be read"));
+        second.attempt_failed(unsuitable, doomed.attempt, error, now);
+        if is_retry_pinned {
+            second.tick(now);
+        }
+        second.worker_up(&members[2], now);
+        second.resume(late, OngoingAttempt::of(&map).unwrap(), now);
+        let now = Duration::from_secs(2);
+        second.tick(now);
+        assert!(std::iter::from_fn(|| second.poll_action()).all(|it| matches!(it, SchedulerAction::Wake(_))));
+        assert!(members.iter().all(|it| second.next_task(it.id, false, now).is_none()));
+        second.attempt_succeeded(late, succeed(late, map.clone(), TaskStats::default()), now);
+        assert_eq!(second.next_task(late, false, now).unwrap().stage, StageId(1));
     }
 }
 
