@@ -15,6 +15,7 @@ use tidewater_types::{
 use crate::compression::subdivide_map_buckets;
 use crate::cost::{ClusterModel, CostEstimate, Load};
 use crate::cut::{DraftExchange, DraftJob, DraftScan};
+use crate::file_order;
 use crate::overrides::PlanOverrides;
 use crate::resources::Resources;
 use crate::sample::SampleStats;
@@ -40,6 +41,7 @@ pub struct StagedJob {
     pub stages: Vec<StagePlan>,
     pub inputs: Vec<PlannedInput>,
     pub side_inputs: Vec<PlannedInput>,
+    pub has_reordered_files: bool,
 }
 
 pub struct PlannedInput {
@@ -74,7 +76,7 @@ impl StagedJob {
         overrides: PlanOverrides,
     ) -> Result<Self, Failure> {
         let read_exchanges = order_exchanges(&mut draft);
-        group_files_by_holders(&mut draft);
+        let keeps_order = file_order::scans_in_order(&draft);
         let mut physical = PhysicalPlan {
             stages: draft.stages.iter_mut().map(|it| std::mem::take(&mut it.stage)).collect(),
             exchanges: draft.exchanges.iter().map(|it| it.content.clone()).collect(),
@@ -102,13 +104,21 @@ impl StagedJob {
             .reserve_for_long_rows(draft.max_row_bytes);
         physical.aggregations.iter_mut().for_each(|plan| plan.budget = physical.budget);
 
-        let mut job = Self { cluster, draft, physical, stages: vec![], inputs: vec![], side_inputs: vec![] };
+        let mut job = Self {
+            cluster,
+            draft,
+            physical,
+            stages: vec![],
+            inputs: vec![],
+            side_inputs: vec![],
+            has_reordered_files: false,
+        };
         for branch in job.physical.broadcasts.iter_mut().flat_map(|it| &mut it.branches) {
             add_input(branch, &mut job.side_inputs, &job.draft.scans, open, |_| WHOLE_FILES)?;
         }
         for (position, exchange) in read_exchanges.into_iter().enumerate() {
             let first_input = job.inputs.len();
-            job.add_inputs(position, task_memory, open, overrides)?;
+            job.add_inputs(position, &keeps_order, task_memory, open, overrides)?;
             let branches = &job.physical.stages[position].branches;
             let source = exchange.map(StageSource::Exchange).unwrap_or_else(|| match branches[0].source {
                 Source::Materialized(stage) => StageSource::Materialized(stage),
@@ -124,6 +134,7 @@ impl StagedJob {
     fn add_inputs(
         &mut self,
         stage: usize,
+        keeps_order: &[bool],
         task_memory: ByteCount,
         open: &dyn FileOpener,
         overrides: PlanOverrides,
@@ -142,7 +153,19 @@ impl StagedJob {
         let usual = self.cluster.split_size_for_columns(usual, bytes, read_bytes, rows);
         let usual = if reads_objects { usual.max(self.cluster.min_object_split_size(bytes)) } else { usual };
         let size = |scan: &DraftScan| overrides.split_size.unwrap_or(usual.max(scan.estimate.min_split_size));
-        branches.iter_mut().try_for_each(|branch| add_input(branch, &mut self.inputs, scans, open, size))
+        for branch in branches {
+            if let Source::Table(number) = branch.source
+                && !keeps_order[number]
+                && let scan = &mut self.draft.scans[number]
+                && let Some(files) =
+                    file_order::grouped_by_holders(&scan.table.files, size(scan), self.cluster.workers)
+            {
+                scan.table.files = files;
+                self.has_reordered_files = true;
+            }
+            add_input(branch, &mut self.inputs, &self.draft.scans, open, size)?;
+        }
+        Ok(())
     }
 
     /// The stages whose files a stage reads whole: for the broadcasts that it probes, for those that these probe in turn, and
@@ -383,27 +406,6 @@ fn together(phases: impl Iterator<Item = Phase>) -> Phase {
         load: all.load + phase.load,
         tasks: all.tasks.saturating_add(phase.tasks),
     })
-}
-
-/// Only adjacent files with the same holders can share a split. So a cluster table is read in the order of its files' holders,
-/// unless the order of its rows reaches the result.
-fn group_files_by_holders(draft: &mut DraftJob) {
-    let mut keeps_order = vec![false; draft.scans.len()];
-    for stage in &draft.stages {
-        for branch in &stage.stage.branches {
-            if let Source::Table(scan) = branch.source {
-                let has_head = branch.operators.iter().any(|it| matches!(it, Operator::Head(_)));
-                keeps_order[scan] |= has_head || stage.sink == StageSink::Files;
-            }
-        }
-    }
-    for (scan, _) in draft.scans.iter_mut().zip(keeps_order).filter(|(_, keeps_order)| !keeps_order) {
-        if scan.table.files.has_holders() {
-            let mut files = scan.table.files.to_vec();
-            files.sort_by(|one, other| one.holders().cmp(other.holders()));
-            scan.table.files = files.into();
-        }
-    }
 }
 
 /// If a branch reads one of the draft's `scans`, makes that the next of `inputs`.

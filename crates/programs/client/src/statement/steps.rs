@@ -165,7 +165,11 @@ impl CheckedQuery {
                 let reads_one_table = self.tables.len() == 1 + usize::from(self.summary.lists_unread_target)
                     && !self.summary.lists_partitions
                     && self.definitions.is_empty();
-                if reads_one_table && !self.bound().has_prerequisite && !self.may_skip_log {
+                if reads_one_table
+                    && !self.bound().has_prerequisite
+                    && !self.may_skip_log
+                    && !planned.has_reordered_files
+                {
                     let stored = plan.all_inputs_mut().zip(&reads).filter(|(_, version)| version.is_some());
                     stored.for_each(|(input, _)| input.files = Default::default());
                 }
