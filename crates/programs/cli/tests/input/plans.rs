@@ -216,3 +216,33 @@ fn large_workers_are_planned_to_write_each_row_once_and_to_read_it_in_large_piec
         assert!(size.replace(' ', "").parse::<ByteCount>().unwrap() >= ByteCount::kib(64), "{text}");
     }
 }
+
+#[test]
+fn a_shuffle_that_is_merged_is_compact_only_on_slow_links() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("scans").display().to_string();
+    tidewater(&["scans", "write", &path, "--rows", "8000000"]).succeeded();
+    let cluster = ["--workers", "800", "--cores", "1", "--memory", "64MiB", "--input-size", "1TB"];
+    for (link, is_compact) in [("1250MB", false), ("50MB", true)] {
+        let options = [&cluster[..], &["--link-bandwidth", link]].concat();
+        let plan = explain_as_json(&format!("scans={path}"), &options);
+        let text = plan["plan"].as_str().unwrap();
+        assert!(text.contains("Stage distinct merge"), "{text}");
+        assert_eq!(text.contains("The shuffle is compact"), is_compact, "{text}");
+    }
+}
+
+#[test]
+fn small_files_with_the_same_holders_share_a_task_of_a_logged_job() {
+    let cluster = Cluster::start(4);
+    let files = ["--rows", "200000", "--rows-per-file", "1000", "--replicas", "2"];
+    cluster.run(&[&["scans", "save", "scans"], &files[..]].concat()).succeeded();
+    let (sql, report) =
+        ("SELECT depot, count(*) AS n FROM scans GROUP BY depot", cluster.path("report.json"));
+    cluster.run(&["run", sql, "--save", "depots", "--report", &report]).succeeded();
+    // The 200 files have at most twelve different lists of holders.
+    let tasks = read_json(&report)["stages"][0]["tasks"].as_u64().unwrap();
+    assert!(tasks <= 24, "{tasks} map tasks");
+    let total = cluster.run(&["run", "SELECT sum(n) FROM depots", "--format", "csv"]);
+    assert_eq!(total.succeeded().stdout.lines().nth(1), Some("200000"));
+}
