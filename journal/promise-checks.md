@@ -841,6 +841,6 @@ Neither record has lost data, a wrong row or a double write. The checker flagged
 exited with 4 and then succeeded. It found 319 of 324 planted errors, and a mistake in the recorder left 94 reads of the first group unchecked.
 
 Beside the records, the first tester found [bug 1420](bugs/1420-an-export-mixes-two-builds.md), and the second [bug 1425](bugs/1425-a-refused-replacement-and-its-twin.md). Three leads were not traced. Ctrl-C of a twin that was just starting gave 1 while the other published. Five queries of a client of 0.3.0 on newer workers
-or tables gave an answer that neither release gives alone. After brief TCP resets, some calls with a leader timeout of 12 s exited with 4 on a healthy cluster.
+or tables gave an answer that neither release gives alone, which has [since been traced](release-0.4.md#answers-that-neither-release-gives) as far as it can be. After brief TCP resets, some calls with a leader timeout of 12 s exited with 4 on a healthy cluster.
 
 A third tester opened 215 tables of 0.3.0 and 117 of 0.2.1, with 61 types, on `62872ef7`. Their names, types and values were the same after the upgrade and `cluster finalize`, and no retry of an old request wrote again.

@@ -579,3 +579,23 @@ if the worker leaves late, because [only runs that are still to be read are save
 
 The old steps remain as `a_job_with_merges_outlasts_notice_and_losses`, which requires the departure and an exact answer. What a job with merges saves is checked
 in virtual time, for every moment of the losses, by `after_a_notice_and_two_losses_at_any_moment_further_losses_cost_no_run`. That and the new case both fail if a job needs three losses to write through.
+
+**An independent model reader found the old test wrong, and its replacements as strict.** In the record of a failed run, the two losses came with 13 of 14 ranges done, and the job
+redid nothing, so saving more would have been a fault. The new count cannot be met by another stage's manifests, or by the leaving worker's alone. One thing has moved from real
+workers to the model: what a job with merges saves.
+
+## All changes from 0.3.1 to 0.4.0
+
+That reader also read every changed or deleted line since `b08e8957` in the reproductions, `tools/history`, `tools/audit`, `tools/sim` and the simulations of control and the scheduler,
+and the fault tests of the command. No seed, limit, wait or workload was loosened, beyond what the sections above record. These had not been read before:
+
+| Tests | Change | Verdict |
+|---|---|---|
+| `replacing.py` | Plain folders are created with `--output-format parquet`. The case of bug 1334 must pass, and checks more | As strict. The case of bug 706 now stalls a reader of a Delta table, so no test shows that bug in a plain folder |
+| `connectors.py` | Two URLs have the options that give the earlier behaviour, and the defaults have cases of their own. The case of bug 869 accepts a refusal, with an empty table | As strict |
+| `sampled_types.py` | A doubtful total must have the same message, and exit code 2 in place of any failure. Two expected failures must pass | Stricter |
+| Control's `scenarios/cluster.rs` | A worker verifies only its own replica, so no stalled link can fail a verification. Clusters can be founded in any old format | It follows the product. Its waits are the same |
+| The scheduler's `faults/cluster.rs` | What served only waves is gone. A new leader is offered passes, and the invariants are asserted before each round of actions | Stricter |
+| `storage/spark_dialect.rs`, and the tests of attempts under a restarted leader | They only add cases | Stricter |
+
+Still weaker than in 0.3.1: a race decides which of two ways [one test](#a-job-that-fails-in-either-of-two-ways) checks. Its old assertion cannot return, since one way now succeeds.

@@ -1043,3 +1043,4 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |
 | 1530 to 1533 | [Alerts and pages that said more than was known](alerts-that-said-too-much.md) |
 |  | [A range of a listing could hide a key that came late](a-range-hid-a-late-key.md) |
+|  | [A client and workers of two releases gave an answer that neither gives](two-releases-in-one-query.md) |

@@ -348,5 +348,26 @@ def a_late_separator_of_times_is_seen_before_finalize(folder):
     expect(done.returncode or rows(done) == ["1"], done.stdout)
 
 
+@open_bug
+def a_long_json_number_equals_itself_on_old_workers(folder):
+    """A number that `->>` takes from a row equals the same one from a constant, as it does in either release alone.
+
+    Class: WRONG
+    Cause: the client computes the constant and the workers the row, and only those of 0.3.1 round it to a double.
+    Fix: see journal/bugs/two-releases-in-one-query.md.
+    """
+    document = '{"n": 1234567890123456.78}'
+    words = f"SELECT count(*) FROM t WHERE (doc ->> 'n') = ('{document}' ->> 'n')", *table(folder, "t", doc=document)
+    with old_cluster(folder):
+        cluster = "--cluster", folder / "old"
+
+        def count(binary=None):
+            job = ok(tidewater("run", *words, "--detach", *cluster, binary=binary)).stdout.strip()
+            return rows(tidewater("job", "wait", job, "--format", "csv", *cluster, binary=binary))
+
+        assert rows(run(*words)) == count(released("0.3.1")) == ["1"]
+        expect((found := count()) == ["1"], f"it counts {found}")
+
+
 if __name__ == "__main__":
     main()
