@@ -348,6 +348,16 @@ impl Consensus {
         self.output.events.pop_front()
     }
 
+    /// Frees the room for more than `messages` in each outgoing queue. No queued message is dropped.
+    pub fn shrink_queues(&mut self, messages: usize) {
+        self.output.transmits.shrink_to(messages);
+        self.output.events.shrink_to(messages);
+        if let Lifecycle::Joined(node) = &mut self.phase {
+            node.cx.outbox.shrink_to(messages);
+            node.cx.events.shrink_to(messages);
+        }
+    }
+
     pub fn poll_timeout(&self) -> Duration {
         match &self.phase {
             Lifecycle::Bootstrap(bootstrap) => bootstrap.poll_timeout(),

@@ -59,6 +59,9 @@ pub use crate::replay::ReplayedCatalog;
 use crate::worker::{Lease, Worker};
 
 const TICK: Duration = Duration::from_millis(100);
+/// A follower's queues keep room for this many entries. A campaign or a trusted disk sends a message to every member, and
+/// in a large cluster that would leave megabytes of empty queues, which the tasks need.
+const FOLLOWER_QUEUE_CAPACITY: usize = 64;
 
 pub struct ControlPlane {
     cx: ControlContext,
@@ -273,6 +276,9 @@ impl ControlPlane {
             if self.worker.resources.store.is_usable() {
                 self.store_sweeps.tick(&mut self.cx);
             }
+        } else {
+            self.cx.consensus.shrink_queues(FOLLOWER_QUEUE_CAPACITY);
+            self.cx.actions.shrink_to(FOLLOWER_QUEUE_CAPACITY);
         }
     }
 
@@ -466,4 +472,28 @@ fn encode_for_log(version: FormatVersion, value: &impl Serialize) -> Bytes {
 /// worker that skipped an entry would diverge from the others, so one that cannot decode an entry must stop.
 fn decode_from_log<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> T {
     format::decode(bytes).expect("the log has a version that this build supports")
+}
+
+#[test]
+fn a_follower_frees_the_queue_that_a_burst_has_filled() {
+    const BURST: u64 = 4000;
+    let me = tidewater_types::Member {
+        id: WorkerId(0),
+        address: "a:1".into(),
+        failure_domain: "a".into(),
+        memory: ByteCount::mib(64),
+        cores: 1,
+    };
+    let mut control =
+        ControlPlane::new(ConsensusConfig::new(me, vec!["b:1".into()], 1), None, Duration::ZERO);
+    for call_id in (0..BURST).map(CallId) {
+        control
+            .handle(Duration::ZERO, ControlEvent::Request { call_id, request: ClientRequest::Affiliation });
+    }
+    control.handle(TICK, ControlEvent::Timeout);
+    let actions = std::iter::from_fn(|| control.poll_action());
+    assert_eq!(actions.filter(|it| matches!(it, ControlAction::Reply { .. })).count() as u64, BURST);
+
+    control.handle(2 * TICK, ControlEvent::Timeout);
+    assert!(control.cx.actions.capacity() <= FOLLOWER_QUEUE_CAPACITY);
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_datasource::AllowedPaths;
@@ -24,6 +25,8 @@ use super::usage::UsageMonitor;
 
 /// Expressions are decoded and evaluated by recursion, on an executor's main thread.
 const MAX_STACK_BYTES: u64 = 4 << 20;
+/// Trimming the heap takes a system call for each large hole in it, so short tasks share one trim.
+const HEAP_TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct ExecutorPoolConfig {
     /// The folder for runs. Call [`ExecutorPool::reopen_runs`] before it is used.
@@ -59,6 +62,7 @@ pub struct ExecutorPool {
     pub(super) sealing: Mutex<()>,
     /// The size of all the plans that the worker held when it last started an attempt.
     pub(super) plans: Mutex<ByteCount>,
+    heap_trimmed_at: Mutex<Option<Instant>>,
 }
 
 impl ExecutorPool {
@@ -90,7 +94,18 @@ impl ExecutorPool {
             usage_monitor: Arc::default(),
             sealing: Mutex::default(),
             plans: Mutex::default(),
+            heap_trimmed_at: Mutex::default(),
         }))
+    }
+
+    /// Call this before an executor gets work. The allocator keeps the pages that a burst of messages and connections has
+    /// freed, and a small worker cannot hold both those and a task.
+    pub(super) fn trim_heap(&self) {
+        let mut trimmed_at = self.heap_trimmed_at.lock();
+        if self.memory.must_unmap_code && trimmed_at.is_none_or(|at| at.elapsed() >= HEAP_TRIM_INTERVAL) {
+            tidewater_sys::process::release_free_memory();
+            *trimmed_at = Some(Instant::now());
+        }
     }
 
     /// Serves the runs that an earlier process has kept, and deletes whatever else it has left.

@@ -223,6 +223,7 @@ impl TaskSlot {
 
     /// Returns an executor for a task of `plan`, or for an export.
     fn take_executor(&mut self, plan: Option<&Arc<JobPlan>>) -> Result<Executor, ExecutorLoss> {
+        self.worker.trim_heap();
         self.executor.take_if(|executor| executor.is_bloated(plan));
         if let Some(executor) = self.executor.take().and_then(Executor::if_alive) {
             return Ok(executor);
