@@ -313,6 +313,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Changes, passes and direct output](promise-check-changes.md) | The same check, on the statements that 0.3.0 adds | |
 | [The check of 0.3.0](promise-check-release.md) | The same check on S3, Iceberg, the gateway, Spark, partitions and the upgrade. Chained random SQL found the most | |
 | [The check of format 14](promise-check-format-14.md) | The same check on request ids, the upgrade and the compact shuffle. Reading found two published exports that were called failed | |
+| [The check of what 0.4.0 adds](promise-check-0.4.md) | The same check, and the compact shuffle, the spill store, grants, VACUUM and the Spark dialect. Short statements by hand found the most | |
 | [The checks before 0.4.0](release-0.4.md) | Old tables, a rolling upgrade, the last manual's programs, the packages, and clients beside workers of another release | |
 | [Optimizations in combination](optimizations-in-combination.md) | Large tables with values that the sample misses, to turn on several data-dependent paths at once. No wrong answer in 989 queries | |
 | [Power cuts and partitions on separate machines](power-cuts-and-partitions.md) | No wrong answer and no lost write. A job of long tasks waited for the faults to end | `01bba26e` |
