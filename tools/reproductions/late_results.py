@@ -1,6 +1,8 @@
 """Results that reach their output after other writers have been there."""
 
+import fcntl
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -293,6 +295,96 @@ def a_late_result_does_not_undo_a_rollback(folder):
         (folder / "kept").rename(folder / "out/day=1")
         found = deliver(folder, cluster, job, *flags).returncode, values(folder, "out")
     expect(found == (1, ["good"]), f"expected a refusal, and got {found}")
+
+
+@case
+def a_late_result_does_not_undo_a_rollback_of_a_whole_table(folder):
+    """A table that came to its path after a job began is not replaced by that job, however it came and whatever was exported since."""
+    def swap(path, kept):
+        path.rename(path.with_name("_bad"))
+        kept.rename(path)
+
+    def copy_back(path, kept):
+        shutil.rmtree(path)
+        shutil.copytree(kept, path, copy_function=shutil.copy)
+
+    def switch(link, kept):
+        link.unlink()
+        link.symlink_to(kept)
+
+    rollbacks = [(kind, moved, swap) for kind in FORMATS for moved in ("a/b/out", "a/b", "a")]
+    rollbacks += [(kind, moved, switch) for kind in FORMATS for moved in ("a/b/out", "a")]
+    rollbacks += [("parquet", "a/b/out/month=1", swap), ("delta", "a/b/out", copy_back), ("delta", "a/b/out/_delta_log", copy_back)]
+    wrong = []
+    with local_cluster(folder, workers=1) as cluster:
+        for number, (kind, moved, roll_back) in enumerate(rollbacks):
+            path, kept, output = folder / f"{number}/{moved}", folder / f"{number}-kept", f"{number}/a/b/out"
+            flags = "--output", output, "--output-format", kind, "--partition-by=month", *BY_DAY
+            ok(run(folder, f"{day_one('good')}, 1 AS month", *flags, *cluster, f"--request-id=good-{number}"))
+            path.rename(kept)
+            if roll_back is switch:
+                path.with_name("_bad").mkdir()
+                path.symlink_to("_bad")
+            bad = f"{day_one('bad')}, 1 AS month", *flags, *cluster, f"--request-id=bad-{number}"
+            ok(run(folder, *bad))
+            # The first delivery must not hide the rollback from the second.
+            jobs = [undelivered(folder, cluster, f"{day_one('late')}, 1 AS month") for _ in range(2)]
+            roll_back(path, kept)
+            ok(run(folder, "SELECT 2 AS day, 'good' AS v, 1 AS month", *flags))
+            attempts = [deliver(folder, cluster, job, *flags) for job in jobs]
+            run(folder, *bad)
+            found = ["may be newer" in it.stderr and it.returncode for it in attempts], values(folder, output)
+            if found != ([1, 1], ["good"]):
+                wrong.append(f"{kind}, {roll_back.__name__} of {moved}: {found}")
+    expect(not wrong, f"expected refusals, and got {wrong}")
+
+
+@case
+def a_late_result_reaches_a_table_whose_surroundings_have_changed(folder):
+    """New neighbours, other partitions, and a move or a switch before the job are no rollback."""
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in FORMATS:
+            def flags(output, kind=kind):
+                return "--output", f"{kind}/link/b/{output}", "--output-format", kind, *BY_DAY
+
+            top = folder / kind
+            (top / "first/b").mkdir(parents=True)
+            (top / "link").symlink_to("first")
+            ok(run(folder, day_one("old"), *flags("out"), *cluster, f"--request-id={kind}"))
+            (top / "first").rename(top / "a")
+            (top / "link").unlink()
+            (top / "link").symlink_to("a")
+            earlier = undelivered(folder, cluster, day_one("earlier"))
+            job = undelivered(folder, cluster, day_one("late"))
+            for place in top, top / "a", top / "a/b", top / "a/b/out":
+                (place / "_new").mkdir()
+            ok(run(folder, "SELECT 2 AS day, 'other' AS v", *flags("out")))
+            # An earlier request creates this table after the later one has begun.
+            ok(deliver(folder, cluster, earlier, *flags("new")))
+            ok(deliver(folder, cluster, job, *flags("new")))
+            ok(deliver(folder, cluster, job, *flags("out")))
+            found = values(folder, f"{kind}/a/b/out"), values(folder, f"{kind}/a/b/new")
+            expect(found == (["late", "other"], ["late"]), f"{kind}: got {found}")
+
+
+@case
+def a_retry_goes_through_a_link_that_was_made_again(folder):
+    """A new link to the same table, as a new container makes, is no rollback."""
+    ok(run(folder, day_one("old"), "--output", "out", *PLAIN_BY_DAY))
+    (folder / "link").symlink_to("out")
+    with local_cluster(folder, workers=1) as cluster:
+        request = day_one("new"), "--output", "link", *PLAIN_BY_DAY, *cluster, "--request-id=new"
+        # The first attempt cannot publish while the table is locked.
+        lock = os.open(folder / "out", os.O_RDONLY)
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with subprocess.Popen([options.binary, "run", *request], cwd=folder, stderr=subprocess.DEVNULL) as client:
+            wait(lambda: '"succeeded"' in tidewater("job", "show", "--request-id=new", "--json", *cluster).stdout, "the job to end", 120)
+            client.kill()
+        os.close(lock)
+        (folder / "link").unlink()
+        (folder / "link").symlink_to("out")
+        done = run(folder, *request)
+    expect((done.returncode, values(folder, "out")) == (0, ["new"]), last_line(done))
 
 
 @case

@@ -6,6 +6,7 @@
 //! The log says which jobs have committed, but `rm -r table/*` removes it. So a request also leaves a
 //! hidden receipt, after its commit. A job that has a receipt and no commit is older than the table that is there now.
 
+use std::cell::OnceCell;
 use std::collections::HashSet;
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -20,6 +21,7 @@ use tidewater_lake::{CommitOutcome, LakeLayout, Rejection, WrittenStatistics};
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::{Cause, Failure};
 
+use super::arrival;
 use super::order::{LateDelivery, PartitionAge, RequestOrder, may_be_newer};
 use super::owner::{Digests, OutputRequest, Owner};
 use super::partitions::{belongs_to_table, check_not_table_format};
@@ -50,6 +52,38 @@ pub(super) struct DeltaTable {
     pub replaces_own_input: bool,
     /// Whether the result is computed from the table, and is appended to it.
     pub appends_to_input: bool,
+}
+
+/// When a local table came to its path. The log does not show that, since it moves with the table.
+struct TableArrival {
+    folder_ms: u64,
+    log_ms: u64,
+}
+
+impl TableArrival {
+    fn of(table: &Path, late: &LateDelivery) -> Result<Self, Failure> {
+        let find = || {
+            let folder_ms = arrival::table_came_ms(table)?.max(late.relinked_ms()?);
+            io::Result::Ok(Self { folder_ms, log_ms: arrival::moved_ms(&table.join(LOG_FOLDER))? })
+        };
+        find().map_err(|error| {
+            Failure::unusable_path(&error, format!("{} cannot be used: {error}", table.display()))
+        })
+    }
+
+    /// Whether it came after both the job and a file that the log has with this modification time.
+    fn is_after(&self, late: &LateDelivery, modified_ms: i64) -> bool {
+        let modified_ms = modified_ms.try_into().unwrap_or_default();
+        match modified_ms <= late.submitted_ms() {
+            true => self.folder_ms.max(self.log_ms) > late.submitted_ms(),
+            // A new table's log is created just after the time of its first files.
+            false => self.folder_ms > modified_ms,
+        }
+    }
+}
+
+fn is_local(path: &Path) -> bool {
+    matches!(S3Url::parse(&path.to_string_lossy()), Ok(None))
 }
 
 /// Lists the names in a local folder or in S3, or at least the first of them. A missing folder has none.
@@ -129,6 +163,9 @@ impl DeltaTable {
         let path = &PathBuf::from(writer.folder()?);
         if !writer.exists() {
             check_free_for_table(path)?;
+        }
+        if writer.exists() && is_local(path) {
+            arrival::record_table(path);
         }
         let transaction_id = transaction_id(&owner.name);
         let committed_version = writer.transaction_version(&transaction_id)?;
@@ -241,7 +278,18 @@ impl DeltaTable {
         let statistics = WrittenStatistics::read(&self.path.to_string_lossy(), &files, &layout);
         let statistics = statistics.inspect_err(|_| clean_up())?;
         let receipts = list_receipts(&self.path).inspect_err(|_| clean_up())?;
+        if is_local(&self.path) {
+            // The check has not recorded a table that this commit creates.
+            arrival::record_table(&self.path);
+        }
+        let arrived = OnceCell::new();
         let check_replaced = |path: &str, modified_ms| {
+            if let Some(late) = self.owner.late.as_ref().filter(|_| is_local(&self.path)) {
+                let arrived = arrived.get_or_init(|| TableArrival::of(&self.path, late));
+                if arrived.as_ref().map_err(Failure::clone)?.is_after(late, modified_ms) {
+                    return Err(may_be_newer(&self.path));
+                }
+            }
             match self.owner.late.as_ref().map(|late| age_of(late, path, modified_ms)) {
                 None | Some(PartitionAge::NotNewer) => Ok(()),
                 // The receipts order the jobs that fill a table again.

@@ -21,7 +21,7 @@ use super::receipts::{self, Receipts, TableLock};
 use super::replace::Replacement;
 use super::staging::{self, StagingFolder, is_mount_point};
 use super::tasks::OutputLayout;
-use super::{access, intent, seal};
+use super::{access, arrival, intent, seal};
 use crate::{Error, Result};
 
 /// An output folder that was available when it was checked. The check leaves nothing behind, so neither does a job
@@ -63,6 +63,7 @@ impl LocalFolder {
             return Err(refuse("is not empty: remove it, or choose another").because(Cause::Exists));
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
+        arrival::record_before_change(parent);
         tempfile::tempfile_in(parent).map_err(unusable)?;
         if let (Ok(inside), Ok(outside)) = (path.metadata(), parent.metadata())
             && (inside.dev() != outside.dev() || is_mount_point(CWD, &path))
@@ -145,7 +146,7 @@ impl LocalFolder {
         let failed = |error| Error::local(target, error);
         let output = staging.output();
         staging.gather(files).and_then(|()| self.make_publishable(&output, files)).map_err(failed)?;
-        let renamed = match fs::rename(&output, target) {
+        let renamed = match self.rename_into_place(&output, files) {
             Err(_) if output.exists() && seal::is_intact(target, owner) => Ok(()),
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && *replaces_partitions => {
                 return Replacement { table: target, owner, staging: &staging, layout, files }.publish();
@@ -175,6 +176,22 @@ impl LocalFolder {
                 }
                 _ => Err(failed(error)),
             },
+        }
+    }
+
+    fn rename_into_place(&self, output: &Path, files: &[StagedFile]) -> io::Result<()> {
+        // Until it is recorded, another replacement would take this move for a rollback.
+        let _lock = self.replaces_partitions.then(|| TableLock::acquire(output));
+        fs::rename(output, &self.path).inspect(|()| self.record_arrival(files))
+    }
+
+    /// Records that the partitions came with their table, which has just been published.
+    fn record_arrival(&self, files: &[StagedFile]) {
+        if self.replaces_partitions {
+            for place in partition_folders(Path::new(""), files) {
+                arrival::record_folders_above(&self.path, &place);
+                arrival::record_settled(&self.path.join(place));
+            }
         }
     }
 
@@ -226,6 +243,7 @@ impl LocalFolder {
         exchange().map_err(failed)?;
         // Other programs take no lock, and what one of them has just written must not be deleted.
         if Receipts::list(output).is_ok_and(|old| !old.has_contents) {
+            self.record_arrival(files);
             return Ok(Ok(()));
         }
         exchange().map_err(|error| Error::unknown(target, error))?;

@@ -43,6 +43,7 @@ pub(super) struct Intent {
 /// Finishes the table's replacement, if one was interrupted. Returns the partitions whose new files are lost or damaged.
 /// If there are any, the record stays until another replacement has them all.
 pub(super) fn roll_forward(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Vec<PathBuf>> {
+    super::arrival::record_table(lock.table());
     Receipts::list(lock.table())?.record_if_emptied(scratch)?;
     resume(lock, scratch)
 }
@@ -135,6 +136,7 @@ impl Intent {
     fn swap(&self, partition: &Path) -> io::Result<()> {
         let target = self.table.join(partition);
         fs::create_dir_all(target.parent().expect("it is in the table"))?;
+        super::arrival::record_folders_above(&self.table, partition);
         move_or_exchange(&self.staged().join(partition), &target)?;
         super::arrival::record_settled(&target);
         Ok(())

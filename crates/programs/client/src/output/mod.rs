@@ -81,6 +81,8 @@ pub enum OutputFormat {
 #[derive(Clone)]
 pub struct OutputLocation {
     storage: Storage,
+    /// Its links are not resolved.
+    given_path: PathBuf,
     partition_by: Vec<String>,
     /// The zone of the result's local times. It is `None` if that is not known.
     time_zone: Option<String>,
@@ -145,6 +147,7 @@ impl OutputLocation {
             };
             Ok(Self {
                 storage,
+                given_path: path,
                 partition_by,
                 time_zone: Some(UTC.into()),
                 is_backup: false,
@@ -157,6 +160,7 @@ impl OutputLocation {
 
     /// Like [`Self::check`], for the new folder of `table get`. It refuses a Delta table, as it does any folder that is not empty.
     pub async fn check_new_folder(path: PathBuf, owner: String, record: PublicationRecord) -> Result<Self> {
+        let given_path = path.clone();
         let (files, output) = run_blocking(move || {
             let files = FileOutput::check(&path, Owner::new(owner), false)?.checked_as_plain_folder()?;
             Ok((files, origin::digest_path(&path)))
@@ -164,6 +168,7 @@ impl OutputLocation {
         .await?;
         Ok(Self {
             storage: Storage::Files(files),
+            given_path,
             partition_by: Vec::new(),
             time_zone: None,
             is_backup: true,
@@ -495,8 +500,10 @@ impl TableSnapshot {
     ) -> Result<ExportSummary> {
         let mut output = output.clone();
         let order = self.request_order().await?;
+        let has_same_links = self.origin.as_ref().is_some_and(|it| it.was_bound_for(output.intended.output));
+        let linked_path = (!has_same_links).then(|| output.given_path.clone());
         let owner = output.owner_mut();
-        owner.late = order.filter(|_| owner.order != order).map(LateDelivery::new);
+        owner.late = order.filter(|_| owner.order != order).map(|it| LateDelivery::new(it, linked_path));
         owner.order = order;
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
         let mut sources = ExportSources::of_snapshot(self).await?;

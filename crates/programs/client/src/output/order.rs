@@ -10,6 +10,8 @@
 //! | From a later replacement | Their label | Keeps them, as if the two requests had run in their order |
 //! | Possibly newer | When their files came | Fails, and writes nothing |
 //!
+//! Rows count as possibly newer too if their table, or a folder or a link above it, came to its place after them and after the job.
+//!
 //! A job that has read its output leaves no label, since its rows would have been others after an earlier request's.
 //!
 //! The client that has submitted the job compares nothing. Whatever was written since then overlaps its own run.
@@ -17,7 +19,7 @@
 
 use std::fmt;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -26,7 +28,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_datasource::is_exported_file_name;
 use tidewater_types::{Cause, Failure};
 
-use super::arrival::{changed_ms, folder_came_ms, has_recorded_files, record_files};
+use super::arrival::{
+    changed_ms, folder_came_ms, has_recorded_files, moved_above_ms, record_files, relinked_ms,
+};
 use super::partitions::visible_children;
 
 /// The extended attribute that labels the folder of a partition.
@@ -58,6 +62,8 @@ pub(super) enum PartitionAge {
 #[derive(Clone, Debug)]
 pub(super) struct LateDelivery {
     order: RequestOrder,
+    /// The output's path as it was given, unless its links are known to lead where they did when the job was submitted.
+    linked_path: Option<PathBuf>,
     was_superseded: Arc<AtomicBool>,
 }
 
@@ -98,8 +104,13 @@ impl fmt::Display for RequestOrder {
 }
 
 impl LateDelivery {
-    pub fn new(order: RequestOrder) -> Self {
-        Self { order, was_superseded: Arc::default() }
+    pub fn new(order: RequestOrder, linked_path: Option<PathBuf>) -> Self {
+        Self { order, linked_path, was_superseded: Arc::default() }
+    }
+
+    /// The last time at which a link may have been switched to the output, which is a local folder.
+    pub fn relinked_ms(&self) -> io::Result<u64> {
+        self.linked_path.as_deref().map_or(Ok(0), relinked_ms)
     }
 
     pub fn is_ranked(&self) -> bool {
@@ -149,8 +160,10 @@ impl LateDelivery {
             return Ok(PartitionAge::NotNewer);
         }
         let label = RequestOrder::of_partition(&partition);
-        let is_label_current = has_recorded_files(table, place);
-        let folder_came_ms = folder_came_ms(table, place)?;
+        let moved_ms = moved_above_ms(table, place)?.max(self.relinked_ms()?);
+        let is_label_current =
+            has_recorded_files(table, place) && moved_ms <= changed_ms(&partition.symlink_metadata()?)?;
+        let folder_came_ms = folder_came_ms(table, place)?.max(moved_ms);
         let mut age = PartitionAge::NotNewer;
         for (name, path) in &files {
             // The label says nothing of what another program has added to the folder.
@@ -201,7 +214,7 @@ fn rows_are_replaced_only_if_they_are_known_to_be_older() {
         (unranked(500), unranked(600), 900, Unknown),
     ] {
         assert_eq!(
-            LateDelivery::new(own.unwrap()).age_of_file(label, modified_ms),
+            LateDelivery::new(own.unwrap(), None).age_of_file(label, modified_ms),
             age,
             "{own:?} meets {label:?}"
         );
@@ -211,7 +224,7 @@ fn rows_are_replaced_only_if_they_are_known_to_be_older() {
 #[test]
 fn a_label_does_not_vouch_for_files_that_came_after_it() {
     let name = |job: u64| format!("part-000000-{job:016x}.parquet");
-    let late = LateDelivery::new(RequestOrder { cluster: 1, position: 50, time_ms: 500 });
+    let late = LateDelivery::new(RequestOrder { cluster: 1, position: 50, time_ms: 500 }, None);
     for (correction, bytes) in [(name(2), "new"), (name(1), "longer"), (name(1), "new")] {
         let folder = tempfile::tempdir().unwrap();
         let (table, place) = (folder.path(), Path::new("day=1"));

@@ -46,6 +46,11 @@ impl JobOrigin {
     pub fn of_result(job: JobId, schema: &[u8]) -> Option<Self> {
         record_after::<Self>(without_inputs(schema), MARK).filter(|origin| origin.job == job.0)
     }
+
+    /// Whether the request's output, at the time of its order, was at the resolved path that has this digest.
+    pub(super) fn was_bound_for(&self, path: u64) -> bool {
+        self.order.is_ranked() && self.output.as_ref().is_some_and(|it| it.path == path)
+    }
 }
 
 /// Gives an encoded schema the records that follow `other`.
@@ -125,9 +130,10 @@ impl OutputLocation {
     pub fn deliver_as(&mut self, client: &Client, first: FirstTry) {
         let cluster = client.cluster_id().unwrap_or_default().0;
         let order = RequestOrder { cluster, position: first.accepted.0, time_ms: first.now_us / 1000 };
+        let late = LateDelivery::new(order, Some(self.given_path.clone()));
         let owner = self.owner_mut();
         owner.order = Some(order);
-        owner.late = Some(LateDelivery::new(order));
+        owner.late = Some(late);
     }
 
     /// Whether the job's rows have been deleted here since it wrote them, and the cluster no longer has them either.

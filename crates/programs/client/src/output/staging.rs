@@ -24,7 +24,7 @@ use tidewater_export::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagedFile};
 use tidewater_sys::sync_folder;
 
 use super::receipts::TableLock;
-use super::{access, intent};
+use super::{access, arrival, intent};
 
 const OUTPUT: &str = "output";
 pub(super) const REPLACING: &str = "replacing";
@@ -67,6 +67,7 @@ impl StagingFolder {
 
     fn create(output: &Path, suffix: &str) -> io::Result<Self> {
         let parent = output.parent().unwrap_or(output);
+        arrival::record_before_change(parent);
         fs::create_dir_all(parent)?;
         let created = access::create_staging(output, |permissions| {
             tempfile::Builder::new()
