@@ -39,8 +39,13 @@ pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) ->
     }
     let operand =
         if matches!(to, DataType::Duration(_)) { as_duration(operand)? } else { operand.days_as_number() };
-    let from = &operand.nominal;
     let is_instant = |it: &DataType| matches!(it, DataType::Timestamp(_, Some(_)));
+    let operand = if is_instant(to) && on_failure == OnFailure::Error {
+        spark::rules::to_34_digits(operand, true)?
+    } else {
+        operand
+    };
+    let from = &operand.nominal;
     if from.is_temporal() && to.is_numeric() && !is_instant(from) {
         return plan_err!("{from} cannot be cast to a number: for seconds, write extract(epoch FROM x)");
     }
@@ -392,15 +397,19 @@ pub fn digits_as_ids(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
 /// Casts values that are compared with each other to their common type. That may round decimals: see
 /// [`would_round`](crate::decimal_comparison::would_round).
 pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
-    let values = digits_as_ids(nested_with_all_places(reject_uuids_beside_text(values)?)?)?;
-    // Rounding changes a comparison only if the text is that large too.
-    let values = texts_as_doubles(values, guards::unrounded)?;
     let prepare = |value: TypedExpr| match value.storage {
         DataType::Interval(_) => value.through(kernels::INTERVAL_LENGTH),
         DataType::Null => TypedExpr::constant(ScalarValue::Boolean(None)),
         _ => value.comparable(),
     };
-    unify_by_length(values)?.into_iter().map(prepare).collect()
+    in_compared_type(values)?.into_iter().map(prepare).collect()
+}
+
+/// The values in the type in which they are compared. A zero still has its sign.
+pub fn in_compared_type(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    let values = digits_as_ids(nested_with_all_places(reject_uuids_beside_text(values)?)?)?;
+    // Rounding changes a comparison only if the text is that large too.
+    unify_by_length(texts_as_doubles(values, guards::unrounded)?)
 }
 
 /// A UUID column is 16 bytes of BINARY, which would never equal the 36 bytes of its text. So if one of these values may

@@ -156,6 +156,17 @@ impl Context {
         }
     }
 
+    /// A context for another query of the same tables, at the same time.
+    pub fn renewed(&self) -> Self {
+        let blank = Self::new(Vec::new(), SystemTime::UNIX_EPOCH);
+        Self {
+            tables: self.tables.clone(),
+            known_rows: self.known_rows.clone(),
+            now: self.now.clone(),
+            ..blank
+        }
+    }
+
     pub fn add_known_table(&mut self, name: String, rows: RecordBatch) {
         let schema = rows.schema();
         self.known_rows.insert(self.tables.len(), rows);

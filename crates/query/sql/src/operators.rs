@@ -122,6 +122,7 @@ fn with_datafusion_coercion(left: TypedExpr, operator: Operator, right: TypedExp
 
 /// Negates with an overflow check. DataFusion's own negation wraps.
 pub fn negative(value: TypedExpr) -> Result<TypedExpr> {
+    let value = spark::rules::to_34_digits(value, true)?;
     let storage = rules::nominal_type(&value.storage);
     let origin = value.clone();
     let negated = match storage.is_floating() {

@@ -168,6 +168,8 @@ pub struct PlanningCatalog {
     pub listed_rows: Vec<(String, arrow::array::RecordBatch)>,
     /// The session's time zone. `None` means UTC.
     pub time_zone: Option<String>,
+    /// Whether only the columns of the result are wanted.
+    pub only_describes: bool,
     /// What `now()` gives, if the statement is planned more than once.
     pub now: Option<std::time::SystemTime>,
     /// Which of its queries is planned, if the statement is a change.

@@ -22,7 +22,7 @@ use crate::partitions::{LISTED_ROWS, PARTITIONS, name_for};
 use crate::spark::Dialect;
 use crate::statement::{PlanningCatalog, StatementKind};
 use crate::translate::{Output, Purpose, Translator};
-use crate::{bind, deferred, insert, time_zone};
+use crate::{bind, deferred, insert, time_zone, view_zones};
 
 pub struct StatementPlan {
     statement: UntypedStatement,
@@ -191,12 +191,16 @@ impl UntypedStatement {
             (query, columns) = change.query(catalog.step, &context)?;
             target = (catalog.step == ChangeStep::Rewrite).then_some((AFFECTED_FILES, columns));
         }
+        let runs = !catalog.only_describes
+            && !matches!(summary.kind, StatementKind::Describe | StatementKind::Define { .. });
+        let foreign_views = if runs { view_zones::made_in_other_zones(&query) } else { Vec::new() };
         let dialect = Dialect::of_statement(sql);
         context.dialect = dialect.of_operators(&query);
         let _dialect = dialect.enter();
         let (mut result_names, char_lengths): (Vec<_>, _) =
             bind::bind(&context, &mut query)?.into_iter().unzip();
         let mut plan = deferred::expand(context.plan_query(query)?)?;
+        foreign_views.iter().try_for_each(|view| view.check(&context))?;
         let mut inserted_into = None;
         if let Some((name, columns)) = &target {
             let table = &*inserted_into.insert(tidewater_nested::top_level(&context.table(name)?.schema));
@@ -236,8 +240,11 @@ impl UntypedStatement {
         let values =
             LogicalPlanBuilder::values(rows.map(|row| row.into_iter().map(lit).collect()).collect())?;
         let plan = values.limit(0, is_empty.then_some(0))?.build()?;
-        let result_names = names.iter().map(|&name| name.into()).collect();
-        Ok(Self {
+        Ok(Self::of_plan(context, plan, names.iter().map(|&name| name.into()).collect()))
+    }
+
+    fn of_plan(context: Context, plan: LogicalPlan, result_names: Vec<String>) -> Self {
+        Self {
             context,
             plan,
             result_names,
@@ -247,7 +254,7 @@ impl UntypedStatement {
             char_lengths: Vec::new(),
             declared_types: Vec::new(),
             known_values: Vec::new(),
-        })
+        }
     }
 
     /// If a query can be planned only with literals for its constant subqueries, they are NULL, and the one that
@@ -290,6 +297,15 @@ impl UntypedStatement {
         }
         Ok((translator.plan, translated?, needed))
     }
+}
+
+/// Returns `None` if the plan has a [prerequisite](StatementPlan::prerequisite).
+pub(crate) fn emitted(context: Context, plan: LogicalPlan) -> Result<Option<RelationalPlan>> {
+    let names = Vec::from_iter((0..plan.schema().fields().len()).map(|it| it.to_string()));
+    let statement = UntypedStatement::of_plan(context, plan, names);
+    let (emitted, needed) =
+        statement.plan_with_stand_ins(&statement.plan, Purpose::Result(&statement.result_names))?;
+    Ok(needed.is_none().then_some(emitted.plan))
 }
 
 /// DataFusion's own messages name the ids and the deferred functions of the untyped plan.

@@ -46,6 +46,29 @@ pub fn remainder(operands: &[ArrayRef]) -> Result<ArrayRef> {
     compute(Operator::Remainder, operands)
 }
 
+/// Rounds half to even to 34 significant digits, as Scala's `BigDecimal` does. The second operand says whether a positive value is
+/// rounded too.
+pub fn to_34_digits(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    const KEPT_DIGITS: u32 = 34;
+    let result_type = operands[0].data_type();
+    let limit = 10u128.pow(digits(&operands[0])?.0);
+    let rounds_positive = super::convert(&operands[1], &DataType::Boolean)?.as_boolean().true_count() > 0;
+    let results =
+        operands[0].as_primitive::<Decimal128Type>().try_unary::<_, Decimal128Type, _>(|value| {
+            let magnitude = value.unsigned_abs();
+            if magnitude < 10u128.pow(KEPT_DIGITS) || value > 0 && !rounds_positive {
+                return Ok(value);
+            }
+            let step = 10u128.pow(magnitude.ilog10() + 1 - KEPT_DIGITS);
+            let is_odd = magnitude / step % 2;
+            match (magnitude + step / 2 - 1 + is_odd) / step * step {
+                rounded if rounded < limit => Ok(rounded as i128 * value.signum()),
+                _ => Err(overflow(result_type)),
+            }
+        })?;
+    Ok(Arc::new(results.with_data_type(result_type.clone())))
+}
+
 /// Takes the two operands, and then an array of the result's type.
 #[inline(always)]
 fn compute(operator: Operator, operands: &[ArrayRef]) -> Result<ArrayRef> {

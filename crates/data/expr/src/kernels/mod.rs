@@ -33,6 +33,13 @@ pub const DECIMAL_MULTIPLY: Kernel = Kernel::of_decimals("decimal_multiply", dec
 pub const DECIMAL_DIVIDE: Kernel = Kernel::of_decimals("decimal_divide", decimal::divide);
 pub const DECIMAL_QUOTIENT: Kernel = Kernel::of_decimals("decimal_quotient", decimal::quotient);
 pub const DECIMAL_REMAINDER: Kernel = Kernel::of_decimals("decimal_remainder", decimal::remainder);
+pub const TO_34_DIGITS: Kernel =
+    Kernel::of_arrays("to_34_digits", 2, |operands| operands[0].clone(), decimal::to_34_digits);
+pub const FIRST_GREATEST: Kernel =
+    Kernel::of_arrays("first_greatest", ANY_NUMBER, |_| DataType::Float64, numbers::first_greatest);
+pub const FIRST_LEAST: Kernel =
+    Kernel::of_arrays("first_least", ANY_NUMBER, |_| DataType::Float64, numbers::first_least);
+pub const JAVA_SIGNUM: Kernel = Kernel::of_arrays("java_signum", 1, |_| DataType::Float64, numbers::signum);
 pub const REMAINDER: Kernel = Kernel::of_arrays("remainder", 2, |_| DataType::Float64, numbers::remainder);
 pub const POWER: Kernel = Kernel::of_arrays("java_power", 2, |_| DataType::Float64, numbers::power);
 pub const SQUARE_ROOT: Kernel =
@@ -136,6 +143,10 @@ const ALL: &[Kernel] = &[
     DECIMAL_DIVIDE,
     DECIMAL_QUOTIENT,
     DECIMAL_REMAINDER,
+    TO_34_DIGITS,
+    FIRST_GREATEST,
+    FIRST_LEAST,
+    JAVA_SIGNUM,
     REMAINDER,
     POWER,
     SQUARE_ROOT,

@@ -57,6 +57,39 @@ pub fn power(operands: &[ArrayRef]) -> Result<ArrayRef> {
     })
 }
 
+/// Follows Java, in which a zero keeps its sign.
+pub fn signum(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let values = as_type::<Float64Type>(&operands[0], &DataType::Float64)?;
+    Ok(Arc::new(values.unary::<_, Float64Type>(|it| if it == 0.0 { it } else { it.signum() })))
+}
+
+pub fn first_greatest(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    first_extreme(operands, is_greater)
+}
+
+pub fn first_least(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    first_extreme(operands, |next, best| is_greater(best, next))
+}
+
+/// As in SQL, NaN is the greatest value.
+fn is_greater(left: f64, right: f64) -> bool {
+    left > right || left.is_nan() && !right.is_nan()
+}
+
+/// Skips NULLs. Of equal values, such as -0 and 0, it gives the first.
+fn first_extreme(operands: &[ArrayRef], wins: impl Fn(f64, f64) -> bool) -> Result<ArrayRef> {
+    let mut best = as_type::<Float64Type>(&operands[0], &DataType::Float64)?;
+    for operand in &operands[1..] {
+        let next = as_type::<Float64Type>(operand, &DataType::Float64)?;
+        let choose = |pair| match pair {
+            (Some(best), Some(next)) if wins(next, best) => Some(next),
+            (best, next) => Option::or(best, next),
+        };
+        best = best.iter().zip(&next).map(choose).collect();
+    }
+    Ok(Arc::new(best))
+}
+
 /// Returns NaN for a negative number, as Spark does. DataFusion's `sqrt` fails instead.
 pub fn square_root(operands: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(Arc::new(as_type::<Float64Type>(&operands[0], &DataType::Float64)?.unary::<_, Float64Type>(f64::sqrt)))

@@ -40,6 +40,84 @@ fn a_view_keeps_the_dialect_that_it_was_made_in() {
 }
 
 #[test]
+fn a_view_is_read_in_another_time_zone_only_if_that_makes_no_difference() {
+    let cluster = Cluster::start(2);
+    let in_zone = |zone: &str, sql: &str| format!("SET TIME ZONE '{zone}'; {sql}");
+    csv(&cluster, "spark", "CREATE TABLE t AS SELECT 1 AS n, '2024-01-01 23:00:00' AS s, timestamp(0) AS at");
+    let dependent = [
+        "SELECT hour(at) AS v FROM t",
+        "SELECT n AS v FROM t WHERE at < '1970-01-01 05:00:00'",
+        "SELECT unix_timestamp(s) AS v FROM t",
+        "SELECT from_unixtime(n) AS v FROM t",
+        "SELECT hour(timestamp(0)) AS v",
+        "SELECT if(hour(at) = 9, at, NULL) AS v FROM t",
+        "SELECT at AS v FROM t UNION ALL SELECT DATE '2024-01-01'",
+        "SELECT id AS v FROM range(20) WHERE id = (SELECT hour(at) FROM t)",
+    ];
+    for (own, other) in [("Asia/Tokyo", "UTC"), ("UTC", "Asia/Tokyo")] {
+        let create =
+            |query| csv(&cluster, "spark", &in_zone(own, &format!("CREATE OR REPLACE VIEW w AS {query}")));
+        for query in dependent {
+            create(query);
+            let count =
+                |from: &str| csv(&cluster, "spark", &in_zone(own, &format!("SELECT max(v) FROM {from}")));
+            assert_eq!(count("w"), count(&format!("({query})")));
+            for dialect in ["--dialect=spark", "--dialect=tidewater"] {
+                let refusal = cluster.run(&["run", &in_zone(other, "SELECT * FROM w"), dialect]);
+                assert!(
+                    refusal.stderr.contains(&format!("made in the time zone {own}")),
+                    "{query}: {}",
+                    refusal.stderr
+                );
+            }
+        }
+        let read = |sql| csv(&cluster, "tidewater", &in_zone(other, sql));
+        assert_eq!(read("DESCRIBE w"), "v,BIGINT");
+        assert_eq!(read("SELECT column_name FROM information_schema.columns WHERE table_name = 'w'"), "v");
+        create(
+            "SELECT t.*, upper(s) AS u, date_add(DATE '2024-01-01', n) AS d FROM t JOIN range(3) ON n = id WHERE n > 0",
+        );
+        assert_eq!(
+            read("SELECT hour(at), d FROM w"),
+            if other == "UTC" { "0,2024-01-02" } else { "9,2024-01-02" }
+        );
+    }
+}
+
+/// The expected values are those of Spark 4.1.
+#[test]
+fn zeros_and_long_decimals_are_those_of_spark() {
+    let cluster = Cluster::start(2);
+    let thirds = format!("0.{}", "3".repeat(33));
+    let values = format!(
+        "SELECT -0e0 * id AS z, 0e0 * id AS p, CAST(concat('{thirds}', '35555', repeat('0', id)) AS DECIMAL(38, 38)) AS d FROM range(1, 2)"
+    );
+    for (expression, expected) in [
+        ("signum(z), sign(float(z)), sign(p), sign(z - 2)", "-0.0,-0.0,0.0,-1.0".into()),
+        ("greatest(z, p), greatest(p, z), least(z, p), least(p, z)", "-0.0,0.0,-0.0,0.0".into()),
+        (
+            "greatest(NULL, float(z), -1F), least(double('NaN'), z, 1), greatest(z, double('NaN'))",
+            "-0.0,-0.0,NaN".into(),
+        ),
+        (
+            "array_max(array(z, NULL, -1, p)), array_min(array(1, z, p)), greatest(array(z), array(p))[0]",
+            "-0.0,-0.0,-0.0".into(),
+        ),
+        ("atan2(z, 1), atan2(p, z)", "0.0,0.0".into()),
+        ("-d, abs(d)", format!("-{thirds}40000,{thirds}35555")),
+        (&format!("negative({thirds}25000), -({thirds}35000)"), format!("-{thirds}20000,-{thirds}40000")),
+        (&format!("-{thirds}35555, abs(-{thirds}35555)"), format!("-{thirds}35555,{thirds}40000")),
+        (&format!("unix_micros(timestamp(1.{}))", "9".repeat(36)), "2000000".into()),
+    ] {
+        assert_eq!(
+            csv(&cluster, "spark", &format!("SELECT {expression} FROM ({values})")),
+            expected,
+            "{expression}"
+        );
+    }
+}
+
+#[test]
 fn a_request_id_is_bound_to_the_dialect_its_settings_and_its_variables() {
     let cluster = Cluster::start(2);
     let run = |flags: &[&str]| {

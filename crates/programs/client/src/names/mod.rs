@@ -116,7 +116,9 @@ fn spell_as_stored(
         match definition {
             Definition::Location(path) => *path = lasting_path(path)?,
             Definition::View(query) if !is_temporary => {
-                *query = tidewater_sql::replace_paths(query, lasting_path)?
+                let zone = environment.time_zone.as_deref().unwrap_or(crate::environment::UTC);
+                *query =
+                    tidewater_sql::with_time_zone(&tidewater_sql::replace_paths(query, lasting_path)?, zone)
             }
             _ => {}
         }

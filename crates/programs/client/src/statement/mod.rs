@@ -297,6 +297,7 @@ impl CheckedQuery {
             tables,
             allowed: self.environment.allowed.clone(),
             time_zone: self.environment.time_zone.clone(),
+            only_describes: self.environment.only_describes,
             now_us: self.first_now_us,
             listed_rows: self.listed_rows.clone(),
         })

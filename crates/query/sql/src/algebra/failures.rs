@@ -8,7 +8,7 @@ use tidewater_expr::{Engine, FAILS, Operation, ScalarExpr, kernels, regex};
 /// These have a value for all arguments. Functions of times do not, since files hold `infinity` as the greatest time.
 #[rustfmt::skip]
 const TOTAL_FUNCTIONS: &[&str] = &[
-    "greatest", "least", "isnan",
+    "greatest", "least", "first_greatest", "first_least", "isnan",
     "btrim", "character_length", "concat", "concat_ws", "contains", "ends_with", "left", "lower", "ltrim", "md5",
     "octet_length", "replace", "reverse", "right", "rtrim", "starts_with", "strpos", "substr", "upper",
     "list_length", "make_array", "make_struct", "sort_key", "struct_field",

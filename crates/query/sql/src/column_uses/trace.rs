@@ -23,13 +23,14 @@ use crate::typed::TypedExpr;
 
 const EQUALITIES: [&str; 4] = ["=", "!=", scalars::DISTINCT, scalars::NOT_DISTINCT];
 const INEQUALITIES: [&str; 4] = ["<", "<=", ">", ">="];
-const RETURNING_AN_OPERAND: [&str; 3] = ["greatest", "least", "reject_rounded"];
+const RETURNING_AN_OPERAND: [&str; 5] =
+    ["greatest", "least", "first_greatest", "first_least", "reject_rounded"];
 /// These make one string of many values, and nothing takes it apart again.
 const ENCODING: [&str; 3] = ["sort_key", "joined", "to_json"];
 const SUMS: [&str; 3] = ["sum", "avg", "mean"];
 #[rustfmt::skip]
-const ORDERING: [&str; 13] = [
-    "greatest", "least", "sorted", "sort_key", "array_min", "array_max",
+const ORDERING: [&str; 15] = [
+    "greatest", "least", "first_greatest", "first_least", "sorted", "sort_key", "array_min", "array_max",
     "min", "max", "min_by", "max_by", "arg_min", "arg_max", PERCENTILE,
 ];
 const PERCENTILE: &str = "percentile";

@@ -122,7 +122,8 @@ fn sorted(list: TypedExpr, descending: bool, nulls_first: bool) -> Result<TypedE
 
 pub fn extreme(list: TypedExpr, is_greatest: bool) -> Result<TypedExpr> {
     let (list, element) = as_array(unify(vec![list])?.remove(0))?;
-    match element.is_nested() {
+    // In Spark a zero keeps its sign, as it does in a sorted array.
+    match element.is_nested() || element.is_floating() && crate::spark::rules::is_spark() {
         true => TypedExpr::call(
             kernels::ELEMENT_OR_NULL.name(),
             vec![sorted(list, is_greatest, false)?, TypedExpr::constant(1i64)?],

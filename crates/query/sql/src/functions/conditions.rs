@@ -93,10 +93,24 @@ fn coalesced_values(value: TypedExpr) -> Vec<TypedExpr> {
 pub(super) fn extreme(call: Call) -> Result<TypedExpr> {
     let [_, ..] = call.args[..] else { return call.mismatch() };
     let compared = coerce::unify_compared(call.args.clone())?;
+    let (is_greatest, is_spark) = (call.name == "greatest", crate::spark::rules::is_spark());
+    let with_signs = || coerce::in_compared_type(call.args.clone());
     if compared[0].storage.is_nested() {
-        return super::arrays::extreme(super::arrays::of(compared)?, call.name == "greatest");
+        return super::arrays::extreme(
+            super::arrays::of(if is_spark { with_signs()? } else { compared })?,
+            is_greatest,
+        );
     }
-    let chosen = TypedExpr::call(call.name, compared.clone())?;
+    let chosen = if is_spark && compared[0].storage.is_floating() {
+        let kernel = if is_greatest {
+            tidewater_expr::kernels::FIRST_GREATEST
+        } else {
+            tidewater_expr::kernels::FIRST_LEAST
+        };
+        TypedExpr::call(kernel.name(), with_signs()?)?.cast(&compared[0].storage)?
+    } else {
+        TypedExpr::call(call.name, compared.clone())?
+    };
     if chosen.storage == DataType::Float64 && coerce::has_id_beside_text(&call.args) {
         return crate::guards::unrounded(chosen);
     }

@@ -28,9 +28,10 @@ pub(super) fn long_literal(call: Call) -> Result<TypedExpr> {
     Ok(TypedExpr { nominal: DataType::Int64, ..value.clone() })
 }
 
-pub(super) fn abs(call: Call) -> Result<TypedExpr> {
+pub(super) fn abs(mut call: Call) -> Result<TypedExpr> {
     let [value] = &call.args[..] else { return call.mismatch() };
     let nominal = value.nominal.clone();
+    call.args[0] = crate::spark::rules::to_34_digits(value.clone(), false)?;
     Ok(call.by_kernel()?.with_nominal(nominal))
 }
 

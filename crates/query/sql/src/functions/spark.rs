@@ -9,7 +9,7 @@ use super::registry::unlisted;
 use super::{Call, ScalarFunction, arrays, structs, times};
 use crate::coerce::{self, OnFailure, argument};
 use crate::operators::binary;
-use crate::rules::Parameter::{Any, Date, Integer, Number, Text, Time};
+use crate::rules::Parameter::{Any, Date, Double, Integer, Number, Text, Time};
 use crate::rules::{Digits, TIMESTAMP};
 use crate::spark::rules::{is_lenient, is_match, may_have_exponent, narrowed, or_null};
 use crate::typed::TypedExpr;
@@ -60,6 +60,10 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&["spark.equal_null"]).written(&[(2, "$1 IS NOT DISTINCT FROM $2")]),
     unlisted(&["spark.log"]).written(&[(1, "ln($1)"), (2, "log($1, $2)")]),
     unlisted(&["spark.e"]).written(&[(0, "2.718281828459045e0")]),
+    unlisted(&["spark.signum", "spark.sign"])
+        .taking(&[Double])
+        .lowered(|call| super::numbers::of_doubles(call, kernels::JAVA_SIGNUM, 1)),
+    unlisted(&["spark.atan2"]).taking(&[Double]).lowered(atan2),
     unlisted(&["spark.shiftleft"]).written(&[(2, "$1 << $2")]),
     unlisted(&["spark.shiftright"]).written(&[(2, "$1 >> $2")]),
     unlisted(&[INVERTED]).written(&[(1, "xor($1, CAST(-1 AS TINYINT))")]),
@@ -164,6 +168,12 @@ fn number(call: Call) -> Result<TypedExpr> {
         [value] => Ok(value.clone()),
         _ => call.mismatch(),
     }
+}
+
+/// Spark takes -0 for 0 here, which changes the angle by up to 2π.
+fn atan2(call: Call) -> Result<TypedExpr> {
+    let [y, x] = &call.args[..] else { return call.mismatch() };
+    call.other("atan2", [y.clone().comparable()?, x.clone().comparable()?])
 }
 
 fn number_or_time(call: Call) -> Result<TypedExpr> {

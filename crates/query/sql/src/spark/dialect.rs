@@ -11,6 +11,8 @@ use crate::walk::Walk;
 /// A query that keeps its dialect is written `(query) SETTINGS tidewater_dialect = 'spark'`. A release without dialects
 /// refuses that.
 pub const QUERY_MARK: &str = "tidewater_dialect";
+/// In a lasting view, that mark is followed by `, tidewater_time_zone = 'UTC'`.
+const ZONE_MARK: &str = "tidewater_time_zone";
 /// With the name of a dialect and an operation, this function lowers the operation in that dialect.
 pub const IN_DIALECT: &str = "of_spark.in_dialect";
 
@@ -81,7 +83,9 @@ impl Dialect {
 
     fn of_mark(query: &ast::Query) -> Option<Self> {
         match query.settings.as_deref()? {
-            [ast::Setting { key, value: ast::Expr::Value(name) }] if key.value == QUERY_MARK => {
+            [ast::Setting { key, value: ast::Expr::Value(name) }, rest @ ..]
+                if key.value == QUERY_MARK && (rest.is_empty() || time_zone_of_view(query).is_some()) =>
+            {
                 Self::named(&name.value.clone().into_string()?)
             }
             _ => None,
@@ -136,5 +140,23 @@ impl Dialect {
             return None;
         };
         Some((Self::named(name.try_as_str()??)?, operation))
+    }
+}
+
+/// Makes the query of a view record the zone that it is made in, if it is in the Spark dialect and has recorded none.
+pub fn with_time_zone(query: &str, zone: &str) -> String {
+    let is_marked = |it: &Dialect| query.ends_with(it.marked(String::new()).trim_start_matches('('));
+    match [Dialect::Spark, Dialect::SparkWithoutAnsi].iter().any(is_marked) {
+        true => format!("{query}, {ZONE_MARK} = '{}'", zone.replace('\'', "''")),
+        false => query.into(),
+    }
+}
+
+pub fn time_zone_of_view(query: &ast::Query) -> Option<String> {
+    match query.settings.as_deref()? {
+        [_, ast::Setting { key, value: ast::Expr::Value(zone) }] if key.value == ZONE_MARK => {
+            zone.value.clone().into_string()
+        }
+        _ => None,
     }
 }

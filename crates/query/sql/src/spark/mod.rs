@@ -23,7 +23,8 @@ mod settings;
 mod statements;
 mod tables;
 
-pub(crate) use self::dialect::{Dialect, IN_DIALECT, QUERY_MARK};
+pub use self::dialect::with_time_zone;
+pub(crate) use self::dialect::{Dialect, IN_DIALECT, QUERY_MARK, time_zone_of_view};
 pub use self::folders::{Compression, CsvFormat, CsvSource, Export, PartitionValue, Replaced, TextFormat};
 pub use self::functions::spark_function_names;
 pub use self::lexer::{is_complete_spark_script, spark_statements_of};

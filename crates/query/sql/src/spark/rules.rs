@@ -36,6 +36,15 @@ pub fn narrowed(value: TypedExpr) -> Result<TypedExpr> {
     Ok(value.clone().cast(&value.nominal)?.picked_from(&value))
 }
 
+/// Spark rounds a decimal to 34 digits when it negates it, or makes a timestamp of it. So `abs` rounds only a negative one.
+pub fn to_34_digits(value: TypedExpr, rounds_positive: bool) -> Result<TypedExpr> {
+    if !is_spark() || !matches!((&value.storage, &value.nominal), (Decimal128(..), Decimal128(35.., _))) {
+        return Ok(value);
+    }
+    let operands = vec![value.clone(), TypedExpr::constant(rounds_positive)?];
+    Ok(TypedExpr::call(kernels::TO_34_DIGITS.name(), operands)?.with_nominal_of(&value))
+}
+
 /// The common type of two types, if ANSI mode decides it.
 pub fn wider_type(left: &DataType, right: &DataType) -> Option<Option<DataType>> {
     let lenient = match (left, right) {
