@@ -163,7 +163,7 @@ impl QueryEnvironment {
 }
 
 /// It is boxed, since binding a query may list the columns of views.
-fn columns_of(
+pub(crate) fn columns_of(
     sql: String,
     environment: QueryEnvironment,
     client: &Client,

@@ -22,6 +22,23 @@ pub(crate) fn description_in(schema: &Schema) -> TableDescription {
     schema.metadata.get(DESCRIPTION_KEY).and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
 }
 
+/// Tells the planner which columns of a cluster table stand for the partition columns of a table of Spark's.
+pub(crate) fn with_partition_marks(table: &Schema) -> Schema {
+    let properties = description_in(table).properties;
+    let mark = |column: &FieldRef| {
+        let mut column = column.as_ref().clone();
+        if properties.contains_key(&format!(
+            "{}{}",
+            tidewater_sql::PARTITION_PROPERTY,
+            column.name().to_lowercase()
+        )) {
+            column.metadata_mut().insert(tidewater_sql::PARTITION_COLUMN_KEY, "");
+        }
+        column
+    };
+    Schema::new_with_metadata(Vec::from_iter(table.fields().iter().map(mark)), table.metadata().clone())
+}
+
 /// The result's columns, each of which is to be stored as its values were in the tables.
 pub(crate) fn result_schema(plan: &StatementPlan, catalog: &PlanningCatalog) -> SchemaRef {
     let schema = plan.declared_schema();

@@ -23,6 +23,9 @@ const COLUMN_KEY: &str = "tidewater.column";
 /// This key is there too if the statement matches columns [by name](Matching::ByName).
 const BY_NAME_KEY: &str = "tidewater.by_name";
 
+/// A caller puts this key in the metadata of a column that stands for a partition column, and so has NULL for an empty string.
+pub const PARTITION_COLUMN_KEY: &str = "tidewater.partition_column";
+
 /// How a statement pairs values with columns. The fields of structs are paired in the same way.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Matching {
@@ -166,7 +169,10 @@ pub fn column_of(target: &Field) -> Option<&str> {
 }
 
 /// Lowers a cast to a column. `to` is the column's type, or a finer one that is then rounded.
-pub fn lower_cast(value: TypedExpr, target: &Field, to: &DataType) -> Result<TypedExpr> {
+pub fn lower_cast(mut value: TypedExpr, target: &Field, to: &DataType) -> Result<TypedExpr> {
+    if target.metadata().contains_key(PARTITION_COLUMN_KEY) && to.is_string() {
+        value = null_if_empty(value)?;
+    }
     if target.metadata().contains_key(BY_NAME_KEY)
         && let Some([found, wanted]) = renamed_field(&value.storage, to)
     {
@@ -196,6 +202,14 @@ pub fn lower_cast(value: TypedExpr, target: &Field, to: &DataType) -> Result<Typ
         Some(_) => coerce::cast_exactly(value, to, OnFailure::Error),
         None => to_undeclared(value, to),
     }
+}
+
+pub fn null_if_empty(value: TypedExpr) -> Result<TypedExpr> {
+    if value.storage != DataType::Utf8 {
+        return Ok(value);
+    }
+    let is_empty = value.clone().binary(Operator::Eq, TypedExpr::constant("")?)?;
+    TypedExpr::case(vec![is_empty, TypedExpr::null(&DataType::Utf8)?, value])
 }
 
 /// As in Spark, a string may lose trailing spaces in order to fit, and nothing else.

@@ -111,6 +111,12 @@ impl<'a> ExprLowerer<'a> {
             }
             Expr::Like(like) => self.like(like),
             Expr::Case(case) => self.case(case),
+            Expr::ScalarFunction(call)
+                if let (functions::spark::STRICTLY, [value]) = (call.name(), &call.args[..]) =>
+            {
+                let _strict = spark::rules::strictly();
+                self.lower(Dialect::of_operation(value).map_or(value, |(_, operation)| operation))
+            }
             Expr::ScalarFunction(call) => self.call(call, None),
             _ => not_impl_err!("{}", display_name(expr)),
         }

@@ -117,6 +117,99 @@ fn zeros_and_long_decimals_are_those_of_spark() {
     }
 }
 
+#[track_caller]
+fn assert_refused(cluster: &Cluster, sql: &str, words: &str) {
+    let refusal = cluster.run(&["run", sql, "--dialect=spark"]);
+    assert!(refusal.stderr.contains(words), "{sql}: {}", refusal.stderr);
+}
+
+/// The expected values are those of Spark 4.1.
+#[test]
+fn the_keys_of_using_come_first_in_a_star() {
+    let cluster = Cluster::start(2);
+    let tables = "WITH a AS (SELECT 7 AS x, 1 AS k, 2 AS l), b AS (SELECT 8 AS y, 2 AS l, 1 AS k), c AS (SELECT 9 AS z, 2 AS l)";
+    for (query, expected) in [
+        ("a.*, b.* FROM a JOIN b USING (k)", "1,7,2,1,8,2"),
+        ("a.*, b.* FROM a FULL JOIN b USING (l, k)", "2,1,7,2,1,8"),
+        ("b.* FROM a NATURAL LEFT JOIN b", "1,2,8"),
+        ("*, a.* FROM a LEFT SEMI JOIN b USING (l)", "2,7,1,2,7,1"),
+        ("* FROM a LEFT ANTI JOIN (SELECT 5 AS k) USING (k)", "1,7,2"),
+        ("a.* FROM a JOIN (SELECT 1 AS k) USING (k) JOIN c USING (l)", "2,1,7"),
+        ("a.* FROM a RIGHT JOIN (SELECT 1 AS k) USING (k) JOIN c USING (l)", "1,2,7"),
+        ("a.* FROM a JOIN b USING (k, l) RIGHT JOIN c USING (l)", "2,1,7"),
+        ("*, b.* FROM a JOIN b USING (k, l) JOIN c USING (l)", "2,1,7,8,9,1,2,8"),
+    ] {
+        assert_eq!(csv(&cluster, "spark", &format!("{tables} SELECT {query}")), expected, "{query}");
+    }
+    assert_refused(&cluster, &format!("{tables} SELECT * FROM c, a JOIN b USING (k)"), "after a comma");
+}
+
+#[test]
+fn a_folder_stores_no_null_for_a_value_that_does_not_fit() {
+    let cluster = Cluster::start(2);
+    let create =
+        format!("CREATE TABLE t (n INT, d DECIMAL(3, 1), a ARRAY<INT>) LOCATION '{}'", cluster.path("t"));
+    csv(&cluster, "spark", &create);
+    let insert = |row| format!("SET spark.sql.ansi.enabled=false; INSERT OVERWRITE t SELECT {row}");
+    csv(&cluster, "spark", &insert("int('x'), 1.25, NULL"));
+    csv(&cluster, "spark", "CREATE VIEW strict AS SELECT 12345.6 AS d");
+    for row in ["1, 12345.6, NULL", "'abc', 1, NULL", "1, 1, array('abc')", "1, d, NULL FROM strict"] {
+        assert_refused(&cluster, &insert(row), "error: ");
+        assert_eq!(csv(&cluster, "spark", "SELECT n, d FROM t"), ",1.3");
+    }
+}
+
+#[test]
+fn a_table_without_a_location_remembers_its_partition_columns() {
+    let cluster = Cluster::start(2);
+    for format in ["parquet", "delta"] {
+        let script = format!(
+            "CREATE OR REPLACE TABLE t USING {format} PARTITIONED BY (P) TBLPROPERTIES ('a' = 'b') AS SELECT 1 AS n, '' AS p; \
+             INSERT INTO t VALUES (2, ''), (3, 'x'); INSERT INTO t PARTITION (p) SELECT 4, ''"
+        );
+        csv(&cluster, "spark", &script);
+        assert_eq!(csv(&cluster, "spark", "SELECT n FROM t WHERE p IS NULL ORDER BY n"), "1 2 4");
+        let overwrite = "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE t PARTITION (p) SELECT 5, ''";
+        csv(&cluster, "spark", overwrite);
+        assert_eq!(csv(&cluster, "spark", "SELECT n, p IS NULL FROM t ORDER BY n"), "3,false 5,true");
+        match format {
+            "delta" => _ = csv(&cluster, "spark", "ALTER TABLE t ADD COLUMNS (y INT)"),
+            _ => assert_refused(
+                &cluster,
+                "ALTER TABLE t ADD COLUMNS (y INT)",
+                "before the table's partition columns",
+            ),
+        }
+    }
+}
+
+#[test]
+fn a_view_keeps_the_columns_that_its_star_stood_for() {
+    let cluster = Cluster::start(2);
+    let views = "CREATE VIEW v AS SELECT * FROM t; CREATE VIEW w (a, b) AS SELECT t.* FROM t; CREATE VIEW twice AS SELECT *, x FROM t";
+    csv(&cluster, "spark", &format!("CREATE TABLE t AS SELECT 1 AS x, 2 AS x_1; {views}"));
+    assert_eq!(csv(&cluster, "spark", "SELECT * FROM twice"), "1,2,1");
+    csv(&cluster, "spark", "CREATE OR REPLACE TABLE t AS SELECT 5 AS z, 4 AS x_1, 3 AS x");
+    assert_eq!(csv(&cluster, "spark", "SELECT * FROM v, w"), "3,4,3,4");
+    let temporary = "CREATE TEMP VIEW a AS SELECT 1 AS x, 2 AS y; CREATE TEMP VIEW b AS SELECT * FROM a; \
+                     CREATE OR REPLACE TEMP VIEW a AS SELECT 3 AS y, 4 AS x; SELECT * FROM b";
+    assert_eq!(csv(&cluster, "spark", temporary), "4,3");
+}
+
+#[test]
+fn a_comment_that_is_made_outside_utc_changes_no_type() {
+    let cluster = Cluster::start(2);
+    let query = "SELECT CAST(at AT TIME ZONE 'Asia/Tokyo' AS STRING), at FROM t";
+    csv(&cluster, "tidewater", "CREATE TABLE t (at TIMESTAMP); INSERT INTO t VALUES ('2027-01-01 12:00:00')");
+    let before = csv(&cluster, "tidewater", query);
+    csv(
+        &cluster,
+        "tidewater",
+        "SET TIME ZONE 'Europe/Oslo'; COMMENT ON TABLE t IS 'x'; ALTER TABLE t ADD COLUMN n INT",
+    );
+    assert_eq!(csv(&cluster, "tidewater", query), before);
+}
+
 #[test]
 fn a_request_id_is_bound_to_the_dialect_its_settings_and_its_variables() {
     let cluster = Cluster::start(2);

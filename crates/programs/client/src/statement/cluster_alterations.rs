@@ -3,7 +3,7 @@
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use tidewater_control::protocol::CatalogEntry;
 use tidewater_datasource::decode_schema;
-use tidewater_sql::{StatementKind, StatementSummary, declare_like};
+use tidewater_sql::{PARTITION_PROPERTY, STAYS_LAST, StatementKind, StatementSummary, declare_like};
 use tidewater_types::{Alteration, Failure, TableDescription};
 
 use super::CheckedQuery;
@@ -24,6 +24,13 @@ impl CheckedQuery {
         self.expanded = format!("CREATE OR REPLACE {temporary}TABLE {rewrite}");
         self.summary = self.planner.summarize(&self.expanded).await?;
         self.locate_tables()
+    }
+
+    pub(super) fn is_restated_alteration(&self) -> bool {
+        matches!(
+            (&self.given_summary.kind, self.kind()),
+            (StatementKind::Alter { .. }, StatementKind::CreateTable { .. })
+        )
     }
 
     /// Returns the schema to store with a new cluster table, if that is more than the `result` has.
@@ -53,7 +60,7 @@ impl CheckedQuery {
         ))
     }
 
-    /// A query would give a second column of one name another name.
+    /// A query would give a second column of one name another name, and put a new one after the partition columns.
     pub(super) fn check_added_columns(&self) -> Result<(), Failure> {
         let (StatementKind::Alter { .. }, Some(table)) =
             (&self.given_summary.kind, self.tables.first().and_then(|it| it.snapshot()))
@@ -61,6 +68,21 @@ impl CheckedQuery {
             return Ok(());
         };
         let mut names = Vec::from_iter(table.schema().fields().iter().map(|it| it.name().to_lowercase()));
+        if let Some((_, name)) = names.iter().enumerate().find(|(at, it)| names[..*at].contains(it)) {
+            return Err(Failure::invalid(format!(
+                "the table has two columns called \"{name}\", and altering it would rename one"
+            )));
+        }
+        let stays_last =
+            |(key, place): (&String, &String)| key.starts_with(PARTITION_PROPERTY) && place == STAYS_LAST;
+        if !self.given_summary.added_columns.is_empty()
+            && description_in(&table.schema()).properties.iter().any(stays_last)
+        {
+            return Err(Failure::invalid(
+                "Spark would add the columns before the table's partition columns, and an INSERT would then mean others: use \
+                 CREATE OR REPLACE TABLE … PARTITIONED BY … AS SELECT",
+            ));
+        }
         for name in &self.given_summary.added_columns {
             if names.contains(&name.to_lowercase()) {
                 return Err(Failure::invalid(format!("the table has a column \"{name}\" already")));

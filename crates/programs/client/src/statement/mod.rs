@@ -41,6 +41,7 @@ use crate::options::JobOptions;
 use crate::planner::{BindRequest, BoundStatement, ChangeEffect, StoredTable, TableSource};
 use crate::provenance::PathInput;
 use crate::target::TargetTable;
+use crate::written_types::with_partition_marks;
 use crate::{Client, JobIdentity, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
 
 /// A statement that has been checked as far as it can be without a cluster.
@@ -296,7 +297,8 @@ impl CheckedQuery {
             kind: self.kind().clone(),
             tables,
             allowed: self.environment.allowed.clone(),
-            time_zone: self.environment.time_zone.clone(),
+            // In another zone, a query gives other types to the timestamps that it only copies.
+            time_zone: self.environment.time_zone.clone().filter(|_| !self.is_restated_alteration()),
             only_describes: self.environment.only_describes,
             now_us: self.first_now_us,
             listed_rows: self.listed_rows.clone(),
@@ -401,6 +403,9 @@ impl QueryTable {
 
 impl From<&TableSnapshot> for StoredTable {
     fn from(snapshot: &TableSnapshot) -> Self {
-        Self { files: snapshot.source().files.to_vec(), schema: encode_schema(&snapshot.schema()) }
+        Self {
+            files: snapshot.source().files.to_vec(),
+            schema: encode_schema(&with_partition_marks(&snapshot.schema())),
+        }
     }
 }

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::environment::{QueryEnvironment, columns_of};
 use futures::{StreamExt, TryStreamExt};
 use tidewater_control::protocol::{CatalogEntry, CatalogVersion, is_same_name};
-use tidewater_sql::{StatementKind, TableName, TableRef};
+use tidewater_sql::{StarredView, StatementKind, TableName, TableRef};
 use tidewater_types::{
     Alteration, Definition, Failure, NameAction, NameChange, NameScope, Namespace, ObjectKind, TableState,
 };
@@ -373,8 +374,39 @@ impl CheckedQuery {
     pub(super) async fn apply_definition(&self, client: &Client) -> Result<Option<String>> {
         let StatementKind::Define { change, is_optional } = self.kind() else { return Ok(None) };
         let is_temporary = self.summary.is_temporary;
-        names::apply(change.clone(), *is_optional, is_temporary, &self.names, &self.environment, client)
+        let mut change = change.clone();
+        if let NameAction::Define { definition: Definition::View(text), .. } = &mut change.action
+            && let Some(view) = StarredView::of(text)
+            && let Some(listed) = self.with_columns_listed(&view, client).await?
+        {
+            *text = listed;
+        }
+        names::apply(change, *is_optional, is_temporary, &self.names, &self.environment, client)
             .await
             .map(Some)
+    }
+
+    /// Returns `None` if two of the columns have one name, which Spark does not allow in a view.
+    async fn with_columns_listed(&self, view: &StarredView<'_>, client: &Client) -> Result<Option<String>> {
+        let environment = QueryEnvironment { only_describes: true, save: None, ..self.environment.clone() };
+        let describe = |sql| columns_of(sql, environment.clone(), client, self.planner.renewed());
+        let columns = match view.renamed_query() {
+            Some(query) => describe(query).await?,
+            None => self.result_schema()?,
+        };
+        let names = || columns.fields().iter().map(|it| it.name());
+        let listed = view.selecting(names());
+        // A result numbers a name that is repeated.
+        let may_repeat = |name: &String| {
+            let numbered = name.rsplit_once('_').filter(|(_, number)| number.parse::<u32>().is_ok());
+            numbered.is_some_and(|(stem, _)| names().any(|it| is_same_name(it, stem)))
+        };
+        match names().any(may_repeat) {
+            true => match describe(listed.clone()).await {
+                Err(crate::Error::Failed(it)) if it.kind == tidewater_types::FailureKind::Invalid => Ok(None),
+                described => described.map(|_| Some(listed)),
+            },
+            false => Ok(Some(listed)),
+        }
     }
 }

@@ -28,6 +28,11 @@ pub const AVERAGE: &str = "of_spark.average";
 /// Takes the number of rows of a cell of PIVOT, its aggregate, and then all the aggregates.
 pub const PIVOTED: &str = "of_spark.pivoted";
 
+/// Evaluates its argument in ANSI mode, in which Spark always converts what it stores.
+pub const STRICTLY: &str = "in_ansi_mode";
+/// Gives NULL for an empty string, as a partition's folder does.
+pub const PARTITION_VALUE: &str = "as_partition_value";
+
 /// The operators `value[key]` and `~value`.
 pub const SUBSCRIPT: &str = "of_spark.subscript";
 pub const INVERTED: &str = "of_spark.inverted";
@@ -45,6 +50,8 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&[NUMBER]).taking(&[Number]).lowered(number),
     unlisted(&[NUMBER_OR_TIME]).lowered(number_or_time),
     unlisted(&[WITH_HOURS]).lowered(with_hours),
+    unlisted(&[STRICTLY]).lowered(|call| call.mismatch()),
+    unlisted(&[PARTITION_VALUE]).lowered(partition_value),
     unlisted(&[PIVOTED]).lowered(pivoted),
     unlisted(&[AVERAGE]).lowered(average),
     unlisted(&["spark.boolean"]).written(&[(1, "CAST($1 AS BOOLEAN)")]),
@@ -174,6 +181,11 @@ fn number(call: Call) -> Result<TypedExpr> {
 fn atan2(call: Call) -> Result<TypedExpr> {
     let [y, x] = &call.args[..] else { return call.mismatch() };
     call.other("atan2", [y.clone().comparable()?, x.clone().comparable()?])
+}
+
+fn partition_value(call: Call) -> Result<TypedExpr> {
+    let [value] = &call.args[..] else { return call.mismatch() };
+    crate::insert::null_if_empty(value.clone())
 }
 
 fn number_or_time(call: Call) -> Result<TypedExpr> {

@@ -81,6 +81,14 @@ impl Dialect {
         if self.is_spark() { format!("({query}) SETTINGS {QUERY_MARK} = '{}'", self.name()) } else { query }
     }
 
+    /// The reverse of [`Self::marked`], for the dialects of Spark.
+    pub fn unmarked(text: &str) -> Option<(Self, &str)> {
+        [Self::Spark, Self::SparkWithoutAnsi].into_iter().find_map(|dialect| {
+            let mark = dialect.marked(String::new());
+            Some((dialect, text.strip_prefix('(')?.strip_suffix(&mark[1..])?))
+        })
+    }
+
     fn of_mark(query: &ast::Query) -> Option<Self> {
         match query.settings.as_deref()? {
             [ast::Setting { key, value: ast::Expr::Value(name) }, rest @ ..]
@@ -145,8 +153,7 @@ impl Dialect {
 
 /// Makes the query of a view record the zone that it is made in, if it is in the Spark dialect and has recorded none.
 pub fn with_time_zone(query: &str, zone: &str) -> String {
-    let is_marked = |it: &Dialect| query.ends_with(it.marked(String::new()).trim_start_matches('('));
-    match [Dialect::Spark, Dialect::SparkWithoutAnsi].iter().any(is_marked) {
+    match Dialect::unmarked(query).is_some() {
         true => format!("{query}, {ZONE_MARK} = '{}'", zone.replace('\'', "''")),
         false => query.into(),
     }

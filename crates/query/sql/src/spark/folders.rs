@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lexer::{quoted, string_literal};
 use super::statements::{Outcome, unsupported};
+use crate::functions::spark::STRICTLY;
 
 /// The name and the type of a column. The type is spelled so that both a path's options and SQL can have it.
 pub type Column = (String, String);
@@ -218,7 +219,7 @@ impl Insert {
             unused -= usize::from(listed.is_some());
             let source = listed.or(self.columns.is_empty().then_some(position));
             let mut value = format!(
-                "CAST({} AS {data_type})",
+                "{STRICTLY}(CAST({} AS {data_type}))",
                 source.map_or("NULL".into(), |it| format!("`value {it}`"))
             );
             // Spark has one folder for NULL and for the empty string.

@@ -20,6 +20,7 @@ mod rewrite;
 pub(crate) mod rules;
 mod session;
 mod settings;
+mod starred_view;
 mod statements;
 mod tables;
 
@@ -31,3 +32,5 @@ pub use self::lexer::{is_complete_spark_script, spark_statements_of};
 pub use self::needs::Needs;
 pub(crate) use self::rewrite::rewrite;
 pub use self::session::{SparkSession, Step, Target};
+pub use self::starred_view::StarredView;
+pub use self::tables::{PARTITION_PROPERTY, STAYS_LAST};

@@ -12,6 +12,12 @@ use super::Target;
 use super::folders::{Column, CsvSource, FolderTable, unknown_columns};
 use super::lexer::{Kind, as_written, quoted, respell, string_literal};
 use super::statements::{Outcome, Reader, Statement, unsupported};
+use crate::functions::spark::PARTITION_VALUE;
+
+/// A cluster's table has no partitions. It has a property that starts like this for each column that it was partitioned by.
+pub const PARTITION_PROPERTY: &str = "tidewater.partition_column.";
+/// That property has this value if Spark keeps the column after all the others.
+pub const STAYS_LAST: &str = "last";
 
 /// The names and values that follow the `#` of a path.
 type PathOptions = Vec<(String, String)>;
@@ -63,8 +69,10 @@ struct Table {
     options: Options,
     properties: Options,
     location: Option<String>,
-    /// COMMENT and TBLPROPERTIES.
+    /// The COMMENT clause.
     description: String,
+    /// The entries of TBLPROPERTIES, as Tidewater spells them.
+    property_entries: Vec<String>,
     query: Option<String>,
 }
 
@@ -156,7 +164,6 @@ impl Reader<'_> {
 
     /// Returns false at anything that is not a clause.
     fn table_clause(&mut self, table: &mut Table) -> Outcome<bool> {
-        let start = self.rest;
         if self.takes("USING") {
             table.format = Some(self.dotted_name()?.join(".").to_lowercase());
         } else if self.takes("OPTIONS") || self.takes("WITH SERDEPROPERTIES") {
@@ -166,8 +173,10 @@ impl Reader<'_> {
         } else if self.takes("COMMENT") {
             table.description += &format!(" COMMENT {}", string_literal(&self.string()?));
         } else if self.takes("TBLPROPERTIES") {
+            for entry in self.clone().list()? {
+                table.property_entries.push(respell(entry.rest)?);
+            }
             table.properties = self.options()?;
-            table.description += &format!(" {}", respell(&start[..start.len() - self.rest.len()])?);
         } else if self.takes("PARTITIONED BY") {
             for entry in self.list()? {
                 if entry.rest.get(1).is_some_and(|it| it.kind == Kind::Word) {
@@ -245,8 +254,14 @@ impl Reader<'_> {
         } else if is_in_lake && table.partition_by.len() > 1 {
             // The cluster's table would not know which columns a dynamic overwrite has left out.
             return unsupported("a Delta table with several partition columns, but no LOCATION or catalog,");
-        } else if !is_in_lake && !table.partition_by.is_empty() {
-            table.move_partition_columns_last()?;
+        } else if !table.partition_by.is_empty() {
+            table.record_partition_columns(if is_in_lake { "in place" } else { STAYS_LAST });
+            if !is_in_lake {
+                table.move_partition_columns_last()?;
+            }
+        }
+        if !table.property_entries.is_empty() {
+            clauses += &format!(" TBLPROPERTIES ({})", table.property_entries.join(", "));
         }
         let columns = Vec::from_iter(table.columns.iter().map(|it| it.sql.as_str())).join(", ");
         let columns = if columns.is_empty() { columns } else { format!(" ({columns})") };
@@ -264,6 +279,18 @@ impl Reader<'_> {
 
 impl Table {
     /// For one of the cluster's own tables, which has no partitions.
+    fn record_partition_columns(&mut self, place: &str) {
+        for column in &self.partition_by {
+            let Some(name) = column.strip_prefix('`').and_then(|it| it.strip_suffix('`')) else { continue };
+            let key =
+                string_literal(&format!("{PARTITION_PROPERTY}{}", name.replace("``", "`").to_lowercase()));
+            self.property_entries.push(format!("{key} = '{place}'"));
+            let replaced =
+                |query| format!("SELECT * REPLACE ({PARTITION_VALUE}({column}) AS {column}) FROM ({query})");
+            self.query = self.query.take().map(replaced);
+        }
+    }
+
     fn move_partition_columns_last(&mut self) -> Outcome<()> {
         if self.is_of_hive {
             return unsupported("a partitioned Hive table without a LOCATION");
