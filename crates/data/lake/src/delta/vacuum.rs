@@ -3,8 +3,8 @@
 //! A file of any version within the retention is either still in the table, or was removed within the retention. The log's commits
 //! say when, and for those that are gone its checkpoint does. The log itself is left as it is, since retries look for their commits there.
 
-use delta_kernel::actions::LOG_REMOVE_SCHEMA;
 use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
+use delta_kernel::actions::{LOG_REMOVE_SCHEMA, Protocol};
 use delta_kernel::engine::arrow_data::EngineDataArrowExt;
 use delta_kernel::scan::StatsOptions;
 use delta_kernel::snapshot::SnapshotRef;
@@ -55,6 +55,12 @@ impl DeltaVacuum {
         self.writer.snapshot.as_ref().ok_or_else(|| self.refuse_vacuum("does not exist"))
     }
 
+    /// The writer's own snapshot lacks the features that the table does not use.
+    fn protocol(&self) -> Result<Protocol, Failure> {
+        let logged = self.writer.table.snapshot_at(self.snapshot()?.version())?;
+        Ok(logged.table_configuration().protocol().clone())
+    }
+
     /// Returns the locations of the file that an action names, and of its deletion vector.
     fn locations(&self, action: &Value) -> Result<Vec<String>, Failure> {
         let table = &self.writer.table;
@@ -77,7 +83,12 @@ impl DeltaVacuum {
         let mut named = Vec::new();
         for action in self.writer.table.all_actions(version)? {
             let action = action?;
-            if version >= self.next_version && action.get("protocol").is_some() {
+            // Spark's RESTORE repeats the protocol.
+            if version >= self.next_version
+                && let Some(protocol) = action.get("protocol")
+                && serde_json::from_value::<Protocol>(protocol.clone()).ok().as_ref()
+                    != Some(&self.protocol()?)
+            {
                 return Err(Failure::data(format!(
                     "the protocol of {} has just been changed: run VACUUM again",
                     self.writer.table.name
@@ -148,8 +159,24 @@ impl DeltaVacuum {
         }
     }
 
-    fn send_fence(&self, latest: &DeltaWriter, record: CommitRecord) -> Result<commit::Reply, Rejection> {
-        const OPERATION: &str = "VACUUM START";
+    fn commit_fence(&self, operation: &'static str) -> Result<(), Failure> {
+        self.check_conditional_writes()?;
+        let record = CommitRecord { id: &format!("{FENCE_ID} {}", storage::new_uuid()), digest: 0 };
+        match commit::commit(&self.writer, record, |latest| self.send_fence(&latest, operation, record)) {
+            CommitOutcome::Applied => Ok(()),
+            CommitOutcome::NotApplied(Rejection::Failed(failure)) | CommitOutcome::Unknown(failure) => {
+                Err(failure)
+            }
+            CommitOutcome::NotApplied(_) => Err(self.refuse_vacuum("has just been replaced")),
+        }
+    }
+
+    fn send_fence(
+        &self,
+        latest: &DeltaWriter,
+        operation: &'static str,
+        record: CommitRecord,
+    ) -> Result<commit::Reply, Rejection> {
         let Some(snapshot) = latest.snapshot.clone().filter(|_| !self.writer.is_replaced_by(latest)) else {
             return Err(Rejection::Redefined);
         };
@@ -157,14 +184,14 @@ impl DeltaVacuum {
         let mut definition = Definition::of(&snapshot);
         let update = if latest.is_dropped() {
             definition.properties.insert(DROPPED.into(), latest.next_version().to_string());
-            latest.begin_redefinition(&snapshot, definition, Vec::new(), OPERATION, &committer)
+            latest.begin_redefinition(&snapshot, definition, Vec::new(), operation, &committer)
         } else {
             let begin = || {
                 let metadata = serde_json::from_value(definition.without_rules_for_rows().into_action())?;
                 let shown =
                     with_definition(&snapshot, metadata, snapshot.table_configuration().protocol().clone())?;
                 let kind = UpdateKind {
-                    operation: UpdateTableOperation::Custom(OPERATION.into()),
+                    operation: UpdateTableOperation::Custom(operation.into()),
                     ..UpdateKind::WRITE
                 };
                 latest.begin_update(&without_unused_features(shown)?, kind, &committer)
@@ -222,15 +249,16 @@ impl VacuumTarget for DeltaVacuum {
         if !census.has_expired_files() || self.writer.oldest_restorable_version()? >= self.oldest_kept {
             return Ok(());
         }
-        self.check_conditional_writes()?;
-        let record = CommitRecord { id: &format!("{FENCE_ID} {}", storage::new_uuid()), digest: 0 };
-        match commit::commit(&self.writer, record, |latest| self.send_fence(&latest, record)) {
-            CommitOutcome::Applied => Ok(()),
-            CommitOutcome::NotApplied(Rejection::Failed(failure)) | CommitOutcome::Unknown(failure) => {
-                Err(failure)
-            }
-            CommitOutcome::NotApplied(_) => Err(self.refuse_vacuum("has just been replaced")),
-        }
+        self.commit_fence("VACUUM START")
+    }
+
+    fn has_unfenced_restores(&self) -> bool {
+        true
+    }
+
+    /// Neither Spark nor `deltalake` repeats a RESTORE after a conflict.
+    fn end_restores(&mut self) -> Result<(), Failure> {
+        self.commit_fence("VACUUM END")
     }
 
     fn catch_up(&mut self, census: &mut Census) -> Result<(), Failure> {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStore;
@@ -18,11 +18,15 @@ use crate::storage;
 /// Those of data files, deletion vectors and statistics.
 const DATA_EXTENSIONS: [&str; 5] = [".parquet", ".orc", ".bin", ".puffin", ".stats"];
 const CHANGE_FEED_FOLDER: &str = "_change_data";
+/// A local file that is set aside gets the name `PREFIX TAG . NAME`, where the tag is that of one VACUUM.
+const ASIDE_PREFIX: &str = ".tidewater-vacuum-";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ListedFile {
     /// It is relative to the folder.
     pub path: String,
+    /// The tag of the VACUUM that has set it aside, so that it is not at its path.
+    pub aside: Option<String>,
     pub size: u64,
     pub modified_ms: i64,
 }
@@ -63,6 +67,7 @@ pub(super) struct TableFolder {
     pub root: String,
     s3: Option<S3Url>,
     listing: File,
+    tag: String,
 }
 
 impl TableFolder {
@@ -87,7 +92,36 @@ impl TableFolder {
                 )));
             }
         }
-        Ok(Self { root, s3, listing: listing.into_inner().map_err(|error| spooling_failed(error.into()))? })
+        let listing = listing.into_inner().map_err(|error| spooling_failed(error.into()))?;
+        Ok(Self { root, s3, listing, tag: storage::new_uuid().to_string() })
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.s3.is_none()
+    }
+
+    /// Where a local file is while the VACUUM with this tag has set it aside.
+    fn local_path(&self, file: &ListedFile, aside: Option<&str>) -> PathBuf {
+        let path = Path::new(&self.root).join(&file.path);
+        let name = path.file_name().unwrap_or_default().display();
+        aside.map_or(path.clone(), |tag| path.with_file_name(format!("{ASIDE_PREFIX}{tag}.{name}")))
+    }
+
+    /// Hides a local file from other programs, in a way that can be undone.
+    pub fn set_aside(&self, file: &ListedFile) -> Result<(), Failure> {
+        let from = self.local_path(file, file.aside.as_deref());
+        changed(fs::rename(&from, self.local_path(file, Some(&self.tag))), &from)
+    }
+
+    /// Describes a file after [`Self::set_aside`].
+    pub fn as_set_aside(&self, file: ListedFile) -> ListedFile {
+        ListedFile { aside: Some(self.tag.clone()), ..file }
+    }
+
+    pub fn put_back(&self, file: &ListedFile) -> Result<(), Failure> {
+        let [from, to] = [file.aside.as_deref(), None].map(|tag| self.local_path(file, tag));
+        // Its name may have been used again.
+        changed(if to.exists() { fs::remove_file(&from) } else { fs::rename(&from, &to) }, &from)
     }
 
     /// Only one such iterator can be in use at a time.
@@ -100,7 +134,7 @@ impl TableFolder {
 
     pub fn delete(&self, files: &[ListedFile]) -> Result<(), Failure> {
         let Some(url) = &self.s3 else {
-            return files.iter().try_for_each(|file| self.delete_local(&file.path));
+            return files.iter().try_for_each(|file| self.delete_local(file));
         };
         let store = url.object_store().map_err(S3Error::into_client_failure)?;
         let key =
@@ -110,23 +144,26 @@ impl TableFolder {
         deleted.map_err(|error| S3Error::from_store(&error, url).into_client_failure())
     }
 
-    fn delete_local(&self, relative: &str) -> Result<(), Failure> {
-        let path = Path::new(&self.root).join(relative);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                return Err(Failure::new(
-                    FailureKind::Faults,
-                    format!("cannot delete {}: {error}", path.display()),
-                ));
-            }
-            _ => {}
-        }
+    fn delete_local(&self, file: &ListedFile) -> Result<(), Failure> {
+        let [stored, path] = [file.aside.as_deref(), None].map(|tag| self.local_path(file, tag));
+        changed(fs::remove_file(&stored), &stored)?;
         // Hadoop keeps a checksum beside each file, and the name of an empty partition's folder still has its values.
         _ = fs::remove_file(
             path.with_file_name(format!(".{}.crc", path.file_name().unwrap_or_default().display())),
         );
-        _ = path.ancestors().skip(1).take(relative.matches('/').count()).try_for_each(fs::remove_dir);
+        _ = path.ancestors().skip(1).take(file.path.matches('/').count()).try_for_each(fs::remove_dir);
         Ok(())
+    }
+}
+
+/// Another VACUUM may have been quicker.
+fn changed(outcome: io::Result<()>, path: &Path) -> Result<(), Failure> {
+    match outcome {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(Failure::new(
+            FailureKind::Faults,
+            format!("cannot delete or move {}: {error}", path.display()),
+        )),
+        _ => Ok(()),
     }
 }
 
@@ -142,6 +179,7 @@ fn list_objects(url: &S3Url, add: &mut dyn FnMut(ListedFile) -> Result<(), Failu
             if let Some(path) = object.location.as_ref().strip_prefix(&prefix) {
                 add(ListedFile {
                     path: path.into(),
+                    aside: None,
                     size: object.size,
                     modified_ms: object.last_modified.timestamp_millis(),
                 })?;
@@ -177,10 +215,12 @@ fn list_local(
                 path.display()
             )));
         };
+        let aside = name.strip_prefix(ASIDE_PREFIX).and_then(|it| it.split_once('.'));
         match metadata.is_dir() {
             true => list_local(&entry.path(), &format!("{prefix}{name}/"), add)?,
             false => add(ListedFile {
-                path: format!("{prefix}{name}"),
+                path: format!("{prefix}{}", aside.map_or(&*name, |(_, own)| own)),
+                aside: aside.map(|(tag, _)| tag.into()),
                 size: metadata.len(),
                 modified_ms: ms_of(modified),
             })?,

@@ -4,13 +4,19 @@
 //! 2. A [`Census`] is taken of all that the metadata names. Anything that is not understood ends the statement here.
 //! 3. The old versions are given up in a commit, after which no statement of ours can restore them.
 //! 4. The files are deleted in batches. Before each, the census takes in what has been committed meanwhile.
+//! 5. Other engines do not know of step 3 in a Delta table. So step 4 only sets the local files of old versions aside, and a second
+//!    commit follows. A RESTORE that has read the log before that commit either precedes it, and then its files are put back, or
+//!    fails on it. A later one misses its files, and fails. S3 cannot move a file, so there the commit only ends the race.
 //!
-//! The steps delete nothing that an earlier one has not made useless, so the process may be killed at any point.
+//! The steps delete nothing that an earlier one has not made useless, so the process may be killed at any point. The next VACUUM
+//! puts back or deletes what was set aside.
 
 mod census;
 mod files;
+#[cfg(test)]
+mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use tidewater_datasource::AllowedPaths;
 use tidewater_types::{ByteCount, Failure};
@@ -36,6 +42,16 @@ pub(crate) trait VacuumTarget {
 
     /// Gives up the versions that the census has found to be too old.
     fn expire(&mut self, census: &mut Census) -> Result<(), Failure>;
+
+    /// Whether another engine can still restore a version after [`Self::expire`].
+    fn has_unfenced_restores(&self) -> bool {
+        false
+    }
+
+    /// Makes every such RESTORE fail that has begun, and has not committed.
+    fn end_restores(&mut self) -> Result<(), Failure> {
+        Ok(())
+    }
 
     /// Records what has become needed since the last look.
     fn catch_up(&mut self, census: &mut Census) -> Result<(), Failure>;
@@ -102,6 +118,8 @@ pub struct Vacuum {
     table: Box<dyn VacuumTarget + Send + Sync>,
     folder: TableFolder,
     census: Census,
+    /// The positions in the listing of the removed files that another engine may be restoring.
+    restorable: HashSet<usize>,
 }
 
 impl Vacuum {
@@ -126,7 +144,7 @@ impl Vacuum {
             kind => Ok(!matches!(kind, FileKind::Metadata | FileKind::Other)),
         })?;
         table.take_census(&mut census)?;
-        Ok(Self { table, folder, census })
+        Ok(Self { table, folder, census, restorable: HashSet::new() })
     }
 
     /// Says what [`Self::run`] would do.
@@ -140,36 +158,97 @@ impl Vacuum {
     }
 
     pub fn run(mut self) -> Result<VacuumReport, Failure> {
+        for file in self.folder.files()? {
+            let file = file?;
+            if file.aside.is_some() && self.judge(&file) != Some(Verdict::Delete) {
+                self.folder.put_back(&file)?;
+            }
+        }
         self.table.expire(&mut self.census)?;
         let mut report = self.empty_report();
+        let removed = self.remove_files(&mut report);
+        if self.restorable.is_empty() {
+            return removed.map(|()| report);
+        }
+        let ended = removed
+            .and_then(|()| self.table.end_restores())
+            .and_then(|()| self.table.catch_up(&mut self.census));
+        self.settle_restorable(ended, &mut report).map(|()| report)
+    }
+
+    fn remove_files(&mut self, report: &mut VacuumReport) -> Result<(), Failure> {
         // A manifest goes after the files that it names, so that the next VACUUM can finish one that was killed.
         for kind in [FileKind::Hidden, FileKind::Data, FileKind::Manifest, FileKind::ManifestList] {
             let mut batch = Vec::new();
-            for file in self.folder.files()? {
+            for (position, file) in self.folder.files()?.enumerate() {
                 match Some(file?).filter(|it| it.kind() == kind).and_then(|it| Some((self.judge(&it)?, it))) {
-                    Some((Verdict::Delete, file)) => batch.push(file),
+                    Some((Verdict::Delete, file)) => batch.push((position, file)),
                     Some((verdict, file)) => report.add(verdict, &self.folder.root, &file),
                     None => {}
                 }
                 if batch.len() == FILES_PER_BATCH {
-                    self.delete(std::mem::take(&mut batch), &mut report)?;
+                    self.remove_batch(std::mem::take(&mut batch), report)?;
                 }
             }
-            self.delete(batch, &mut report)?;
+            self.remove_batch(batch, report)?;
         }
-        Ok(report)
+        Ok(())
     }
 
-    fn delete(&mut self, mut batch: Vec<ListedFile>, report: &mut VacuumReport) -> Result<(), Failure> {
+    fn remove_batch(
+        &mut self,
+        batch: Vec<(usize, ListedFile)>,
+        report: &mut VacuumReport,
+    ) -> Result<(), Failure> {
         if batch.is_empty() {
             return Ok(());
         }
         self.table.catch_up(&mut self.census)?;
-        batch.retain(|file| {
-            self.judge(file).inspect(|&verdict| report.add(verdict, &self.folder.root, file))
-                == Some(Verdict::Delete)
-        });
-        self.folder.delete(&batch)
+        let mut doomed = Vec::new();
+        for (position, file) in batch {
+            let Some(verdict) = self.judge(&file) else { continue };
+            let is_named = self.census.need_of(&file.path).is_some();
+            if verdict == Verdict::Delete && is_named && self.table.has_unfenced_restores() {
+                self.restorable.insert(position);
+                if self.folder.is_local() {
+                    self.folder.set_aside(&file)?;
+                    continue;
+                }
+            }
+            report.add(verdict, &self.folder.root, &file);
+            match verdict {
+                Verdict::Delete => doomed.push(file),
+                _ if file.aside.is_some() => self.folder.put_back(&file)?,
+                _ => {}
+            }
+        }
+        self.folder.delete(&doomed)
+    }
+
+    /// Deletes the files that were set aside, and puts back those that may be needed again. `ended` says whether the census has
+    /// every RESTORE that can have found them.
+    fn settle_restorable(
+        &self,
+        ended: Result<(), Failure>,
+        report: &mut VacuumReport,
+    ) -> Result<(), Failure> {
+        for (_, file) in self.folder.files()?.enumerate().filter(|(at, _)| self.restorable.contains(at)) {
+            let file = file?;
+            let verdict = self.judge(&file).unwrap_or(Verdict::Retained);
+            if !self.folder.is_local() {
+                match verdict {
+                    Verdict::Delete => continue,
+                    _ => return Err(restored_too_late(&self.folder.root, &file)),
+                }
+            }
+            report.add(verdict, &self.folder.root, &file);
+            let file = self.folder.as_set_aside(file);
+            match verdict {
+                Verdict::Delete if ended.is_ok() => self.folder.delete(&[file])?,
+                _ => self.folder.put_back(&file)?,
+            }
+        }
+        ended
     }
 
     fn empty_report(&self) -> VacuumReport {
@@ -193,4 +272,12 @@ impl Vacuum {
             None => Verdict::Delete,
         })
     }
+}
+
+fn restored_too_late(root: &str, file: &ListedFile) -> Failure {
+    Failure::data(format!(
+        "another engine has just restored {root} to a version that is older than its retention, and VACUUM has deleted files of that \
+         version, such as {}: restore the version before that RESTORE",
+        file.path
+    ))
 }
