@@ -34,6 +34,8 @@ pub struct InputTable {
     pub declaration_digest: u32,
     /// A scan returns these columns as they are stored, so whoever reads them must pad them.
     pub char_columns: Vec<CharColumn>,
+    /// The columns that are declared as `CHAR` or `VARCHAR`, to which a writer fits its values.
+    pub string_lengths: Vec<(String, crate::StringLength)>,
     pub lake: Option<LakeVersion>,
 }
 
@@ -101,12 +103,15 @@ impl InputTable {
             statistics: None,
             declaration_digest: 0,
             char_columns: Vec::new(),
+            string_lengths: Vec::new(),
             lake: None,
         }
     }
 
     /// Finds the `CHAR`s in the [type](crate::DECLARED_TYPE) that Spark has declared for a top-level column.
     pub fn declare_type(&mut self, column: &str, declared: &str) {
+        self.string_lengths
+            .extend(crate::StringLength::parse(declared).map(|length| (column.into(), length)));
         let parts = declared_parts(column, declared, &self.schema, 0);
         // Spark does not update the declared type when a field is added, moved or dropped either.
         let is_lost = |(name, length): &(String, Option<usize>)| {

@@ -77,6 +77,26 @@ fn check_case(function: &str) {
 }
 
 #[test]
+fn an_overwrite_finds_the_partition_of_a_value_that_is_padded_or_cut() {
+    let cluster = Cluster::start(2);
+    let overwrites = ["PARTITION (p) VALUES (3, '?')", "PARTITION (p = '?') VALUES (3)"];
+    for (kind, value) in [("CHAR(3)", "a"), ("CHAR(3)", "ab    "), ("VARCHAR(3)", "ab    ")] {
+        for overwrite in overwrites.map(|it| it.replace('?', value)) {
+            let script = format!(
+                "CREATE OR REPLACE TABLE t (n INT, p {kind}) USING delta LOCATION '{}' PARTITIONED BY (p); \
+                 INSERT INTO t VALUES (1, '{value}'), (2, 'b'); INSERT OVERWRITE t {overwrite}; SELECT n FROM t ORDER BY n",
+                cluster.path("t")
+            );
+            assert_eq!(
+                cluster.run(&["run", &script, "--format=csv"]).succeeded().stdout,
+                "n\n2\n3\n",
+                "{script}"
+            );
+        }
+    }
+}
+
+#[test]
 fn only_the_affected_files_are_rewritten_on_a_disk_and_in_s3() {
     check_case("affected_files");
 }

@@ -162,9 +162,14 @@ fn a_folder_stores_no_null_for_a_value_that_does_not_fit() {
 #[test]
 fn a_table_without_a_location_remembers_its_partition_columns() {
     let cluster = Cluster::start(2);
-    for format in ["parquet", "delta"] {
+    assert_refused(
+        &cluster,
+        "CREATE TABLE t USING delta PARTITIONED BY (p) AS SELECT '' AS p, 1 AS n",
+        "cannot be empty",
+    );
+    for (format, first) in [("parquet", "''"), ("delta", "string(NULL)")] {
         let script = format!(
-            "CREATE OR REPLACE TABLE t USING {format} PARTITIONED BY (P) TBLPROPERTIES ('a' = 'b') AS SELECT 1 AS n, '' AS p; \
+            "CREATE OR REPLACE TABLE t USING {format} PARTITIONED BY (P) TBLPROPERTIES ('a' = 'b') AS SELECT 1 AS n, {first} AS p; \
              INSERT INTO t VALUES (2, ''), (3, 'x'); INSERT INTO t PARTITION (p) SELECT 4, ''"
         );
         csv(&cluster, "spark", &script);

@@ -7,15 +7,16 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::AsArray;
-use arrow::datatypes::{DataType, Field, Int64Type};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_datasource::LakeVersion;
+use tidewater_datasource::{InputTable, LakeVersion};
 use tidewater_expr::TableRead;
 use tidewater_expr::relation::Relation;
 use tidewater_lake::RowBalance;
 use tidewater_sql::change::{
-    AFFECTED_FILES, ALL_FILES, ChangeStep, FILE_COLUMN, MATCHED_FILES, STORED_SOURCE, Tally,
+    AFFECTED_FILES, ALL_FILES, ChangeStep, FILE_COLUMN, MATCHED_FILES, STORED_LENGTH_KEY, STORED_SOURCE,
+    Tally,
 };
 use tidewater_sql::{PlanningCatalog, StatementKind, StatementPlan, TableInfo};
 use tidewater_types::{Failure, FileLocation, FilePositions, InputFile, TableOperation, WorkerId};
@@ -292,7 +293,8 @@ impl PendingChange {
         let whole = &catalog.tables[self.target];
         let share = subset.table.size().0 as f64 / whole.size.0.max(1) as f64;
         let rows = whole.rows.map(|rows| (rows as f64 * share) as u64);
-        (TableInfo { rows, ..subset.info(name.into(), false) }, subset)
+        let schema = with_stored_lengths(&subset.table).into();
+        (TableInfo { rows, schema, ..subset.info(name.into(), false) }, subset)
     }
 
     fn partition_of(&self, file: &InputFile) -> (Bytes, Option<&String>) {
@@ -369,4 +371,14 @@ impl PendingChange {
         let removed_files = self.affected.iter().map(|&at| files[at as usize].clone()).collect();
         Some(RowBalance { removed_files, deleted, inserted: self.total(Tally::InsertedRows) })
     }
+}
+
+fn with_stored_lengths(table: &InputTable) -> Schema {
+    let mut fields = Vec::from_iter(table.schema.fields().iter().map(|it| it.as_ref().clone()));
+    for (name, length) in &table.string_lengths {
+        for field in fields.iter_mut().filter(|it| it.name() == name) {
+            field.metadata_mut().insert(STORED_LENGTH_KEY, length.to_string());
+        }
+    }
+    Schema::new_with_metadata(fields, table.schema.metadata().clone())
 }

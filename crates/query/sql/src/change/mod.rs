@@ -26,6 +26,8 @@ pub const AFFECTED_FILES: &str = "affected files of the target";
 pub const STORED_SOURCE: &str = "stored source of the merge";
 /// A BIGINT that [`ALL_FILES`] and [`MATCHED_FILES`] have too: the caller's number for the row's file.
 pub const FILE_COLUMN: &str = "tidewater file";
+/// Under this key, a column of [`AFFECTED_FILES`] has the `CHAR(n)` or `VARCHAR(n)` to which only its writer fits a value.
+pub const STORED_LENGTH_KEY: &str = "tidewater.stored_length";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ChangeStep {
@@ -73,6 +75,8 @@ pub struct Change {
     inserts: Vec<Clause>,
     /// The rows that INSERT OVERWRITE adds.
     new_rows: Option<NewRows>,
+    /// The values in its PARTITION, which must read no column of the target.
+    partition_values: Vec<ast::Expr>,
 }
 
 struct Source {

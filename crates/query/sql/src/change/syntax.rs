@@ -10,7 +10,6 @@ use super::queries::{all_of, truth};
 use super::{Change, Clause, NewRows, PartitionField, Source, Values};
 use crate::bind::{RelationName, call_of, column_default, parts_of};
 use crate::context::CHOOSE;
-use crate::insert::Matching;
 use crate::parse::{refuse, table_name};
 use crate::statement::StatementKind;
 
@@ -85,6 +84,7 @@ impl Change {
             matched: Vec::new(),
             unmatched: Vec::new(),
             inserts: Vec::new(),
+            partition_values: Vec::new(),
             new_rows: None,
         };
         Ok((table_name(table)?, change))
@@ -250,13 +250,14 @@ fn constant(entry: &Expr) -> Result<(String, Expr)> {
 fn emptying(table: &ast::ObjectName, partition: &[(String, Expr)]) -> Result<(String, Change)> {
     let (name, mut change) = Change::of_table(table, None)?;
     let is_replaced = |(name, value): &(String, Expr)| {
-        let value = Box::new(super::queries::cast_to_column(value.clone(), name, Matching::ByName));
+        let value = Box::new(super::queries::cast_to_partition(value.clone(), name));
         let column = Box::new(change.alias.column(name));
         // IS NOT DISTINCT FROM would prune nothing.
         let is_equal = Expr::BinaryOp { left: column.clone(), op: BinaryOperator::Eq, right: value.clone() };
         call_of(CHOOSE, [Expr::IsNull(value), Expr::IsNull(column), is_equal])
     };
     let condition = all_of(partition.iter().map(is_replaced));
+    change.partition_values = partition.iter().map(|(_, value)| value.clone()).collect();
     change.unmatched.push(Clause { condition, values: None });
     Ok((name, change))
 }

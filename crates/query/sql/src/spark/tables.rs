@@ -285,9 +285,13 @@ impl Table {
             let key =
                 string_literal(&format!("{PARTITION_PROPERTY}{}", name.replace("``", "`").to_lowercase()));
             self.property_entries.push(format!("{key} = '{place}'"));
-            let replaced =
-                |query| format!("SELECT * REPLACE ({PARTITION_VALUE}({column}) AS {column}) FROM ({query})");
-            self.query = self.query.take().map(replaced);
+            // The column of a Delta table stays in its place, so the query cannot give it another value.
+            let is_kept = format!("{PARTITION_VALUE}({column}) IS NOT DISTINCT FROM {column}");
+            let advice =
+                string_literal(&format!("a partition column cannot be empty: write nullif({column}, '')"));
+            if let Some(query) = self.query.as_mut().filter(|_| place != STAYS_LAST) {
+                *query = format!("SELECT * FROM ({query}) WHERE assert_true({is_kept}, {advice}) IS NULL");
+            }
         }
     }
 
@@ -296,8 +300,11 @@ impl Table {
             return unsupported("a partitioned Hive table without a LOCATION");
         }
         let names = self.partition_by.join(", ");
+        let values =
+            Vec::from_iter(self.partition_by.iter().map(|it| format!("{PARTITION_VALUE}({it}) AS {it}")))
+                .join(", ");
         self.query =
-            self.query.take().map(|query| format!("SELECT * EXCEPT ({names}), {names} FROM ({query})"));
+            self.query.take().map(|query| format!("SELECT * EXCEPT ({names}), {values} FROM ({query})"));
         let level = |it: &ColumnDefinition| {
             self.partition_by.iter().position(|name| name.eq_ignore_ascii_case(&quoted(&it.column.0)))
         };
