@@ -42,3 +42,27 @@ guess was that a modification time says when a file came. `mv`, `cp -p` and `rsy
   A model tester showed that both undo an operator's rollback. The table's folder now counts too, and a label counts only until its folder next changes.
 
 The cost is a refusal, if `chmod` touches an unlabelled partition, or another engine writes beside it in a table of several levels, between a job and its late delivery.
+
+## A whole table that is put back
+
+A rollback could still be undone: by swapping a Delta table's folder, switching a link, or moving a folder away and back. The rows, their labels and the
+log all move with the table, so only the path shows it. The reproduction has 13 such rollbacks, and a late delivery undid every one.
+
+| Option | Outcome |
+|---|---|
+| Record the table's inode with the job | Exact for a retry. But it changes what the cluster stores, and a detached job has no output yet |
+| Refuse if any folder on the path has changed since the job | It refuses nearly everything, since the delivery itself stages its files beside the table |
+| Refuse if a folder and its holder have both changed | Sound, since a move changes both. Used for the table's own folder if that has no record. Above it, any two new neighbours would refuse |
+| **Take a change time that differs from the modification time for a move, no later than the holder's last change** | Chosen for every folder up to the mount point. A link counts from its change time, and a copy from its birth time |
+
+A new entry makes the two times equal again. So an export, or a statement that writes files, first records the move in the attribute that the table's folders already had.
+It writes to no folder above the table unless that shows a move. Links are ignored if the job's own output resolved to the same path, as in a new container.
+
+Wrong guesses: that a Delta table needs no record until it is next checked (a test with new neighbours was refused), and that any move after the job should refuse
+(an earlier request may publish the table after it). So rows are suspect only if the path changed after both the job and their own writing.
+
+**The cost** is a refusal after `chmod` or `chown` of such a folder, if its holder has changed too. A Delta table without a record, as on NFS without attributes, is refused if both
+it and its holder have gained an entry.
+
+**What remains.** If anything else adds or removes an entry directly in the folder that was put back, before any export comes, the trace is gone. That folder then has exactly the times of one that
+never moved, so only the first option, or the third for every folder, could tell. A mount that is exchanged, a Delta log whose last commits are deleted, and a copy within S3 are not noticed either.

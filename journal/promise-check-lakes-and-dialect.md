@@ -19,7 +19,7 @@ Reading the code found more than the records did:
 | In the Spark dialect, `USE s1; INSERT OVERWRITE t` overwrote `public.t` | Fixed |
 | A dynamic overwrite with `PARTITION (a = 'x')` deleted every partition of that value | Refused |
 | A late delivery replaced a swapped plain table, a partition that was rolled back, or a RESTORE | [Fixed](late-retries.md) |
-| The same after a Delta table is swapped, a link is switched, or a table is moved away and back | **Open,** and in the known issues |
+| The same after a Delta table is swapped, a link is switched, or a table is moved away and back | [Fixed](late-retries.md#a-whole-table-that-is-put-back), unless another program then writes in that folder |
 | In a folder of tables, two spellings of a name were two tables | Names are now folded to lower case. The tester did not try that |
 | The 13 differences from Spark | Twelve are equal or refused. The last is Java's longer text for the same float |
 

@@ -54,8 +54,23 @@ One difference was Spark's: after a row fails, `str_to_map` keeps that row's key
 | Timestamps were subtracted as instants | They are subtracted as local times, and the result has days of the calendar |
 | Signed parts of an interval, `INTERVAL 0 HOURS`, `ORDER BY 2L`, percentiles of strings, `grouping_id()` in a subquery | Equal to Spark |
 | NULL from `try_cast` of what only Spark reads, and from JSON in single quotes | An error in that row |
-| A view's time zone | Refused for a temporary view. A lasting one would need a plan with two zones, and is a known issue |
+| A view's time zone | Refused for a temporary view. A lasting one would need a plan with two zones. See below |
 | `-2.5F * -3000000000L` as a string | Taken for a rounding of the integer. It is Java 17's longer text for the same float |
+
+## What a later tester found, and the last known differences
+
+| Difference | Options | Choice |
+|---|---|---|
+| A lasting view's time zone | A mark on each operation would miss unions and joins. Refusing every view of another zone refuses too much | The view's text records its zone. In another, it is planned in both, without the columns that it only passes on, and refused if the plans differ |
+| `-x`, `abs` and a cast to TIMESTAMP of a long decimal | We guessed that Spark's rounding depends on where the value came from. For 25 forms it did not | Rounded half to even to 34 digits. A negative literal is not rounded |
+| The sign of a zero | Of about 75 expressions, 22 differed | `sign`, `greatest`, `least`, `array_max`, `array_min` and `atan2` match. An aggregate that picks a value, and a map's key, still give 0 for -0: their encoding has one zero, and an error would stop jobs over two equal values |
+| `t.*` after USING | | Spark's order: keys that `*` hides, other keys, the rest. `*` with USING after a comma is refused |
+| With ANSI mode off, a plain folder stored NULL for a value that did not fit | Marking the outer query as ANSI would refuse the inner one's unions | Only the cast is made in ANSI mode. A folder still does not enforce a `VARCHAR`'s length |
+| A table without a LOCATION forgot its partition columns | | A property for each. An empty string becomes NULL there, and ADD COLUMNS is refused where Spark would not append |
+| A view's `*` followed its tables | | The columns are written into its text, which counts toward the 256 KiB of an expanded query |
+
+The same tester found three faults of both dialects. COMMENT ON outside UTC changed a TIMESTAMP's type, so it is now planned in UTC. `TRUNCATE … PARTITION (a = a)` deleted every row. And an overwrite
+missed the Delta partition of a value that is padded or cut when written. Only its keys are fitted, since fitting every row would refuse to copy what another engine has accepted.
 
 ## Public SQL
 
