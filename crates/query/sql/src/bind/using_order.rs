@@ -23,7 +23,7 @@ pub fn put_keys_first(joined: &mut Scope, keys: &[[ast::Expr; 2]]) {
 pub fn refuse_star_across_comma(select: &ast::Select) -> Result<()> {
     let has_keys = |join: &ast::Join| {
         matches!(
-            crate::wildcards::join_constraint(&mut join.clone()),
+            crate::wildcards::join_constraint(join),
             Some(JoinConstraint::Using(_) | JoinConstraint::Natural)
         )
     };
