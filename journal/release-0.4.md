@@ -64,3 +64,8 @@ The empty rows say little, since only 36 of those statements differ between 0.3.
 - A query that meets one fix in the client and one in the workers gets only the fix of the newer side. So the client of 0.3.1 still rounds decimals of two scales (bug 1522).
 - With a client of 0.3.1, new workers fail `TRY_CAST` of a JSON string `"NA"` among numbers, which both releases give as NULL. `null=NA` in the path is what the message advises.
 - A client of 0.3.1 refuses a view of the Spark dialect. It read and changed tables with added columns, comments and partition columns rightly.
+
+## The reproductions that CI leaves out
+
+All seven cases of `timed.py` held, one at a time and at their first run, on four cores of a machine whose load was at times over 100.
+The two of `fleet.py` were not run, because their 400 workers need a machine to themselves.
