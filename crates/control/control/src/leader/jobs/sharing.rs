@@ -7,7 +7,8 @@
 //! A slot goes to the job that is furthest below its share, and those that rounding leaves over go round in turn. One part
 //! of a weight is the same for all jobs, and the other grows with the job's size.
 //!
-//! A job that stays below its share, or without any slot, preempts an attempt of a job that is above its own.
+//! A job that stays below its share, or without any slot, preempts an attempt of a job that is above its own. That throws
+//! away the attempt's work and downloads, so the longer a job has run, the longer it first waits for slots to become free.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -24,8 +25,11 @@ const SIZE_WEIGHT_PER_JOB: f64 = 0.5;
 const MAX_COUNTED_DURATION: Duration = Duration::from_secs(20);
 /// Slot time is sampled once a tick, so a job of short tasks may have none. Its tasks count as this long.
 const MIN_TASK_TIME: Duration = Duration::from_millis(5);
-/// How long a job waits for a slot that it is owed, before it preempts another job.
-const PREEMPTION_DELAY: Duration = Duration::from_millis(200);
+/// Before it preempts another job, a job waits for the slots that it is owed for this share of its run time, within these
+/// limits. So a short job always has the least delay.
+const PREEMPTION_DELAY_SHARE: f64 = 0.1;
+const MIN_PREEMPTION_DELAY: Duration = Duration::from_millis(200);
+const MAX_PREEMPTION_DELAY: Duration = Duration::from_secs(10);
 const MAX_SHORT_SLOT_TIME: Duration = Duration::from_secs(2);
 /// A short job counts as younger by this many times the slot time that it has used, so that the shortest overtake it.
 const SHORT_JOB_PENALTY: u32 = 8;
@@ -50,6 +54,8 @@ pub(super) struct Share {
     slots: usize,
     /// The time for which the job has occupied slots, added over all of them.
     slot_time: Duration,
+    /// The time for which the job has had any slot.
+    run_time: Duration,
     /// When the job was last given a slot, or when it started if it has had none.
     served_at: Duration,
     /// The time since which the job has had ready tasks, and too few slots.
@@ -90,6 +96,7 @@ impl Share {
             started_at: now,
             slots: 0,
             slot_time: Duration::ZERO,
+            run_time: Duration::ZERO,
             served_at: now,
             starved_since: None,
             has_claim: false,
@@ -105,6 +112,15 @@ impl Share {
 
     pub fn attempt_succeeded(&mut self) {
         self.last_slots_yielded = 0;
+    }
+
+    fn count_tick(&mut self, attempts: usize) {
+        self.slot_time += crate::TICK * attempts as u32;
+        self.run_time += crate::TICK * u32::from(attempts > 0);
+    }
+
+    fn preemption_delay(&self) -> Duration {
+        self.run_time.mul_f64(PREEMPTION_DELAY_SHARE).clamp(MIN_PREEMPTION_DELAY, MAX_PREEMPTION_DELAY)
     }
 }
 
@@ -148,7 +164,7 @@ pub(super) fn choose_lane(job: &mut RunningJob, age: Duration) {
 /// Divides the slots among the jobs that may start tasks, and preempts attempts for those that have waited too long.
 /// Call it at every tick.
 pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Duration) {
-    jobs.iter_mut().for_each(|job| job.share.slot_time += crate::TICK * job.attempts as u32);
+    jobs.iter_mut().for_each(|job| job.share.count_tick(job.attempts));
     defer_jobs_that_lose_runs(jobs);
     update_pools(pools, jobs, now);
     jobs.sort_by_cached_key(|job| (job.share.pool, rank(pools, job)));
@@ -160,15 +176,19 @@ pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Du
     for starved in 0..jobs.len() {
         let job = &mut *jobs[starved];
         let workers = job.schedule.wanted_workers(job.share.slots.max(1));
+        let delay = job.share.preemption_delay();
         if workers.is_empty() {
             job.share.starved_since = None;
-        } else if now >= *job.share.starved_since.get_or_insert(now) + PREEMPTION_DELAY {
+        } else if now >= *job.share.starved_since.get_or_insert(now) + delay {
             job.share.starved_since = None;
             let missing = job.share.slots.saturating_sub(job.attempts).min(job.schedule.ready_tasks());
-            let taken = (0..missing.clamp(1, MAX_PREEMPTIONS_AT_ONCE))
+            let missing = missing.clamp(1, MAX_PREEMPTIONS_AT_ONCE);
+            let taken = (0..missing)
                 .take_while(|_| preempt_in_other_pool(&mut expected, jobs, starved, &workers, now));
             if taken.count() == 0 {
-                preempt_in_own_pool(jobs, starved, &workers, now);
+                // A job that waits longer takes more at once, so it reaches its share at the same rate.
+                let due = delay.div_duration_f64(MIN_PREEMPTION_DELAY) as usize;
+                preempt_in_own_pool(jobs, starved, missing.min(due), &workers, now);
             }
         }
     }
@@ -206,12 +226,22 @@ fn size_in_slot_seconds(job: &RunningJob) -> f64 {
     projected.min((MAX_COUNTED_DURATION * job.share.usable_slots).as_secs_f64())
 }
 
-fn preempt_in_own_pool(jobs: &mut [&mut RunningJob], starved: usize, workers: &[WorkerId], now: Duration) {
+fn preempt_in_own_pool(
+    jobs: &mut [&mut RunningJob],
+    starved: usize,
+    count: usize,
+    workers: &[WorkerId],
+    now: Duration,
+) {
     let pool = jobs[starved].share.pool;
-    if pool.lane != Lane::Short {
-        let others =
-            Vec::from_iter((0..jobs.len()).filter(|&at| at != starved && jobs[at].share.pool == pool));
-        preempt_above_share(jobs, others, workers, now);
+    if pool.lane == Lane::Short {
+        return;
+    }
+    let others = Vec::from_iter((0..jobs.len()).filter(|&at| at != starved && jobs[at].share.pool == pool));
+    for _ in 0..count {
+        if preempt_above_share(jobs, others.clone(), workers, now).is_none() {
+            return;
+        }
     }
 }
 
