@@ -94,7 +94,7 @@ pub fn leaves_to(
 /// Whether the weak owner of a part would take so long for its `ready` tasks that an idle worker should take one, although the rows
 /// then cross the network again.
 pub fn is_far_behind(execution: &Execution, owner: WorkerIdx, ready: u32) -> bool {
-    let speed = execution.speed(owner);
+    let speed = execution.speeds.confirmed(&execution.graph, owner);
     speed.at(true) < MAX_SPEED_TO_BE_HELPED
         && f64::from(ready) > MAX_TASKS_BEHIND * f64::from(execution.workers[owner].slots()) * speed.at(true)
 }

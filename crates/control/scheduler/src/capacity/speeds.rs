@@ -4,7 +4,7 @@
 //! also wait for their sources, so they count only if another worker has overtaken them. Its *link* matters as far as it carries
 //! less than the job's tasks could consume. The leader measures links, and remembers paces from job to job.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::graph::TaskGraph;
@@ -59,6 +59,8 @@ pub struct Speeds {
     /// By worker, for the latest stage in which it was timed.
     timings: Vec<Timing>,
     known: BTreeMap<WorkerIdx, Weakness>,
+    /// The workers with an attempt that has needed a speculative one.
+    stragglers: BTreeSet<WorkerIdx>,
     /// The bytes a second that one slot could reduce, if the network kept up.
     slot_rate: Option<f64>,
 }
@@ -102,6 +104,10 @@ impl Speeds {
         }
     }
 
+    pub fn record_straggler(&mut self, worker: WorkerIdx) {
+        self.stragglers.insert(worker);
+    }
+
     fn record(&mut self, stage: usize, worker: WorkerIdx, run_bytes: u64, time: Duration) {
         self.timings.resize(self.timings.len().max(usize::from(worker) + 1), Timing::default());
         let timing = &mut self.timings[usize::from(worker)];
@@ -139,6 +145,15 @@ impl Speeds {
         Speed {
             pace: self.pace(graph, worker).or(known.pace).unwrap_or(1.0),
             link: link.filter(|&link| link < WEAK).unwrap_or(1.0),
+        }
+    }
+
+    /// Like [`Self::of`], but an earlier job's pace counts only once the worker has been late in this one. It may have recovered.
+    pub fn confirmed(&self, graph: &TaskGraph, worker: WorkerIdx) -> Speed {
+        let speed = self.of(graph, worker);
+        match self.stragglers.contains(&worker) {
+            true => speed,
+            false => Speed { pace: self.pace(graph, worker).unwrap_or(1.0), ..speed },
         }
     }
 

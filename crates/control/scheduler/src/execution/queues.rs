@@ -87,6 +87,7 @@ impl Execution {
     /// Has `worker` race the attempt that runs on `slow`.
     pub fn pin_speculative(&mut self, task: TaskId, slow: WorkerIdx, worker: WorkerIdx, now: Duration) {
         self.state.attempts.count_speculation(task, slow);
+        self.state.speeds.record_straggler(slow);
         self.state.workers[worker].pinned.push_back(PinnedTask { task, is_speculative: true });
         self.wake(worker, now);
     }

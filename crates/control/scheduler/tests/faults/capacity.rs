@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction, Weakness};
-use tidewater_types::{ByteCount, JobId, JobInput, TaskDescription, TaskStats, WorkerId};
+use tidewater_types::{ByteCount, Exchange, JobId, JobInput, TaskDescription, TaskStats, WorkerId};
 
 use crate::common::{exchange, member, plan, succeed, table};
 use crate::external_table;
@@ -15,11 +15,20 @@ const TICK: Duration = Duration::from_millis(100);
 fn run(
     input: fn(&[tidewater_types::Member]) -> JobInput,
     ticks_for: impl Fn(u64, &TaskDescription, &JobInput) -> u32,
+    each_tick: impl FnMut(&mut JobScheduler, u32),
+) -> (u32, Vec<(u64, TaskDescription)>) {
+    run_with(exchange(60, &[]), input, ticks_for, each_tick)
+}
+
+fn run_with(
+    exchange: Exchange,
+    input: fn(&[tidewater_types::Member]) -> JobInput,
+    ticks_for: impl Fn(u64, &TaskDescription, &JobInput) -> u32,
     mut each_tick: impl FnMut(&mut JobScheduler, u32),
 ) -> (u32, Vec<(u64, TaskDescription)>) {
     let members = Vec::from_iter((0..12).map(|id| member(id, id, 1)));
     let input = input(&members);
-    let plan = plan(input.clone(), vec![exchange(60, &[])]);
+    let plan = plan(input.clone(), vec![exchange]);
     let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
     let mut running = BTreeMap::<WorkerId, (u32, TaskDescription)>::new();
     let mut ended = Vec::new();
@@ -88,6 +97,28 @@ fn a_worker_that_never_finishes_a_task_does_not_hold_up_each_stage() {
     run(input, ticks_for, |scheduler, _| {
         scheduler.set_weak_workers([(WorkerId(0), Weakness { link: None, pace: Some(pace) })])
     });
+}
+
+#[test]
+fn an_owner_that_was_weak_in_an_earlier_job_loses_tasks_only_if_it_is_late_in_this_one() {
+    let run_with_owner_taking = |ticks| {
+        let merge = Exchange { is_reduce_side_merge: true, ..exchange(12, &[(12, 12, 2)]) };
+        let weak = [(WorkerId(0), Weakness { link: None, pace: Some(0.1) })];
+        let (ticks, ended) = run_with(
+            merge,
+            |members| external_table(members, 24),
+            |worker, _, _| if worker == 0 { ticks } else { 2 },
+            |scheduler, _| scheduler.set_weak_workers(weak),
+        );
+        let is_remote = |(worker, task): &&(u64, TaskDescription)| {
+            task.consumer.is_none() && task.sources.iter().any(|source| source.holder.0 != *worker)
+        };
+        (ticks, ended.iter().filter(is_remote).count())
+    };
+    let (usual_ticks, remote_reduces) = run_with_owner_taking(3);
+    assert_eq!(remote_reduces, 0);
+    let (ticks, _) = run_with_owner_taking(20);
+    assert!(ticks < 2 * usual_ticks, "{ticks} ticks against {usual_ticks}");
 }
 
 #[test]
