@@ -4,22 +4,28 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+
+use crate::Service;
+use crate::socket::configure_control;
 
 /// How long an address may be silent before the next one is tried as well.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(200);
+/// The kernel repeats a lost SYN only after a second, which is all the time that a worker has to report to a new leader. So
+/// a control connection is tried again on another socket this often.
+const CONTROL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Connects to `host:port`. The caller must apply a timeout.
-pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+pub(crate) async fn connect(address: &str, service: Service) -> io::Result<TcpStream> {
     match address.parse::<SocketAddr>() {
-        Ok(address) => TcpStream::connect(address).await,
-        Err(_) => Box::pin(connect_by_name(address)).await,
+        Ok(address) => connect_to(address, service).await,
+        Err(_) => Box::pin(connect_by_name(address, service)).await,
     }
 }
 
-async fn connect_by_name(address: &str) -> io::Result<TcpStream> {
+async fn connect_by_name(address: &str, service: Service) -> io::Result<TcpStream> {
     let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?)));
     let (host, port) =
         parts.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, "invalid socket address"))?;
@@ -27,7 +33,7 @@ async fn connect_by_name(address: &str) -> io::Result<TcpStream> {
     let mut attempts = JoinSet::new();
     loop {
         if let Some(next) = untried.next() {
-            attempts.spawn(TcpStream::connect((next, port)));
+            attempts.spawn(connect_to((next, port).into(), service));
         }
         let has_more = untried.len() > 0;
         tokio::select! {
@@ -37,5 +43,62 @@ async fn connect_by_name(address: &str) -> io::Result<TcpStream> {
             },
             () = sleep(ATTEMPT_DELAY), if has_more => {}
         }
+    }
+}
+
+async fn connect_to(address: SocketAddr, service: Service) -> io::Result<TcpStream> {
+    match service {
+        Service::Control => Box::pin(hedge(|| connect_control(address))).await,
+        _ => TcpStream::connect(address).await,
+    }
+}
+
+/// The options are set first, because they must also apply to the hello exchange.
+async fn connect_control(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    configure_control(&socket)?;
+    socket.connect(address).await
+}
+
+/// Returns the outcome of whichever attempt ends first. The first attempt is never given up, so a distant peer is reached
+/// too. Each later one replaces the one before, so a dead peer costs two sockets.
+async fn hedge<F: Future>(attempt: impl Fn() -> F) -> F::Output {
+    let retries = async {
+        sleep(CONTROL_RETRY_INTERVAL).await;
+        loop {
+            if let Ok(outcome) = timeout(CONTROL_RETRY_INTERVAL, attempt()).await {
+                return outcome;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = attempt() => outcome,
+        outcome = retries => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::watch;
+
+    use super::*;
+
+    /// Only the attempt `answered` gets an answer, and only once there have been `attempts`.
+    async fn check(answered: u32, attempts: u32) {
+        let started = watch::Sender::new(0);
+        let attempt = || async {
+            let number = *started.borrow();
+            started.send_replace(number + 1);
+            started.subscribe().wait_for(|&count| number == answered && count >= attempts).await.unwrap();
+            number
+        };
+        assert_eq!(hedge(attempt).await, answered);
+    }
+
+    #[tokio::test]
+    async fn a_lost_syn_is_repeated_and_a_distant_peer_is_still_reached() {
+        check(3, 4).await;
+        check(0, 4).await;
     }
 }

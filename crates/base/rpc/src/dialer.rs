@@ -343,7 +343,7 @@ impl Dialer {
         let Hello { service, to, .. } = hello;
         let hello_exchange = async {
             let established =
-                hello.connect(crate::addresses::connect(address).await?, self.credentials()).await?;
+                hello.connect(crate::addresses::connect(address, service).await?, self.credentials()).await?;
             let listener = established.hello.from;
             Ok((self.wrap(service, established, None), listener))
         };

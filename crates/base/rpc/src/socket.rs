@@ -84,12 +84,7 @@ impl Transport {
     ) -> io::Result<Self> {
         let socket = SockRef::from(self.tcp());
         if service == Service::Control {
-            socket.set_tcp_user_timeout(Some(CONTROL_USER_TIMEOUT))?;
-            // A full queue drops heartbeats too, and with exponential backoff four losses in a row would be a death.
-            // Linear timeouts never apply under BBR. A kernel without these options still works.
-            let _ = socket.set_tcp_congestion(b"reno");
-            let _ = socket.set_tcp_thin_linear_timeouts(true);
-            tidewater_sys::set_min_retransmission_time(socket.as_raw_fd(), CONTROL_RETRANSMISSION_TIME);
+            configure_control(self.tcp())?;
         } else if service.is_data() {
             socket.set_tcp_keepalive(&KEEPALIVE)?;
         } else if side == Side::Dialer {
@@ -135,6 +130,16 @@ impl Transport {
             _ => drop(self.tcp().peek(&mut [0]).await),
         }
     }
+}
+
+pub(crate) fn configure_control(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    // A full queue drops heartbeats too, and with exponential backoff four losses in a row would be a death.
+    // Linear timeouts never apply under BBR. A kernel without these options still works.
+    let _ = socket.set_tcp_congestion(b"reno");
+    let _ = socket.set_tcp_thin_linear_timeouts(true);
+    tidewater_sys::set_min_retransmission_time(socket.as_raw_fd(), CONTROL_RETRANSMISSION_TIME);
+    socket.set_tcp_user_timeout(Some(CONTROL_USER_TIMEOUT))
 }
 
 impl AsyncRead for Transport {
