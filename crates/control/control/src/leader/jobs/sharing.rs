@@ -29,7 +29,7 @@ const MIN_TASK_TIME: Duration = Duration::from_millis(5);
 /// limits. So a short job always has the least delay.
 const PREEMPTION_DELAY_SHARE: f64 = 0.1;
 const MIN_PREEMPTION_DELAY: Duration = Duration::from_millis(200);
-const MAX_PREEMPTION_DELAY: Duration = Duration::from_secs(10);
+const MAX_PREEMPTION_DELAY: Duration = Duration::from_secs(20);
 const MAX_SHORT_SLOT_TIME: Duration = Duration::from_secs(2);
 /// A short job counts as younger by this many times the slot time that it has used, so that the shortest overtake it.
 const SHORT_JOB_PENALTY: u32 = 8;
@@ -119,8 +119,12 @@ impl Share {
         self.run_time += crate::TICK * u32::from(attempts > 0);
     }
 
-    fn preemption_delay(&self) -> Duration {
-        self.run_time.mul_f64(PREEMPTION_DELAY_SHARE).clamp(MIN_PREEMPTION_DELAY, MAX_PREEMPTION_DELAY)
+    /// A job that has half of its share loses half as much by waiting, and so waits twice as long.
+    fn preemption_delay(&self, attempts: usize) -> Duration {
+        let slowdown = self.slots.max(1) as f64 / self.slots.saturating_sub(attempts).max(1) as f64;
+        self.run_time
+            .mul_f64(PREEMPTION_DELAY_SHARE * slowdown)
+            .clamp(MIN_PREEMPTION_DELAY, MAX_PREEMPTION_DELAY)
     }
 }
 
@@ -176,7 +180,7 @@ pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Du
     for starved in 0..jobs.len() {
         let job = &mut *jobs[starved];
         let workers = job.schedule.wanted_workers(job.share.slots.max(1));
-        let delay = job.share.preemption_delay();
+        let delay = job.share.preemption_delay(job.attempts);
         if workers.is_empty() {
             job.share.starved_since = None;
         } else if now >= *job.share.starved_since.get_or_insert(now) + delay {
