@@ -130,16 +130,16 @@ fn a_large_job_takes_its_share_from_a_job_of_long_tasks_and_no_more() {
 
 #[test]
 fn a_job_that_has_run_for_long_preempts_only_tasks_that_do_not_end_soon() {
-    for task_ms in [4000, 600_000] {
+    // The first job takes 60 s alone.
+    for (task_ms, max_seconds) in [(4000, 65.0), (600_000, 62.0)] {
         let mut cluster = TestCluster::new(12);
         cluster.cancels_at_once = true;
         let first = cluster.submit(plan(121, 5000, None));
         // The second job takes the slots that the map's last wave leaves free, and the next stage needs them back.
         cluster.run_until(60 * SECOND, |cluster| maps_started(cluster, first) == 121);
         let second = cluster.submit(plan(60, task_ms, None));
-        // It takes 60 s alone, and may wait for a tenth of its map.
         let seconds = cluster.finish(first).seconds;
-        assert!(seconds < 68.0, "{seconds} s beside tasks of {task_ms} ms");
+        assert!(seconds < max_seconds, "{seconds} s beside tasks of {task_ms} ms");
         if task_ms == 4000 {
             cluster.finish(second);
             assert_eq!(maps_started(&cluster, second), 60);

@@ -93,7 +93,7 @@ impl JobManager {
         }
         match result {
             Ok(output) => {
-                job.share.attempt_succeeded();
+                job.share.attempt_succeeded(Duration::from_millis(output.stats.milliseconds.into()));
                 job.update_schedule(|schedule| schedule.attempt_succeeded(worker, output, cx.uptime))
             }
             Err(error) if job.crowding.may_explain(&error) && crowding::has_typical_memory(cx, worker) => {

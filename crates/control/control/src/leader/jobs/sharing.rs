@@ -8,7 +8,8 @@
 //! of a weight is the same for all jobs, and the other grows with the job's size.
 //!
 //! A job that stays below its share, or without any slot, preempts an attempt of a job that is above its own. That throws
-//! away the attempt's work and downloads, so the longer a job has run, the longer it first waits for slots to become free.
+//! away the attempt's work and downloads, so a job that has itself run much longer than such attempts take waits for them
+//! to end instead.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -25,11 +26,15 @@ const SIZE_WEIGHT_PER_JOB: f64 = 0.5;
 const MAX_COUNTED_DURATION: Duration = Duration::from_secs(20);
 /// Slot time is sampled once a tick, so a job of short tasks may have none. Its tasks count as this long.
 const MIN_TASK_TIME: Duration = Duration::from_millis(5);
-/// Before it preempts another job, a job waits for the slots that it is owed for this share of its run time, within these
-/// limits. So a short job always has the least delay.
-const PREEMPTION_DELAY_SHARE: f64 = 0.1;
+/// How long a job waits for a slot that it is owed, before it preempts another job.
 const MIN_PREEMPTION_DELAY: Duration = Duration::from_millis(200);
-const MAX_PREEMPTION_DELAY: Duration = Duration::from_secs(20);
+/// A job waits for the other jobs' tasks to end if it has run for this many times their length, and they are not longer than
+/// the limit below. See journal/waiting-for-slots.md.
+const RUN_TIME_OVER_AWAITED_TASK: u32 = 2;
+const MAX_AWAITED_TASK_TIME: Duration = Duration::from_secs(30);
+/// It preempts them all the same after this many times their mean time.
+const AWAITED_TASK_TIMES: u32 = 2;
+const TASKS_AVERAGED: u32 = 32;
 const MAX_SHORT_SLOT_TIME: Duration = Duration::from_secs(2);
 /// A short job counts as younger by this many times the slot time that it has used, so that the shortest overtake it.
 const SHORT_JOB_PENALTY: u32 = 8;
@@ -56,6 +61,8 @@ pub(super) struct Share {
     slot_time: Duration,
     /// The time for which the job has had any slot.
     run_time: Duration,
+    /// A moving average of the times of the attempts that have succeeded.
+    task_time: Option<Duration>,
     /// When the job was last given a slot, or when it started if it has had none.
     served_at: Duration,
     /// The time since which the job has had ready tasks, and too few slots.
@@ -97,6 +104,7 @@ impl Share {
             slots: 0,
             slot_time: Duration::ZERO,
             run_time: Duration::ZERO,
+            task_time: None,
             served_at: now,
             starved_since: None,
             has_claim: false,
@@ -110,8 +118,10 @@ impl Share {
         self.has_claim = false;
     }
 
-    pub fn attempt_succeeded(&mut self) {
+    pub fn attempt_succeeded(&mut self, time: Duration) {
         self.last_slots_yielded = 0;
+        self.task_time =
+            Some((self.task_time.unwrap_or(time) * (TASKS_AVERAGED - 1) + time) / TASKS_AVERAGED);
     }
 
     fn count_tick(&mut self, attempts: usize) {
@@ -119,12 +129,13 @@ impl Share {
         self.run_time += crate::TICK * u32::from(attempts > 0);
     }
 
-    /// A job that has half of its share loses half as much by waiting, and so waits twice as long.
-    fn preemption_delay(&self, attempts: usize) -> Duration {
-        let slowdown = self.slots.max(1) as f64 / self.slots.saturating_sub(attempts).max(1) as f64;
-        self.run_time
-            .mul_f64(PREEMPTION_DELAY_SHARE * slowdown)
-            .clamp(MIN_PREEMPTION_DELAY, MAX_PREEMPTION_DELAY)
+    /// `task_time` is that of the jobs that have this job's slots. A shorter wait would only add to what their attempts lose.
+    fn preemption_delay(&self, task_time: Duration) -> Duration {
+        let max_task_time = (self.run_time / RUN_TIME_OVER_AWAITED_TASK).min(MAX_AWAITED_TASK_TIME);
+        match self.pool.lane != Lane::Short && task_time <= max_task_time {
+            true => (task_time * AWAITED_TASK_TIMES).max(MIN_PREEMPTION_DELAY),
+            false => MIN_PREEMPTION_DELAY,
+        }
     }
 }
 
@@ -175,12 +186,16 @@ pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Du
     for pool in jobs.chunk_by_mut(|a, b| a.share.pool == b.share.pool) {
         divide_slots(pools.share(pool[0].share.pool), pool);
     }
+    let above_share =
+        jobs.iter().filter(|job| job.share.pool.lane != Lane::Short && job.attempts > job.share.slots);
+    let task_time =
+        above_share.map(|job| job.share.task_time.unwrap_or(Duration::MAX)).max().unwrap_or_default();
     // A preempted attempt keeps its slot until it has stopped, so this copy counts the slots as they will be.
     let mut expected = pools.clone();
     for starved in 0..jobs.len() {
         let job = &mut *jobs[starved];
         let workers = job.schedule.wanted_workers(job.share.slots.max(1));
-        let delay = job.share.preemption_delay(job.attempts);
+        let delay = job.share.preemption_delay(task_time);
         if workers.is_empty() {
             job.share.starved_since = None;
         } else if now >= *job.share.starved_since.get_or_insert(now) + delay {
