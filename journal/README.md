@@ -366,6 +366,9 @@ These record searches and the leads that were followed:
 - [Combining coarser grouping sets from finer ones](coarser-sets-from-finer.md)
 - [The compact shuffle on separate machines](compact-on-separate-machines.md)
 - [A long night on separate machines](long-night.md)
+- [Waiting for slots, or preempting](waiting-for-slots.md)
+- [Connecting after an election](connecting-after-an-election.md)
+- [Rows were sent twice because a worker had been slow in an earlier job](bugs/remembered-pace-moved-a-part.md)
 - [The check of bound requests, catalogs and the Spark dialect](promise-check-lakes-and-dialect.md)
 - [Comparing decimals that together need over 38 digits](comparing-wide-decimals.md)
 - [Confirming Parquet statistics before they prune](confirming-statistics.md)

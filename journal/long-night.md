@@ -42,10 +42,11 @@ had stayed up for a minute keeps its runs. Part of the loss is the harness: the 
 It started 1,052 of its 1,867 splits again, while the three small statements took within 0.5% of their inputs, or 14% for the one that met the loss.
 
 **The likeliest cause, not yet confirmed, is preemption.** A statement of a twentieth of the size is owed nearly half of the slots, and takes each after waiting 200 ms. It gives them back at the end of each of its five stages.
-The attempt that is cancelled has downloaded up to 96 MiB ahead, on the link that limits the night. With splits of 18 s, some slot of the 64 comes free every 0.3 s anyway. So a job that has already run for a minute could wait a few seconds for its share.
+The attempt that is cancelled has downloaded up to 96 MiB ahead, on the link that limits the night. With splits of 18 s, some slot of the 64 comes free every 0.3 s anyway. So a job that has already run for a minute could wait a few seconds for its share. [That was tried later](waiting-for-slots.md).
 
 **Also seen.** Equal disks were called slow about six times in two nights, at 0 to 7% of their peers, mostly for four seconds. The spoiled night lost seven workers where six were planned.
-The last lost nine: a minute after the planned election there was another, whose winner declared three live workers dead. Its cause was not examined.
+The last lost nine: a minute after the planned election there was another, whose winner declared three live workers dead. [Lost SYNs can cause that](connecting-after-an-election.md).
+The disks' verdicts have not been reproduced. A disk is judged by one trial of half a second, which counts only the bytes that complete, so one stall may be enough.
 
 **The spot night has no true ratio,** since its build never ran a clean night. Its events were timed for one of 1,000 s. It took 1.2 times as long as the third row, which had an older build and a loss of its own.
 It wasted far less than that row, although it lost six machines, so the later limit on downloads may have removed some of the waste. Its slow worker had 0.8 of a core, which hardly slows a machine that is bound by its link.
