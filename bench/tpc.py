@@ -90,8 +90,8 @@ def tidewater(options: argparse.Namespace, scratch: Path, *words: object) -> sub
 
 def run_query(
     options: argparse.Namespace, scratch: Path, database: duckdb.DuckDBPyConnection, sql: str, files: list[Path]
-) -> tuple[float, float, str]:
-    """The engines take turns, and both write Parquet. Returns the best time of each, and a verdict on the answer."""
+) -> tuple[list[float], list[float], str]:
+    """The engines take turns, and both write Parquet. Returns the times of each, and a verdict on the answer."""
     output = scratch / "output"
     tables = [f"--table={file.stem}={file}" for file in files if re.search(rf"\b{file.stem}\b", sql)]
     ours, theirs = [], []
@@ -104,12 +104,12 @@ def run_query(
         done = tidewater(options, scratch, "run", sql, *tables, "--output", output)
         ours.append(time.monotonic() - started)
         if done.returncode != 0:
-            return min(ours), min(theirs), (done.stderr.strip() or "timed out").splitlines()[-1][:200]
+            return ours, theirs, (done.stderr.strip() or "timed out").splitlines()[-1][:200]
     # TPC-DS 49 ranks quotients of decimals. As DuckDB's floats, two that are equal can differ in the last bit.
     exact = re.sub(r"ORDER BY (\w+_ratio)\)", r"ORDER BY round(\1, 12))", sql)
     expected = database.execute(without_ties(exact, len(database.sql(sql).columns))).fetchall()
     found = database.execute(f"FROM '{output}/*.parquet'").fetchall()
-    return min(ours), min(theirs), "same" if is_same(found, expected) else "DIFFERENT"
+    return ours, theirs, "same" if is_same(found, expected) else "DIFFERENT"
 
 
 def run_suite(options: argparse.Namespace, scratch: Path, suite: str) -> int:
@@ -124,13 +124,16 @@ def run_suite(options: argparse.Namespace, scratch: Path, suite: str) -> int:
     database = duckdb.connect(config=settings)
     for file in files:
         database.execute(f"CREATE VIEW {file.stem} AS FROM '{file}'")
-    ratios = []
+    ratios, worst_ratios = [], []
     for name, sql in queries.items():
-        ours_s, theirs_s, verdict = run_query(options, scratch, database, sql, files)
-        ratios += [ours_s / theirs_s] if verdict == "same" else []
-        print(f"| {name} | {ours_s:.2f} | {theirs_s:.2f} | {ours_s / theirs_s:.2f} | {verdict} |", flush=True)
-    mean = statistics.geometric_mean(ratios) if ratios else math.nan
-    print(f"| {suite}, geometric mean | | | {mean:.2f} | {len(ratios)} of {len(queries)} the same |")
+        ours, theirs, verdict = run_query(options, scratch, database, sql, files)
+        best, worst = min(ours) / min(theirs), max(ours) / max(theirs)
+        if verdict == "same":
+            ratios.append(best)
+            worst_ratios.append(worst)
+        print(f"| {name} | {min(ours):.2f} | {min(theirs):.2f} | {best:.2f} | {worst:.2f} | {verdict} |", flush=True)
+    best, worst = (statistics.geometric_mean(it) if it else math.nan for it in (ratios, worst_ratios))
+    print(f"| {suite}, geometric mean | | | {best:.2f} | {worst:.2f} | {len(ratios)} of {len(queries)} the same |")
     return len(queries) - len(ratios)
 
 
@@ -149,7 +152,7 @@ def main() -> int:
         scratch = Path(name)
         size = ["--workers", options.workers, "--memory", options.memory, "--cores", 1]
         with LocalCluster(options.binary, scratch / "cluster", *size):
-            print("| Query | Tidewater, s | DuckDB, s | Ratio | Answer |\n|---|---|---|---|---|")
+            print("| Query | Tidewater, s | DuckDB, s | Best runs' ratio | Worst runs' ratio | Answer |\n" + "|---" * 6 + "|")
             return sum(run_suite(options, scratch, suite) for suite in SUITES) > 0
 
 
