@@ -160,7 +160,9 @@ impl Strategy {
                 key_stats: None,
                 compression_ratio: 1.0,
             };
-            let (as_rows, as_pairs) = (rows.bytes(1.0, 0.0), after_map(&pairs));
+            // A compact shuffle pads its rows to whole words, but only in memory.
+            let as_rows = rows.records * (column.without_measures.stored_bytes + 0.5);
+            let as_pairs = after_map(&pairs);
             // A compact shuffle has chosen its carrier already.
             let is_compact = physical.measure_carrier == Some(at);
             if !is_compact && (as_pairs * MIN_PAIR_REDUCTION < as_rows || column.hot_share > 0.5) {

@@ -246,3 +246,18 @@ fn small_files_with_the_same_holders_share_a_task_of_a_logged_job() {
     let total = cluster.run(&["run", "SELECT sum(n) FROM depots", "--format", "csv"]);
     assert_eq!(total.succeeded().stdout.lines().nth(1), Some("200000"));
 }
+
+#[test]
+fn a_compact_shuffle_does_not_send_pairs_that_are_larger_than_the_rows() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("scans").display().to_string();
+    tidewater(&["scans", "write", &path, "--rows", "4000000"]).succeeded();
+    let sql =
+        "EXPLAIN SELECT depot, sum(weight_g), sum(charge), min(scanned_at), count(DISTINCT shipment_id),
+        count(DISTINCT route_id) FROM scans GROUP BY depot";
+    let cluster = ["--workers", "16", "--cores", "4", "--memory", "1800MiB", "--input-size", "4GB"];
+    let words = ["run", sql, "--table", &format!("scans={path}")];
+    let plan = tidewater(&[&words[..], &cluster].concat()).succeeded().stdout.clone();
+    assert!(plan.contains("The shuffle is compact"), "{plan}");
+    assert!(plan.contains("DISTINCT route_id is routed by value"), "{plan}");
+}
