@@ -27,6 +27,9 @@ const DISK_OPERATION_S: f64 = 25e-6;
 /// A long read or write reaches the disk as operations of about this size.
 const BYTES_PER_DISK_OPERATION: f64 = (256 << 10) as f64;
 
+/// A link that limits a phase is busy for about this share of it.
+const LINK_UTILIZATION: f64 = 0.75;
+
 /// One core sends or receives about this many bytes of runs in a second, with the rest of its stage's work.
 const CORE_BYTES_PER_S: f64 = 200e6;
 
@@ -56,6 +59,8 @@ pub struct Load {
     pub cpu_s: f64,
     pub network_bytes: f64,
     pub read_bytes: f64,
+    /// The part of `read_bytes` that is input in S3.
+    pub downloaded_bytes: f64,
     pub written_bytes: f64,
     pub disk_operations: f64,
 }
@@ -68,6 +73,7 @@ impl Add for Load {
             cpu_s: self.cpu_s + other.cpu_s,
             network_bytes: self.network_bytes + other.network_bytes,
             read_bytes: self.read_bytes + other.read_bytes,
+            downloaded_bytes: self.downloaded_bytes + other.downloaded_bytes,
             written_bytes: self.written_bytes + other.written_bytes,
             disk_operations: self.disk_operations + other.disk_operations,
         }
@@ -82,6 +88,7 @@ impl Mul<f64> for Load {
             cpu_s: self.cpu_s * factor,
             network_bytes: self.network_bytes * factor,
             read_bytes: self.read_bytes * factor,
+            downloaded_bytes: self.downloaded_bytes * factor,
             written_bytes: self.written_bytes * factor,
             disk_operations: self.disk_operations * factor,
         }
@@ -96,6 +103,18 @@ impl Load {
     /// The load of reading and decoding the input. Input in S3 or on a shared mount is costed as a local read.
     pub fn scan(values: f64, bytes: f64) -> Self {
         Self::cpu(values * DECODE_VALUE_S + bytes * DECODE_BYTE_S) + Self::disk_read(bytes, 0.0)
+    }
+
+    /// Moves downloads from the disks to the links, and allows for the time that links are idle. Only the job's estimate uses
+    /// this, because the plans that it would choose have not been timed. See journal/cost-model.md.
+    pub fn for_estimate(self) -> Self {
+        Self {
+            network_bytes: (self.network_bytes + self.downloaded_bytes) / LINK_UTILIZATION,
+            read_bytes: self.read_bytes - self.downloaded_bytes,
+            downloaded_bytes: 0.0,
+            disk_operations: self.disk_operations - self.downloaded_bytes / BYTES_PER_DISK_OPERATION,
+            ..self
+        }
     }
 
     pub fn encode(records: f64, bytes: f64) -> Self {

@@ -221,7 +221,9 @@ impl StagedJob {
                 _ => scan.size().0.div_ceil(input.split_size.0).clamp(1, u32::MAX.into()) as u32,
             };
             let values = scan.estimate.rows * scan.read.columns.fields().len() as f64;
-            Phase { load: Load::scan(values, scan.estimate.column_bytes), tasks }
+            let bytes = scan.estimate.column_bytes;
+            let downloaded_bytes = if scan.table.files.has_objects() { bytes } else { 0.0 };
+            Phase { load: Load { downloaded_bytes, ..Load::scan(values, bytes) }, tasks }
         };
         together(inputs.iter().map(phase))
     }

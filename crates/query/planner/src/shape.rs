@@ -195,8 +195,9 @@ pub fn estimate(
     let phases = || exchanges.iter().map(|planned| planned.producer).chain(file_writers.iter().copied());
     let overhead_s: f64 = exchanges.iter().map(|planned| planned.overhead_s).sum();
     let total = phases().fold(Load::default(), |sum, phase| sum + phase.load);
+    let seconds = |phase: Phase| Phase { load: phase.load.for_estimate(), ..phase }.seconds(cluster);
     CostEstimate {
-        seconds: overhead_s + phases().map(|phase| phase.seconds(cluster)).sum::<f64>(),
+        seconds: overhead_s + phases().map(seconds).sum::<f64>(),
         network_bytes: total.network_bytes as u64,
         spilled_bytes: total.written_bytes as u64,
     }

@@ -144,3 +144,17 @@ fn a_job_that_is_planned_on_five_workers_has_ranges_for_two_hundred() {
     };
     assert!(ranges(5) >= ranges(200) / 2, "{} and {}", ranges(5), ranges(200));
 }
+
+#[test]
+fn input_from_s3_is_estimated_by_the_link_and_local_input_by_the_disk() {
+    let (slow, fast, bytes) = (10_000_000, 10_000_000_000, 16e9);
+    let seconds = |downloaded_bytes, link, disk| {
+        let limits =
+            IoLimits { link_bytes_per_s: Some(link), disk_bytes_per_s: Some(disk), ..IoLimits::default() };
+        let scan = Phase { load: Load { downloaded_bytes, ..Load::scan(0.0, bytes) }, tasks: 640 };
+        estimate(&[], &[scan], cluster_of(16, 4, ByteCount::mib(1800), limits)).seconds
+    };
+    let transfer_s = bytes / 16.0 / slow as f64;
+    assert!(seconds(bytes, slow, fast) > transfer_s && seconds(bytes, fast, slow) < transfer_s / 10.0);
+    assert!(seconds(0.0, fast, slow) > transfer_s && seconds(0.0, slow, fast) < transfer_s / 10.0);
+}
