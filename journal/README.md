@@ -396,3 +396,4 @@ These record searches and the leads that were followed:
 - [Values that were rounded or guessed](values-that-were-guessed.md)
 - [The check of format 14](promise-check-format-14.md)
 - [The new build beside 0.3.1, on one machine](timings-against-0.3.1.md)
+- [Version 0.4.0 on one machine](timings-of-0.4.md)
