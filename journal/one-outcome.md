@@ -118,3 +118,9 @@ The manual of 0.4.0 leaves out these details.
 An export can never be made, and so closes its id, if its result has expired, a value does not fit, or the output's rows may be newer. One Bloom
 filter keeps the old ids of saves, and grows while half of the catalog's memory is free. A second keeps those of exports, so that a late repeat
 replaces no newer partition.
+
+## An Iceberg table that was dropped and made again
+
+Its ids went with it, so the retry of a DELETE that had succeeded emptied the new table. The cluster's claim still says that the id has committed. So a statement that changes rows is
+refused if the claim says so and the table does not. It exits with 2, like the retry of a forgotten save. Exiting with 0 would hide an id that was used again for another table. Delta is left alone: its DROP keeps the log, and removing
+its folder is the documented way to start afresh. A cluster that has forgotten the id cannot tell.

@@ -117,6 +117,12 @@ def request_ids():
         os.remove("late.parquet")
         table.run(merge, *flags(3), says="nothing new runs")
         assert table.rows() == [(1, 11), (2, 1)], table.kind
+        if table.kind == "iceberg":
+            RestCatalog("test", uri=catalog).drop_table("db.t")
+            table.run("CREATE TABLE t AS SELECT 2 AS id, 7 AS n")
+            for number in 1, 2, 4:
+                table.run(requests[number], *flags(number), code=2, says="does not record it")
+            assert table.rows() == [(2, 7)]
 
 
 def inserts_that_read_their_table():

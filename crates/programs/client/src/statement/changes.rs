@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use tidewater_control::protocol::{ClaimRequest, ClaimStep, JobSummary};
+use tidewater_control::protocol::{ClaimRequest, ClaimState, ClaimStep, JobSummary};
 use tidewater_lake::{ChangeIntent, LakeWriter, RowBalance};
 use tidewater_s3::without_passwords;
 use tidewater_sql::{IfExists, StatementKind};
@@ -108,6 +108,9 @@ impl CheckedQuery {
         let writer = open_lake_table(path, &self.environment.allowed).await?.ok_or_else(|| {
             refusal("and SQL can change only a cluster's own tables, and those of Delta and Iceberg. To create a Delta table, add #format=delta")
         })?;
+        if let (LakeWriter::Iceberg(_), Some(client)) = (&writer, client) {
+            self.check_not_forgotten(&name, path, client).await?;
+        }
         let is_name_free = self.check_creation(&writer, path, client).await?;
         self.bind_tables(client).await?;
         if self.bound.is_none() {
@@ -130,6 +133,37 @@ impl CheckedQuery {
             }
         };
         Ok(())
+    }
+
+    /// An Iceberg table's ids go with it when it is dropped, so only the cluster can stop a retry from changing its successor.
+    async fn check_not_forgotten(&self, name: &str, path: &str, client: &Client) -> Result<()> {
+        // The others may succeed without a commit.
+        let always_commits = match self.kind() {
+            StatementKind::Insert { .. } => true,
+            StatementKind::Change { operation, .. } => *operation != TableOperation::Optimize,
+            StatementKind::CreateTable { .. } => !self.accepts_existing_table(),
+            _ => false,
+        };
+        let JobIdentity { id, repeatable } = self.identity;
+        if !always_commits
+            || !repeatable
+            || client.request_state(id).await?.claim != Some(ClaimState::Committed)
+        {
+            return Ok(());
+        }
+        // It is opened again, since another attempt may have just committed.
+        let table = open_lake_table(path, &self.environment.allowed).await?;
+        match run_blocking(move || table.map_or(Ok(None), |table| Ok(table.recorded(&commit_id(id))?)))
+            .await?
+        {
+            Some(_) => Ok(()),
+            None => Err(Failure::invalid(format!(
+                "a request with this id has succeeded, and \"{name}\" does not record it, as when a table has been dropped and \
+                 made again. So nothing ran now. Only if it should run again, use a new request id"
+            ))
+            .because(Cause::SavedLongAgo)
+            .into()),
+        }
     }
 
     fn intent(&self, name: &str, writer: &LakeWriter) -> Result<ChangeIntent> {
