@@ -8,3 +8,5 @@ and the tail of a stage grows with the number of machines, so fewer would answer
 
 **The prediction, written first.** The cost model gives 28 s, and was 44% too low here before. The compact shuffle moves a third fewer bytes, and the merge was bound by the network. So we expect 42 s for a clean night and 52 s with the leader lost,
 against 55 and 68 s for 0.3.1. We expect `120d17b` to be no faster than 0.3.1 on the same machines.
+
+**Written before the second visit.** The first showed two faults of the planner, and our own script spoiled its comparison. With both mended, the new build has 0.3.1's plan, so we expect equal clean nights. We expect a loss to cost less.
