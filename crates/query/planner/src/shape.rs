@@ -435,8 +435,9 @@ impl<'a> ExchangePlanner<'a> {
         let sub_buckets =
             if is_one_pass { self.sub_buckets_for(ranges * buckets_per_range, parts) } else { 1 };
 
-        // Merged runs are written and read by one worker.
-        let merged = RunEstimate { stored_bytes: merged.bytes, ..merged };
+        // Merged runs are written and read by one worker, so their rows are not sorted to compress them.
+        let merged =
+            if flow.has_columns { merged } else { RunEstimate { stored_bytes: merged.bytes, ..merged } };
         let requests = batches * workers * f64::from(fan_in);
         let load = self.produce(input)
             + self.read(input, workers)
