@@ -40,8 +40,6 @@ pub struct ExchangeFlow {
     pub max_ranges: u32,
     /// Whether its reduce tasks write the result, or sort it.
     pub is_final: bool,
-    /// Whether its runs hold columns, which stay compressed when a worker merges them for itself.
-    pub has_columns: bool,
     /// The budgets of the tasks that write the exchange, merge it and reduce it.
     pub producer: OperatorBudgets,
     pub merger: OperatorBudgets,
@@ -270,7 +268,6 @@ fn flows(
             feared_groups: 0.0,
             max_ranges,
             is_final: physical.is_last && kind != ExchangeKind::Distinct,
-            has_columns: physical.has_word_rows() && kind == ExchangeKind::Distinct,
             producer: std::mem::replace(&mut producer, reducer),
             merger,
             reducer,
