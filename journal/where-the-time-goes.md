@@ -10,3 +10,6 @@ and the tail of a stage grows with the number of machines, so fewer would answer
 against 55 and 68 s for 0.3.1. We expect `120d17b` to be no faster than 0.3.1 on the same machines.
 
 **Written before the second visit.** The first showed two faults of the planner, and our own script spoiled its comparison. With both mended, the new build has 0.3.1's plan, so we expect equal clean nights. We expect a loss to cost less.
+
+**Written before the third visit.** At half the size, the compact shuffle with a reduce-side merge took 0.89 of the plain one's time, so the planner now chooses it. Does that hold at full size, and with losses?
+We expect 52 s for a clean night and 60 s with the leader lost, if 0.3.1 takes about 68 s again.
