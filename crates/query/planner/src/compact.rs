@@ -18,10 +18,12 @@ use tidewater_types::format::encode_oldest;
 use tidewater_types::{ByteCount, InputFormat};
 
 use crate::compression::RowEncoding;
-use crate::cost::ClusterModel;
+use crate::cost::{ClusterModel, Load};
 use crate::input_sample::RowSample;
 use crate::key_sample::{LargeSample, has_long_list};
+use crate::overrides::PlanOverrides;
 use crate::sample::SampleStats;
+use crate::shape::{self, Phase, Topology};
 use crate::split_size::SPLITS_PER_SLOT;
 use crate::strategy::Strategy;
 
@@ -64,6 +66,7 @@ pub struct CompactPlanner<'a> {
     /// The result of [`CompactPlanner::start_large_sample`].
     pub large_sample: Option<LargeSample>,
     pub cluster: ClusterModel,
+    pub overrides: PlanOverrides,
     pub task_memory: ByteCount,
     /// That of the smallest worker, which must hold the dictionaries too.
     pub least_task_memory: ByteCount,
@@ -90,7 +93,15 @@ impl CompactPlanner<'_> {
         let mut plain = AggregationPlan { budget: TaskBudget::from_bytes(self.task_memory), ..plan.clone() };
         let plain_splits_per_slot =
             (stats.rows / slots / PLAIN_SPLIT_ROWS).clamp(MIN_SPLITS_PER_SLOT, SPLITS_PER_SLOT as f64);
-        Strategy::choose(stats, &mut plain, (slots * plain_splits_per_slot) as u32);
+        let map = Phase { load: Load::default(), tasks: (slots * plain_splits_per_slot) as u32 };
+        let flows = Strategy::choose(stats, &mut plain, map.tasks).flows;
+        // A merge decodes and sorts each block again, which takes more processor time than the network does for the bytes saved.
+        let is_merged = || {
+            shape::exchanges(&flows[..1], self.cluster, map, self.overrides)[0].topology != Topology::Direct
+        };
+        if !self.is_forced && !self.cluster.is_short_of_bandwidth() && is_merged() {
+            return None;
+        }
         let by_value = plain.routes.iter().position(|route| matches!(route, DistinctRoute::ByValue { .. }));
         let column = plain.measure_carrier.or(by_value)?;
         let grouping = plan.grouping().with_common_codes(&vec![1; plan.key_dictionaries.len()]);

@@ -449,10 +449,7 @@ fn levels_reason(planned: &PlannedExchange) -> String {
         planned.considered.iter().map(|(topology, seconds)| format!("{topology} {seconds:.2} s")).collect();
     let has_one_hop = planned.considered[0].0 == Topology::Direct;
     let others = if has_one_hop { "" } else { " One hop would open too many connections." };
-    let quickest = planned.considered.iter().min_by(|a, b| a.1.total_cmp(&b.1)).map(|it| it.0);
-    let rating =
-        if quickest == Some(planned.topology) { "quickest" } else { "nearly as quick as sending rows twice" };
-    format!("{kind}, which the model finds {rating}: {}.{others}", times.join(", "))
+    format!("{kind}, which the model finds quickest: {}.{others}", times.join(", "))
 }
 
 fn memory(shares: OperatorBudgets) -> String {

@@ -80,8 +80,6 @@ const TAIL_TASKS: f64 = 0.7;
 /// In a reduce-side merge, each worker keeps a fixed part that only roughly fits its speed. Its stages therefore
 /// take this many times as long.
 const FIXED_SHARE_SLOWDOWN: f64 = 1.15;
-/// Distinct values hardly shrink in a merge, so a second hop doubles the bytes sent. It is chosen only if it wins by this factor.
-const RESENDING_HANDICAP: f64 = 1.05;
 
 /// Stages that run at the same time: a map or a reduce, and the merges that read its runs.
 #[derive(Clone, Copy, Debug)]
@@ -243,11 +241,7 @@ impl<'a> ExchangePlanner<'a> {
         let candidates: Vec<_> = self.candidates(overrides).into_iter().map(build).collect();
         let seconds = |planned: &PlannedExchange| planned.seconds(self.cluster);
         let considered = candidates.iter().map(|planned| (planned.topology, seconds(planned))).collect();
-        let rank = |planned: &PlannedExchange| {
-            let resends = self.flow.kind == ExchangeKind::Distinct && planned.topology.levels() > 1;
-            seconds(planned) * if resends { RESENDING_HANDICAP } else { 1.0 }
-        };
-        let best = candidates.into_iter().min_by(|a, b| rank(a).total_cmp(&rank(b)));
+        let best = candidates.into_iter().min_by(|a, b| seconds(a).total_cmp(&seconds(b)));
         let is_overridden =
             overrides.levels.is_some() || overrides.fan_in.is_some() || overrides.merge_on_reducers.is_some();
         PlannedExchange { considered, is_overridden, ..best.expect("there is always a candidate") }

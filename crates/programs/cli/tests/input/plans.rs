@@ -218,17 +218,18 @@ fn large_workers_are_planned_to_write_each_row_once_and_to_read_it_in_large_piec
 }
 
 #[test]
-fn a_compact_shuffle_among_many_small_workers_crosses_the_network_once() {
+fn a_shuffle_that_is_merged_is_compact_only_on_slow_links() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("scans").display().to_string();
-    let some_files = ["--rows", "38400000000", "--shards", "4800", "--shard", "0"];
-    tidewater(&[&["scans", "write", &path], &some_files[..]].concat()).succeeded();
-    let cluster = ["--workers", "800", "--cores", "1", "--memory", "64MiB", "--input-size", "1100GB"];
-    let plan = explain_as_json(&format!("scans={path}"), &cluster);
-    let text = plan["plan"].as_str().unwrap();
-    assert!(text.contains("The shuffle is compact"), "{text}");
-    let distinct = text.lines().find(|line| line.starts_with("Stage distinct:")).expect(text);
-    assert!(distinct.contains(" 1 level,"), "{text}");
+    tidewater(&["scans", "write", &path, "--rows", "8000000"]).succeeded();
+    let cluster = ["--workers", "800", "--cores", "1", "--memory", "64MiB", "--input-size", "1TB"];
+    for (link, is_compact) in [("1250MB", false), ("50MB", true)] {
+        let options = [&cluster[..], &["--link-bandwidth", link]].concat();
+        let plan = explain_as_json(&format!("scans={path}"), &options);
+        let text = plan["plan"].as_str().unwrap();
+        assert!(text.contains("Stage distinct merge"), "{text}");
+        assert_eq!(text.contains("The shuffle is compact"), is_compact, "{text}");
+    }
 }
 
 #[test]
