@@ -61,3 +61,20 @@ The fault now marks the worker, demands that it was alive until then, and demand
 - In the dialect, `PIVOT … FOR i IN (7.5)` does not match 7 as Spark does, and an empty match splits no emoji in two.
 - The gateway logs several lines of the Delta library for each table that it opens.
 - Not tried: a rolling upgrade, changes of members, power cuts that discard data, dbt, and VACUUM beside Spark.
+
+## The repeat after the last fixes
+
+Another tester, who wrote none of the code, ran the build of `a5608063`. There was no new loss or wrong answer, but **the record check reported promise 5.3 as broken on both seeds.**
+Each had one case of the known fault that exit code 2 leaves a request id open. One needed no pause, since two attempts raced a `CREATE SCHEMA`.
+
+| Seed | Calls | Faults of the cluster | Faults of clients |
+|---|---|---|---|
+| 5201 | 4,462 | 22 | 312 |
+| 5202 | 5,741 | 20 | 330 |
+
+Seven of the ten earlier finds now pass or are refused. `VARCHAR` lengths in folders, Spark's reading of malformed text and the open request id remain.
+
+**One new find.** If another engine restores an expired Delta version during a VACUUM that is then killed, reads fail until the next VACUUM, which brings every row back. That happened in six of six runs, with the restore forced by `ignore_missing_files`.
+
+All 34 valid Iceberg retries were accepted, and 13 kills and 9 pauses of VACUUM lost nothing. On cluster tables of 80 to 120 small files, 609 queries and 134 changes agreed with DuckDB, and all 526 concurrent inserts were kept.
+Worker faults on those tables, these fixes in S3, real Spark and the time zones of views were not tried.
