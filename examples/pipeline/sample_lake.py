@@ -82,17 +82,20 @@ def evening(lake: Path, day: str) -> None:
         COPY uploads TO '{lake}/uploads/{day}.jsonl';
         COPY erasures TO '{lake}/erasures/{day}.csv';
         CREATE OR REPLACE TABLE erasures AS FROM '{lake}/erasures/*.csv'""")
-    refund, merge, erase, *_, journeys = (step.read_text().format(day=day) for step in sorted(Path(__file__).parent.glob("night/*.sql")))
+    steps = (step.read_text().format(day=day) for step in sorted(Path(__file__).parent.glob("night/*.sql")))
+    refund, merge, erase, _, _, journeys, erase_journeys = steps
     db.execute(f"{refund}; {merge}; {erase}")
     db.execute(f"CREATE OR REPLACE TABLE journeys AS SELECT *, DATE '{day}' AS day FROM ({journeys.splitlines()[-1]})")
+    if (lake / "journeys").exists():
+        db.register("earlier", DeltaTable(lake / "journeys").to_pyarrow_table())
+        db.execute(f"INSERT INTO journeys FROM earlier WHERE day <> DATE '{day}'; {erase_journeys}")
 
 
 def morning(lake: Path) -> int:
     db = duckdb.connect(lake / "expected.duckdb")
     for name in ["scans", "journeys"]:
         db.register("stored", DeltaTable(lake / name).to_pyarrow_table())
-        found = f"FROM stored WHERE day IN (SELECT day FROM {name})"
-        if db.sql(f"({found} EXCEPT ALL FROM {name}) UNION ALL (FROM {name} EXCEPT ALL {found})").fetchall():
+        if db.sql(f"(FROM stored EXCEPT ALL FROM {name}) UNION ALL (FROM {name} EXCEPT ALL FROM stored)").fetchall():
             print(f"The {name} differ from DuckDB's.")
             return 1
     return check(lake)

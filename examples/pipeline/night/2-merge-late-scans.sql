@@ -6,6 +6,7 @@ USING (
            scan.charge - CASE WHEN scan.dwell_minutes > 600 THEN 1.00 ELSE 0 END AS charge,
            scan.dwell_minutes, received_at, scan.is_withdrawn
     FROM uploads, UNNEST(batch) AS u(scan)
+    WHERE NOT EXISTS (SELECT 1 FROM erasures WHERE erasures.shipment_id = scan.shipment_id)
     QUALIFY row_number() OVER (PARTITION BY scan.id ORDER BY received_at DESC) = 1
 ) AS late
 -- The day keeps the files of all other days from being searched.
