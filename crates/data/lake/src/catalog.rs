@@ -5,7 +5,7 @@
 
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use tidewater_datasource::{AllowedPaths, TableSpec, parallel_map_with};
-use tidewater_types::Failure;
+use tidewater_types::{Failure, FailureKind};
 
 use crate::delta::{DeltaWriter, LOG_FOLDER};
 use crate::iceberg::{RestCatalog, is_rest_catalog};
@@ -89,10 +89,12 @@ impl LakeCatalog {
         match self {
             Self::Rest(catalog) => catalog.checked(allowed)?.tables(namespace),
             Self::Folder(root) => self.subfolders(allowed, &folder_of(root, namespace), |folder| {
-                // A table that cannot be opened is listed, so that it can be asked why.
-                let is_dropped =
-                    || DeltaWriter::open_unchecked(folder, allowed).is_ok_and(|it| it.is_dropped());
-                Ok(is_table(allowed, folder)? && !is_dropped())
+                let is_dropped = || match DeltaWriter::open_unchecked(folder, allowed) {
+                    // A table whose log is damaged or not supported is listed, so that it can be asked why.
+                    Err(failure) if failure.kind != FailureKind::Faults => Ok(false),
+                    table => table.map(|it| it.is_dropped()),
+                };
+                Ok(is_table(allowed, folder)? && !is_dropped()?)
             }),
         }
     }

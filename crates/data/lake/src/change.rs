@@ -105,7 +105,7 @@ pub(crate) trait SwapTarget: TableHistory {
     fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure>;
 
     /// Whether every commit since `read` is an append that the table's level of isolation lets this operation overlook.
-    fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> bool;
+    fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> Result<bool, Failure>;
 
     /// The swap's files were written for the table as it was `opened`.
     fn send_swap(&self, swap: &FileSwap, opened: &Self) -> Result<Reply, Failure>;
@@ -191,6 +191,14 @@ impl LakeWriter {
         }
     }
 
+    /// Names a new folder for the files of a prepared change. See [`crate::own_files`].
+    pub fn data_folder_name(&self, nonce: u64) -> String {
+        match self {
+            Self::Delta(table) => table.data_folder_name(nonce),
+            Self::Iceberg(table) => table.own_files().folder_name(nonce),
+        }
+    }
+
     /// If the swap reads the table, `read` is the latest version for which it is known to be right.
     pub fn commit(&self, swap: &FileSwap, read: Option<&LakeVersion>) -> CommitOutcome {
         match self {
@@ -213,7 +221,7 @@ fn commit_swap<T: SwapTarget>(opened: &T, swap: &FileSwap, read: Option<&LakeVer
             _ => return Err(Rejection::Redefined),
         }
         if let Some(read) = read
-            && !latest.has_only_appends_since(read.snapshot, swap.intent.operation)
+            && !latest.has_only_appends_since(read.snapshot, swap.intent.operation)?
         {
             return Err(Rejection::Overtaken);
         }

@@ -11,6 +11,7 @@ mod commit;
 pub mod delta;
 mod description;
 mod iceberg;
+mod own_files;
 mod row_balance;
 mod schema_edits;
 mod storage;

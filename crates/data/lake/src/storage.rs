@@ -1,6 +1,9 @@
 //! Reads and creates a table's metadata files, on a local disk or in S3.
+//!
+//! A file or a folder is absent only if the storage says that it was not found. Any other error is returned.
 
 use std::fs::{self, File};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{self, Path};
@@ -40,6 +43,19 @@ pub(crate) fn read(
     location: &str,
     range: Option<Range<u64>>,
 ) -> Result<Vec<u8>, Failure> {
+    read_if_exists(allowed, location, range)?.ok_or_else(|| missing(location))
+}
+
+pub(crate) fn missing(location: &str) -> Failure {
+    Failure::invalid(format!("cannot read {location}: it does not exist"))
+}
+
+/// Like [`read`], but returns `None` if the storage says that there is no such file.
+pub(crate) fn read_if_exists(
+    allowed: &AllowedPaths,
+    location: &str,
+    range: Option<Range<u64>>,
+) -> Result<Option<Vec<u8>>, Failure> {
     let path = normalize(location)?;
     let buffer_for = |size: u64| match range.unwrap_or(0..size) {
         Range { start, end } if start <= end && end <= size => Ok((start, vec![0; (end - start) as usize])),
@@ -47,23 +63,39 @@ pub(crate) fn read(
     };
     if let Some(url) = S3Url::parse(&path)? {
         allowed.check(url.to_string())?;
-        let object = url.head().map_err(S3Error::into_client_failure)?;
+        let Some(object) = if_in_s3(url.head())? else { return Ok(None) };
         let (offset, mut bytes) = buffer_for(object.size)?;
-        return object.read(offset, &mut bytes).map(|()| bytes).map_err(S3Error::into_client_failure);
+        return if_in_s3(object.read(offset, &mut bytes).map(|()| bytes));
     }
     let failed = |error| unreadable(&path, &error);
-    let file = allowed.with_path(Path::new(&path), |path| File::open(path))?.map_err(failed)?;
+    let opened = allowed.with_path(Path::new(&path), |path| File::open(path))?;
+    let Some(file) = if_on_disk(opened, &path)? else { return Ok(None) };
     let (offset, mut bytes) = buffer_for(file.metadata().map_err(failed)?.len())?;
-    file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(failed)
+    file.read_exact_at(&mut bytes, offset).map(|()| Some(bytes)).map_err(failed)
 }
 
 pub(crate) fn exists(allowed: &AllowedPaths, location: &str) -> Result<bool, Failure> {
     let path = normalize(location)?;
     allowed.check(&path)?;
-    match S3Url::parse(&path)?.map(|url| url.head()) {
-        Some(Err(error)) if error.kind == S3ErrorKind::NotFound => Ok(false),
-        Some(found) => found.map(|_| true).map_err(S3Error::into_client_failure),
-        None => Path::new(&path).try_exists().map_err(|error| unreadable(&path, &error)),
+    Ok(match S3Url::parse(&path)? {
+        Some(url) => if_in_s3(url.head())?.is_some(),
+        None => if_on_disk(fs::metadata(&path), &path)?.is_some(),
+    })
+}
+
+pub(crate) fn if_in_s3<T>(outcome: Result<T, S3Error>) -> Result<Option<T>, Failure> {
+    match outcome {
+        Err(error) if error.kind == S3ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some).map_err(S3Error::into_client_failure),
+    }
+}
+
+/// Nothing can be below a file, or have a name that is too long.
+pub(crate) fn if_on_disk<T>(outcome: io::Result<T>, path: impl AsRef<Path>) -> Result<Option<T>, Failure> {
+    use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound};
+    match outcome {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | InvalidFilename) => Ok(None),
+        outcome => outcome.map(Some).map_err(|error| unreadable(&path.as_ref().to_string_lossy(), &error)),
     }
 }
 
@@ -95,8 +127,14 @@ pub(crate) fn create_folder(allowed: &AllowedPaths, path: &str) -> Result<(), Fa
 pub(crate) fn subfolders(allowed: &AllowedPaths, path: &str) -> Result<Vec<String>, Failure> {
     allowed.check(path)?;
     let Some(url) = S3Url::parse(path)? else {
-        let names = if Path::new(path).is_dir() { all_names(allowed, path, ".")? } else { Vec::new() };
-        return Ok(names.into_iter().filter(|name| Path::new(path).join(name).is_dir()).collect());
+        let if_folder = |name: String| {
+            let entry = Path::new(path).join(&name);
+            Ok(if_on_disk(fs::metadata(&entry), &entry)?.is_some_and(|it| it.is_dir()).then_some(name))
+        };
+        return all_names(allowed, path, ".")?
+            .into_iter()
+            .filter_map(|it| if_folder(it).transpose())
+            .collect();
     };
     let store = url.object_store().map_err(S3Error::into_client_failure)?;
     let folder = object_store::path::Path::parse(url.key()).expect("the key has been parsed before");
@@ -123,28 +161,33 @@ pub(crate) fn create(location: &str, bytes: &[u8]) -> Result<(), Failure> {
     write().map_err(|error| Failure::new(FailureKind::Faults, format!("cannot write {path}: {error}")))
 }
 
-/// Returns some of the names in a subfolder of `root`, or none if it does not exist or may not be listed.
+/// Returns some of the names in a subfolder of `root`, or none if there is no such folder. `root` may be a file or a glob.
 ///
-/// A link that leads out of the allowed paths is an error, because the table's format then stays unknown.
+/// A `root` outside the allowed paths has none either, and whatever reads it refuses it.
 pub(crate) fn first_names(allowed: &AllowedPaths, root: &str, folder: &str) -> Result<Vec<String>, Failure> {
     let Some(url) = S3Url::parse(root)? else {
         let path = Path::new(root).join(folder);
-        if path.is_symlink() {
-            allowed.check(path)?;
-        }
-        return Ok(all_names(allowed, root, folder).unwrap_or_default());
+        // A link that leads out of the allowed paths is an error, because the table's format then stays unknown.
+        let is_outside = !path.is_symlink() && allowed.check(&path).is_err();
+        return if is_outside { Ok(Vec::new()) } else { all_names(allowed, root, folder) };
     };
     if !allowed.allows_object(&url.join(folder).to_string()) {
         return Ok(Vec::new());
     }
     match url.list_children(&format!("{}/", url.join(folder).key())) {
-        Ok(listing) => Ok(listing.names),
-        Err(error) if error.kind == S3ErrorKind::Unavailable => Err(error.into_client_failure()),
-        Err(_) => Ok(Vec::new()),
+        Ok(listing) if listing.names.is_empty() && !listing.is_complete => Err(Failure::data(format!(
+            "the listing of {} is truncated and has no continuation token",
+            url.join(folder)
+        ))),
+        // One object can be read without the right to list anything.
+        Err(error) if error.kind == S3ErrorKind::Rejected && url.head().is_ok_and(|it| it.size > 0) => {
+            Ok(Vec::new())
+        }
+        listed => Ok(if_in_s3(listed)?.map_or(Vec::new(), |listing| listing.names)),
     }
 }
 
-/// Returns the names of the files in a subfolder of `root`.
+/// Returns the names of the files in a subfolder of `root`, or none if there is no such folder.
 pub(crate) fn all_names(allowed: &AllowedPaths, root: &str, folder: &str) -> Result<Vec<String>, Failure> {
     if let Some(url) = S3Url::parse(root)? {
         allowed.check(url.join(folder).to_string())?;
@@ -155,9 +198,9 @@ pub(crate) fn all_names(allowed: &AllowedPaths, root: &str, folder: &str) -> Res
     let names =
         |entries: fs::ReadDir| entries.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect();
     let listed = allowed.with_path(Path::new(&path), |path| fs::read_dir(path).and_then(names))?;
-    listed.map_err(|error| unreadable(&path, &error))
+    Ok(if_on_disk(listed, &path)?.unwrap_or_default())
 }
 
-fn unreadable(path: &str, error: &std::io::Error) -> Failure {
+fn unreadable(path: &str, error: &io::Error) -> Failure {
     Failure::invalid(format!("cannot read {path}: {error}"))
 }

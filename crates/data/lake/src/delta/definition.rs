@@ -8,14 +8,13 @@ use serde_json::{Value, json};
 use tidewater_types::{Alteration, TableDescription};
 
 use super::checkpoint::interval_seconds;
+use super::dropped::DROPPED;
 use super::layout::kernel_schema;
 use crate::schema_edits::{
     check_keys, check_not_reserved, check_widening, drop_fields, find_field, has_name, name_of, rename_field,
 };
 use crate::{ChangeIntent, LakeLayout};
 
-/// A table is dropped while this property is its version. So any later commit of another engine brings it back.
-pub(super) const DROPPED: &str = "tidewater.droppedInVersion";
 const SETTINGS: &str = "delta.";
 pub(super) const APPEND_ONLY: &str = "delta.appendOnly";
 const TYPE_WIDENING: &str = "delta.enableTypeWidening";

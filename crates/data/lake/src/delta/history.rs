@@ -1,17 +1,18 @@
 //! Looks for a commit in a Delta table's log. A commit's id is in its `txn` action, whose version is the digest.
 
-use serde_json::Value;
 use tidewater_types::Failure;
 
 use super::DeltaWriter;
 use super::features::without_unused_features;
-use super::read::{read_commit, uuid_of};
+use super::read::uuid_of;
 use crate::commit::{CommitRecord, Position, TableHistory};
 
 impl TableHistory for DeltaWriter {
     fn reopened(&self) -> Result<Self, Failure> {
         let snapshot = self.table.latest_snapshot()?.map(without_unused_features).transpose();
-        Ok(Self { snapshot: snapshot.map_err(|error| self.table.failure(error))?, ..self.clone() })
+        let snapshot = snapshot.map_err(|error| self.table.failure(error))?;
+        let is_dropped = snapshot.as_ref().map_or(Ok(false), |it| self.table.is_dropped(it))?;
+        Ok(Self { snapshot, is_dropped, ..self.clone() })
     }
 
     fn uuid(&self) -> Option<String> {
@@ -26,10 +27,8 @@ impl TableHistory for DeltaWriter {
         if self.next_version() <= position {
             return Ok(Position::Free);
         }
-        let commit = read_commit(&self.table, position as u64)?;
-        for action in serde_json::Deserializer::from_slice(&commit).into_iter::<Value>() {
-            let action =
-                action.map_err(|error| self.refuse(&format!("has a damaged commit {position}: {error}")))?;
+        for action in self.table.all_actions(position as u64)? {
+            let action = action?;
             if action["txn"]["appId"] == record.id && action["txn"]["version"] == record.digest {
                 return Ok(Position::OwnCommit);
             }

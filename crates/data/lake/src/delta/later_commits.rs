@@ -5,7 +5,6 @@ use serde_json::Value;
 use tidewater_types::{Cause, Failure};
 
 use super::partition_set::PartitionSet;
-use super::read::actions_of;
 use super::{DeltaCommit, DeltaWriter};
 use crate::commit::TableHistory;
 
@@ -13,27 +12,36 @@ impl DeltaWriter {
     /// Moves on to the latest version, unless that would hide a conflict with any commit but the one with this id.
     pub fn after_own_commit(self, id: &str) -> Result<Self, Failure> {
         let latest = self.reopened()?;
-        let is_harmless = |version: i64| {
-            actions_of(&self.table, version as u64).any(|action| action["txn"]["appId"] == id)
-                || !self.removes_files && latest.is_passable_append(version as u64)
-        };
-        let can_move =
-            !self.is_replaced_by(&latest) && (self.next_version()..latest.next_version()).all(is_harmless);
-        Ok(if can_move { latest } else { self })
+        if self.is_replaced_by(&latest) {
+            return Ok(self);
+        }
+        for version in self.next_version() as u64..latest.next_version() as u64 {
+            let is_own = self.table.find_action(version, |action| action["txn"]["appId"] == id)?.is_some();
+            if !is_own && !latest.is_passable(version, !self.removes_files)? {
+                return Ok(self);
+            }
+        }
+        Ok(latest)
     }
 
-    /// Whether a statement that has read an earlier version may commit after this one.
-    pub(super) fn is_passable_append(&self, version: u64) -> bool {
+    /// Whether a statement that has read an earlier version may commit after this one. Any may if this one changes nothing, as
+    /// those of VACUUM do not.
+    pub(super) fn is_passable(&self, version: u64, passes_appends: bool) -> Result<bool, Failure> {
+        let Some(actions) = self.table.actions_if_kept(version)? else { return Ok(false) };
         let level =
             self.snapshot.as_ref().and_then(|it| it.metadata_configuration().get("delta.isolationLevel"));
+        let is_serializable = level.is_some_and(|level| level.eq_ignore_ascii_case("Serializable"));
         let mut is_blind = false;
-        for action in actions_of(&self.table, version) {
+        let mut has_files = false;
+        for action in actions {
+            let action = action?;
             if ["remove", "metaData", "protocol"].iter().any(|kind| action.get(kind).is_some()) {
-                return false;
+                return Ok(false);
             }
             is_blind |= is_blind_append(&action["commitInfo"]);
+            has_files |= action.get("add").is_some();
         }
-        is_blind && !level.is_some_and(|level| level.eq_ignore_ascii_case("Serializable"))
+        Ok(!has_files || passes_appends && is_blind && !is_serializable)
     }
 
     /// A deletion of whole files or a RESTORE leaves no newer file, so only the log shows that a late result would undo it.
@@ -52,9 +60,10 @@ impl DeltaWriter {
             )
         };
         for version in (0..=latest.version()).rev() {
-            let actions = Vec::from_iter(actions_of(&self.table, version));
+            let Some(actions) = self.table.actions_if_kept(version)? else { break };
+            let actions = actions.collect::<Result<Vec<_>, _>>()?;
             let time_ms = actions.iter().find_map(|action| action["commitInfo"]["timestamp"].as_u64());
-            if actions.is_empty() || time_ms.is_some_and(|time_ms| time_ms < submitted_ms) {
+            if time_ms.is_some_and(|time_ms| time_ms < submitted_ms) {
                 break;
             }
             let files =

@@ -149,13 +149,13 @@ impl DeltaWriter {
             .snapshot
             .as_ref()
             .and_then(|snapshot| columns.fields().iter().find(|it| needs_local_times(snapshot, it)));
-        match lacking.filter(|_| !self.was_created_by_us()) {
-            Some(field) => Err(self.refuse(&format!(
+        match lacking {
+            Some(field) if !self.was_created_by_us()? => Err(self.refuse(&format!(
                 "lacks the feature timestampNtz, which the local times of \"{}\" need and older readers refuse. Cast \
                  them to TIMESTAMPTZ, or set delta.feature.timestampNtz to supported in Spark",
                 field.name()
             ))),
-            None => Ok(()),
+            _ => Ok(()),
         }
     }
 }

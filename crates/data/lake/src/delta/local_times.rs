@@ -106,12 +106,12 @@ impl DeltaWriter {
         snapshot: &SnapshotRef,
         layout: &LakeLayout,
         files: &[ScanFile],
-    ) -> LocalTimes {
+    ) -> Result<LocalTimes, Failure> {
         let mut times = LocalTimes::stated_by(self.times);
         let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
         for (_, name) in partitions_of_instants(layout) {
             for value in files.iter().filter_map(|file| file.partition_values.get(name)) {
-                if !is_in_unknown_zone(value, || *is_from_delta_rs) {
+                if !is_in_unknown_zone(value, || is_from_delta_rs.clone())? {
                     times.rewritten.extend(microseconds(value).map(|time| ((name.clone(), time), None)));
                 } else if let Some(zone) = self.times.writer_zone
                     && let Some(time) = in_utc(value, zone).as_deref().and_then(microseconds)
@@ -120,7 +120,7 @@ impl DeltaWriter {
                 }
             }
         }
-        times
+        Ok(times)
     }
 
     /// Refuses to choose the spelling of a new time if the table has local times in files that are not `overwritten`.
@@ -146,7 +146,10 @@ impl DeltaWriter {
                 Ok(false)
             };
             self.select_files(snapshot, collect, drop).map_err(|error| self.table.failure(error))?;
-            if let Some(time) = values.iter().find(|value| is_in_unknown_zone(value, || *is_from_delta_rs)) {
+            for time in &values {
+                if !is_in_unknown_zone(time, || is_from_delta_rs.clone())? {
+                    continue;
+                }
                 return Err(self.refuse(&format!(
                     "has the partition {name}={time}, and the log does not say in which time zone that was written, so no \
                      spelling of a new time suits every reader. If that writer still overwrites partitions, change the \

@@ -5,6 +5,7 @@ mod checkpoint;
 mod committer;
 mod counted_commits;
 mod definition;
+mod dropped;
 mod engine;
 mod escaped_listing;
 mod features;

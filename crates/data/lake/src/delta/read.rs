@@ -5,7 +5,6 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
-use std::io::Cursor;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
@@ -54,7 +53,7 @@ pub(crate) fn open_table(
         Some(moment) => table.snapshot_at(table.version_at(moment)?)?,
         None => table.latest_snapshot()?.ok_or_else(|| spec.invalid("it has no Delta log"))?,
     };
-    if super::redefine::is_dropped(&snapshot) {
+    if table.is_dropped(&snapshot)? {
         return Err(
             spec.invalid("the table has been dropped. DESCRIBE HISTORY and RESTORE can bring it back")
         );
@@ -258,7 +257,10 @@ fn list_files(
         {
             let values =
                 listed.iter_mut().filter_map(|it| it.partition_values.get_mut(&column.physical_path[0]));
-            for value in values.filter(|value| is_in_unknown_zone(value, || *is_from_delta_rs)) {
+            for value in values {
+                if !is_in_unknown_zone(value, || is_from_delta_rs.clone())? {
+                    continue;
+                }
                 match writer_zone.and_then(|zone| in_utc(value, zone)) {
                     Some(instant) => *value = instant,
                     None => _ = doubts.local_times.insert(column.field.name().clone()),
@@ -305,8 +307,11 @@ fn is_escaped(text: &str) -> bool {
 }
 
 /// Whether the partition value of an instant is a local time of its writer, whose zone the log does not have.
-pub(super) fn is_in_unknown_zone(value: &str, is_from_delta_rs: impl FnOnce() -> bool) -> bool {
-    !(value.is_empty() || has_offset(value) || has_padded_microseconds(value) && is_from_delta_rs())
+pub(super) fn is_in_unknown_zone(
+    value: &str,
+    is_from_delta_rs: impl FnOnce() -> Result<bool, Failure>,
+) -> Result<bool, Failure> {
+    Ok(!(value.is_empty() || has_offset(value) || has_padded_microseconds(value) && is_from_delta_rs()?))
 }
 
 fn has_offset(timestamp: &str) -> bool {
@@ -320,46 +325,31 @@ fn has_padded_microseconds(timestamp: &str) -> bool {
     timestamp.split_once('.').is_some_and(|(_, decimals)| decimals.len() == 6 && decimals.ends_with('0'))
 }
 
-/// Whether delta-rs made the snapshot's last commit or its first, where those can still be read.
-pub(super) fn is_from_delta_rs(table: &DeltaEngine, snapshot: &SnapshotRef) -> bool {
-    [snapshot.version(), 0]
-        .into_iter()
-        .any(|version| actions_of(table, version).any(|it| names_delta_rs(&it)))
+/// Whether delta-rs made the snapshot's last commit or its first, where the log still has those.
+pub(super) fn is_from_delta_rs(table: &DeltaEngine, snapshot: &SnapshotRef) -> Result<bool, Failure> {
+    Ok(names_delta_rs(&table.commit_info(snapshot.version())?) || names_delta_rs(&table.commit_info(0)?))
 }
 
 /// Whether the table may have begun with files that delta-rs converted, which only commit 0 can rule out.
-pub(super) fn may_be_converted(table: &DeltaEngine) -> bool {
-    let mut actions = actions_of(table, 0).peekable();
-    if actions.peek().is_none() {
-        return true;
-    }
+pub(super) fn may_be_converted(table: &DeltaEngine) -> Result<bool, Failure> {
+    let Some(actions) = table.actions_if_kept(0)? else { return Ok(true) };
     let (mut info, mut has_files) = (None, false);
     for action in actions {
+        let action = action?;
         has_files |= action.get("add").is_some();
-        info = info.or_else(|| action.get("commitInfo").is_some().then_some(action));
+        info = info.or_else(|| action.get("commitInfo").cloned());
         if has_files && info.is_some() {
             break;
         }
     }
-    let Some(info) = info else { return false };
+    let Some(info) = info else { return Ok(false) };
     // A clone has the statistics of its source. Older releases of delta-rs call a conversion `CREATE TABLE`.
-    let operation = &info["commitInfo"]["operation"];
-    has_files && (operation == "CLONE" || names_delta_rs(&info) && operation != "WRITE")
+    let operation = &info["operation"];
+    Ok(has_files && (operation == "CLONE" || names_delta_rs(&info) && operation != "WRITE"))
 }
 
-/// Returns the actions of a commit, or none if it can no longer be read.
-pub(super) fn actions_of(table: &DeltaEngine, version: u64) -> impl Iterator<Item = Value> {
-    let commit = read_commit(table, version).unwrap_or_default();
-    serde_json::Deserializer::from_reader(Cursor::new(commit)).into_iter().map_while(Result::ok)
-}
-
-pub(super) fn read_commit(table: &DeltaEngine, version: u64) -> Result<Vec<u8>, Failure> {
-    let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER))?;
-    storage::read(&table.allowed, &location, None)
-}
-
-fn names_delta_rs(action: &Value) -> bool {
-    action["commitInfo"]["clientVersion"].as_str().is_some_and(|it| it.starts_with("delta-rs"))
+fn names_delta_rs(commit_info: &Value) -> bool {
+    commit_info["clientVersion"].as_str().is_some_and(|it| it.starts_with("delta-rs"))
 }
 
 fn read_deletion_vector(table: &DeltaEngine, vector: &DvInfo) -> Result<bytes::Bytes, Failure> {

@@ -20,22 +20,15 @@ use tidewater_types::{Alteration, Failure, Moment, TableDescription};
 
 use super::add_actions::NewFiles;
 use super::committer::CountingCommitter;
-use super::definition::{APPEND_ONLY, DROPPED, Definition};
+use super::definition::{APPEND_ONLY, Definition};
+use super::dropped::DROPPED;
 use super::features::{needs_local_times, protocol_with, with_definition};
 use super::write::{DeltaWriter, ENGINE_INFO, LiveFiles};
 use crate::commit::Reply;
 use crate::schema_edits::operation_name;
 use crate::{ChangeIntent, FileSwap, LakeLayout, storage};
 
-pub(super) fn is_dropped(snapshot: &SnapshotRef) -> bool {
-    snapshot.metadata_configuration().get(DROPPED) == Some(&snapshot.version().to_string())
-}
-
 impl DeltaWriter {
-    pub fn is_dropped(&self) -> bool {
-        self.snapshot.as_ref().is_some_and(is_dropped)
-    }
-
     pub(crate) fn description(&self) -> TableDescription {
         self.snapshot.as_ref().map(|it| Definition::of(it).description()).unwrap_or_default()
     }
@@ -126,7 +119,7 @@ impl DeltaWriter {
         let earlier = self.table.snapshot_at(self.table.version_at(moment)?)?;
         let [then, now] = [&earlier, latest].map(|it| it.table_configuration());
         let is_supported = |feature| now.is_feature_supported(feature);
-        let why = if is_dropped(&earlier) {
+        let why = if self.table.is_dropped(&earlier)? {
             "it was dropped in that version"
         } else if then.column_mapping_mode() != ColumnMappingMode::None
             || !then.protocol().reader_features().into_iter().flatten().all(is_supported)

@@ -16,7 +16,6 @@ use tidewater_types::Failure;
 use url::Url;
 
 use super::engine::DeltaEngine;
-use super::read::read_commit;
 
 /// A relative path has no other spelling in Spark.
 fn is_absolute(path: &str) -> bool {
@@ -46,21 +45,18 @@ impl DeltaEngine {
             }
         }
         let mut superseded = BTreeSet::new();
-        let first = snapshot.log_segment().checkpoint_version.map_or(0, |version| version + 1);
         let mut versions = (0..=snapshot.version()).rev();
         while let Some(location) = disputed.keys().next() {
             // A checkpoint keeps no order, but the commits before it may still be there.
-            let commit = match versions.next().map(|version| (version, read_commit(self, version))) {
-                Some((version, commit)) if version >= first || commit.is_ok() => commit?,
-                _ => {
-                    return Err(Failure::invalid(format!(
-                        "the Delta table {} adds and removes the file {location} under different spellings, and its log no \
+            let Some(actions) = versions.next().map_or(Ok(None), |version| self.actions_if_kept(version))?
+            else {
+                return Err(Failure::invalid(format!(
+                    "the Delta table {} adds and removes the file {location} under different spellings, and its log no \
                          longer shows in which order. Have Spark write a checkpoint, or copy the table with Spark",
-                        self.name
-                    )));
-                }
+                    self.name
+                )));
             };
-            for (location, added) in self.files_changed_by(&commit)? {
+            for (location, added) in self.files_changed_by(actions)? {
                 let spellings = disputed.remove(&location).into_iter().flatten();
                 superseded.extend(spellings.filter(|it| Some(it) != added.as_ref()));
             }
@@ -69,10 +65,13 @@ impl DeltaEngine {
     }
 
     /// Returns the locations that a commit names by absolute paths, each with the path under which it adds that file, if it does.
-    fn files_changed_by(&self, commit: &[u8]) -> Result<BTreeMap<String, Option<String>>, Failure> {
+    fn files_changed_by(
+        &self,
+        actions: impl Iterator<Item = Result<Value, Failure>>,
+    ) -> Result<BTreeMap<String, Option<String>>, Failure> {
         let mut files = BTreeMap::new();
-        for action in serde_json::Deserializer::from_slice(commit).into_iter::<Value>() {
-            let action = action.map_err(|error| self.failure(error.into()))?;
+        for action in actions {
+            let action = action?;
             let path_of = |kind: &str| action[kind]["path"].as_str().filter(|path| is_absolute(path));
             if let Some(path) = path_of("add") {
                 files.insert(self.locate(path)?, Some(path.into()));

@@ -58,7 +58,7 @@ impl FileStatistics for DeltaStatistics {
     ) -> Result<(), Failure> {
         let failed = |error| self.table.failure(error);
         let has_strings = columns.fields().iter().any(|field| *field.data_type() == DataType::Utf8);
-        let may_be_converted = has_strings && may_be_converted(&self.table);
+        let may_be_converted = has_strings && may_be_converted(&self.table)?;
         // A converted file is older than its table.
         let created = self.snapshot.table_configuration().metadata().created_time();
         let is_later = |modified: Option<i64>| {

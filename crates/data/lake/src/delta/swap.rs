@@ -29,8 +29,8 @@ impl SwapTarget for DeltaWriter {
         self.table.allowed.check(&self.table.name)?;
         if intent.operation == Create && self.exists() && !self.is_dropped() {
             return Err(self.refuse("exists already").because(Cause::Exists));
-        } else if self.is_dropped() && !restores && !matches!(intent.operation, Create | Replace) {
-            return Err(self.refuse("has been dropped"));
+        } else if !restores && !matches!(intent.operation, Create | Replace) {
+            self.check_not_dropped()?;
         }
         match &intent.alteration {
             Some(alteration) if !self.removes_files && *alteration != Alteration::AddColumns => {
@@ -66,11 +66,15 @@ impl SwapTarget for DeltaWriter {
         self.definition_after(intent, &layout).map(|_| layout)
     }
 
-    fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> bool {
-        let Some((latest, read)) = self.snapshot.as_ref().zip(read) else { return false };
+    fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> Result<bool, Failure> {
+        let Some((latest, read)) = self.snapshot.as_ref().zip(read) else { return Ok(false) };
         let read = read as u64;
-        let is_passable = |version| operation != TableOperation::Replace && self.is_passable_append(version);
-        read <= latest.version() && (read + 1..=latest.version()).all(is_passable)
+        for version in read + 1..=latest.version() {
+            if !self.is_passable(version, operation != TableOperation::Replace)? {
+                return Ok(false);
+            }
+        }
+        Ok(read <= latest.version())
     }
 
     fn send_swap(&self, swap: &FileSwap, _: &Self) -> Result<Reply, Failure> {
@@ -99,7 +103,7 @@ impl SwapTarget for DeltaWriter {
         if matches!(swap.intent.operation, TableOperation::Overwrite) {
             self.check_local_times(snapshot, &added, &paths)?;
         } else {
-            added.local_times = self.local_times_of(snapshot, &swap.layout, &removed);
+            added.local_times = self.local_times_of(snapshot, &swap.layout, &removed)?;
             self.check_local_times(snapshot, &added, &LiveFiles::new())?;
         }
         self.send(update, &committer, swap.record(), &added)

@@ -5,9 +5,8 @@ use tidewater_datasource::parallel_map_with;
 use tidewater_types::{Failure, Moment};
 
 use super::engine::DeltaEngine;
-use super::read::read_commit;
-use crate::HistoryEntry;
 use crate::description::{parse_time_ms, time_text};
+use crate::{HistoryEntry, storage};
 
 impl DeltaEngine {
     /// Returns each version whose commit the log still has, with the time of its file. As in Spark, each is later than the one before.
@@ -35,29 +34,55 @@ impl DeltaEngine {
         Ok(commits)
     }
 
-    /// Unlike [`super::read::actions_of`], this fails unless it can read all of the commit.
+    /// Returns the actions of a commit that must still be in the log.
     pub(super) fn all_actions(
         &self,
         version: u64,
     ) -> Result<impl Iterator<Item = Result<Value, Failure>>, Failure> {
-        let commit = read_commit(self, version)?;
+        self.actions_if_kept(version)?.ok_or_else(|| {
+            Failure::invalid(format!(
+                "the log of the Delta table {} no longer has commit {version}",
+                self.name
+            ))
+        })
+    }
+
+    /// Returns `None` only if the commit's file does not exist, as after a clean-up of the log.
+    pub(super) fn actions_if_kept(
+        &self,
+        version: u64,
+    ) -> Result<Option<impl Iterator<Item = Result<Value, Failure>>>, Failure> {
+        let location = self.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER))?;
+        let Some(commit) = storage::read_if_exists(&self.allowed, &location, None)? else { return Ok(None) };
         super::counted_commits::check_count(&commit, version)?;
         let damaged = move |error| {
             Failure::data(format!("the Delta table {} has a damaged commit {version}: {error}", self.name))
         };
-        Ok(serde_json::Deserializer::from_reader(std::io::Cursor::new(commit))
-            .into_iter()
-            .map(move |it| it.map_err(damaged)))
+        let actions = serde_json::Deserializer::from_reader(std::io::Cursor::new(commit)).into_iter();
+        Ok(Some(actions.map(move |it| it.map_err(damaged))))
+    }
+
+    /// Returns the first action of a commit that is wanted, or `None` if it has none or is no longer in the log.
+    pub(super) fn find_action(
+        &self,
+        version: u64,
+        is_wanted: impl Fn(&Value) -> bool,
+    ) -> Result<Option<Value>, Failure> {
+        let mut actions = self.actions_if_kept(version)?.into_iter().flatten();
+        actions.find(|action| action.as_ref().map_or(true, &is_wanted)).transpose()
+    }
+
+    /// Returns what a commit says about itself, which is null if it says nothing or is no longer in the log.
+    pub(super) fn commit_info(&self, version: u64) -> Result<Value, Failure> {
+        let found = self.find_action(version, |action| action.get("commitInfo").is_some())?;
+        Ok(found.map_or(Value::Null, |mut action| action["commitInfo"].take()))
     }
 
     /// The latest comes first.
     pub(crate) fn history(&self, limit: usize) -> Result<Vec<HistoryEntry>, Failure> {
         let commits = Vec::from_iter(self.commit_times()?.into_iter().rev().take(limit));
         let entry = |&(version, time_ms): &(u64, i64), (): &mut ()| {
-            let mut actions = self.all_actions(version)?;
-            let found =
-                actions.find(|it| it.as_ref().map_or(true, |action| action.get("commitInfo").is_some()));
-            let info = found.transpose()?.map(|mut action| action["commitInfo"].take()).unwrap_or_default();
+            let info = self.commit_info(version)?;
             let text = |key: &str| info[key].as_str().map(String::from);
             Ok(HistoryEntry {
                 version: version as i64,

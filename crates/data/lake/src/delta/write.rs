@@ -30,6 +30,7 @@ use super::local_times::TimeOptions;
 use super::partition_set::PartitionSet;
 use crate::change::SwapTarget;
 use crate::commit::{self, CommitOutcome, CommitRecord, Rejection, Reply, SentCommit, TableHistory};
+use crate::own_files::OwnFiles;
 use crate::{LakeLayout, WrittenStatistics};
 
 pub(super) const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
@@ -90,6 +91,7 @@ pub struct DeltaCommit<'a> {
 pub struct DeltaWriter {
     pub(super) table: DeltaEngine,
     pub(super) snapshot: Option<SnapshotRef>,
+    pub(super) is_dropped: bool,
     /// An export then replaces the partitions that it has files for.
     pub(super) removes_files: bool,
     /// Whether it rewrites rows that another engine has accepted, perhaps by laxer rules than Spark's.
@@ -119,9 +121,7 @@ impl DeltaWriter {
             removes_files: replaces_partitions,
             ..Self::open_unchecked(path, &AllowedPaths::unrestricted())?
         };
-        if writer.is_dropped() {
-            return Err(writer.refuse("has been dropped: create it again with CREATE TABLE, or use RESTORE"));
-        }
+        writer.check_not_dropped()?;
         writer.check_features()?;
         writer.rehearse_removal()?;
         Ok(writer)
@@ -131,6 +131,7 @@ impl DeltaWriter {
         Self {
             table: DeltaEngine::open(path, allowed)?,
             snapshot: None,
+            is_dropped: false,
             removes_files: false,
             copies_rows: false,
             adds_columns: false,
@@ -204,9 +205,14 @@ impl DeltaWriter {
         update.and_then(|update| update.write_state()).map(drop).map_err(failure)
     }
 
-    pub(super) fn was_created_by_us(&self) -> bool {
-        super::read::actions_of(&self.table, 0)
-            .any(|it| it["commitInfo"]["engineInfo"].as_str().is_some_and(|it| it.starts_with("Tidewater/")))
+    pub(super) fn was_created_by_us(&self) -> Result<bool, Failure> {
+        Ok(self.table.commit_info(0)?["engineInfo"].as_str().is_some_and(|it| it.starts_with("Tidewater/")))
+    }
+
+    /// Names a new folder for data files. See [`crate::own_files`]. A table that does not exist has no id yet, so VACUUM keeps
+    /// what a failed creation leaves.
+    pub fn data_folder_name(&self, nonce: u64) -> String {
+        OwnFiles::of(&self.uuid().unwrap_or_default()).folder_name(nonce)
     }
 
     pub fn exists(&self) -> bool {
@@ -227,7 +233,7 @@ impl DeltaWriter {
                 self.snapshot.as_ref().filter(|_| commit.appends_to_input).map(|it| it.version() as i64);
             if read.is_some()
                 && (self.is_replaced_by(&latest)
-                    || !latest.has_only_appends_since(read, TableOperation::Insert))
+                    || !latest.has_only_appends_since(read, TableOperation::Insert)?)
             {
                 return Err(Rejection::Overtaken);
             }
@@ -241,6 +247,7 @@ impl DeltaWriter {
         commit: &DeltaCommit,
         record: CommitRecord,
     ) -> Result<Reply, Failure> {
+        latest.check_not_dropped()?;
         latest.check_features()?;
         if let (Some(failure), true) = (&commit.if_table_exists, latest.exists()) {
             return Err(failure.clone());

@@ -8,7 +8,7 @@ use std::cell::LazyCell;
 use std::path::Path;
 
 use tidewater_datasource::AllowedPaths;
-use tidewater_types::{Failure, FailureKind};
+use tidewater_types::Failure;
 
 use super::catalog;
 use super::metadata_file::{FOLDER, Origin, VERSION_HINT, is_metadata_file};
@@ -31,32 +31,29 @@ pub(super) fn find(allowed: &AllowedPaths, path: &str) -> Result<String, Failure
         ))
     };
     // The pointers are read first, so that the listing has their targets.
-    let hint = storage::read(allowed, &location(VERSION_HINT), None);
-    let in_catalog = if hint.is_ok() { None } else { find_in_warehouse(allowed, root) };
+    let hint = storage::read_if_exists(allowed, &location(VERSION_HINT), None)?;
+    let in_catalog = if hint.is_some() { None } else { find_in_warehouse(allowed, root) };
     let names = storage::all_names(allowed, root, FOLDER)?;
     let current = match hint {
-        Ok(hint) => follow_hint(String::from_utf8_lossy(&hint).trim(), &names).ok_or_else(|| {
+        Some(hint) => follow_hint(String::from_utf8_lossy(&hint).trim(), &names).ok_or_else(|| {
             uncertain(format!("has a {VERSION_HINT} that does not name one of its metadata files"))
         })?,
-        Err(failure) if failure.kind == FailureKind::Faults || names.iter().any(|it| it == VERSION_HINT) => {
-            return Err(failure);
-        }
-        Err(_) => in_catalog.as_ref().ok_or_else(|| uncertain(format!("has no {VERSION_HINT}")))?,
+        None => in_catalog.as_ref().ok_or_else(|| uncertain(format!("has no {VERSION_HINT}")))?,
     };
     let mut versions = Vec::from_iter(names.iter().filter_map(|name| catalog_version(name)));
     versions.sort_unstable();
     // A table that was dropped and created again counts from zero, so its versions start below the old ones or repeat them.
     let repeated = versions.windows(2).rfind(|pair| pair[0] == pair[1]).map(|pair| &pair[0]);
     let suspects = [versions.last(), versions.first(), repeated];
-    let known = LazyCell::new(|| Origin::read(allowed, &location(current)));
+    let known = LazyCell::new(|| Origin::read(allowed, &location(current))?);
     for rival in names.iter().filter(|name| *name != current) {
         let Some(version) = catalog_version(rival).filter(|it| suspects.contains(&Some(it))) else {
             continue;
         };
         let is_highest = Some(&version) == versions.last();
-        let origin = match Origin::read(allowed, &location(rival)) {
+        let origin = match Origin::read(allowed, &location(rival))? {
             // A writer may have died over this file long ago.
-            Err(failure) if failure.kind != FailureKind::Faults && !is_highest => continue,
+            Err(_) if !is_highest => continue,
             origin => origin?,
         };
         let known = known.as_ref().map_err(Failure::clone)?;

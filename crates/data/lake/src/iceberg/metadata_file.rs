@@ -33,8 +33,14 @@ pub(super) struct Origin {
 }
 
 impl Origin {
-    pub fn read(allowed: &AllowedPaths, location: &str) -> Result<Self, Failure> {
-        let json = read_json(allowed, location)?;
+    /// The outer error is that of the storage. The inner one says that the file is gone, or is not valid.
+    pub fn read(allowed: &AllowedPaths, location: &str) -> Result<Result<Self, Failure>, Failure> {
+        let stored = storage::read_if_exists(allowed, location, None)?;
+        Ok(stored.ok_or_else(|| storage::missing(location)).and_then(|it| Self::parse(it, location)))
+    }
+
+    fn parse(stored: Vec<u8>, location: &str) -> Result<Self, Failure> {
+        let json = decompressed(stored, location)?;
         let fields: HashMap<String, &RawValue> =
             serde_json::from_slice(&json).map_err(|error| invalid(location, error))?;
         Ok(Self {
@@ -50,7 +56,7 @@ pub(super) fn read(
     location: &str,
     reference: Option<&str>,
 ) -> Result<TableMetadata, Failure> {
-    parse(read_json(allowed, location)?, location, reference)
+    parse(decompressed(storage::read(allowed, location, None)?, location)?, location, reference)
 }
 
 /// `origin` says in errors where the JSON is from.
@@ -71,8 +77,7 @@ fn upgrade_for_reference(json: &[u8], reference: &str) -> Option<Vec<u8>> {
     serde_json::to_vec(&metadata).ok()
 }
 
-fn read_json(allowed: &AllowedPaths, location: &str) -> Result<Vec<u8>, Failure> {
-    let mut json = storage::read(allowed, location, None)?;
+fn decompressed(mut json: Vec<u8>, location: &str) -> Result<Vec<u8>, Failure> {
     if json.starts_with(GZIP_MAGIC) {
         let compressed = std::mem::take(&mut json);
         let decompressed = flate2::read::GzDecoder::new(&compressed[..]).read_to_end(&mut json);

@@ -357,6 +357,11 @@ impl CallError {
         }
     }
 
+    /// Whether the catalog does not have such a call, or does not have what the call names.
+    pub fn is_unsupported(&self) -> bool {
+        matches!(self, Self::Status(status, _) if matches!(status.as_u16(), 400 | 404..=406 | 501))
+    }
+
     /// Whether the catalog was busy, failed or did not answer. These are the faults that are retried for S3.
     pub fn is_transient(&self) -> bool {
         match self {

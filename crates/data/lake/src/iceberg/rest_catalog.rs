@@ -16,15 +16,16 @@ impl RestCatalog {
         self.call("list its namespaces", async |session: &Session| {
             let mut found = Vec::<String>::new();
             let mut parents = vec![None];
-            while let Some(parent) = parents.pop().filter(|_| found.len() < MAX_NAMESPACES) {
+            while let Some(parent) = parents.pop() {
+                if found.len() > MAX_NAMESPACES {
+                    return Err(CallError::BadReply("it has over 10,000 namespaces"));
+                }
                 let query = Vec::from_iter(
                     parent.iter().map(|name: &String| ("parent", name.replace('.', "\u{1F}"))),
                 );
                 let children = match session.list(session.url("namespaces"), query, "namespaces").await {
                     // Not every catalog has nested namespaces.
-                    Err(error @ CallError::Status(..)) if parent.is_some() && !error.is_transient() => {
-                        Vec::new()
-                    }
+                    Err(error) if parent.is_some() && error.is_unsupported() => Vec::new(),
                     children => children?,
                 };
                 for levels in

@@ -198,7 +198,7 @@ impl IcebergVacuum {
         names.retain(|name| is_metadata_file(name) && !name.starts_with('.') && !own.contains(name.as_str()));
         let is_foreign = |name: &String, (): &mut ()| {
             let origin =
-                Origin::read(&self.writer.allowed, &format!("{root}/{}/{name}", metadata_file::FOLDER));
+                Origin::read(&self.writer.allowed, &format!("{root}/{}/{name}", metadata_file::FOLDER))?;
             Ok(!origin.is_ok_and(|it| it.table_id == Some(json!(self.table.uuid()).to_string())))
         };
         parallel_map_with(&names, || (), is_foreign).map(|found| found.contains(&true))

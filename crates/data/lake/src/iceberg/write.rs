@@ -19,6 +19,7 @@ use super::versions::{OPERATION_KEY, snapshot_at};
 use super::written_schema;
 use crate::change::SwapTarget;
 use crate::commit::{CommitRecord, Position, Rejection, Reply, SentCommit, TableHistory};
+use crate::own_files::OwnFiles;
 use crate::schema_edits::operation_name;
 use crate::{ChangeIntent, CommitOutcome, FileSwap, LakeLayout, storage};
 
@@ -164,6 +165,10 @@ impl IcebergWriter {
         self.location_of("data")
     }
 
+    pub(crate) fn own_files(&self) -> OwnFiles {
+        OwnFiles::of(&self.metadata().uuid().to_string())
+    }
+
     fn location_of(&self, kind: &str) -> String {
         let table = self.metadata();
         match table.properties().get(&format!("write.{kind}.path")) {
@@ -230,7 +235,7 @@ impl SwapTarget for IcebergWriter {
         written_schema::layout(self.metadata(), intent).map_err(|why| self.refuse(&why))
     }
 
-    fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> bool {
+    fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> Result<bool, Failure> {
         let table = self.metadata();
         let mut id = table.current_snapshot_id();
         for _ in 0..table.snapshots().len() {
@@ -242,11 +247,11 @@ impl SwapTarget for IcebergWriter {
                 || summary.operation != Operation::Append
                 || summary.additional_properties.contains_key(READS_TABLE_KEY)
             {
-                return false;
+                return Ok(false);
             }
             id = snapshot.parent_snapshot_id();
         }
-        id == read
+        Ok(id == read)
     }
 
     fn send_swap(&self, swap: &FileSwap, opened: &Self) -> Result<Reply, Failure> {

@@ -1,0 +1,88 @@
+"""Lake tables whose storage or catalog refuses a request. Only "not found" means that something is absent."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from fixtures import services
+from fixtures.changing import database
+from fixtures.keeping import ONE_WORKER, Lake, refusing, said
+from fixtures.services import s3
+from harness import case, expect, main, tidewater
+
+
+@case
+def a_refused_listing_does_not_hide_a_table(folder):
+    """A listing that fails is an error. It never means that a table is absent, or that its folder has plain files.
+
+    Bug: 2250
+    """
+    with s3(folder) as proxy:
+        lake = Lake("s3://lake/night")
+        lake.run("CREATE TABLE t AS SELECT 1 AS n; INSERT OVERWRITE t SELECT 2")
+        # Each client waits for its keys to be accepted again.
+        with refusing(proxy, "night/t/_delta_log/", 400), ThreadPoolExecutor(3) as pool:
+            calls = [pool.submit(lake.attempt, sql) for sql in ("SHOW TABLES", "SHOW SCHEMAS")]
+            calls.append(pool.submit(tidewater, "run", "SELECT n FROM t", "--table", "t=s3://lake/night/t", *ONE_WORKER))
+        outcomes = [it.result() for it in calls]
+        expect(all("was refused" in it.stderr and it.returncode for it in outcomes), f"the statements gave {list(map(said, outcomes))}")
+        assert lake.rows("SHOW TABLES") == ["t"]
+
+
+@case
+def an_unreadable_log_on_a_disk_does_not_hide_a_table(folder):
+    """A folder that cannot be listed is not taken for one without a table.
+
+    Bug: 2250
+    """
+    lake = Lake(folder / "lake")
+    lake.run("CREATE TABLE t AS SELECT 1 AS n")
+    (log := folder / "lake/t/_delta_log").rename(folder / "log")
+    log.symlink_to(log)
+    expect((done := lake.attempt("SHOW TABLES")).returncode != 0, f"SHOW TABLES gave {said(done)} and {done.stdout.split()}")
+
+
+@case
+def one_object_is_read_without_the_right_to_list(folder):
+    """A table of one object needs no listing, so a refused one does not fail it."""
+    with s3(folder) as proxy:
+        (folder / "s3/lake/one.csv").write_text("n\n1\n")
+        with refusing(proxy, "prefix="):
+            done = tidewater("run", "SELECT n FROM t", "--table", "t=s3://lake/one.csv", "--format", "csv", *ONE_WORKER)
+        expect(done.stdout.split() == ["n", "1"], said(done))
+
+
+@case
+def a_refused_listing_does_not_hide_a_nested_namespace(folder):
+    """A catalog that refuses to list a namespace's children is not taken for one without nested namespaces.
+
+    Bug: 2250
+    """
+    with services.rest_catalog(folder) as proxy:
+        lake = Lake(proxy.url, "db")
+        lake.run("CREATE SCHEMA lake.db.nested")
+        with refusing(proxy, "parent=", 401):
+            expect((done := lake.attempt("SHOW SCHEMAS")).returncode != 0, f"SHOW SCHEMAS gave {done.stdout.split()}")
+
+
+@case
+def an_unreadable_commit_does_not_let_a_late_delivery_undo_a_rollback(folder):
+    """A late delivery that cannot read a Delta table's later commits writes nothing.
+
+    Bug: 2055
+    """
+    with s3(folder) as proxy, database(folder) as db:
+        output = "--output", "s3://lake/t", "--replace-partitions"
+        table = db.having(t="s3://lake/t#format=delta")
+        table.run("CREATE TABLE t PARTITIONED BY (day) TBLPROPERTIES ('delta.checkpointInterval' = '1') AS SELECT 1 AS n, 1 AS day")
+        db.run("SELECT 2 AS n, 1 AS day", *output)
+        job = db.run("SELECT 3 AS n, 1 AS day", "--detach").stdout.strip()
+        # The store's times have whole seconds.
+        time.sleep(1)
+        table.run("RESTORE t TO VERSION AS OF 0; COMMENT ON TABLE t IS 'restored'; COMMENT ON TABLE t IS 'checked'")
+        with refusing(proxy, f"/t/_delta_log/{2:020}.json"):
+            late = tidewater("job", "wait", job, *output, *db.flags)
+        expect((rows := table.rows("SELECT n FROM t")) == ["1"], f"`job wait` gave {said(late)}, and the restored row 1 has become {rows}")
+
+
+if __name__ == "__main__":
+    main()
