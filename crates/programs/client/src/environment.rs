@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use tidewater_control::protocol::IntendedExport;
 use tidewater_control::protocol::{CatalogEntry, ReadTarget};
 use tidewater_datasource::AllowedPaths;
-use tidewater_sql::{CurrentSchema, TableName};
+use tidewater_sql::{SchemaName, SessionNames, TableName};
 use tidewater_types::{Definition, Failure, JobReport};
 
 use crate::names::{AttachedCatalog, NewName, Resolver};
@@ -42,8 +42,8 @@ pub struct QueryEnvironment {
     pub catalogs: Vec<AttachedCatalog>,
     /// `None` allows every schema.
     pub grants: Option<crate::Grants>,
-    /// What USE has chosen. See [`Self::in_current_schema`].
-    pub current: CurrentSchema,
+    /// What USE has chosen. See [`Self::learn_temporary_names`].
+    pub current: SchemaName,
     /// Where those tables' files may be.
     pub allowed: AllowedPaths,
     /// The zone in which timestamps are read and written. `None` means UTC.
@@ -74,7 +74,7 @@ impl QueryEnvironment {
             paths,
             catalogs: Vec::new(),
             grants: None,
-            current: CurrentSchema::default(),
+            current: SchemaName::default(),
             allowed: AllowedPaths::unrestricted(),
             time_zone: None,
             path_access: PathAccess::Any,
@@ -95,6 +95,16 @@ impl QueryEnvironment {
             )));
         }
         Ok(())
+    }
+
+    /// What the parser needs to resolve a statement's names.
+    pub fn names(&self) -> SessionNames {
+        SessionNames {
+            current: self.current.clone(),
+            catalogs: self.catalogs.iter().map(|it| it.name.clone()).collect(),
+            given: self.paths.iter().map(|(name, _)| name.to_lowercase()).collect(),
+            temporary: self.temporary.as_ref().map_or_else(Vec::new, |schema| schema.names.lock().clone()),
+        }
     }
 
     /// The name of the session's temporary schema, if it has created one.
@@ -162,7 +172,7 @@ impl QueryEnvironment {
     }
 }
 
-/// It is boxed, since binding a query may list the columns of views.
+/// Takes a stored query, whose names do not depend on USE. It is boxed, since binding a query may list the columns of views.
 pub(crate) fn columns_of(
     sql: String,
     environment: QueryEnvironment,
@@ -170,6 +180,7 @@ pub(crate) fn columns_of(
     planner: Planner,
 ) -> BoxFuture<'_, Result<SchemaRef>> {
     Box::pin(async move {
+        let environment = QueryEnvironment { current: SchemaName::default(), ..environment };
         let mut query = CheckedQuery::check(sql, environment, planner).await?;
         let schema = query.bind(Some(client)).await.and_then(|()| query.result_schema());
         query.close().await;

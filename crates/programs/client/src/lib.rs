@@ -66,10 +66,10 @@ pub use tidewater_control::protocol::{
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides, Prices};
 pub use tidewater_sql::{
-    Compression, CsvFormat, CsvSource, CurrentSchema, ExplainMode, Export, Needs, PartitionValue, Replaced,
-    ScalarFunction, SparkSession, StatementKind, Step, Target, TextFormat, creates_temporary, defines_names,
-    is_complete_script, is_complete_spark_script, is_in_transaction_after, is_plainly_a_query,
-    spark_statements_of, split_script, sql_type_name, statements_of,
+    Compression, CsvFormat, CsvSource, ExplainMode, Export, Needs, PartitionValue, Replaced, ScalarFunction,
+    SchemaName, SessionNames, SparkSession, StatementKind, Step, Target, TextFormat, creates_temporary,
+    defines_names, is_complete_script, is_complete_spark_script, is_in_transaction_after, is_plainly_a_query,
+    on_planning_stack, spark_statements_of, split_script, sql_type_name, statements_of,
 };
 pub use tracker::{StatementTracker, request_label};
 pub use upload::upload_files;

@@ -44,8 +44,8 @@ fn statements(mut definitions: Vec<(String, Definition)>) -> String {
 
 fn inputs_of(definition: &Definition) -> Vec<Key> {
     let summary = match definition {
-        Definition::View(query) => summarize(query).ok(),
-        Definition::Macro { body, .. } => summarize(&format!("SELECT {body}")).ok(),
+        Definition::View(query) => summarize(query, &Default::default()).ok(),
+        Definition::Macro { body, .. } => summarize(&format!("SELECT {body}"), &Default::default()).ok(),
         Definition::Location(_) | Definition::Schema => None,
     };
     let Some(summary) = summary else { return Vec::new() };

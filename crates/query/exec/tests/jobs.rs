@@ -71,7 +71,7 @@ fn plan_at(
     opener: Arc<dyn FileOpener>,
     overrides: PlanOverrides,
 ) -> JobPlan {
-    let names = tidewater_sql::summarize(sql).unwrap().tables;
+    let names = tidewater_sql::summarize(sql, &Default::default()).unwrap().tables;
     let info = |name: &String| TableInfo {
         rows: None,
         char_columns: Vec::new(),

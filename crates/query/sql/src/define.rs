@@ -1,7 +1,7 @@
 //! Parses the statements that define, drop or rename views, macros, schemas and remembered tables.
 
 use datafusion_common::{Result, not_impl_err, plan_err};
-use datafusion_sql::sqlparser::ast;
+use datafusion_sql::sqlparser::ast::{self, Spanned};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::keywords::Keyword::{self, *};
 use datafusion_sql::sqlparser::parser::Parser;
@@ -10,8 +10,9 @@ use tidewater_types::{Definition, NameAction, NameChange, ObjectKind, TEMPORARY_
 
 use crate::expand::{is_callable_as_macro, parameter_uses};
 use crate::parse::{parse_query, refuse, syntax_error, table_name};
+use crate::resolve::{NameResolver, SchemaName};
 use crate::statement::StatementKind;
-use crate::table_ref::{is_in_catalog, plain_parts};
+use crate::table_ref::{is_in_catalog, parts_of, plain_parts};
 use crate::text::Offsets;
 use crate::tokens;
 
@@ -54,22 +55,13 @@ pub struct Defining {
     pub is_temporary: bool,
     /// The query that must be valid for the definition to be accepted.
     pub check: Option<ast::Query>,
-    /// As it was written.
-    pub name: ast::ObjectName,
-    /// Whether that is the name of a table or a view that is dropped or renamed.
-    pub is_subject: bool,
-    /// Where the query of a view is in the text.
-    pub query_range: Option<std::ops::Range<usize>>,
 }
 
 /// Returns `None` for any other statement.
-pub fn parse(sql: &str) -> Result<Option<Defining>> {
+pub fn parse(sql: &str, names: &mut NameResolver) -> Result<Option<Defining>> {
     let tokens = tokens::tokenize(sql).map_err(|error| syntax_error(error.into()))?;
-    let mut reader = Reader {
-        sql,
-        query_range: None,
-        parser: Parser::new(&GenericDialect).with_tokens_with_locations(tokens),
-    };
+    let mut reader =
+        Reader { sql, names, parser: Parser::new(&GenericDialect).with_tokens_with_locations(tokens) };
     let parsed = match reader.parser.parse_one_of_keywords(&[CREATE, DROP, ALTER]) {
         Some(CREATE) => reader.create()?,
         Some(DROP) => reader.drop()?,
@@ -83,48 +75,58 @@ pub fn parse(sql: &str) -> Result<Option<Defining>> {
     Ok(parsed)
 }
 
-fn defining(whole: &ast::ObjectName, action: NameAction, is_optional: bool) -> Result<Defining> {
-    let name = name_of(action.kind(), whole)?;
-    let is_in_catalog = is_in_catalog(whole) || action.kind() == ObjectKind::Schema && name.contains('.');
-    let change = NameChange { name, action };
-    let kind = match is_in_catalog {
-        true => StatementKind::DefineInCatalog { change, is_optional },
-        false => StatementKind::Define { change, is_optional },
-    };
-    Ok(Defining {
-        kind,
-        is_temporary: false,
-        check: None,
-        name: whole.clone(),
-        is_subject: false,
-        query_range: None,
-    })
+/// The name of an object, as a [`NameChange`] has it.
+struct Resolved {
+    name: String,
+    is_in_catalog: bool,
 }
 
-fn name_of(kind: ObjectKind, whole: &ast::ObjectName) -> Result<String> {
-    let parts = Vec::from_iter(whole.0.iter().filter_map(|it| Some(it.as_ident()?.value.to_lowercase())));
-    let name = match (kind, &parts[..]) {
-        (ObjectKind::Table | ObjectKind::View, _) => return table_name(whole),
-        (ObjectKind::Schema, [catalog, name]) if catalog == crate::CATALOG => name,
-        (ObjectKind::Schema, [catalog, _, ..]) if catalog != crate::CATALOG => {
-            return Ok(format!("{catalog}.{}", plain_parts(whole)?[1..].join(".")));
-        }
-        (_, [name]) => name,
-        _ => return plan_err!("{whole} is not the name of a {}", kind.word()),
-    };
-    if name.contains('.') || name == INFORMATION_SCHEMA || name.starts_with(TEMPORARY_PREFIX) {
-        return plan_err!("a {} cannot be called {whole}", kind.word());
+impl Resolved {
+    /// Takes a full name.
+    fn of_table(table: &ast::ObjectName) -> Result<Self> {
+        Ok(Self { name: table_name(table)?, is_in_catalog: is_in_catalog(table) })
     }
-    Ok(name.clone())
+
+    fn defining(self, action: NameAction, is_optional: bool) -> Defining {
+        let change = NameChange { name: self.name, action };
+        let kind = match self.is_in_catalog {
+            true => StatementKind::DefineInCatalog { change, is_optional },
+            false => StatementKind::Define { change, is_optional },
+        };
+        Defining { kind, is_temporary: false, check: None }
+    }
 }
 
-struct Reader<'a> {
+struct Reader<'a, 'b> {
     sql: &'a str,
     parser: Parser<'a>,
-    query_range: Option<std::ops::Range<usize>>,
+    names: &'a mut NameResolver<'b>,
 }
 
-impl Reader<'_> {
+impl Reader<'_, '_> {
+    fn resolve(&mut self, kind: ObjectKind, mut whole: ast::ObjectName) -> Result<Resolved> {
+        let parts = Vec::from_iter(crate::bind::parts_of(&whole).into_iter().map(|part| part.value));
+        let name = match (kind, &parts[..]) {
+            (ObjectKind::Table | ObjectKind::View, _) => {
+                self.names.complete(&mut whole)?;
+                return Resolved::of_table(&whole);
+            }
+            (ObjectKind::Schema, _) => match self.names.schema(&parts)? {
+                own @ SchemaName { catalog: None, .. } => own.to_string(),
+                attached => {
+                    plain_parts(&whole)?;
+                    return Ok(Resolved { name: attached.to_string(), is_in_catalog: true });
+                }
+            },
+            (ObjectKind::Macro, [name]) => name.to_lowercase(),
+            (ObjectKind::Macro, _) => return plan_err!("{whole} is not the name of a macro"),
+        };
+        if name.contains('.') || name == INFORMATION_SCHEMA || name.starts_with(TEMPORARY_PREFIX) {
+            return plan_err!("a {} cannot be called {whole}", kind.word());
+        }
+        Ok(Resolved { name, is_in_catalog: false })
+    }
+
     fn create(&mut self) -> Result<Option<Defining>> {
         let replaces = self.takes(&[OR, REPLACE]);
         let is_temporary = self.takes(&[TEMP]) || self.takes(&[TEMPORARY]);
@@ -132,7 +134,6 @@ impl Reader<'_> {
         let Some(kind) = self.kind() else { return Ok(None) };
         let is_optional = self.takes(&[IF, NOT, EXISTS]);
         let whole = self.object_name()?;
-        let name = name_of(kind, &whole)?;
         let (definition, check) = match kind {
             ObjectKind::Table => {
                 let Some(path) = self.location()? else { return Ok(None) };
@@ -140,12 +141,12 @@ impl Reader<'_> {
                 (Definition::Location(path), Some(check))
             }
             ObjectKind::View => {
-                let text = crate::spark::Dialect::of_statement(self.sql).marked(self.view()?);
-                let check = parse_query(&text)?;
+                let (text, check) = self.stored_view(is_temporary)?;
                 (Definition::View(text), Some(check))
             }
             ObjectKind::Macro => {
                 let parameters = Vec::from_iter(self.list()?.iter().map(|it| it.value.to_lowercase()));
+                let name = self.resolve(kind, whole.clone())?.name;
                 if !is_callable_as_macro(&name, parameters.len()) {
                     return plan_err!("{name} is a built-in function or a keyword");
                 }
@@ -160,8 +161,29 @@ impl Reader<'_> {
         }
         refuse(&[(is_temporary && kind != ObjectKind::View, "a temporary macro, schema or LOCATION")])?;
         let action = NameAction::Define { definition, replaces };
-        let query_range = self.query_range.take().filter(|_| kind == ObjectKind::View);
-        Ok(Some(Defining { is_temporary, check, query_range, ..defining(&whole, action, is_optional)? }))
+        let name = if is_temporary { Resolved::of_table(&whole)? } else { self.resolve(kind, whole)? };
+        Ok(Some(Defining { is_temporary, check, ..name.defining(action, is_optional) }))
+    }
+
+    /// Returns a view's query, and its text. That has the full names, since no reader has this session.
+    fn stored_view(&mut self, is_temporary: bool) -> Result<(String, ast::Query)> {
+        let text = crate::spark::Dialect::of_statement(self.sql).marked(self.view()?);
+        let mut query = parse_query(&text)?;
+        self.names.resolve(&mut query)?;
+        if let Some(name) = self.names.misleading.take().filter(|_| !is_temporary) {
+            return plan_err!(
+                "{name} is a --table or a temporary table, but a later reader of the view would look for it outside the \
+                 schema {}: give it its full name, or make the view temporary",
+                self.names.current()
+            );
+        }
+        let offsets = Offsets::of(&text);
+        let printed = |name: &ast::ObjectName| {
+            let parts = Vec::from_iter(parts_of(name).iter().map(ToString::to_string));
+            Ok((offsets.range(name.span())?, parts.join(".")))
+        };
+        let edits = self.names.completed.iter().map(printed).collect::<Result<_>>()?;
+        Ok((crate::expand::apply(&text, edits)?, query))
     }
 
     fn drop(&mut self) -> Result<Option<Defining>> {
@@ -170,11 +192,16 @@ impl Reader<'_> {
         let whole = self.object_name()?;
         let cascades = !self.takes(&[RESTRICT]) && self.takes(&[CASCADE]);
         refuse(&[(cascades && kind != ObjectKind::Schema, "CASCADE for a view or a macro")])?;
-        let is_subject = kind == ObjectKind::View;
-        Ok(Some(Defining {
-            is_subject,
-            ..defining(&whole, NameAction::Drop { kind, cascades }, is_optional)?
-        }))
+        let name = match kind {
+            ObjectKind::View => Resolved::of_table(&self.existing(whole)?)?,
+            _ => self.resolve(kind, whole)?,
+        };
+        Ok(Some(name.defining(NameAction::Drop { kind, cascades }, is_optional)))
+    }
+
+    /// Returns the full name of a table or a view that is dropped or renamed.
+    fn existing(&mut self, mut name: ast::ObjectName) -> Result<ast::ObjectName> {
+        self.names.table(&mut name).map(|_| name)
     }
 
     fn rename(&mut self) -> Result<Option<Defining>> {
@@ -184,10 +211,13 @@ impl Reader<'_> {
         if !self.takes(&[RENAME, TO]) {
             return Ok(None);
         }
+        let old = self.existing(old)?;
         let mut new = self.object_name()?;
         refuse(&[(crate::parse::as_path(&new).is_some(), "a path as the new name of a table")])?;
         let has_schema = new.0.len() > 1;
-        if !has_schema {
+        if has_schema {
+            self.names.complete(&mut new)?;
+        } else {
             new.0.splice(..0, old.0[..old.0.len() - 1].iter().cloned());
         }
         // The key keeps even the default schema if that was written, since a temporary table cannot move there.
@@ -199,7 +229,7 @@ impl Reader<'_> {
             is_in_catalog(&new) && !is_in_catalog(&old),
             "a move to another catalog; use CREATE TABLE … AS SELECT",
         )])?;
-        Ok(Some(Defining { is_subject: true, ..defining(&old, NameAction::Rename { to }, is_optional)? }))
+        Ok(Some(Resolved::of_table(&old)?.defining(NameAction::Rename { to }, is_optional)))
     }
 
     fn takes(&mut self, keywords: &[Keyword]) -> bool {
@@ -260,6 +290,6 @@ impl Reader<'_> {
         while !matches!(self.parser.peek_token().token, Token::EOF | Token::SemiColon) {
             span.end = self.parser.next_token().span.end;
         }
-        Ok(self.sql[self.query_range.insert(Offsets::of(self.sql).range(span)?).clone()].into())
+        Ok(self.sql[Offsets::of(self.sql).range(span)?].into())
     }
 }

@@ -2,23 +2,25 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::LISTED_ROWS;
+use crate::{LISTED_ROWS, SchemaName};
 
 /// The argument of [`LISTED_ROWS`] under which the caller supplies the rows, as text. Their first column is their position.
 pub const SHOWN_ROWS: &str = "shown";
 
-/// A `table` is a [key](crate::TableRef). `within` has the parts of a catalog's or a schema's name.
+/// A `table` is a [key](crate::TableRef).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Shown {
     Catalogs {
         like: Option<String>,
     },
+    /// Without levels, `within` is a whole catalog.
     Schemas {
-        within: Vec<String>,
+        within: SchemaName,
         like: Option<String>,
     },
+    /// Unless a schema has been named or chosen, these are the cluster's tables of all schemas.
     Tables {
-        within: Vec<String>,
+        within: Option<SchemaName>,
         like: Option<String>,
     },
     /// All of them, unless there are `keys`.

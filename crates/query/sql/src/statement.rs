@@ -6,6 +6,7 @@ use tidewater_types::{Alteration, ByteCount, CharColumn, NameChange, TableDescri
 
 use crate::change::{ChangeStep, PartitionField};
 use crate::declared::DeclaredType;
+use crate::resolve::{SchemaName, SessionNames};
 use crate::shown::Shown;
 
 /// What can be known about a statement without looking at any table.
@@ -57,8 +58,8 @@ pub enum StatementKind {
     /// Lists the columns of a table or a query.
     Describe,
     Show(Shown),
-    /// Chooses the schema for the rest of a script, by the parts of its name.
-    Use(Vec<String>),
+    /// Chooses the schema for the rest of a script.
+    Use(SchemaName),
     /// Sets the zone for the rest of a script.
     SetTimeZone(String),
     CreateTable {
@@ -160,6 +161,8 @@ impl StatementKind {
 /// What a statement is planned against.
 #[derive(Clone, Debug, Default)]
 pub struct PlanningCatalog {
+    /// The session in which it was summarized.
+    pub names: SessionNames,
     /// One entry for each of [`StatementSummary::tables`], in that order.
     pub tables: Vec<TableInfo>,
     /// The rows of `partitions(t)`, by the name of `t`.

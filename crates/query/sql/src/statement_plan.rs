@@ -171,7 +171,7 @@ impl StatementPlan {
 
 impl UntypedStatement {
     fn new(sql: &str, catalog: PlanningCatalog) -> Result<Self> {
-        let ParsedStatement { summary, query, change } = parse(sql)?;
+        let ParsedStatement { summary, query, change } = parse(sql, &catalog.names)?;
         time_zone::set(catalog.time_zone.as_deref())?;
         let mut context =
             Context::new(catalog.tables, catalog.now.unwrap_or_else(std::time::SystemTime::now));

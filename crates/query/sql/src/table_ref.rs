@@ -190,7 +190,13 @@ fn every_reference_has_a_key_of_its_own() {
     let name = |schema, name| TableRef::Name(TableName::new(schema, name));
     let path = |path: &str| TableRef::Path(path.into());
     assert_eq!(
-        Vec::from_iter(crate::summarize(sql).unwrap().tables.iter().map(|key| TableRef::from_key(key))),
+        Vec::from_iter(
+            crate::summarize(sql, &Default::default())
+                .unwrap()
+                .tables
+                .iter()
+                .map(|key| TableRef::from_key(key))
+        ),
         [
             name(SCHEMA, "a"),
             path("a"),

@@ -9,7 +9,8 @@ use tidewater_types::Alteration;
 
 use crate::create_table::{properties, property_key, text};
 use crate::dialect::SqlDialect;
-use crate::parse::{refuse, syntax_error, table_name};
+use crate::parse::{refuse, syntax_error};
+use crate::resolve::{NameResolver, SchemaName};
 use crate::shown::Shown;
 use crate::statement::StatementKind;
 use crate::{table_ref, tokens};
@@ -18,17 +19,17 @@ const SECONDS_PER_HOUR: f64 = 3600.0;
 
 pub struct TableStatement {
     pub kind: StatementKind,
-    /// The name of its table, as it was written.
+    /// The full name of its table.
     pub subject: Option<ObjectName>,
     /// The columns that it adds or widens.
     pub columns: Vec<ColumnDef>,
 }
 
 /// Returns `None` for any other statement.
-pub fn parse(sql: &str) -> Result<Option<TableStatement>> {
+pub fn parse(sql: &str, names: &mut NameResolver) -> Result<Option<TableStatement>> {
     let tokens = tokens::tokenize(sql).map_err(|error| syntax_error(error.into()))?;
     let parser = Parser::new(&SqlDialect).with_tokens_with_locations(tokens);
-    let mut reader = Reader { parser, subject: None, columns: Vec::new() };
+    let mut reader = Reader { parser, names, subject: None, columns: Vec::new() };
     let Some(kind) = reader.statement()? else { return Ok(None) };
     while reader.parser.consume_token(&Token::SemiColon) {}
     if reader.parser.peek_token() != Token::EOF {
@@ -37,13 +38,14 @@ pub fn parse(sql: &str) -> Result<Option<TableStatement>> {
     Ok(Some(TableStatement { kind, subject: reader.subject, columns: reader.columns }))
 }
 
-struct Reader<'a> {
+struct Reader<'a, 'b> {
     parser: Parser<'a>,
+    names: &'a mut NameResolver<'b>,
     subject: Option<ObjectName>,
     columns: Vec<ColumnDef>,
 }
 
-impl<'a> Reader<'a> {
+impl<'a> Reader<'a, '_> {
     fn statement(&mut self) -> Result<Option<StatementKind>> {
         let alter = |name, alteration| StatementKind::Alter { name, alteration };
         Ok(Some(if self.takes(&[ALTER, TABLE]) {
@@ -74,7 +76,8 @@ impl<'a> Reader<'a> {
                 _ = self.parser.parse_one_of_keywords(&[CATALOG, SCHEMA, DATABASE]).is_some()
                     || self.takes_word("NAMESPACE");
             }
-            StatementKind::Use(self.parts()?)
+            let parts = self.parts()?;
+            StatementKind::Use(self.names.used(&parts)?)
         } else if self.takes(&[SHOW]) {
             return Ok(self.shown()?.map(StatementKind::Show));
         } else if self.takes(&[DESCRIBE]) || self.takes(&[DESC]) {
@@ -144,7 +147,7 @@ impl<'a> Reader<'a> {
         let mut table = self.read(|it| it.parse_object_name(false))?;
         match table.0.pop().as_ref().and_then(|column| column.as_ident()) {
             Some(column) if !table.0.is_empty() => {
-                Ok((table_name(self.subject.insert(table))?, Some(column.value.clone())))
+                Ok((self.names.table(self.subject.insert(table))?, Some(column.value.clone())))
             }
             _ => plan_err!("COMMENT ON COLUMN needs table.column"),
         }
@@ -179,9 +182,14 @@ impl<'a> Reader<'a> {
                 keys: if has_key { self.list(&[], property_key)? } else { Vec::new() },
             }
         } else if self.takes(&[TABLES]) {
-            Shown::Tables { within: self.scope()?, like: self.pattern()? }
+            let current = Some(self.names.current().clone()).filter(|it| *it != SchemaName::default());
+            Shown::Tables {
+                within: self.scope()?.map(SchemaName::or_default).or(current),
+                like: self.pattern()?,
+            }
         } else if self.takes(&[SCHEMAS]) || self.takes(&[DATABASES]) || self.takes_word("NAMESPACES") {
-            Shown::Schemas { within: self.scope()?, like: self.pattern()? }
+            let catalog = SchemaName { catalog: self.names.current().catalog.clone(), levels: Vec::new() };
+            Shown::Schemas { within: self.scope()?.unwrap_or(catalog), like: self.pattern()? }
         } else if self.takes_word("CATALOGS") {
             Shown::Catalogs { like: self.pattern()? }
         } else if self.takes(&[COLUMNS, IN]) || self.takes(&[COLUMNS, FROM]) {
@@ -213,8 +221,9 @@ impl<'a> Reader<'a> {
         matches!(self.parser.peek_nth_token_ref(1).token, Token::Word(_) | Token::SingleQuotedString(_))
     }
 
-    fn scope(&mut self) -> Result<Vec<String>> {
-        if self.takes(&[IN]) || self.takes(&[FROM]) { self.parts() } else { Ok(Vec::new()) }
+    fn scope(&mut self) -> Result<Option<SchemaName>> {
+        let parts = (self.takes(&[IN]) || self.takes(&[FROM])).then(|| self.parts()).transpose()?;
+        parts.map(|parts| self.names.catalog_or_schema(&parts)).transpose()
     }
 
     fn pattern(&mut self) -> Result<Option<String>> {
@@ -229,7 +238,7 @@ impl<'a> Reader<'a> {
 
     fn table(&mut self) -> Result<String> {
         let name = self.read(|it| it.parse_object_name(false))?;
-        table_name(self.subject.insert(name))
+        self.names.table(self.subject.insert(name))
     }
 
     /// Reads items with commas between them, in parentheses or not. Each may repeat the words that introduce the list.

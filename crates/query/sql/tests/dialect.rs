@@ -292,7 +292,7 @@ fn a_filter_keeps_its_argument_from_the_rows_that_it_drops() {
     let found = rows("SELECT sum(14 // i) FILTER (WHERE i <> 0), count(*) FILTER (WHERE b) FROM t").unwrap();
     assert_eq!([show(&found.arguments[0]), show(&found.arguments[1])], ["NULL 2 NULL", "1 NULL NULL"]);
     let nested = "WITH s AS (SELECT 14 // i AS q FROM t WHERE i <> 0) SELECT sum(q) FROM s WHERE q > 1";
-    assert_eq!(summarize(nested).unwrap().tables, ["t"]);
+    assert_eq!(summarize(nested, &Default::default()).unwrap().tables, ["t"]);
     assert_eq!(show(&rows(nested).unwrap().arguments[0]), "2");
     assert_eq!(rows("SELECT count(*) FROM t WHERE low > 0").unwrap().count, 2);
 }
@@ -320,7 +320,9 @@ fn results_have_unique_names_and_share_their_aggregates() {
 
 #[test]
 fn options_of_explain_in_parentheses_are_honoured_or_refused() {
-    let mode = |options: &str| summarize(&format!("EXPLAIN ({options}) SELECT 1")).map(|it| it.explain);
+    let mode = |options: &str| {
+        summarize(&format!("EXPLAIN ({options}) SELECT 1"), &Default::default()).map(|it| it.explain)
+    };
     assert_eq!(mode("analyze").unwrap(), ExplainMode::Analyze);
     for options in ["ANALYZE false", "ANALYZE, VERBOSE", "FORMAT JSON", "ANALYSE"] {
         assert_eq!(mode(options).unwrap_err().kind, FailureKind::Invalid, "{options}");

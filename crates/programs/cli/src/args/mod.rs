@@ -229,6 +229,9 @@ pub struct RunArgs {
     /// Share the temporary tables of the shell that has this id
     #[arg(long, hide = true)]
     pub session: Option<u64>,
+    /// Start in the schema that the shell's USE has chosen
+    #[arg(long, hide = true, value_parser = |json: &str| serde_json::from_str::<tidewater_client::SchemaName>(json))]
+    pub current_schema: Option<tidewater_client::SchemaName>,
     /// The output is a folder for this run alone, so raise no alert if it is not written
     #[arg(long, requires = "output")]
     pub temporary_output: bool,

@@ -9,11 +9,11 @@ use super::{ClusterIdArgs, ClusterSize, LeaderTimeout, PlanningArgs, ReplicaArgs
 pub struct ShellArgs {
     /// A file, a folder, a glob, or a Delta or Iceberg table, as for `run`
     #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
-    tables: Vec<(String, String)>,
+    pub tables: Vec<(String, String)>,
     /// An Iceberg REST catalog's URL, as in 'lake=https://host/api#warehouse=night', or a folder of Delta tables. Its
     /// tables are NAME.namespace.table
     #[arg(long = "catalog", value_name = "NAME=URL", env = "TIDEWATER_CATALOG", value_parser = named_path)]
-    catalogs: Vec<(String, String)>,
+    pub catalogs: Vec<(String, String)>,
     /// A local cluster's folder, or workers' addresses. Without it, a cluster is started for this shell
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
     pub cluster: Option<String>,

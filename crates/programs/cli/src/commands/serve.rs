@@ -20,7 +20,8 @@ use crate::terminal::report::describe_within;
 pub async fn serve(args: ServeArgs) -> Result<()> {
     args.logging.start();
     check_table_names(&args.tables)?;
-    let spark = tidewater_client::SparkSession::new(&args.planning.variables)?;
+    let mut spark = tidewater_client::SparkSession::new(&args.planning.variables)?;
+    spark.names = tidewater_client::SessionNames::new(&args.catalogs, &args.tables);
     let users = super::users::read(&args)?;
     tidewater_sys::process::raise_open_file_limit();
     let client = ClusterLocation::of(&args.cluster)?.connect(

@@ -2,11 +2,11 @@
 
 use tidewater_control::protocol::is_same_name;
 use tidewater_lake::{DEFAULT_NAMESPACE, LakeCatalog};
-use tidewater_sql::{CATALOG, CurrentSchema, SCHEMA, TableName};
+use tidewater_sql::{CATALOG, SCHEMA, SchemaName, TableName};
 use tidewater_types::{Definition, Failure};
 
 use super::{Access, Listing, Relation};
-use crate::{Client, Planner, QueryEnvironment, Result, run_blocking};
+use crate::{Client, QueryEnvironment, Result, run_blocking};
 
 /// A catalog's tables are `name.namespace.table`.
 #[derive(Clone)]
@@ -14,6 +14,12 @@ pub struct AttachedCatalog {
     /// It is in lower case.
     pub name: String,
     pub catalog: LakeCatalog,
+}
+
+/// The schema that a table's name leads to. Grants judge it, and reads and writes go there, unless a `--table` has the name.
+pub(crate) enum Place<'a> {
+    Attached { catalog: &'a AttachedCatalog, namespace: &'a str },
+    Cluster,
 }
 
 impl AttachedCatalog {
@@ -45,9 +51,20 @@ impl QueryEnvironment {
         })
     }
 
+    pub(crate) fn place_of<'a>(&'a self, table: &'a TableName) -> Place<'a> {
+        let catalog = self.catalogs.iter().find(|it| Some(&it.name) == table.schema.as_ref());
+        match catalog.zip(table.name.rsplit_once('.')) {
+            Some((catalog, (namespace, _))) => Place::Attached { catalog, namespace },
+            None => Place::Cluster,
+        }
+    }
+
     /// The attached catalog that a table is in.
-    pub(crate) fn catalog_of(&self, table: &TableName) -> Option<&LakeCatalog> {
-        self.catalog(table.schema.as_ref().filter(|_| table.name.contains('.'))?)
+    pub(crate) fn catalog_of<'a>(&'a self, table: &'a TableName) -> Option<&'a LakeCatalog> {
+        match self.place_of(table) {
+            Place::Attached { catalog, .. } => Some(&catalog.catalog),
+            Place::Cluster => None,
+        }
     }
 
     /// The path of a table that `--table` names, or that is in an attached catalog.
@@ -58,32 +75,12 @@ impl QueryEnvironment {
         }
     }
 
-    /// Takes the parts of the name of a catalog, or of a schema that may be in the current catalog.
-    pub(crate) fn schema_named(&self, parts: &[String]) -> Result<CurrentSchema, Failure> {
-        let (catalog, schema) = match parts {
-            [] => return Ok(self.current.clone()),
-            [first, rest @ ..] if is_same_name(first, CATALOG) => (None, rest),
-            [first, rest @ ..] if self.catalog(first).is_some() => (Some(first.to_lowercase()), rest),
-            _ => (self.current.catalog.clone(), parts),
-        };
-        let schema = match (&catalog, schema) {
-            (Some(_), []) => vec![DEFAULT_NAMESPACE.into()],
-            (Some(_), levels) => levels.to_vec(),
-            (None, [first, _, ..]) => {
-                return self.require_catalog(first).map(|_| unreachable!("it is not attached"));
-            }
-            (None, name) => name.iter().map(|it| it.to_lowercase()).filter(|it| it != SCHEMA).collect(),
-        };
-        Ok(CurrentSchema { catalog, schema })
-    }
-
-    /// Returns the schema that a USE statement names, which must exist.
-    pub async fn schema_to_use(&self, parts: &[String], client: Option<&Client>) -> Result<CurrentSchema> {
-        let chosen = self.schema_named(parts)?;
-        let name = chosen.schema.join(".");
+    /// Fails unless the schema that a USE statement has chosen exists.
+    pub async fn check_schema_exists(&self, chosen: &SchemaName, client: Option<&Client>) -> Result<()> {
+        let name = chosen.levels.join(".");
         let exists = match (&chosen.catalog, client) {
             // A folder in S3 exists only once it has a table.
-            (Some(catalog), _) if matches!(self.catalog(catalog), Some(LakeCatalog::Folder(_))) => true,
+            (Some(catalog), _) if matches!(self.require_catalog(catalog)?, LakeCatalog::Folder(_)) => true,
             (Some(catalog), _) => {
                 name == DEFAULT_NAMESPACE || self.namespaces(catalog).await?.contains(&name)
             }
@@ -92,29 +89,7 @@ impl QueryEnvironment {
             }
             (None, _) => name.is_empty(),
         };
-        if exists {
-            Ok(chosen)
-        } else {
-            Err(Failure::invalid(format!("there is no schema {}", parts.join("."))).into())
-        }
-    }
-
-    /// Spells out the names that a statement leaves to the current schema. Those of `--table` and of temporary tables stay.
-    pub async fn in_current_schema(
-        &self,
-        sql: String,
-        client: Option<&Client>,
-        planner: &Planner,
-    ) -> Result<String> {
-        if self.current == CurrentSchema::default() {
-            return Ok(sql);
-        }
-        let mut kept = Vec::from_iter(self.paths.iter().map(|(name, _)| name.to_lowercase()));
-        if let Some(client) = client.filter(|_| self.session().is_some()) {
-            let relations = Listing::of(client, self).await?.relations;
-            kept.extend(relations.into_iter().filter(|it| it.is_temporary).map(|it| it.name));
-        }
-        planner.qualify(sql, self.current.clone(), kept).await
+        if exists { Ok(()) } else { Err(Failure::invalid(format!("there is no schema {chosen}")).into()) }
     }
 
     pub(crate) async fn namespaces(&self, name: &str) -> Result<Vec<String>> {

@@ -1,11 +1,12 @@
 //! The schemas that one user of a gateway may use.
 //!
-//! A name is judged by its text alone, before it is looked up, so that no refusal shows whether a table exists. Each table that a view
+//! A name is judged by its [`Place`] alone, before it is looked up, so that no refusal shows whether a table exists. Each table that a view
 //! brings in is judged too, so a view grants nothing.
 
 use tidewater_sql::{CATALOG, INFORMATION_SCHEMA, SCHEMA, TableName};
 use tidewater_types::Failure;
 
+use super::attached::Place;
 use crate::QueryEnvironment;
 
 /// Each schema is like `sales`, or like `lake.sales` in an attached catalog.
@@ -53,23 +54,28 @@ impl QueryEnvironment {
     }
 
     pub(crate) fn check_access(&self, table: &TableName, access: Access) -> Result<(), Failure> {
-        // The cluster takes `"s.t"` for the table `t` of the schema `s`.
-        let joined = table.joined();
-        let (first, rest) = joined.split_once('.').unwrap_or((SCHEMA, &joined));
-        let first = first.to_lowercase();
-        match rest.rsplit_once('.').filter(|_| self.catalog(&first).is_some()) {
-            Some((namespace, _)) => self.check_schema(&first, namespace, access),
-            None if access == Access::Read
-                && table.schema.as_deref() == Some(INFORMATION_SCHEMA)
-                && super::is_information_view(rest) =>
+        match self.place_of(table) {
+            Place::Attached { catalog, namespace } => self.check_schema(&catalog.name, namespace, access),
+            Place::Cluster
+                if access == Access::Read
+                    && table.schema.as_deref() == Some(INFORMATION_SCHEMA)
+                    && super::is_information_view(&table.name) =>
             {
                 Ok(())
             }
-            None => self.check_schema(CATALOG, &first, access),
+            Place::Cluster => {
+                self.check_stored(&table.joined(), access)?;
+                // A new table `"s.t"` is in the default schema.
+                match (&table.schema, access) {
+                    (None, Access::Write) => self.check_schema(CATALOG, SCHEMA, access),
+                    _ => Ok(()),
+                }
+            }
         }
     }
 
-    pub(crate) fn may_read(&self, joined_name: &str) -> bool {
-        self.check_access(&TableName::from_key(joined_name), Access::Read).is_ok()
+    /// Takes a name as the cluster's catalog spells it. The cluster takes `"s.t"` for the table `t` of the schema `s`.
+    pub(super) fn check_stored(&self, name: &str, access: Access) -> Result<(), Failure> {
+        self.check_schema(CATALOG, &name.split_once('.').map_or(SCHEMA, |it| it.0).to_lowercase(), access)
     }
 }

@@ -1,7 +1,7 @@
 //! The tables, views and schemas that one client can see.
 
 use tidewater_control::protocol::CatalogEntry;
-use tidewater_sql::{CATALOG, SCHEMA};
+use tidewater_sql::{CATALOG, SCHEMA, TableName};
 use tidewater_types::{Definition, Namespace, TEMPORARY_PREFIX};
 
 use super::Access;
@@ -42,7 +42,10 @@ impl Listing {
             Some(Relation { name: name.into(), is_temporary, definition })
         });
         let schemas = schemas.filter(|name| environment.allows_schema(CATALOG, name, Access::Read));
-        let mut relations = Vec::from_iter(given.chain(stored).filter(|it| environment.may_read(&it.name)));
+        let given =
+            given.filter(|it| environment.check_access(&TableName::from_key(&it.name), Access::Read).is_ok());
+        let stored = stored.filter(|it| environment.check_stored(&it.name, Access::Read).is_ok());
+        let mut relations = Vec::from_iter(given.chain(stored));
         relations.sort_by(|a, b| a.name.cmp(&b.name).then(b.is_temporary.cmp(&a.is_temporary)));
         relations.dedup_by(|later, earlier| later.name == earlier.name);
         Ok(Self { catalog: CATALOG.into(), schemas: schemas.map(String::from).collect(), relations })

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewater_control::protocol::{CatalogEntry, ReadTarget};
 use tidewater_lake::{FileTally, LakeWriter, time_text};
-use tidewater_sql::{CATALOG, CurrentSchema, SCHEMA, Shown, TableRef, sql_type_name};
+use tidewater_sql::{CATALOG, SCHEMA, SchemaName, Shown, TableRef, sql_type_name};
 use tidewater_types::{Definition, Failure, TableDescription};
 
 use super::{Access, ListedRows, Listing, Resolver};
@@ -38,7 +38,7 @@ pub(crate) async fn shown_rows(
             sorted(environment.catalogs.iter().map(|it| it.name.clone()).chain([CATALOG.into()]).collect())
         }
         Shown::Schemas { within, .. } => sorted(lister.schemas(within).await?),
-        Shown::Tables { within, .. } => sorted(lister.tables(within).await?),
+        Shown::Tables { within, .. } => sorted(lister.tables(within.as_ref()).await?),
         Shown::Properties { table, keys } => {
             let TableDescription { comment, mut properties, .. } = lister.description(table).await?;
             properties.extend(comment.map(|text| ("comment".into(), text)));
@@ -55,36 +55,31 @@ pub(crate) async fn shown_rows(
 }
 
 impl Lister<'_> {
-    async fn schemas(&self, within: &[String]) -> Result<Vec<String>> {
-        let CurrentSchema { catalog, schema } = self.environment.schema_named(within)?;
+    async fn schemas(&self, SchemaName { catalog, levels }: &SchemaName) -> Result<Vec<String>> {
         match (catalog, self.client) {
             (Some(name), _) => {
-                let mut names = self.environment.namespaces(&name).await?;
-                let is_whole_catalog =
-                    within.is_empty() || within.len() == 1 && self.environment.catalog(&within[0]).is_some();
-                names.retain(|name| is_whole_catalog || name.starts_with(&format!("{}.", schema.join("."))));
+                let mut names = self.environment.namespaces(name).await?;
+                names.retain(|name| levels.is_empty() || name.starts_with(&format!("{}.", levels.join("."))));
                 Ok(names)
             }
-            (None, _) if !within.is_empty() && !schema.is_empty() => {
-                self.environment.require_catalog(&within[0]).map(|_| Vec::new()).map_err(Into::into)
+            (None, _) if let Some(name) = levels.first() => {
+                self.environment.require_catalog(name).map(|_| Vec::new()).map_err(Into::into)
             }
             (None, Some(client)) => Ok(Listing::of(client, self.environment).await?.schemas),
             (None, None) => Ok(vec![SCHEMA.into()]),
         }
     }
 
-    /// Unless a schema has been named or chosen, these are the cluster's tables of all schemas.
-    async fn tables(&self, within: &[String]) -> Result<Vec<String>> {
-        let CurrentSchema { catalog, schema } = self.environment.schema_named(within)?;
-        if let Some(name) = catalog {
-            return self.environment.tables_in(&name, &schema.join(".")).await;
+    async fn tables(&self, within: Option<&SchemaName>) -> Result<Vec<String>> {
+        if let Some(SchemaName { catalog: Some(name), levels }) = within {
+            return self.environment.tables_in(name, &levels.join(".")).await;
         }
         let given = || self.environment.paths.iter().map(|(name, _)| name.clone()).collect();
-        let schema = schema.first().map_or(SCHEMA, String::as_str);
+        let schema = within.and_then(|it| it.levels.first()).map_or(SCHEMA, String::as_str);
         match self.client {
             Some(client) => {
                 let listing = Listing::of(client, self.environment).await?;
-                if within.is_empty() && schema == SCHEMA {
+                if within.is_none() {
                     return Ok(listing.relations.into_iter().map(|it| it.name).collect());
                 } else if listing.schemas.iter().any(|it| it == schema) {
                     let names = listing.relations.iter().map(|it| listing.parts(&it.name));

@@ -6,11 +6,13 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_control::protocol::{ClientRequest, NameRequest};
 use tidewater_types::{Definition, JobId, NameAction, NameChange, ObjectKind, TEMPORARY_PREFIX};
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, Result};
+use super::Listing;
+use crate::{Client, QueryEnvironment, Result};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -21,12 +23,27 @@ pub struct TemporarySchema {
     is_inherited: bool,
     /// The client that renews the lease.
     keeper: OnceLock<Client>,
+    /// See [`QueryEnvironment::learn_temporary_names`].
+    pub(crate) names: Mutex<Vec<String>>,
+}
+
+impl QueryEnvironment {
+    /// After USE, a temporary table hides one of the current schema, so call this before each statement. No other session can
+    /// change these names.
+    pub async fn learn_temporary_names(&self, client: &Client) -> Result<()> {
+        if let Some(schema) = self.temporary.as_ref().filter(|it| it.is_open()) {
+            let relations = Listing::of(client, self).await?.relations;
+            *schema.names.lock() =
+                relations.into_iter().filter(|it| it.is_temporary).map(|it| it.name).collect();
+        }
+        Ok(())
+    }
 }
 
 impl TemporarySchema {
     pub fn new(inherited: Option<u64>) -> Self {
         let id = inherited.unwrap_or_else(rand::random);
-        Self { id, is_inherited: inherited.is_some(), keeper: OnceLock::new() }
+        Self { id, is_inherited: inherited.is_some(), keeper: OnceLock::new(), names: Mutex::default() }
     }
 
     fn name(&self) -> String {

@@ -31,7 +31,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tidewater_datasource::{AllowedPaths, FileOpener, decode_schema};
-use tidewater_sql::StatementSummary;
+use tidewater_sql::{SessionNames, StatementSummary};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -115,16 +115,17 @@ impl Planner {
         self.limits.timeout
     }
 
-    pub(crate) async fn summarize(&self, sql: &str) -> Result<StatementSummary> {
-        self.run(PlannerStep::Summarize { sql: sql.into() }).await
+    pub(crate) async fn summarize(&self, sql: &str, names: SessionNames) -> Result<StatementSummary> {
+        self.run(PlannerStep::Summarize { sql: sql.into(), names }).await
     }
 
     pub(crate) async fn expand(
         &self,
         sql: String,
+        names: SessionNames,
         definitions: Vec<(String, tidewater_types::Definition)>,
     ) -> Result<String> {
-        self.run(PlannerStep::Expand { sql, definitions }).await
+        self.run(PlannerStep::Expand { sql, names, definitions }).await
     }
 
     /// Respells a statement of the Spark dialect, if there is a `session`.
@@ -140,15 +141,6 @@ impl Planner {
     /// Returns how many values a statement with placeholders takes.
     pub async fn count_parameters(&self, sql: String) -> Result<usize> {
         self.run(PlannerStep::CountParameters { sql }).await
-    }
-
-    pub(crate) async fn qualify(
-        &self,
-        sql: String,
-        current: tidewater_sql::CurrentSchema,
-        kept: Vec<String>,
-    ) -> Result<String> {
-        self.run(PlannerStep::Qualify { sql, current, kept }).await
     }
 
     /// Calls [`bind_parameters`] in the child.

@@ -45,6 +45,7 @@ pub enum ToParent {
 pub enum PlannerStep {
     Summarize {
         sql: String,
+        names: tidewater_sql::SessionNames,
     },
     Translate {
         sql: String,
@@ -63,12 +64,8 @@ pub enum PlannerStep {
     },
     Expand {
         sql: String,
+        names: tidewater_sql::SessionNames,
         definitions: Vec<(String, tidewater_types::Definition)>,
-    },
-    Qualify {
-        sql: String,
-        current: tidewater_sql::CurrentSchema,
-        kept: Vec<String>,
     },
     OpenTarget {
         path: String,
@@ -93,6 +90,7 @@ pub enum PlannerStep {
 #[derive(Serialize, Deserialize)]
 pub struct BindRequest {
     pub sql: String,
+    pub names: tidewater_sql::SessionNames,
     pub kind: tidewater_sql::StatementKind,
     /// The tables of the statement's summary, by name and in that order.
     pub tables: Vec<(String, TableSource)>,

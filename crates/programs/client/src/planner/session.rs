@@ -101,14 +101,15 @@ impl PlannerSession {
         }
         let change = PendingChange::of(&request, &mut opened)?;
         let target = request.kind.target().map(String::from);
-        let BindRequest { sql, tables, listed_rows, time_zone, only_describes, now_us, .. } = request;
+        let BindRequest { sql, names, tables, listed_rows, time_zone, only_describes, now_us, .. } = request;
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
         let now = Some(now_us.map_or_else(SystemTime::now, |us| UNIX_EPOCH + Duration::from_micros(us)));
-        let mut catalog = PlanningCatalog { time_zone, only_describes, now, ..PlanningCatalog::default() };
+        let mut catalog =
+            PlanningCatalog { names, time_zone, only_describes, now, ..PlanningCatalog::default() };
         catalog.listed_rows.extend(listed_rows.into_iter().map(|(name, rows)| (name, rows.to_batch())));
         let own_tables = tables.len();
-        let listed = tidewater_sql::listed_partitions(&sql);
+        let listed = tidewater_sql::listed_partitions(&sql, &catalog.names);
         let may_join = tables.len() > 1;
         for (position, (name, source)) in tables.into_iter().enumerate() {
             let mut input = match source {

@@ -16,13 +16,13 @@ pub(super) fn plan_over(
 ) -> Result<StatementPlan, Failure> {
     for (input, info) in inputs.iter_mut().zip(&mut catalog.tables).filter(|it| it.0.table.may_lack_columns())
     {
-        input.table.read_structs_whole(&tidewater_sql::starred_names(sql)?);
+        input.table.read_structs_whole(&tidewater_sql::starred_names(sql, &catalog.names)?);
         info.schema = input.table.schema.clone();
     }
     if inputs.iter().all(|input| input.table.format == InputFormat::Parquet) {
         return StatementPlan::new(sql, catalog.clone());
     }
-    let named = tidewater_sql::column_names(sql)?;
+    let named = tidewater_sql::column_names(sql, &catalog.names)?;
     let uses = vec![ColumnUses { named, ..ColumnUses::default() }; inputs.len()];
     inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.settle_headers(uses));
     let trial =

@@ -22,7 +22,7 @@ impl CheckedQuery {
         let Some((stored, CatalogEntry::Table(_))) = self.names.find_target(&name)? else { return Ok(()) };
         let temporary = if self.names.is_temporary(stored) { "TEMPORARY " } else { "" };
         self.expanded = format!("CREATE OR REPLACE {temporary}TABLE {rewrite}");
-        self.summary = self.planner.summarize(&self.expanded).await?;
+        self.summary = self.planner.summarize(&self.expanded, self.environment.names()).await?;
         self.locate_tables()
     }
 

@@ -110,7 +110,7 @@ impl CheckedQuery {
     }
 
     pub async fn parse(sql: String, environment: QueryEnvironment, planner: Planner) -> Result<Self> {
-        let summary = planner.summarize(&sql).await?;
+        let summary = planner.summarize(&sql, environment.names()).await?;
         let mut query = Self {
             expanded: sql.clone(),
             sql,
@@ -294,6 +294,7 @@ impl CheckedQuery {
         let tables = self.summary.tables.iter().zip(&self.tables).map(source).collect::<Option<_>>()?;
         Some(BindRequest {
             sql: self.expanded.clone(),
+            names: self.environment.names(),
             kind: self.kind().clone(),
             tables,
             allowed: self.environment.allowed.clone(),

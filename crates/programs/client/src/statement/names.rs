@@ -181,10 +181,9 @@ impl CheckedQuery {
         self.summary = self.given_summary.clone();
         self.expanded = self.sql.clone();
         self.definitions.clear();
-        let mut named_in_public = self.summary.named_in_public.clone();
         for _ in 0..=MAX_DEPTH {
             self.names.learn(client, self.wanted_names()?).await?;
-            self.check_lasting(&named_in_public)?;
+            self.check_lasting()?;
             self.locate_tables()?;
             if let Some((key, _)) =
                 self.sources().find(|(key, path)| path.is_none() && TableRef::split_moment(key).1.is_some())
@@ -203,15 +202,10 @@ impl CheckedQuery {
             if expansions.is_empty() {
                 return Ok(true);
             }
-            // Expanding gives every name in a view a schema, so only the view's own text tells which had one.
-            for (_, definition) in expansions.iter().filter(|_| self.environment.session().is_some()) {
-                if let Definition::View(text) = definition {
-                    named_in_public.extend(self.planner.summarize(text).await?.named_in_public);
-                }
-            }
-            self.expanded = self.planner.expand(self.expanded.clone(), expansions).await?;
-            let next = self.planner.summarize(&self.expanded).await?;
-            // A definition is stored as it was written.
+            self.expanded =
+                self.planner.expand(self.expanded.clone(), self.environment.names(), expansions).await?;
+            let next = self.planner.summarize(&self.expanded, self.environment.names()).await?;
+            // A definition is stored without the views that it reads.
             self.summary = tidewater_sql::StatementSummary { kind: self.kind().clone(), ..next };
         }
         let message =
@@ -220,8 +214,8 @@ impl CheckedQuery {
     }
 
     /// A temporary table is in no schema, so `public.t` must never mean one.
-    fn check_lasting(&self, named_in_public: &[String]) -> Result<(), Failure> {
-        for name in named_in_public {
+    fn check_lasting(&self) -> Result<(), Failure> {
+        for name in &self.summary.named_in_public {
             let found = self.names.find(&TableName::from_key(name).joined())?;
             if found.is_some_and(|(stored, _)| self.names.is_temporary(stored)) {
                 return Err(Failure::invalid(format!(

@@ -8,6 +8,8 @@ use datafusion_sql::sqlparser::ast::{self, Ident, TableAlias, TableFactor};
 use super::scope::{is_same_name, quoted};
 use crate::expand::schema_of_view;
 use crate::parse::{CATALOG, SCHEMA, schema_of, unqualified_name};
+use crate::resolve::{DEFAULT_SCHEMA, SPARK_CATALOG};
+use crate::spark::Dialect;
 use crate::table_ref::{is_in_catalog, plain_parts};
 
 /// No tokenizer makes a name with this quote, so only [`RelationName::as_alias`] can give an alias a schema.
@@ -69,9 +71,14 @@ impl RelationName {
     pub fn is_named_by(&self, qualifier: &[Ident]) -> bool {
         let mut levels = self.schema.iter().flat_map(|it| it.rsplit('.'));
         let own = [Some(&*self.name), levels.next(), levels.next().or(Some(CATALOG))];
-        let is_same =
-            |(part, own): (&Ident, Option<&str>)| own.is_some_and(|own| is_same_name(own, &part.value));
-        (1..=Self::MAX_PARTS).contains(&qualifier.len()) && qualifier.iter().rev().zip(own).all(is_same)
+        let has_spark_names = Dialect::current().is_spark() && own[2] == Some(CATALOG);
+        let of_spark = [None, (own[1] == Some(SCHEMA)).then_some(DEFAULT_SCHEMA), Some(SPARK_CATALOG)];
+        let spellings =
+            own.into_iter().zip(of_spark).map(|(own, other)| [own, other.filter(|_| has_spark_names)]);
+        let is_same = |(part, spellings): (&Ident, [Option<&str>; 2])| {
+            spellings.iter().flatten().any(|own| is_same_name(own, &part.value))
+        };
+        (1..=Self::MAX_PARTS).contains(&qualifier.len()) && qualifier.iter().rev().zip(spellings).all(is_same)
     }
 }
 

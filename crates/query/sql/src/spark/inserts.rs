@@ -4,7 +4,7 @@ use super::Target;
 use super::folders::{Compression, CsvFormat, Export, Insert, TextFormat};
 use super::lexer::{Token, quoted, respell};
 use super::settings::{HIVE_DYNAMIC_MODE, OVERWRITE_MODE};
-use super::statements::{Outcome, Reader, Statement, unsupported, with_own_schemas};
+use super::statements::{Outcome, Reader, Statement, unsupported};
 use super::tables::Options;
 use crate::insert::OTHER_COLUMNS;
 
@@ -80,7 +80,7 @@ impl Reader<'_> {
         let (ctes, query) = (respell(ctes)?, respell(self.rest)?);
         let has_own_ctes = self.rest.first().is_some_and(|it| it.is("with"));
         let query = if has_own_ctes && !ctes.is_empty() { format!("({query})") } else { query };
-        Ok(with_own_schemas(format!("{ctes} {query}")))
+        Ok(format!("{ctes} {query}"))
     }
 
     fn directory(&mut self) -> Outcome<Export> {

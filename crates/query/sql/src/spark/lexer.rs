@@ -290,7 +290,6 @@ fn respell_first(before: Option<&Token>, tokens: &[Token]) -> Result<(String, us
         {
             interval
         }
-        [first, dot, ..] if first.is("spark_catalog") && dot.is(".") => (String::new(), 2),
         [format, dot, path, ..]
             if before.is_some_and(|it| it.is_any("from join"))
                 && format.is_any("parquet delta")

@@ -57,7 +57,7 @@ impl SparkSession {
             needs.variables.insert(name);
         }
         for step in self.translate(statement)? {
-            let summary = crate::summarize(&step.sql)?;
+            let summary = self.names.follow(&step.sql)?;
             let names =
                 summary.tables.iter().filter(|it| matches!(TableRef::from_key(it), TableRef::Name(_)));
             let names = names.map(|it| it.to_lowercase()).filter(|it| !created.contains(it));

@@ -9,7 +9,7 @@ use super::folders::{Column, CsvSource, Export, Insert, listed, unknown_columns}
 use super::lexer::{Token, as_written, spark_statements_of, tokenize};
 use super::statements::{self, Statement};
 use super::{Dialect, settings};
-use crate::MAX_SQL_BYTES;
+use crate::{MAX_SQL_BYTES, SessionNames};
 
 /// The names of those views are kept in variables too, with the time zones that they were made in, so that one process can hand all of it to another.
 const TEMPORARY_VIEW: &str = "tidewater.temporary_view.";
@@ -21,6 +21,8 @@ const MAX_VARIABLE_DEPTH: usize = 32;
 pub struct SparkSession {
     /// As in Spark, variables and settings share their names.
     variables: BTreeMap<String, String>,
+    /// It follows each USE, since a new table's catalog decides what its clauses mean.
+    pub names: SessionNames,
 }
 
 /// A statement that is ready for the planner.
@@ -84,9 +86,11 @@ impl SparkSession {
         crate::on_planning_stack(|| {
             let mut steps = Vec::new();
             for statement in spark_statements_of(script) {
-                steps.extend(self.translate(statement)?);
+                for step in self.translate(statement)? {
+                    self.names.follow(&step.sql)?;
+                    steps.push(step);
+                }
             }
-            steps.iter().try_for_each(|step| crate::summarize(&step.sql).map(drop))?;
             Ok(steps)
         })
     }

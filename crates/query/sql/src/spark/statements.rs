@@ -1,15 +1,12 @@
 //! Reads the statements that Spark spells in its own way, and writes Tidewater's.
 
+use datafusion_sql::sqlparser::ast::Ident;
 use tidewater_types::Failure;
 
 use super::lexer::{Kind, Token, as_written, quoted, respell};
 use super::session::RELOCATION;
-use super::{SparkSession, Target, settings};
-
-/// Spark's name for the default schema.
-const DEFAULT_SCHEMA: &str = "default";
-/// The schema of global temporary views. They last as long as the others do, and have it as a part of their names.
-const GLOBAL_SCHEMA: &str = "global_temp";
+use super::{Dialect, SparkSession, Target, settings};
+use crate::resolve::{GLOBAL_PREFIX, NameResolver};
 
 /// The starts of the statements that only keep Spark's caches, statistics and lists of partitions up to date.
 const WITHOUT_EFFECT: [&str; 6] =
@@ -50,26 +47,6 @@ pub fn local_path(location: &str) -> Outcome<String> {
 
 fn dotted(parts: &[String]) -> String {
     Vec::from_iter(parts.iter().map(|it| quoted(it))).join(".")
-}
-
-fn in_default_schema(parts: &[String]) -> Option<String> {
-    let [schema, name] = parts else { return None };
-    schema.eq_ignore_ascii_case(DEFAULT_SCHEMA).then(|| format!("{}.{}", crate::SCHEMA, quoted(name)))
-}
-
-fn global_view(parts: &[String]) -> Option<String> {
-    let [schema, name] = parts else { return None };
-    schema.eq_ignore_ascii_case(GLOBAL_SCHEMA).then(|| quoted(&format!("{GLOBAL_SCHEMA}:{name}")))
-}
-
-/// A text that cannot be parsed stays as it is, and is refused later.
-pub fn with_own_schemas(sql: String) -> String {
-    let rename = |parts: &[String], lacks_alias| match global_view(parts) {
-        Some(view) if lacks_alias => Some(format!("{view} AS {}", quoted(&parts[1]))),
-        view => view.or_else(|| in_default_schema(parts)),
-    };
-    let may_name_one = [DEFAULT_SCHEMA, GLOBAL_SCHEMA].iter().any(|it| sql.to_lowercase().contains(it));
-    may_name_one.then(|| crate::expand::rename_tables(&sql, rename).ok()).flatten().unwrap_or(sql)
 }
 
 #[derive(Clone, Copy)]
@@ -116,7 +93,6 @@ impl<'a> Reader<'a> {
     }
 
     pub fn dotted_name(&mut self) -> Outcome<Vec<String>> {
-        self.takes("spark_catalog .");
         let mut parts = vec![self.name()?];
         while self.takes(".") {
             parts.push(self.name()?);
@@ -126,13 +102,19 @@ impl<'a> Reader<'a> {
 
     /// Reads the name of a table or a view.
     pub fn table(&mut self) -> Outcome<String> {
-        let parts = self.dotted_name()?;
-        Ok(in_default_schema(&parts).or_else(|| global_view(&parts)).unwrap_or_else(|| dotted(&parts)))
+        Ok(dotted(&self.dotted_name()?))
+    }
+
+    /// Whether the next name is neither that of a `--table` nor in an attached catalog.
+    fn names_cluster_table(mut self) -> Outcome<bool> {
+        let name = Vec::from_iter(self.dotted_name()?.into_iter().map(Ident::new)).into();
+        let resolved = NameResolver::new(&self.session.names, Dialect::Spark).is_of_cluster(name);
+        resolved.map_err(|error| crate::statement_plan::planning_failure(&error))
     }
 
     /// Respells the rest of the statement.
     pub fn remainder(&mut self) -> Outcome<String> {
-        respell(std::mem::take(&mut self.rest)).map(with_own_schemas)
+        respell(std::mem::take(&mut self.rest))
     }
 
     fn statement(mut self) -> Outcome<Vec<Statement>> {
@@ -143,10 +125,7 @@ impl<'a> Reader<'a> {
             Statement::Reset(as_written(self.rest).replace('`', ""))
         } else if self.takes("USE") {
             let _ = ["CATALOG", "DATABASE", "NAMESPACE", "SCHEMA"].iter().any(|it| self.takes(it));
-            let schema = match &self.dotted_name()?[..] {
-                [name] if name.eq_ignore_ascii_case(DEFAULT_SCHEMA) => crate::SCHEMA.into(),
-                parts => dotted(parts),
-            };
+            let schema = dotted(&self.dotted_name()?);
             self.end().map(|()| Statement::Sql(format!("USE {schema}")))?
         } else if self.takes("CREATE") {
             return self.create();
@@ -241,7 +220,7 @@ impl<'a> Reader<'a> {
         let is_global = self.takes("GLOBAL TEMPORARY") || self.takes("GLOBAL TEMP");
         let is_temporary = is_global || self.takes("TEMPORARY") || self.takes("TEMP");
         if self.takes("VIEW") {
-            let prefix = if is_global { format!("{GLOBAL_SCHEMA}:") } else { String::new() };
+            let prefix = if is_global { GLOBAL_PREFIX.into() } else { String::new() };
             return self.view(replaces, is_temporary.then_some(prefix));
         } else if self.takes("DATABASE") || self.takes("SCHEMA") {
             let if_absent = self.optional("IF NOT EXISTS");
@@ -253,7 +232,7 @@ impl<'a> Reader<'a> {
             return self.end().map(|()| vec![Statement::Sql(format!("CREATE SCHEMA {if_absent}{name}"))]);
         } else if !is_temporary && (self.takes("TABLE") || self.takes("EXTERNAL TABLE")) {
             let if_absent = self.optional("IF NOT EXISTS");
-            let has_catalog = self.clone().dotted_name()?.len() > 2;
+            let has_catalog = !self.names_cluster_table()?;
             let head = format!("CREATE {replaces}TABLE {if_absent}{}", self.table()?);
             return Ok(vec![self.create_table(&head, has_catalog)?]);
         }

@@ -12,10 +12,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_client::{
-    AttachedCatalog, CheckedQuery, Client, CurrentSchema, ExplainMode, Explanation, JobIdentity, JobOptions,
-    OutputRequest, PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState,
-    QueryEnvironment, RequestFingerprint, StatementKind, StatementTracker, Step, Target, TemporarySchema,
-    UTC, check_table_names, defines_names, is_plainly_a_query,
+    AttachedCatalog, CheckedQuery, Client, ExplainMode, Explanation, JobIdentity, JobOptions, OutputRequest,
+    PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
+    RequestFingerprint, SchemaName, StatementKind, StatementTracker, Step, Target, TemporarySchema, UTC,
+    check_table_names, defines_names, is_plainly_a_query,
 };
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
@@ -88,7 +88,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         zone_of_next_script: args.events.then(|| time_zone.as_deref().unwrap_or(UTC).to_owned()),
         time_zone,
         catalogs: AttachedCatalog::parse_all(&args.catalogs)?,
-        current: CurrentSchema::default(),
+        current: args.current_schema.clone().unwrap_or_default(),
         path_inputs: Vec::new(),
         temporary: None,
         is_retry: false,
@@ -152,7 +152,7 @@ struct QueryRun<'a> {
     /// Present for the last statement from a program, to which its connection looks like a session.
     zone_of_next_script: Option<String>,
     catalogs: Vec<AttachedCatalog>,
-    current: CurrentSchema,
+    current: SchemaName,
     /// The paths that the script has read so far.
     path_inputs: Vec<PathInput>,
     temporary: Option<TemporaryCluster>,
@@ -284,7 +284,6 @@ impl QueryRun<'_> {
         self.tracker.set_sql(&sql);
         let delivers = self.args.detach || self.monitor.has_output() || self.save.is_some();
         self.only_reads = !delivers && is_plainly_a_query(&sql);
-        let sql = interrupts.guard(self.in_current_schema(sql)).await?;
         let checking = CheckedQuery::check(sql.clone(), self.environment(), self.planner());
         let query = interrupts
             .guard(async { Ok::<_, Error>(with_spinner("Looking at the input", checking).await) })
@@ -336,8 +335,8 @@ impl QueryRun<'_> {
             self.monitor.succeed_locally(None);
             return Ok(());
         }
-        if let Ok(StatementKind::Use(parts)) = query.as_ref().map(CheckedQuery::kind) {
-            return interrupts.guard(self.use_schema(parts)).await;
+        if let Ok(StatementKind::Use(schema)) = query.as_ref().map(CheckedQuery::kind) {
+            return interrupts.guard(self.use_schema(schema)).await;
         }
         if query.as_ref().is_ok_and(|it| it.kind().target().is_none() || it.explain_mode() != ExplainMode::No)
         {
@@ -374,20 +373,15 @@ impl QueryRun<'_> {
         }
     }
 
-    async fn in_current_schema(&self, sql: String) -> Result<String> {
-        let cluster = self.args.cluster.as_ref().filter(|_| self.current != CurrentSchema::default());
-        let client = cluster.map(|cluster| self.connect(cluster)).transpose()?;
-        Ok(self.environment().in_current_schema(sql, client.as_ref(), &self.planner()).await?)
-    }
-
-    async fn use_schema(&mut self, parts: &[String]) -> Result<()> {
+    async fn use_schema(&mut self, schema: &SchemaName) -> Result<()> {
         self.refuse_destination()?;
         self.is_recorded = false;
         if self.zone_of_next_script.is_some() {
             return Err(Failure::invalid("USE lasts only for the rest of its script").into());
         }
         let client = self.args.cluster.as_ref().map(|cluster| self.connect(cluster)).transpose()?;
-        self.current = self.environment().schema_to_use(parts, client.as_ref()).await?;
+        self.environment().check_schema_exists(schema, client.as_ref()).await?;
+        self.current = schema.clone();
         self.monitor.succeed_locally(None);
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use tidewater_client::{CheckedQuery, Step, Target, UTC, split_script};
+use tidewater_client::{CheckedQuery, SchemaName, SessionNames, Step, Target, UTC, split_script};
 
 use super::{QueryRun, csv_columns};
 use crate::args::RunArgs;
@@ -16,6 +16,8 @@ pub(super) fn steps_of(script: &str, args: &RunArgs) -> Result<Vec<Step>> {
             .map(|sql| Step { sql: sql.into(), ..Step::default() })
             .collect());
     };
+    session.names = SessionNames::new(&args.catalogs, &args.tables);
+    session.names.current = args.current_schema.clone().unwrap_or_default();
     let mut steps = session.translate_script(script)?;
     for step in &mut steps {
         step.time_zone.get_or_insert_with(|| args.planning.time_zone.clone().unwrap_or(UTC.into()));
@@ -26,6 +28,9 @@ pub(super) fn steps_of(script: &str, args: &RunArgs) -> Result<Vec<Step>> {
 impl QueryRun<'_> {
     /// Call this just before the step runs.
     pub(super) async fn resolved(&self, step: Step) -> Result<Step> {
+        if let Some(cluster) = self.args.cluster.as_ref().filter(|_| self.current != SchemaName::default()) {
+            self.environment().learn_temporary_names(&self.connect(cluster)?).await?;
+        }
         match step.target.clone() {
             Target::NewFolder(location)
                 if !location.contains("://") && !location.contains(['*', '?', '[']) =>
@@ -40,9 +45,9 @@ impl QueryRun<'_> {
                 let columns = tokio::task::spawn_blocking(move || csv_columns::of(&source));
                 Ok(step.with_columns(&columns.await.map_err(std::io::Error::from)??)?)
             }
-            Target::Table(insert) => {
-                let sql = format!("INSERT INTO {} SELECT 1", insert.table);
-                let mut query = CheckedQuery::parse(sql, self.environment(), self.planner()).await?;
+            Target::Table(_) => {
+                let mut query =
+                    CheckedQuery::parse(step.sql.clone(), self.environment(), self.planner()).await?;
                 if let Some(cluster) = self.args.cluster.as_ref().filter(|_| query.changed_path().is_none()) {
                     query.resolve_names(Some(&self.connect(cluster)?)).await?;
                 }

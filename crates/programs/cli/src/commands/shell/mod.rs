@@ -20,8 +20,9 @@ use rustyline::completion::Completer;
 use rustyline::{Helper, Highlighter, Hinter, Validator};
 use signal_hook::consts::SIGINT;
 use tidewater_client::{
-    Client, ScalarFunction, SparkSession, TemporarySchema, creates_temporary, is_complete_script,
-    is_complete_spark_script, is_in_transaction_after, spark_statements_of, statements_of,
+    Client, ScalarFunction, SessionNames, SparkSession, StatementKind, TemporarySchema, creates_temporary,
+    is_complete_script, is_complete_spark_script, is_in_transaction_after, on_planning_stack,
+    spark_statements_of, statements_of,
 };
 use tidewater_types::{Failure, FailureKind};
 
@@ -58,6 +59,8 @@ pub async fn shell(args: ShellArgs) -> Result<()> {
     let temporary = TemporarySchema::new(None);
     let session = Session {
         flags,
+        names: SessionNames::new(&args.catalogs, &args.tables),
+        time_zone: None,
         spark: args.planning.spark_session()?,
         keyboard,
         is_signalled,
@@ -76,9 +79,7 @@ fn read_statements(
 ) -> Result<()> {
     let is_interactive = session.keyboard.is_some();
     let mut input = Input::new(session, interrupts)?;
-    let (mut script, mut setting) = (String::new(), String::new());
-    // A USE may depend on those before it.
-    let mut uses = String::new();
+    let mut script = String::new();
     // Its statements would each commit, and may have been pasted before the refusal could be seen.
     let mut is_in_refused_transaction = false;
     loop {
@@ -118,18 +119,10 @@ fn read_statements(
                 continue;
             }
             let outcome = match is_spark {
-                true => session.execute_spark(&format!("{uses}{statement}"), temporary, client),
-                false => session
-                    .share_temporary_schema(statement, temporary, client)
-                    .and_then(|()| session.execute(&format!("{setting}{uses}{statement}"))),
+                true => session.execute_spark(statement, temporary, client),
+                false => session.execute_own(statement, temporary, client),
             };
             match outcome {
-                Ok(()) if statement.get(..3).is_some_and(|word| word.eq_ignore_ascii_case("SET")) => {
-                    setting = format!("{statement}\n;");
-                }
-                Ok(()) if statement.get(..3).is_some_and(|word| word.eq_ignore_ascii_case("USE")) => {
-                    uses += &format!("{statement}\n;")
-                }
                 Ok(()) => {}
                 Err(Error::Statement { .. }) if is_interactive => has_failed = true,
                 Err(error) if is_interactive => {
@@ -162,6 +155,9 @@ fn cancelled() -> Error {
 #[derive(Clone, Helper, Highlighter, Hinter, Validator)]
 struct Session {
     flags: Vec<OsString>,
+    names: SessionNames,
+    /// What SET TIME ZONE has chosen, in the default dialect.
+    time_zone: Option<String>,
     /// What the statements so far have set, in the Spark dialect.
     spark: Option<SparkSession>,
     keyboard: Option<Arc<Keyboard>>,
@@ -186,13 +182,27 @@ impl Session {
         Ok(())
     }
 
+    fn execute_own(&mut self, statement: &str, schema: &TemporarySchema, client: &Client) -> Result<()> {
+        self.share_temporary_schema(statement, schema, client)?;
+        let setting = self.time_zone.iter().map(|zone| format!("SET TIME ZONE '{zone}';"));
+        self.execute(&String::from_iter(setting.chain([statement.into()])))?;
+        // The statement has succeeded. Only one that names a temporary table can fail here, and that sets nothing.
+        let kind = on_planning_stack(|| Ok(self.names.follow(statement).ok().map(|it| it.kind)))?;
+        if let Some(StatementKind::SetTimeZone(zone)) = kind {
+            self.time_zone = Some(zone);
+        }
+        Ok(())
+    }
+
     /// The statement's process gets the session as variables. What the statement sets lasts only if it succeeds.
     fn execute_spark(&mut self, statement: &str, schema: &TemporarySchema, client: &Client) -> Result<()> {
         let mut after = self.spark.clone().expect("the dialect is Spark's");
+        after.names = self.names.clone();
         for step in after.translate_script(statement)? {
             self.share_temporary_schema(&step.sql, schema, client)?;
         }
         self.execute(statement)?;
+        self.names = after.names.clone();
         self.spark = Some(after);
         Ok(())
     }
@@ -214,6 +224,7 @@ impl Session {
     fn run(&self, sql: &str, format: Option<&str>) -> Result<Output> {
         let mut command = Command::new("/proc/self/exe");
         command.args(["run", "--file=-"]).args(&self.flags).stdin(Stdio::piped());
+        command.arg(format!("--current-schema={}", serde_json::json!(self.names.current)));
         for (name, value) in self.spark.iter().flat_map(SparkSession::variables) {
             command.arg(format!("--var={name}={value}"));
         }
