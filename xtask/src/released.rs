@@ -7,7 +7,8 @@ use crate::{TaskResult, cache, run};
 
 const FOLDER: &str = "target/released";
 /// Each release, and its commit.
-const RELEASES: [(&str, &str); 3] = [("0.2.1", "ab45ad54"), ("0.3.0", "56b0f5d7"), ("0.3.1", "b08e8957")];
+const RELEASES: [(&str, &str); 4] =
+    [("0.2.1", "ab45ad54"), ("0.3.0", "56b0f5d7"), ("0.3.1", "b08e8957"), ("0.4.0", "e1ae0fae")];
 
 /// Leaves each program at `target/released/tidewater-RELEASE`.
 pub fn build() -> TaskResult {

@@ -27,7 +27,7 @@ pub struct History {
     /// The small queries, which also have their own checks.
     pub queries: BTreeSet<JobId>,
     /// The outcome of each request that its client publishes, by its first id. Their jobs are among the queries.
-    pub requests: BTreeMap<JobId, crate::requests::Outcome>,
+    pub requests: BTreeMap<JobId, crate::destinations::Destination>,
     /// The jobs whose input files have a new change time.
     pub touched: BTreeSet<JobId>,
 }

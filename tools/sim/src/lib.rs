@@ -26,6 +26,7 @@
 
 mod checks;
 mod clients;
+mod destinations;
 mod driver;
 mod elastic;
 mod engine;

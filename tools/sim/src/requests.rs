@@ -1,26 +1,23 @@
 //! Schedulers that run requests with ids, whose clients publish outside the cluster: to an output, or to a lake table.
 //!
-//! The attempts at a request overlap, and each may pause, die or fail between any two steps. An operator may cancel it.
-//! The check is that no request is both published and reported as failed, in either order, and that a retry ends each.
+//! The attempts at a request overlap, and each may pause, die or fail before any step. An operator may cancel the request,
+//! or roll its destination back. The checks are that no request is published twice, that none is both published and reported
+//! as failed, in either order, and that a retry ends each.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
 use tidewater_control::protocol::{
-    ClaimRequest, ClaimStep, ClientReply, ClientRequest, Decision, JobSubmission, RequestState,
-    closed_request,
+    ClaimRequest, ClaimStep, ClientReply, ClientRequest, Decision, JobSubmission, PublicationRequest,
+    PublicationStep, RequestPhase, RequestRecord, RequestState, closed_request,
 };
 use tidewater_types::{Failure, JobId, JobMetadata, JobState, Statement, StatementState};
 
 use crate::clients::Client;
+use crate::destinations::{Destination, Outcome, Staged};
 use crate::executor::Sim;
 use crate::{InjectedBug, Invariant, workload};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    Published,
-    ReportedFailed,
-}
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -57,7 +54,9 @@ pub async fn run_workload(sim: Sim, until: Duration) {
                 sim.spawn(async move |sim| {
                     sim.sleep_ms(0..3000).await;
                     let attempt = Attempt::new(sim.clone(), request);
-                    if is_operator {
+                    if is_operator && sim.chance(0.3) {
+                        attempt.at_destination(Destination::roll_back)
+                    } else if is_operator {
                         attempt.cancel().await
                     } else {
                         attempt.run().await
@@ -66,9 +65,14 @@ pub async fn run_workload(sim: Sim, until: Duration) {
                 });
             }
         }
-        while !sim.with(|world| world.history.requests.contains_key(&first_id)) {
-            Attempt::new(sim.clone(), request).run().await;
+        let retry = || Attempt::new(sim.clone(), request);
+        while retry().at_destination(|it| it.outcome.is_none() && !it.is_given_up) {
+            retry().run().await;
         }
+        if sim.chance(0.5) {
+            retry().at_destination(Destination::roll_back);
+        }
+        retry().run().await;
     }
 }
 
@@ -91,59 +95,140 @@ impl Attempt {
             Err(Stop::Closed) => self.record(Outcome::ReportedFailed),
             Err(Stop::Fault) => _ = self.decide(Decision::Leave).await,
             Err(Stop::BadData) => {
-                let decision = match self.sim.with(|world| world.has_bug(InjectedBug::FailureLeavesIdOpen)) {
+                let decision = match self.has_bug(InjectedBug::FailureLeavesIdOpen) {
                     true => Decision::Leave,
                     false => Decision::Close { has_result: self.has_result },
                 };
                 match self.decide(decision).await {
                     Ok(()) => self.record(Outcome::ReportedFailed),
-                    Err(_) => self.sim.world().recorder.count("ids that could not be closed", self.id),
+                    Err(_) => self.count("ids that could not be closed"),
                 }
             }
         }
     }
 
     async fn publish(&mut self) -> Result<(), Stop> {
-        let last_step = if self.request.is_export {
-            self.run_job().await?;
-            ClaimStep::Decide(Decision::Export)
-        } else {
-            let begin = ClaimStep::Begin { request: Default::default(), saves_table: true, launched: None };
-            self.claim(begin).await.map_err(stop_for)?;
-            ClaimStep::Commit
-        };
-        self.work().await?;
-        if !self.sim.with(|world| world.has_bug(InjectedBug::PublicationUnclaimed)) {
-            self.claim(last_step).await.map_err(stop_for)?;
+        match self.request.is_export {
+            true => self.export().await?,
+            false => self.change_table().await?,
         }
-        self.work().await?;
         if self.state().await.first_id.unwrap_or(self.id) != self.request.first_id {
-            let detail = format!("job {} would write under another name than its request's", self.id);
-            self.sim.world().recorder.violate(Invariant::AtMostOnce, detail);
+            self.violate(format!("job {} has written under another name than its request's", self.id));
         }
-        self.record(Outcome::Published);
-        if self.sim.chance(0.8) {
-            let statement = self.statement(StatementState::Succeeded);
-            self.client.request(ClientRequest::RecordStatement(statement.into())).await;
+        self.work("kills before reporting").await.or(Err(Stop::Killed))?;
+        let statement = self.statement(StatementState::Succeeded);
+        self.client.request(ClientRequest::RecordStatement(statement.into())).await;
+        let phase = self.state().await.record.map(|it| it.phase);
+        if phase != Some(RequestPhase::Published) && !self.has_bug(InjectedBug::PublicationUnclaimed) {
+            self.violate(format!("request {} has succeeded, and its record is {phase:?}", self.id));
         }
         Ok(())
     }
 
-    /// Stands for whatever the client does between two steps.
-    async fn work(&self) -> Result<(), Stop> {
-        self.sim.sleep_ms(if self.sim.chance(0.2) { 0..8000 } else { 0..100 }).await;
-        let draw = self.sim.world().random.random_range(0..10);
+    async fn export(&mut self) -> Result<(), Stop> {
+        self.follow_successor().await;
+        self.work("kills before the first sight").await?;
+        self.see().await?;
+        self.run_job().await?;
+        self.work("kills before staging").await?;
+        let own = self.number;
+        self.at_destination(|it| it.staged.insert(own, Staged::Ready));
+        let allowed = self.state().await.record.and_then(|it| it.staged).map(|it| number_in(&it));
+        if self.confirm_by_receipt().await? {
+            return Ok(());
+        }
+        let (files, replaces) = match allowed {
+            None => (own, None),
+            Some(earlier) if self.sim.chance(0.5) && self.is_staged(earlier, Staged::Ready) => {
+                (earlier, None)
+            }
+            Some(earlier) => {
+                self.work("kills before a revocation").await?;
+                self.at_destination(|it| _ = it.staged.entry(earlier).and_modify(|it| *it = Staged::Revoked));
+                (own, self.is_staged(earlier, Staged::Revoked).then_some(earlier))
+            }
+        };
+        if self.ask_to_publish(files, replaces).await? && self.at_destination(|it| it.publish_staged(files)) {
+            self.record(Outcome::Published);
+            if allowed.is_some() {
+                self.count(if files == own { "writes taken over" } else { "writes finished by a retry" });
+            }
+            return Ok(());
+        }
+        self.confirm_or_refuse().await
+    }
+
+    async fn change_table(&mut self) -> Result<(), Stop> {
+        if self.confirm_by_receipt().await? {
+            return Ok(());
+        }
+        let generation = self.at_destination(|it| it.generation);
+        let begin = ClaimStep::Begin { request: Default::default(), saves_table: true, launched: None };
+        self.claim(begin).await.map_err(stop_for)?;
+        if self.ask_to_publish(generation, None).await? && self.at_destination(|it| it.commit(generation)) {
+            self.record(Outcome::Published);
+            return Ok(());
+        }
+        self.confirm_or_refuse().await
+    }
+
+    /// Every attempt must learn the same first sight.
+    async fn see(&mut self) -> Result<(), Stop> {
+        let record = self.step(PublicationStep::See(bytes_of(self.number))).await?;
+        let Some(winner) = record.first_seen.map(|it| number_in(&it)) else { return Ok(()) };
+        if self.at_destination(|it| *it.first_seen.get_or_insert(winner)) != winner {
+            self.violate(format!("what request {} first saw has changed", self.id));
+        }
+        Ok(())
+    }
+
+    async fn ask_to_publish(&mut self, write: u64, replaces: Option<u64>) -> Result<bool, Stop> {
+        self.work("kills before asking").await?;
+        let step = PublicationStep::Publish { staged: bytes_of(write), replaces: replaces.map(bytes_of) };
+        let is_allowed = self.has_bug(InjectedBug::PublicationUnclaimed)
+            || self.step(step).await?.allows(&bytes_of(write))
+            || self.has_bug(InjectedBug::RetryIgnoresRecord);
+        self.work("kills before publishing").await.map(|()| is_allowed)
+    }
+
+    async fn confirm_by_receipt(&mut self) -> Result<bool, Stop> {
+        if !self.at_destination(|it| it.has_receipt) {
+            return Ok(false);
+        }
+        self.work("kills before confirming").await?;
+        self.step(PublicationStep::Confirm).await?;
+        self.count("writes confirmed by their receipts");
+        Ok(true)
+    }
+
+    async fn confirm_or_refuse(&mut self) -> Result<(), Stop> {
+        if self.confirm_by_receipt().await? {
+            return Ok(());
+        }
+        if self.at_destination(|it| it.generation > 0) {
+            self.at_destination(|it| it.is_given_up = true);
+            self.count("retries refused after a rollback");
+        }
+        Err(Stop::Fault)
+    }
+
+    /// Stands for whatever the client does before a step. A kill there is counted under this name.
+    async fn work(&self, kill: &'static str) -> Result<(), Stop> {
+        self.sim.sleep_ms(if self.sim.chance(0.1) { 0..8000 } else { 0..100 }).await;
+        let draw = self.sim.world().random.random_range(0..20);
         match draw {
-            0 => Err(Stop::Killed),
-            1 => Err(Stop::Fault),
-            2 | 3 => Err(Stop::BadData),
+            0 | 1 => {
+                self.count(kill);
+                Err(Stop::Killed)
+            }
+            2 => Err(Stop::Fault),
+            3 | 4 => Err(Stop::BadData),
             _ => Ok(()),
         }
     }
 
     async fn run_job(&mut self) -> Result<(), Stop> {
-        self.follow_successor().await;
-        self.work().await?;
+        self.work("kills before the job").await?;
         loop {
             let submission = self.submission().await;
             if let ClientReply::Refused(failure) =
@@ -157,8 +242,8 @@ impl Attempt {
             } else if !self.follow_successor().await {
                 return Err(Stop::Closed);
             }
-            self.sim.world().recorder.count("requests restarted", self.id);
-            self.work().await?;
+            self.count("requests restarted");
+            self.work("kills before a restart").await?;
         }
     }
 
@@ -205,7 +290,7 @@ impl Attempt {
                 );
             if !self.follow_successor().await {
                 if has_failed {
-                    self.sim.world().recorder.count("requests cancelled", self.id);
+                    self.count("requests cancelled");
                     self.record(Outcome::ReportedFailed);
                 }
                 return;
@@ -220,6 +305,15 @@ impl Attempt {
     async fn state(&mut self) -> RequestState {
         match self.client.request(ClientRequest::RequestState(self.id)).await {
             ClientReply::RequestState(state) => state,
+            other => panic!("the wrong reply: {other:?}"),
+        }
+    }
+
+    async fn step(&mut self, step: PublicationStep) -> Result<RequestRecord, Stop> {
+        let request = PublicationRequest { id: self.id, attempt: self.number, has_request_id: true, step };
+        match self.client.request(ClientRequest::Publication(request.into())).await {
+            ClientReply::RequestState(RequestState { record: Some(record), .. }) => Ok(record),
+            ClientReply::Refused(failure) => Err(stop_for(failure)),
             other => panic!("the wrong reply: {other:?}"),
         }
     }
@@ -244,18 +338,44 @@ impl Attempt {
     }
 
     fn record(&self, outcome: Outcome) {
-        let id = self.request.first_id;
-        let world = &mut *self.sim.world();
-        let what =
-            if outcome == Outcome::Published { "requests published" } else { "requests reported failed" };
-        world.recorder.count(what, id);
-        if let Some(earlier) = world.history.requests.insert(id, outcome).filter(|&it| it != outcome) {
-            world.recorder.violate(
-                Invariant::AtMostOnce,
-                format!("request {id} was {earlier:?}, and then {outcome:?}"),
-            );
+        self.count(if outcome == Outcome::Published {
+            "requests published"
+        } else {
+            "requests reported failed"
+        });
+        let earlier = self.at_destination(|it| it.outcome.replace(outcome));
+        if let Some(earlier) = earlier.filter(|&it| [it, outcome] != [Outcome::ReportedFailed; 2]) {
+            self.violate(format!("request {} was {earlier:?}, and then {outcome:?}", self.request.first_id));
         }
     }
+
+    fn at_destination<T>(&self, step: impl FnOnce(&mut Destination) -> T) -> T {
+        step(self.sim.world().history.requests.entry(self.request.first_id).or_default())
+    }
+
+    fn is_staged(&self, files: u64, state: Staged) -> bool {
+        self.at_destination(|it| it.staged.get(&files) == Some(&state))
+    }
+
+    fn has_bug(&self, bug: InjectedBug) -> bool {
+        self.sim.with(|world| world.has_bug(bug))
+    }
+
+    fn count(&self, what: &'static str) {
+        self.sim.world().recorder.count(what, self.request.first_id);
+    }
+
+    fn violate(&self, detail: String) {
+        self.sim.world().recorder.violate(Invariant::AtMostOnce, detail);
+    }
+}
+
+fn bytes_of(number: u64) -> Bytes {
+    Bytes::copy_from_slice(&number.to_le_bytes())
+}
+
+fn number_in(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(bytes.try_into().expect("the record returns what it was given"))
 }
 
 fn stop_for(refusal: Failure) -> Stop {

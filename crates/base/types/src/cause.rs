@@ -36,6 +36,8 @@ pub enum Cause {
     SavedLongAgo,
     /// No retry can export the result: the output cannot hold one of its values, or has rows that may be newer.
     Undeliverable,
+    /// A statement is refused for the present state of its input or destination, so the same one may run later.
+    Circumstance,
 }
 
 impl Cause {
@@ -96,10 +98,10 @@ impl<'de> Deserialize<'de> for Failure {
 impl Serialize for Failure {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let &Self { kind, ref message, cause } = self;
-        let cause = if cause == Cause::Undeliverable && !serializer.is_human_readable() && !has(14) {
-            Cause::Other
-        } else {
-            cause
+        let cause = match cause {
+            Cause::Undeliverable if !has(14) => Cause::Other,
+            Cause::Circumstance if !has(15) => Cause::Other,
+            known => known,
         };
         match serializer.is_human_readable() {
             true => ShownFailure { kind, message }.serialize(serializer),

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::format::OptionalSince;
+use crate::format::{FormatVersion, OptionalSince};
 use crate::{Failure, FailureKind, JobId, JobMetadata, JobReport, JobState, Priority};
 
 /// The progress of a statement whose job has ended, and whose client still works.
@@ -51,13 +51,16 @@ pub struct Statement {
     /// Whether the cluster has listed this attempt in the claim, so that it can be revoked.
     #[serde(with = "OptionalSince::<13>")]
     pub has_claimed: bool,
-    /// When this attempt's process started, or slightly later. Only clients of release 0.3.1 record it.
+    /// When this attempt's process started, or slightly later. Only old logs have it.
     #[serde(with = "OptionalSince::<13>")]
     pub launched: Option<LeaderTime>,
+    /// The newest version that its client knows, if that is at least 15.
+    #[serde(with = "OptionalSince::<15>")]
+    pub client_format: FormatVersion,
 }
 
-/// A moment by the monotonic clock of one term's leader. It orders the events of clients whose own clocks differ.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A moment by the monotonic clock of one term's leader. Format 13 ordered the events of clients by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeaderTime {
     pub term: u64,
     pub clock_ms: u64,
@@ -178,6 +181,7 @@ impl Statement {
             has_lost_race: false,
             has_claimed: false,
             launched: None,
+            client_format: FormatVersion::NEWEST,
         }
     }
 

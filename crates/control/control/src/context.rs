@@ -9,12 +9,12 @@ use tidewater_consensus::{Consensus, ReadId};
 use tidewater_types::format::{self, Build, FormatError};
 use tidewater_types::{ClusterId, Failure, JobId, Member, WorkerId};
 
-use crate::catalog::{Catalog, CatalogCommand, Jobs, OpenJob, Statements, Unlogged, refusal};
+use crate::catalog::{Catalog, CatalogCommand, Jobs, OpenJob, Statements, Unlogged};
 use crate::event::{CallId, ControlAction};
 use crate::job_copies::JobCopies;
 use crate::known_jobs::KnownJobs;
 use crate::message::{ControlMessage, ElasticMessage, Envelope, MessageKind, SessionMessage};
-use crate::protocol::{CatalogVersion, ClientReply};
+use crate::protocol::{CatalogVersion, ClientReply, needs_upgrade};
 use crate::recent_joins::RecentJoins;
 
 /// A running process gets an event at every tick. A longer gap than this means that it was paused.
@@ -240,10 +240,4 @@ impl ControlContext {
         let clock = |open: &OpenJob| JobClock { age: self.age(open.job.id).max(open.age), at: self.now };
         self.job_clocks = self.open_jobs().map(|open| (open.job.id, clock(open))).collect();
     }
-}
-
-fn needs_upgrade(error: FormatError) -> Failure {
-    refusal(format!(
-        "the request is too new for this cluster, because {error}: upgrade every worker, and then run `tidewater cluster finalize`"
-    ))
 }

@@ -32,6 +32,7 @@ pub mod protocol;
 mod recent_joins;
 mod repeated_sources;
 mod replay;
+mod request_steps;
 mod store_sweeps;
 mod version;
 mod worker;

@@ -9,11 +9,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 pub use tidewater_consensus::{Affiliation, AffiliationState, FoundingRequest, MIN_MEMBERS_TO_RESIZE};
 use tidewater_memory::WorkerBudget;
-use tidewater_types::format::{Build, FormatVersion, OptionalSince, Since};
+use tidewater_types::format::{Build, FormatError, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
     Alert, ByteCount, Cause, Definition, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan,
-    JobReport, JobState, LeaderTime, Member, NameChange, NameScope, QuorumRisk, SaveMode, Slowdown,
-    Statement, TableManifest, TableState, WorkerId, abbreviated,
+    JobReport, JobState, Member, NameChange, NameScope, QuorumRisk, SaveMode, Slowdown, Statement,
+    TableManifest, TableState, WorkerId, abbreviated,
 };
 
 pub use crate::catalog::WriteFilterPiece;
@@ -21,6 +21,11 @@ pub use crate::fingerprint::{
     BoundInputs, BoundRequest, InputDetails, InputFingerprint, IntendedExport, RequestFingerprint,
 };
 pub use crate::names::{CatalogEntry, CatalogExcerpt, NameLookup, is_same_name};
+pub use crate::request_steps::{
+    ClaimRequest, ClaimState, ClaimStep, Decision, FirstTry, MAX_FIRST_SEEN_BYTES, MAX_STAGED_BYTES,
+    PublicationRequest, PublicationStep, RequestPhase, RequestRecord, RequestState, closed_request,
+    outdated_writer,
+};
 pub use crate::version::CatalogVersion;
 
 /// How long an open version or an upload survives after its latest [`ClientRequest::Renew`] or
@@ -145,87 +150,9 @@ pub enum ClientRequest {
     /// Makes the cluster refuse request ids that have saved tables in a recovered one. Returns [`ClientReply::Done`].
     #[serde(serialize_with = "Since::<13>::variant")]
     InheritWrites(WriteFilterPiece),
-}
-
-/// What the cluster knows of a request id, besides the job that has it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct RequestState {
-    pub claim: Option<ClaimState>,
-    /// Whether a forgotten job that was to be exported had the id. Rarely, this is true of a new id.
-    pub may_be_old_export: bool,
-    /// The id that stands for the request now, if the job with this one has lost a race, or had its input touched.
-    pub successor: Option<JobId>,
-    pub first_try: Option<FirstTry>,
-    /// Only clients of release 0.3.1 use this.
-    pub answered_at: Option<LeaderTime>,
-    /// Whether a command has said that the request failed, so that nothing more of it is published.
-    #[serde(with = "OptionalSince::<14>")]
-    pub is_closed: bool,
-    /// If this id is a successor, the one that was derived from the request id. Outputs record that.
-    #[serde(with = "OptionalSince::<14>")]
-    pub first_id: Option<JobId>,
-}
-
-/// What a retry needs in order to compute an ended job's rows again, and to deliver them in that job's place.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FirstTry {
-    pub accepted: CatalogVersion,
-    /// The statement's `now()`.
-    pub now_us: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ClaimState {
-    /// An attempt may have committed, or may yet.
-    Open,
-    /// No attempt that has begun can commit.
-    Revoked,
-    Committed,
-}
-
-/// A step of one attempt at a request that has work to do before, or in place of, the job with its id.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ClaimRequest {
-    pub id: JobId,
-    /// The attempt's [`Statement::attempt`].
-    pub attempt: u64,
-    pub step: ClaimStep,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ClaimStep {
-    /// Comes before the first job. It is refused if a different request has the id, if the id is closed, or if it would repeat a
-    /// forgotten save. `launched` is [`Statement::launched`].
-    Begin { request: RequestFingerprint, saves_table: bool, launched: Option<LeaderTime> },
-    /// Comes before a commit to a lake table. Like the job with the request's id, it is refused to a revoked attempt.
-    Commit,
-    /// Version 13's step before a failure is reported. It revokes the other attempts, and leaves the id open.
-    GiveUp { launched: Option<LeaderTime> },
-    /// Version 13's `job cancel`. It revokes every attempt, and leaves the id open.
-    Cancel,
-    #[serde(serialize_with = "Since::<14>::variant")]
-    Decide(Decision),
-}
-
-/// A step that decides whether a request is published. It also applies to the successor of its id.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Decision {
-    /// Comes before an export is published. It is refused if the id is closed.
-    Export,
-    /// This attempt has published nothing and never will. The id stays open.
-    Leave,
-    /// Like [`Self::Leave`], but closes the id. It is refused if another attempt may have published, or may yet.
-    /// `has_result` says that the attempt knows of its job's success, and that only the export has failed.
-    Close { has_result: bool },
-    /// Closes the id of a request that waits for a client. It is refused like [`Self::Close`].
-    Cancel,
-}
-
-/// The refusal of a request whose id is closed.
-pub fn closed_request() -> Failure {
-    let message = "this request has failed or was cancelled earlier, which is final, so this attempt changed nothing. \
-                   Use a new request id to run it";
-    Failure::new(FailureKind::Cancelled, message)
+    /// Returns [`ClientReply::RequestState`] as the step has left it. It is refused if the id is closed.
+    #[serde(serialize_with = "Since::<15>::variant")]
+    Publication(Box<PublicationRequest>),
 }
 
 /// `id` and `as_of` are as in [`ClientRequest::DropTable`].
@@ -442,6 +369,15 @@ impl TableSummary {
     pub fn state(&self) -> TableState {
         TableState { version: self.version.0, files: self.files }
     }
+}
+
+/// The refusal of a request that the leader's version, or the cluster's, cannot hold.
+pub fn needs_upgrade(error: FormatError) -> Failure {
+    let advice = "upgrade every worker, and then run `tidewater cluster finalize`";
+    Failure::new(
+        FailureKind::Refused,
+        format!("the request is too new for this cluster, because {error}: {advice}"),
+    )
 }
 
 /// The refusal of a [`SaveMode::Create`].

@@ -1,18 +1,18 @@
 //! The client's steps that give a request id one outcome, and what it shows of a request whose id no job has.
 //!
-//! Each attempt has a record, which is soon evicted and speaks only for that attempt. The request's claim speaks for all
-//! attempts, and is kept for as long as a job's outcome. A request has failed only if its id is closed, or its job has failed.
+//! Each attempt is a statement, which is soon evicted and speaks only for that attempt. The request's record speaks for all
+//! attempts, and lasts as long as its id. A request has failed only if its id is closed, or its job has failed.
 
-use std::sync::Arc;
-
+use bytes::Bytes;
 use tidewater_control::protocol::{
-    ClaimRequest, ClaimState, ClaimStep, ClientReply, ClientRequest, Decision, RequestState, closed_request,
+    ClaimRequest, ClaimState, ClaimStep, ClientReply, ClientRequest, Decision, PublicationStep, RequestPhase,
+    RequestRecord, RequestState, closed_request,
 };
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{JobId, JobState, Statement, StatementOutcome, StatementReport, StatementState};
 
 use crate::error::{Error, Result, no_job, unexpected_reply};
-use crate::leader::LeaderClient;
+use crate::request_claim::RequestClaim;
 use crate::{Client, JobIdentity, StatementTracker, request_label};
 
 /// Whether `id` is that of an attempt at a request that ends in its client, so that no job will have it.
@@ -21,26 +21,6 @@ fn is_attempt_without_job(statement: &Statement, id: JobId) -> bool {
         && !statement.jobs.contains(&id)
         && statement.claim != Some(id)
         && statement.request_id.as_deref().is_some_and(|request| JobIdentity::new(Some(request)).id != id)
-}
-
-/// An attempt's right to publish an export, for which it asks the cluster at the last moment.
-#[derive(Clone)]
-pub(crate) struct ExportClaim {
-    leader: Arc<LeaderClient>,
-    request: ClaimRequest,
-}
-
-impl ExportClaim {
-    /// An upgrade may be finalized while the job runs, so the cluster's version is read only now.
-    pub async fn pass(&self) -> Result<()> {
-        let ClientReply::Cluster(cluster) = self.leader.call(&ClientRequest::Cluster).await? else {
-            return Err(unexpected_reply());
-        };
-        if cluster.cluster_version < FormatVersion::V14 {
-            return Ok(());
-        }
-        self.leader.call(&ClientRequest::Claim(self.request.into())).await.map(drop)
-    }
 }
 
 impl Client {
@@ -73,7 +53,9 @@ impl Client {
             return Ok(record);
         }
         let claim = record.as_ref().and_then(|it| it.claim).unwrap_or(id);
-        let RequestState { claim: claim_state, is_closed, .. } = self.request_state(claim).await?;
+        let RequestState { claim: claim_state, is_closed, record: request, .. } =
+            self.request_state(claim).await?;
+        let is_published = request.is_some_and(|it| it.phase == RequestPhase::Published);
         let writes = |it: &Statement| it.claim.is_some() && (it.table.is_some() || it.output.is_some());
         let state = match record.as_deref().map(|it| (it, it.outcome())) {
             // The job has been accepted since, or its record is gone.
@@ -84,7 +66,7 @@ impl Client {
             // Its client is about to say why it has closed the id.
             Some((_, None)) => return Ok(record),
             _ if is_closed => StatementState::Failed(closed_request()),
-            _ if claim_state == Some(ClaimState::Committed) => StatementState::Succeeded,
+            _ if is_published || claim_state == Some(ClaimState::Committed) => StatementState::Succeeded,
             Some((it, Some(StatementOutcome::NotApplied(failure))))
                 if writes(it)
                     && (claim == it.id || claim_state.is_some())
@@ -110,16 +92,13 @@ impl Client {
     pub async fn cancel_claim(&self, id: JobId) -> Result<Option<StatementReport>> {
         let record = self.statement(id).await?;
         let claim = record.as_ref().and_then(|it| it.claim).unwrap_or(id);
-        let can_close = self.has_format_14().await?;
-        let step = if can_close { ClaimStep::Decide(Decision::Cancel) } else { ClaimStep::Cancel };
-        match self.claim(ClaimRequest { id: claim, attempt: 0, step }).await {
+        match self.decide(claim, 0, Decision::Cancel).await {
             Err(Error::Failed(_)) => return Ok(None),
             revoked => revoked?,
         };
         // From here on, no attempt that had begun can move the request to another id.
         let (id, claim) = (self.latest_id(id).await?, self.latest_id(claim).await?);
-        let state = self.request_state(claim).await?;
-        if !state.is_closed && (can_close || state.claim != Some(ClaimState::Revoked)) {
+        if !self.is_closed(claim).await? {
             return Ok(None);
         }
         let jobs = self.statement(id).await?.map(|it| it.jobs).unwrap_or_default();
@@ -176,19 +155,40 @@ impl Client {
         Ok(self.cluster().await?.cluster_version >= FormatVersion::V14)
     }
 
-    /// Returns false if the cluster's version has no such step. No command then says that an open request has failed.
-    async fn decide(&self, id: JobId, own: &StatementTracker, decision: Decision) -> Result<bool> {
-        let request = ClaimRequest { id, attempt: own.attempt(), step: ClaimStep::Decide(decision) };
-        if !self.has_format_14().await? {
-            return Ok(false);
-        }
-        self.claim(request).await.map(|()| true)
+    async fn decide(&self, id: JobId, attempt: u64, decision: Decision) -> Result<()> {
+        self.claim(ClaimRequest { id, attempt, step: ClaimStep::Decide(decision) }).await
     }
 
-    /// Makes this client's next export pass the claim of job `id`.
+    /// The claim of an attempt that exports the result of job `id`.
+    pub(crate) fn claim_of(&self, id: JobId, own: &StatementTracker) -> RequestClaim {
+        RequestClaim {
+            leader: self.leader.clone(),
+            id,
+            attempt: own.attempt(),
+            has_request_id: own.claim().is_some(),
+            step_of_format_14: ClaimStep::Decide(Decision::Export),
+        }
+    }
+
+    /// Makes this client's next export ask the record of job `id` before it publishes.
     pub fn require_claim_for_export(&self, id: JobId, own: &StatementTracker) {
-        let request = ClaimRequest { id, attempt: own.attempt(), step: ClaimStep::Decide(Decision::Export) };
-        self.record.require(ExportClaim { leader: self.leader.clone(), request });
+        self.record.require(self.claim_of(id, own));
+    }
+
+    /// See [`RequestState::record`].
+    pub async fn request_record(&self, id: JobId) -> Result<Option<RequestRecord>> {
+        Ok(self.request_state(id).await?.record)
+    }
+
+    /// Offers a value for [`RequestRecord::first_seen`], and returns the one that the record has from now on.
+    pub async fn record_first_seen(
+        &self,
+        id: JobId,
+        own: &StatementTracker,
+        seen: Vec<u8>,
+    ) -> Result<Option<Bytes>> {
+        let record = self.claim_of(id, own).ask(PublicationStep::See(seen.into())).await?;
+        Ok(record.and_then(|it| it.first_seen))
     }
 
     /// Spares an export the work that its claim would refuse at the end.
@@ -198,24 +198,12 @@ impl Client {
 
     /// See [`Decision::Leave`].
     pub async fn leave_request(&self, id: JobId, own: &StatementTracker) -> Result<()> {
-        if !self.decide(id, own, Decision::Leave).await? && own.has_claimed() {
-            let step = ClaimStep::GiveUp { launched: None };
-            if let Err(unknown @ Error::NoMajority { .. }) =
-                self.claim(ClaimRequest { id, attempt: own.attempt(), step }).await
-            {
-                return Err(unknown);
-            }
-        }
-        Ok(())
+        self.decide(id, own.attempt(), Decision::Leave).await
     }
 
-    /// See [`Decision::Close`]. Returns false if the cluster cannot close ids, because its upgrade is not finalized.
-    pub async fn close_request(&self, id: JobId, own: &StatementTracker, has_result: bool) -> Result<bool> {
-        let is_closed = self.decide(id, own, Decision::Close { has_result }).await?;
-        if !is_closed {
-            self.leave_request(id, own).await?;
-        }
-        Ok(is_closed)
+    /// See [`Decision::Close`].
+    pub async fn close_request(&self, id: JobId, own: &StatementTracker, has_result: bool) -> Result<()> {
+        self.decide(id, own.attempt(), Decision::Close { has_result }).await
     }
 
     pub async fn is_closed(&self, id: JobId) -> Result<bool> {

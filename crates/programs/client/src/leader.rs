@@ -20,9 +20,10 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, MAX_OTHER_OUTCOMES,
-    REQUEST_TIMEOUT, WATCH_TIMEOUT, WorkerLiveness,
+    REQUEST_TIMEOUT, WATCH_TIMEOUT, WorkerLiveness, needs_upgrade,
 };
 use tidewater_rpc::{Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity};
+use tidewater_types::format::FormatError;
 use tidewater_types::{ByteCount, Cause, ClusterId, Failure, FailureKind};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -313,6 +314,11 @@ impl LeaderClient {
                     }
                 }
                 Some(Ok(reply)) => return reply,
+                // The request was never sent, and no other try could be.
+                Some(Err(NetError {
+                    kind: NetErrorKind::Format(error @ FormatError::NeedsNewerVersion(_)),
+                    ..
+                })) => return ClientReply::Refused(needs_upgrade(error)),
                 Some(Err(_)) | None => *is_in_doubt |= was_sent,
             }
             if was_answered {

@@ -33,6 +33,7 @@ mod planner;
 mod provenance;
 mod publication;
 mod query;
+mod request_claim;
 mod small_query;
 mod snapshot;
 mod statement;
@@ -57,12 +58,14 @@ pub use planner::{
 pub use provenance::PathInput;
 pub use publication::{PendingPublication, PublicationRecord, PublicationState};
 pub use query::{JobIdentity, PreparedJob, unix_ms};
+pub use request_claim::Permission;
 pub use snapshot::TableSnapshot;
 pub use statement::{CheckedQuery, Frontend, LastStep, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     ClusterStatus, FirstTry, IntendedExport, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,
-    RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, listed, lost_query,
+    RequestFingerprint, RequestPhase, RequestRecord, TableSummary, WorkerLiveness, WorkerStatus, listed,
+    lost_query,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides, Prices};
 pub use tidewater_sql::{

@@ -7,9 +7,10 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidewater_control::protocol::{PublicationStep, RequestRecord};
 use tidewater_types::{Failure, FailureKind};
 
-use crate::claims::ExportClaim;
+use crate::request_claim::{Permission, RequestClaim};
 use crate::{Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,8 +31,8 @@ struct Record {
     pending: usize,
     is_published: bool,
     is_closed: bool,
-    /// The claim that the statement's export has yet to pass.
-    claim: Option<ExportClaim>,
+    /// The claim through which the statement's export asks to publish.
+    claim: Option<RequestClaim>,
 }
 
 /// A change that may have been sent. If this is dropped, the change's outcome stays unknown.
@@ -84,15 +85,42 @@ impl PublicationRecord {
         }
     }
 
-    pub(crate) fn require(&self, claim: ExportClaim) {
+    pub(crate) fn require(&self, claim: RequestClaim) {
         self.0.lock().claim = Some(claim);
+    }
+
+    /// Runs a step with the export's claim, and blocks. Without a standing cluster there is none, and the result is `alone`.
+    fn with_claim<T>(&self, alone: T, step: impl AsyncFnOnce(RequestClaim) -> Result<T>) -> Result<T> {
+        let Some(claim) = self.0.lock().claim.clone() else { return Ok(alone) };
+        tokio::runtime::Handle::current().block_on(step(claim))
+    }
+
+    /// Returns the cluster's record of the export's request. Like the next three, this blocks.
+    pub fn recorded(&self) -> Result<Option<RequestRecord>> {
+        self.with_claim(None, async |claim| claim.recorded().await)
+    }
+
+    /// See [`PublicationStep::Publish`]. It fails if the id is closed.
+    pub fn ask_to_publish(&self, staged: &[u8], replaces: Option<&[u8]>) -> Result<Permission> {
+        self.with_claim(Permission::Granted, async |claim| claim.ask_to_publish(staged, replaces).await)
+    }
+
+    /// See [`PublicationStep::Copy`].
+    pub fn ask_to_copy(&self) -> Result<()> {
+        self.with_claim((), async |claim| claim.ask(PublicationStep::Copy).await.map(drop))
+    }
+
+    /// See [`PublicationStep::Confirm`].
+    pub fn confirm(&self) -> Result<()> {
+        self.with_claim((), async |claim| claim.ask(PublicationStep::Confirm).await.map(drop))
     }
 
     /// Passes the export's claim, unless that has been done. Call it just before [`Self::publish`] to clean up after a
     /// refusal. This blocks.
     pub(crate) fn pass_claim(&self) -> Result<()> {
-        let Some(claim) = self.0.lock().claim.clone() else { return Ok(()) };
-        tokio::runtime::Handle::current().block_on(claim.pass())?;
+        if self.ask_to_publish(&[], None)? != Permission::Granted {
+            self.ask_to_copy()?;
+        }
         self.0.lock().claim = None;
         Ok(())
     }

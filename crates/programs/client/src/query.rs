@@ -69,13 +69,12 @@ impl PreparedJob {
 
     /// Says that the client stays, and starts the statement again if the job loses a race at its commit, or if an input
     /// file without a digest is touched.
-    pub async fn allow_restart(&mut self, client: &Client, name: JobIdentity) -> Result<()> {
+    pub fn allow_restart(&mut self, name: JobIdentity) {
         let mut files = self.plan.inputs.iter().flat_map(|input| input.files.iter());
         let may_be_touched =
             name.repeatable && files.any(|it| it.stamp != Default::default() && it.stamp.digest == 0);
-        self.plan.destination.may_restart = matches!(self.plan.destination.mode, SaveMode::Swap(_))
-            || may_be_touched && client.has_format_14().await?;
-        Ok(())
+        self.plan.destination.may_restart =
+            matches!(self.plan.destination.mode, SaveMode::Swap(_)) || may_be_touched;
     }
 
     /// Prepares a job that has no input, from a plan that the caller has made.

@@ -19,7 +19,6 @@ use tidewater_exec::LocalJob;
 use tidewater_memory::WorkerBudget;
 use tidewater_planner::{PlanOverrides, PlanRequest};
 use tidewater_sql::{PlanningCatalog, StatementPlan, TableInfo};
-use tidewater_types::format::{FormatVersion, version_of};
 use tidewater_types::{
     ByteCount, InputFormat, JobPlan, Member, OutputDestination, Partitioning, TaskError, TaskStats, WorkerId,
 };
@@ -61,16 +60,6 @@ fn plan_over(
     opener: Arc<dyn FileOpener>,
     overrides: PlanOverrides,
 ) -> JobPlan {
-    plan_at(FormatVersion::NEWEST, sql, open, opener, overrides)
-}
-
-fn plan_at(
-    cluster_version: FormatVersion,
-    sql: &str,
-    open: impl Fn(&str) -> InputTable,
-    opener: Arc<dyn FileOpener>,
-    overrides: PlanOverrides,
-) -> JobPlan {
     let names = tidewater_sql::summarize(sql, &Default::default()).unwrap().tables;
     let info = |name: &String| TableInfo {
         rows: None,
@@ -102,7 +91,6 @@ fn plan_at(
         free_disk: None,
         spill_store: Default::default(),
         is_encrypted: false,
-        cluster_version,
         destination: OutputDestination::new(None, 1),
         overrides,
         partition_columns: &[],
@@ -575,10 +563,4 @@ fn a_compact_shuffle_is_exact_with_nulls_and_hot_values() {
             .is_some()
     };
     assert_eq!([Some(true), None, Some(false)].map(is_compact), [true, false, false]);
-
-    let facts =
-        |_: &str| resolve_table(folder.path().join("facts.csv#empty_rows=keep").to_str().unwrap()).unwrap();
-    let overrides = PlanOverrides { compress: Some(true), ..tight() };
-    let unfinalized = plan_at(FormatVersion(13), sql, facts, Arc::new(PathOpener), overrides);
-    assert!(version_of(&unfinalized.physical_plan).unwrap() <= FormatVersion(13));
 }

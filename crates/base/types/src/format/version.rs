@@ -13,12 +13,13 @@ impl FormatVersion {
     /// the version in which they were written, so every release reads all versions from this one on.
     pub const FIRST: Self = Self(10);
     /// The oldest version that this program speaks or works in. A log of an older version is migrated to this one.
-    pub const OLDEST: Self = Self(13);
-    pub const NEWEST: Self = Self(14);
+    pub const OLDEST: Self = Self(14);
+    pub const NEWEST: Self = Self(15);
     /// The version of release 0.2.1, for replaying the logs that it and its predecessor wrote.
     pub const V11: Self = Self(11);
     pub const V13: Self = Self(13);
     pub const V14: Self = Self(14);
+    pub const V15: Self = Self(15);
 }
 
 impl Default for FormatVersion {

@@ -13,7 +13,9 @@ use tidewater_types::{
 
 use super::ReplicaMove;
 use crate::crash::CrashReport;
-use crate::protocol::{CatalogVersion, ClaimRequest, NameRequest, RequestFingerprint, WriteFilterPiece};
+use crate::protocol::{
+    CatalogVersion, ClaimRequest, NameRequest, PublicationRequest, RequestFingerprint, WriteFilterPiece,
+};
 
 /// Clients retry their requests, so every command must be idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +89,8 @@ pub(crate) enum CatalogCommand {
     /// Records that members outside the split failure domains know of this many splits.
     #[serde(serialize_with = "Since::<13>::variant")]
     ForgetSplitDomains(u64),
+    #[serde(serialize_with = "Since::<15>::variant")]
+    Publication(Box<PublicationRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -169,6 +173,7 @@ impl CatalogCommand {
                 | Self::RecordStatement(_)
                 | Self::DismissAlertsOf(_)
                 | Self::Claim(..)
+                | Self::Publication(_)
                 | Self::InheritWrites(_)
                 | Self::ForgetSplitDomains(_)
         )

@@ -1,15 +1,9 @@
 //! The open jobs and uploads, and a bounded record of those that have ended.
 //!
-//! An id that is open or remembered is never accepted again. The catalog remembers the outcomes of the last
-//! [`MAX_NAMED_OUTCOMES`] jobs that had a request id, however old they are. Separately it remembers the last
-//! [`MAX_OTHER_OUTCOMES`] other jobs, uploads and drops. A retry is safe even beyond those limits. It carries
-//! the catalog version from before its first try, and is refused if anything accepted since has been
-//! forgotten.
-//!
-//! A new process that repeats a request id has no such version. So a job that had a request id and saved a table is
-//! never forgotten wholly. Its outcome stays until [`MAX_OLDER_WRITES`] more such writes have left the first queue, and
-//! then its id stays in [`PastWrites`]. The id of an export stays in a second such filter, whatever its outcome, so that
-//! its repeat is not taken for a request that comes after all others.
+//! An id that is open or remembered is never accepted again. The outcome of a job with a request id is a part of that
+//! [request's record](super::requests). Separately the catalog remembers the last [`MAX_OTHER_OUTCOMES`] other jobs, uploads
+//! and drops. A retry is safe even beyond those limits. It carries the catalog version from before its first try, and is
+//! refused if anything accepted since has been forgotten.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -23,15 +17,15 @@ use tidewater_types::{
     Statement, StatementState, TableState, WorkerId,
 };
 
+use super::old_outcomes::MAX_NAMED_OUTCOMES;
 use super::past_writes::{PastWrites, WriteFilterPiece};
+use super::requests::Requests;
 use super::{CommandChunk, JobCompletion, NewJob, refusal};
 use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
 use crate::protocol::{
     CatalogVersion, FirstTry, LEASE_DURATION, MAX_MESSAGE_BYTES, MAX_OTHER_OUTCOMES, RequestFingerprint,
 };
 
-pub(super) const MAX_NAMED_OUTCOMES: usize = 8192;
-const MAX_OLDER_WRITES: usize = 1024;
 /// It is odd, so no id comes twice, and large, so that ids differ in their first digits.
 const SUCCESSOR_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 const MAX_REPORTS: usize = 256;
@@ -50,31 +44,34 @@ pub(crate) struct Jobs {
     staged: BTreeMap<JobId, Bytes>,
     /// This queue and the next two are ordered oldest first.
     reports: VecDeque<EndedJob>,
-    named: VecDeque<RememberedOutcome>,
+    /// This and `older_writes` are empty from format 15 on.
+    pub(super) named: VecDeque<RememberedOutcome>,
     others: VecDeque<RememberedOutcome>,
     /// The latest version at which a job that is now forgotten was accepted.
     forgotten: CatalogVersion,
     #[serde(with = "Since::<12>")]
-    older_writes: VecDeque<RememberedOutcome>,
+    pub(super) older_writes: VecDeque<RememberedOutcome>,
     #[serde(with = "Since::<12>")]
-    past_writes: PastWrites,
+    pub(super) past_writes: PastWrites,
     /// The open or remembered jobs whose statements had not succeeded when their records were evicted.
     #[serde(with = "Since::<12>")]
     undelivered: BTreeSet<JobId>,
     /// The open or remembered jobs with a request id whose results are known to be only saved or printed.
     #[serde(with = "Since::<13>")]
-    without_export: BTreeSet<JobId>,
+    pub(super) without_export: BTreeSet<JobId>,
     #[serde(with = "Since::<13>")]
-    past_exports: PastWrites,
+    pub(super) past_exports: PastWrites,
     /// The remembered jobs whose unreleased results list the files of a direct output. They are forgotten last.
     #[serde(with = "OptionalSince::<13>")]
     direct_outputs: BTreeSet<JobId>,
     /// The remembered jobs whose request ids have passed to their successors.
     #[serde(with = "Since::<13>")]
-    restarted: BTreeSet<JobId>,
+    pub(super) restarted: BTreeSet<JobId>,
     /// The first id of the request of each open or remembered successor, which may outlast the job with that id.
     #[serde(with = "Since::<14>")]
     first_ids: BTreeMap<JobId, JobId>,
+    #[serde(with = "Since::<15>")]
+    pub(super) requests: Requests,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -112,17 +109,17 @@ pub(crate) struct EndedJob {
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct RememberedOutcome {
-    id: JobId,
+pub(super) struct RememberedOutcome {
+    pub id: JobId,
     accepted: CatalogVersion,
-    outcome: Outcome,
+    pub outcome: Outcome,
     /// This is kept so that even a late retry can learn what its job produced.
     output: OutputReport,
     /// Present for a job with a request id. It is boxed so that the other entries stay small.
-    fingerprint: Option<Box<RequestFingerprint>>,
+    pub fingerprint: Option<Box<RequestFingerprint>>,
     /// Whether the job is known to have saved no table.
     #[serde(with = "Since::<12>")]
-    is_read: bool,
+    pub is_read: bool,
     /// See [`JobMetadata::now_us`].
     #[serde(with = "OptionalSince::<13>")]
     now_us: u64,
@@ -242,7 +239,8 @@ impl Jobs {
 
     fn find_remembered(&self, id: JobId) -> Option<&RememberedOutcome> {
         let queues = [&self.others, &self.named, &self.older_writes];
-        queues.into_iter().find_map(|queue| queue.iter().rfind(|entry| entry.id == id))
+        let in_queues = || queues.into_iter().find_map(|queue| queue.iter().rfind(|entry| entry.id == id));
+        self.requests.outcome(self.first_id(id), id).or_else(in_queues)
     }
 
     /// Returns the latest of the ids to which a job's request id has passed.
@@ -283,6 +281,13 @@ impl Jobs {
         self.undelivered.contains(&id)
     }
 
+    /// Whether a job whose statement is no longer kept has a result that a client may yet export.
+    pub(super) fn awaits_export(&self, id: JobId) -> bool {
+        self.is_undelivered(id)
+            && !self.without_export.contains(&id)
+            && self.find_remembered(id).is_some_and(|entry| entry.is_read)
+    }
+
     pub(super) fn set_delivered(&mut self, jobs: &[JobId], is_delivered: bool) {
         for &id in jobs {
             if !is_delivered && (self.is_open(id) || self.outcome(id) == Some(Ok(()))) {
@@ -297,10 +302,11 @@ impl Jobs {
         [&mut self.past_writes, &mut self.past_exports].into_iter().find(|filter| filter.is_crowded())
     }
 
-    /// Returns a filter of every request id that has saved a table.
+    /// Returns a filter of every request id that has written a table.
     pub fn write_filter(&self) -> Vec<WriteFilterPiece> {
         let recent = self.named.iter().chain(&self.older_writes).filter(|entry| self.is_write(entry));
-        self.past_writes.pieces_with(&Vec::from_iter(recent.map(|entry| entry.id)))
+        self.past_writes
+            .pieces_with(&Vec::from_iter(recent.map(|entry| entry.id).chain(self.requests.writes())))
     }
 
     /// The inherited layers may take `limit` together, and a new one no more than `free`.
@@ -358,7 +364,7 @@ impl Jobs {
 
     pub fn check_never_saved(&self, id: JobId) -> Result<(), Failure> {
         if self.past_writes.may_have(id) {
-            let message = "a job with this request id has almost certainly saved a table, too long ago for its outcome to be kept or \
+            let message = "a job with this request id has almost certainly saved a table or changed one, too long ago for its outcome to be kept or \
                  before a recovery, so nothing ran now. Use a new request id only if this request should run in addition to it";
             return Err(Failure::invalid(message).because(Cause::SavedLongAgo));
         }
@@ -521,40 +527,7 @@ impl Jobs {
         });
     }
 
-    /// If the end of this job would push out the outcome of an export, keeps the export's id.
-    pub(super) fn keep_oldest_export(&mut self, ending: JobId, filter_size: ByteCount) {
-        if self.named.len() == MAX_NAMED_OUTCOMES
-            && self.open(ending).is_some_and(|open| open.job.fingerprint.is_some())
-            && let Some(oldest) = self.named.front()
-            && !self.is_write(oldest)
-            && !self.without_export.contains(&oldest.id)
-        {
-            self.past_exports.add(oldest.id, filter_size);
-        }
-    }
-
-    /// If the next outcome with a request id would push out that of a write, moves the write to safety.
-    fn keep_oldest_write(&mut self, filter_size: ByteCount) {
-        if self.named.len() < MAX_NAMED_OUTCOMES
-            || !self.named.front().is_some_and(|oldest| self.is_write(oldest))
-        {
-            return;
-        }
-        if self.older_writes.len() == MAX_OLDER_WRITES
-            && let Some(oldest) = self.older_writes.pop_front()
-        {
-            self.past_writes.add(oldest.id, filter_size);
-            self.forget(&oldest);
-        }
-        self.older_writes.extend(self.named.pop_front());
-    }
-
-    /// A retry finds a successor's write only through the ids before it.
-    fn is_write(&self, entry: &RememberedOutcome) -> bool {
-        !entry.is_read && (entry.outcome.is_ok() || self.restarted.contains(&entry.id))
-    }
-
-    fn forget(&mut self, entry: &RememberedOutcome) {
+    pub(super) fn forget(&mut self, entry: &RememberedOutcome) {
         self.forgotten = self.forgotten.max(entry.accepted);
         self.undelivered.remove(&entry.id);
         self.without_export.remove(&entry.id);
@@ -566,6 +539,9 @@ impl Jobs {
     fn remember(&mut self, entry: RememberedOutcome) {
         let named = entry.fingerprint.is_some();
         self.staged.remove(&entry.id);
+        if named && self.requests.is_in_use() {
+            return self.record_end(entry);
+        }
         let (entries, limit) = if named {
             (&mut self.named, MAX_NAMED_OUTCOMES)
         } else {
@@ -575,6 +551,7 @@ impl Jobs {
         let oldest = if entries.len() == limit { entries.remove(position.unwrap_or(0)) } else { None };
         entries.push_back(entry);
         if let Some(oldest) = oldest {
+            self.forget_record(oldest.id);
             self.forget(&oldest);
         }
     }

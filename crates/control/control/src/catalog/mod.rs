@@ -5,15 +5,17 @@
 //! only refuse requests early, and the checks that guarantee correctness are the ones here. A short job that
 //! loses no worker costs two log entries, and its tasks cost none.
 
-mod claims;
 mod command;
 mod definitions;
 mod jobs;
 pub(crate) mod listing;
 mod members;
+mod old_claims;
+mod old_outcomes;
 mod old_plan;
-mod outcomes;
 mod past_writes;
+mod requests;
+mod room;
 mod statements;
 mod swaps;
 mod tables;
@@ -29,25 +31,23 @@ use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{FormatVersion, Since};
 use tidewater_types::{
     ByteCount, Cause, Failure, FailureKind, FileId, FileLocation, FilePositions, InputFile, JobId, JobPlan,
-    JobReport, NameScope, OutputDestination, SaveMode, StatementOutcome, WorkerId,
+    JobReport, NameScope, OutputDestination, SaveMode, Statement, StatementOutcome, WorkerId,
 };
 
-use self::claims::Claims;
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
 pub(crate) use self::definitions::Definitions;
 pub(crate) use self::jobs::{Jobs, OpenJob, Outcome, PlanSize};
 pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
-use self::outcomes::Outcomes;
+use self::old_claims::Claims;
+use self::old_outcomes::Outcomes;
 pub use self::past_writes::WriteFilterPiece;
 pub(crate) use self::statements::{Statements, bounded};
 pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
 pub(crate) use self::unlogged::Unlogged;
 use crate::fingerprint::OwnTable;
-use crate::protocol::{CatalogVersion, ClientReply, RequestFingerprint};
+use crate::protocol::{CatalogVersion, ClaimState, ClientReply, RequestFingerprint};
 
-/// Unnamed results may always take the catalog's budget divided by this. That is part of format version 11.
-const RESULT_RESERVE_DIVISOR: u64 = 8;
 /// The filter of past writes takes the catalog's budget divided by this, up to a limit. That is part of format version 12.
 const PAST_WRITES_DIVISOR: u64 = 8;
 const MAX_PAST_WRITES_SIZE: ByteCount = ByteCount::mib(4);
@@ -65,10 +65,11 @@ pub(crate) struct Catalog {
     pub statements: Statements,
     #[serde(with = "Since::<12>")]
     pub definitions: Definitions,
+    /// This and `outcomes` are empty from format 15 on.
     #[serde(with = "Since::<13>")]
-    pub claims: Claims,
+    claims: Claims,
     #[serde(with = "Since::<14>")]
-    pub outcomes: Outcomes,
+    outcomes: Outcomes,
 }
 
 /// The effects of a command that the leader and worker roles react to.
@@ -97,11 +98,32 @@ impl Catalog {
         changes: &mut Vec<CatalogChange>,
     ) -> ClientReply {
         self.version = at;
-        self.statements.has_format_13 = self.members.cluster_version() >= FormatVersion(13);
+        self.note_cluster_version();
+        let reply = self.apply_command(at, command, changes);
+        if let Some(size) = self.size_for_past_writes() {
+            self.jobs.forget_old_requests(size);
+        }
+        reply
+    }
+
+    fn note_cluster_version(&mut self) {
+        self.statements.has_format_13 = self.members.cluster_version() >= FormatVersion::V13;
         if !self.statements.has_format_14 && self.members.cluster_version() >= FormatVersion::V14 {
             self.statements.has_format_14 = true;
             self.keep_earlier_exports_open();
         }
+    }
+
+    pub fn has_records(&self) -> bool {
+        self.jobs.requests.is_in_use()
+    }
+
+    fn apply_command(
+        &mut self,
+        at: CatalogVersion,
+        command: CatalogCommand,
+        changes: &mut Vec<CatalogChange>,
+    ) -> ClientReply {
         if command.touches_files() {
             changes.push(CatalogChange::Files);
         }
@@ -140,6 +162,7 @@ impl Catalog {
             CatalogCommand::RecordStatement(statement) => {
                 self.claims.record(&statement);
                 self.outcomes.record(&statement);
+                self.jobs.record_outcome(&statement);
                 if statement.output.is_some() {
                     self.jobs.note_export(statement.id);
                 }
@@ -148,6 +171,7 @@ impl Catalog {
             }
             CatalogCommand::DismissAlertsOf(job) => {
                 self.statements.dismiss(job);
+                self.jobs.dismiss_publication(job);
                 Ok(())
             }
             CatalogCommand::BeginUpload { id, as_of, replicas } => {
@@ -164,9 +188,12 @@ impl Catalog {
             CatalogCommand::ChangeName(request) => {
                 return self.change_name(*request);
             }
-            CatalogCommand::Claim(timed) => {
-                let (request, at) = *timed;
-                self.claim(request, at)
+            CatalogCommand::Claim(timed) if self.has_records() => self.claim(timed.0),
+            CatalogCommand::Claim(timed) => self.old_claim(timed.0, timed.1),
+            CatalogCommand::Publication(request) => {
+                return self
+                    .publication_step(*request)
+                    .map_or_else(ClientReply::Refused, ClientReply::RequestState);
             }
             CatalogCommand::InheritWrites(piece) => {
                 let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
@@ -227,6 +254,10 @@ impl Catalog {
         if someone_left {
             self.tables.keep_holders(|holder| self.members.get(holder).is_some());
         }
+        if !self.has_records() && self.members.cluster_version() >= FormatVersion::V15 {
+            self.note_cluster_version();
+            self.begin_records();
+        }
     }
 
     /// Returns the version that a job made, and how many of its files are the job's own. Inserts add theirs at
@@ -266,110 +297,11 @@ impl Catalog {
         holders
     }
 
-    /// Refuses if the tables would exceed their budget on the worker with the smallest memory cap.
-    pub fn check_memory_budget(&self, more_files: usize) -> Result<(), Failure> {
-        self.check_memory_budget_without(ByteCount(0), more_files)
-    }
-
-    /// As [`Self::check_memory_budget`], once retired versions with the footprint `purged` have gone.
-    pub fn check_memory_budget_without(&self, purged: ByteCount, more_files: usize) -> Result<(), Failure> {
-        self.check_footprint(ByteCount(self.tables.footprint(more_files).0 - purged.0))
-    }
-
-    fn check_footprint(&self, footprint: ByteCount) -> Result<(), Failure> {
-        let cap = self.members.smallest_cap();
-        let room = WorkerBudget::max_catalog_size(cap);
-        if footprint + self.definitions.footprint() + self.jobs.past_writes_size() > room {
-            return Err(refusal(format!(
-                "the list of tables and their files would outgrow the {room} that a worker of {cap} keeps \
-                 for it: drop a table, let the results that are kept expire, or give the workers more memory"
-            )));
-        }
-        Ok(())
-    }
-
-    /// Refuses a save that the catalog has no room for. Only the leader checks this, so saves that commit together can
-    /// exceed the budget a little.
-    pub fn check_room_for_save(
-        &self,
-        name: &str,
-        mode: SaveMode,
-        schema: &[u8],
-        files: usize,
-    ) -> Result<(), Failure> {
-        self.tables.check_room_for_name(name)?;
-        self.check_footprint(self.tables.footprint_after_save(name, mode, schema, files))
-    }
-
-    /// Refuses an unnamed result. Results have a little room beyond the budget, so that full tables can still be read.
-    /// `purged` is the footprint of the retired versions that are taken to have gone.
-    pub fn check_room_for_result(&self, purged: ByteCount, files: usize) -> Result<(), Failure> {
-        let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
-        let added = self.tables.footprint(files).0 - self.tables.footprint(0).0;
-        let results = self.tables.footprint_of(TableStatus::Unnamed).0 + added;
-        if results <= room.0 / RESULT_RESERVE_DIVISOR
-            && self.tables.footprint_of(TableStatus::Retired).0 - purged.0 <= room.0
-        {
-            return Ok(());
-        }
-        self.check_memory_budget_without(purged, files)
-    }
-
-    /// Refuses to start a swap if the catalog is over its budget, and readers keep more than a few retired files in it.
-    pub fn check_room_for_swap(&self, purged: ByteCount) -> Result<(), Failure> {
-        let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
-        if self.tables.footprint_of(TableStatus::Retired).0 - purged.0 <= room.0 / RESULT_RESERVE_DIVISOR {
-            return Ok(());
-        }
-        self.check_memory_budget_without(purged, 0)
-    }
-
-    /// The check that decides whether an upload is published, if `purged` is zero.
-    pub fn check_room_for_upload(
-        &self,
-        is_named: bool,
-        purged: ByteCount,
-        files: usize,
-    ) -> Result<(), Failure> {
-        if !is_named && self.members.cluster_version() >= FormatVersion::V11 {
-            self.check_room_for_result(purged, files)
-        } else {
-            self.check_memory_budget_without(purged, files)
-        }
-    }
-
-    /// Refuses a plan that would leave too little memory for tasks on the smallest worker.
-    pub fn check_plan(&self, plan: &[u8]) -> Result<(), Failure> {
-        self.check_plan_size(ByteCount(plan.len() as u64))
-    }
-
-    /// Adds its table's files to each input that lists none. A short plan can name a table many times, so this stops
-    /// as soon as the lists alone are more than [`Self::check_plan`] allows for the whole plan.
-    pub fn list_files(&self, plan: &mut JobPlan, reads: &[Option<CatalogVersion>]) -> Result<(), Failure> {
-        let input_file = |file: &TableFile| {
-            InputFile::new(FileLocation::Stored { id: file.id, holders: file.holders().collect() }, file.size)
-        };
-        let mut listed = ByteCount(0);
-        for (input, read) in plan.all_inputs_mut().zip(reads) {
-            if let Some(version) = read.filter(|_| input.files.is_empty()) {
-                input.files = self.tables.files_of(version).into_iter().map(input_file).collect();
-            }
-            listed += input.files.packed_size();
-            self.check_plan_size(listed)?;
-        }
-        Ok(())
-    }
-
-    fn check_plan_size(&self, size: ByteCount) -> Result<(), Failure> {
-        let cap = self.members.smallest_cap();
-        let limit = WorkerBudget::max_plan_size(cap);
-        if size > limit {
-            return Err(refusal(format!(
-                "the job's plan and list of files take at least {size}, and a worker of {cap} has room for \
-                 {limit}: read fewer, larger files"
-            )));
-        }
-        Ok(())
+    /// Whether recording this would change more than the time of a statement's latest word.
+    pub fn is_news(&self, told: &Statement) -> bool {
+        self.statements.is_news(told, &self.jobs)
+            || self.jobs.awaits_outcome(told)
+            || self.outcomes.ends_export(told)
     }
 
     /// Returns whether this request has been accepted before. It fails if a different request has the same
@@ -394,11 +326,24 @@ impl Catalog {
                 Err(Failure::invalid(format!("the id {id} belongs to another request")))
             }
             (_, Some(retry)) => {
+                self.jobs.check_record(id, retry)?;
                 self.outcomes.check_open(id)?;
                 self.claims.check_request(id, retry).map(|()| false)
             }
             _ => Ok(false),
         }
+    }
+
+    /// Like [`Self::check_retry`], for a job. That of an INSERT or a change of rows also says which version it has read.
+    pub fn check_resubmission(
+        &self,
+        id: JobId,
+        fingerprint: Option<&RequestFingerprint>,
+        mode: SaveMode,
+    ) -> Result<bool, Failure> {
+        let is_change = self.has_records() && matches!(mode, SaveMode::Append { .. } | SaveMode::Swap(_));
+        let retry = fingerprint.map(|&it| if is_change { it.without_own_table() } else { it });
+        self.check_retry(id, retry.as_ref())
     }
 
     /// Whether a job that has succeeded has also published something. It is `None` while its client still works.
@@ -418,7 +363,7 @@ impl Catalog {
         plan: CommandChunk,
         changes: &mut Vec<CatalogChange>,
     ) -> Result<(), Failure> {
-        if self.check_retry(job.id, job.fingerprint.as_deref())? {
+        if self.check_resubmission(job.id, job.fingerprint.as_deref(), job.destination.mode)? {
             return Ok(());
         }
         let expired = || refusal("the job's plan took too long to reach the workers: run it again");
@@ -444,9 +389,10 @@ impl Catalog {
         self.check_only_swap(&job.destination)?;
         let id = job.id;
         let statement = job.metadata.statement.take();
-        if let Some(statement) = statement.as_ref().filter(|it| it.id == id) {
-            let has_begun = statement.has_claimed || self.claims.was_revoked_since(id, statement.launched);
-            self.claims.check_not_revoked(id, statement.attempt, has_begun)?;
+        if self.has_records() {
+            self.jobs.check_may_get_job(id)?;
+        } else if let Some(statement) = statement.as_ref().filter(|it| it.id == id) {
+            self.check_old_claim(statement)?;
         }
         let may_restart = job.destination.may_restart;
         let request = job.fingerprint.as_deref().map(RequestFingerprint::text);
@@ -454,7 +400,10 @@ impl Catalog {
         if !may_restart {
             self.claims.remove(id);
         }
-        if let Some(request) = request.filter(|_| self.members.cluster_version() >= FormatVersion::V14) {
+        if self.has_records() {
+            self.jobs.record_acceptance(id, statement.as_ref().map(|it| it.attempt));
+        } else if let Some(request) = request.filter(|_| self.members.cluster_version() >= FormatVersion::V14)
+        {
             self.jobs.note_first_id(id);
             // Only a claim keeps the successor's id for this request, and lets a cancellation stop a restart.
             if let Some(statement) = statement.as_ref().filter(|_| may_restart) {
@@ -557,6 +506,15 @@ impl Catalog {
             self.tables.publish(self.version, name, mode, removed_files, table);
         }
         changes.push(CatalogChange::JobEnded(id));
+    }
+
+    /// Lets the request of a job that is about to fail start again, unless it has no attempt left.
+    fn pass_to_successor(&mut self, id: JobId) {
+        if self.jobs.has_running_attempt(id) || self.claims.state(id) == Some(ClaimState::Open) {
+            let successor = self.jobs.pass_request_id(id);
+            self.claims.pass(id, successor);
+            self.statements.pass(id, successor, &mut self.jobs);
+        }
     }
 
     /// Whether the commit of these packed files is that of an insert or a change that has found nothing to do.

@@ -65,7 +65,18 @@ pub(crate) struct RequestText {
 }
 
 impl RequestText {
-    pub fn difference_to(self, retry: Self) -> Option<&'static str> {
+    /// Fails if a request that has claimed an id with this text is not `retry`.
+    pub fn check_same(self, retry: Self) -> Result<(), Failure> {
+        match self.difference_to(retry) {
+            Some(difference) => Err(Failure::invalid(format!(
+                "the request id already belongs to a statement that {difference}. That statement may have changed its \
+                 table, or may yet. Use a new request id only if this request should run in addition to it"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn difference_to(self, retry: Self) -> Option<&'static str> {
         if self.sql != retry.sql {
             Some("had different SQL")
         } else if self.destination != retry.destination {
@@ -79,6 +90,13 @@ impl RequestText {
 impl RequestFingerprint {
     pub(crate) fn text(&self) -> RequestText {
         RequestText { sql: self.sql, destination: self.destination, path: self.path }
+    }
+
+    /// Returns it as the retry of an INSERT or a change of rows, which is the same request whatever has become of its table.
+    pub fn without_own_table(mut self) -> Self {
+        self.bound.iter_mut().for_each(|it| it.own_table = None);
+        self.details.iter_mut().for_each(|it| it.destination = None);
+        self
     }
 
     /// Refuses `retry` unless it asks for the same as this request, which became `job`. `outcome` is `None` while the job

@@ -8,6 +8,7 @@
 use bytes::Bytes;
 use tidewater_consensus::ReadId;
 use tidewater_scheduler::JobScheduler;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, JobPlan, LeaderTime, MAX_FILE_SIZE,
     NameAction, SaveMode, StoredFile, TEMPORARY_PREFIX, TableManifest, WorkerId, ensure_valid,
@@ -23,8 +24,8 @@ use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, bo
 use crate::context::ControlContext;
 use crate::message::{ElasticCommand, WorkerCommand};
 use crate::protocol::{
-    CatalogVersion, ClaimStep, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, RequestState,
-    UploadRequest, listed,
+    CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest, listed,
+    outdated_writer,
 };
 
 const MAX_COPYSETS: u32 = 4096;
@@ -63,10 +64,6 @@ pub(super) enum WaitFor {
     Removal(WorkerId),
     /// A [`ClientRequest::ConfirmSave`], with the index of its barrier entry.
     Barrier(u64),
-}
-
-fn leader_time(cx: &ControlContext) -> LeaderTime {
-    LeaderTime { term: cx.term, clock_ms: cx.now.as_millis() as u64 }
 }
 
 /// The parts of the leader that requests act on.
@@ -140,9 +137,7 @@ impl RequestHandler<'_> {
                     cx.unlogged.record_statement(told);
                     return Ok(action(ClientReply::Done));
                 }
-                match cx.catalog.statements.is_news(&told, &cx.catalog.jobs)
-                    || cx.catalog.outcomes.ends_export(&told)
-                {
+                match cx.catalog.is_news(&told) {
                     true => propose(cx, &CatalogCommand::RecordStatement(told.into()), None, None),
                     false if told.has_ended() => RequestAction::IfCurrent(ClientReply::Done),
                     false => RequestAction::Reply(ClientReply::Done),
@@ -199,12 +194,13 @@ impl RequestHandler<'_> {
                 }
                 propose(cx, &CatalogCommand::ChangeName(request.clone()), None, None)
             }
-            ClientRequest::Claim(request) => match request.step {
-                ClaimStep::Cancel if cx.catalog.request_state(request.id) == Default::default() => {
-                    RequestAction::IfCurrent(ClientReply::Done)
-                }
-                _ => propose(cx, &CatalogCommand::Claim((**request, leader_time(cx)).into()), None, None),
-            },
+            ClientRequest::Claim(request) => {
+                propose(cx, &CatalogCommand::Claim((**request, LeaderTime::default()).into()), None, None)
+            }
+            ClientRequest::Publication(request) => {
+                ensure_valid(!request.step.is_too_long(), "a value for the request's record is too long")?;
+                propose(cx, &CatalogCommand::Publication(request.clone()), None, None)
+            }
             ClientRequest::InheritWrites(piece) => {
                 if piece.is_too_long() {
                     return Err(Failure::invalid("a piece of the recovered request ids is too long"));
@@ -212,9 +208,7 @@ impl RequestHandler<'_> {
                 propose(cx, &CatalogCommand::InheritWrites(piece.clone()), None, None)
             }
             &ClientRequest::RequestState(id) => {
-                let state =
-                    RequestState { answered_at: Some(leader_time(cx)), ..cx.catalog.request_state(id) };
-                RequestAction::IfCurrent(ClientReply::RequestState(state))
+                RequestAction::IfCurrent(ClientReply::RequestState(cx.catalog.request_state(id)))
             }
             ClientRequest::KeepSchema(name) => {
                 self.leases.renew_schema(cx, name);
@@ -290,7 +284,8 @@ impl RequestHandler<'_> {
         submission: &JobSubmission,
         is_submitting: bool,
     ) -> Result<RequestAction, Failure> {
-        if cx.catalog.check_retry(submission.id, submission.fingerprint.as_deref())? {
+        let mode = submission.plan.destination.mode;
+        if cx.catalog.check_resubmission(submission.id, submission.fingerprint.as_deref(), mode)? {
             return Ok(RequestAction::Reply(ClientReply::Done));
         }
         // While an earlier try may still be accepted, this one must not be refused, because that would mean
@@ -544,12 +539,16 @@ pub(super) fn check_submission(
     JobSubmission { plan, reads, metadata, .. }: &JobSubmission,
 ) -> Result<JobPlan, Failure> {
     let catalog = &cx.catalog;
+    let statement = metadata.statement.as_deref();
+    if catalog.has_records()
+        && statement.is_some_and(|it| it.output.is_some() && it.client_format < FormatVersion::V15)
+    {
+        return Err(outdated_writer());
+    }
     plan.destination.table.as_deref().map(|name| check_save(catalog, name)).transpose()?;
     check_replicas(plan.destination.replicas)?;
     let swapped_files = match plan.destination.mode {
-        SaveMode::Swap(_)
-            if metadata.statement.as_ref().is_some_and(|it| catalog.statements.has_older_rival(it)) =>
-        {
+        SaveMode::Swap(_) if statement.is_some_and(|it| catalog.statements.has_older_rival(it)) => {
             return Err(crate::protocol::change_conflict(
                 plan.destination.table.as_deref().unwrap_or_default(),
             ));

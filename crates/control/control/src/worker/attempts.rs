@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::ExtraSlots;
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     AttemptId, JobId, JobPlan, Member, OngoingAttempt, Pass, Redirect, StageId, TaskDescription, TaskError,
     TaskKey, TaskOutput, WorkerId,
@@ -120,9 +119,7 @@ impl LocalAttempts {
         self.resume_found_jobs(cx);
         for (&job, LocalJob { accepted, outputs, passes, counts, timeline, .. }) in &self.jobs {
             for (&stage, pass) in passes {
-                if cx.catalog.members.cluster_version() >= FormatVersion::V14
-                    && outputs.values().any(|it| it.pass == Some(pass.id))
-                {
+                if outputs.values().any(|it| it.pass == Some(pass.id)) {
                     events.push(WorkerEvent::ExistingPass(Box::new((
                         job,
                         *accepted,

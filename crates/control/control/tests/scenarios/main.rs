@@ -1,7 +1,6 @@
 //! Scripted scenarios on virtual time, each of which tests one rule. The simulator searches for unexpected
 //! failures, and these tests state what should happen and how soon.
 
-mod claims;
 mod client;
 mod cluster;
 mod departures;
@@ -12,8 +11,10 @@ mod jobs;
 mod lists;
 mod members;
 mod names;
+mod old_claims;
 mod plans;
 mod priorities;
+mod records;
 mod repair;
 mod request_ids;
 mod results;

@@ -167,7 +167,7 @@ fn a_retry_is_compared_by_its_bound_form_if_both_tries_have_one() {
         let request = RequestFingerprint { bound: Some(retry), options, ..FIRST };
         assert_eq!(is_taken_for_a_retry(cluster, &first, request), is_same, "{retry:?}");
     }
-    // A client of release 0.3.1 sends no bound form.
+    // The log of a cluster in format 13 has no bound form.
     assert!(is_taken_for_a_retry(cluster, &first, FIRST));
     assert!(!is_taken_for_a_retry(cluster, &first, RequestFingerprint { options: 0, ..FIRST }));
 }
@@ -241,7 +241,7 @@ fn a_request_is_not_a_retry_after_an_insert_into_its_input() {
 #[test]
 #[cfg(feature = "slow-tests")]
 fn a_write_is_never_repeated_however_many_requests_follow_it() {
-    use tidewater_control::protocol::{ClaimRequest, ClaimStep};
+    use tidewater_control::protocol::{ClaimRequest, ClaimStep, Decision};
 
     let mut cluster = TestCluster::new(1);
     let run = |cluster: &mut TestCluster, table| {
@@ -268,7 +268,7 @@ fn a_write_is_never_repeated_however_many_requests_follow_it() {
     assert_eq!(cluster.open("totals"), saved);
     for step in [
         ClaimStep::Begin { request: FIRST, saves_table: true, launched: None },
-        ClaimStep::GiveUp { launched: None },
+        ClaimStep::Decide(Decision::Leave),
     ] {
         let reply =
             cluster.request(ClientRequest::Claim(ClaimRequest { id: first, attempt: 1, step }.into()));

@@ -170,8 +170,7 @@ impl FailedAttempt<'_> {
             )));
         }
         match client.close_request(self.id, self.tracker, has_result).await {
-            Ok(true) => {}
-            Ok(false) => return Ok(Some(Doubt::CannotClose("the cluster's upgrade has not been finalized"))),
+            Ok(()) => {}
             Err(tidewater_client::Error::Failed(too_late)) if too_late.cause != Cause::SavedLongAgo => {
                 let is_spent =
                     has_result && matches!(failure.cause, Cause::ResultGone | Cause::Undeliverable);

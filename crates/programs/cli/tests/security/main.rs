@@ -120,7 +120,6 @@ impl RawClient {
             workers: &workers,
             io_limits: Default::default(),
             is_encrypted: false,
-            cluster_version: tidewater_types::format::FormatVersion::NEWEST,
             destination,
             overrides,
             partition_columns: &[],

@@ -19,11 +19,11 @@ fn check_release(version: u8) {
         .succeeded();
     (0..3).for_each(|worker| machines.restart(worker));
     machines.await_all_up();
-    assert_eq!(machines.run(&["cluster", "status", "--json"]).json()["format_version"], 13);
+    assert_eq!(machines.run(&["cluster", "status", "--json"]).json()["format_version"], 14);
 
     // This job was open when the folders were copied.
     let wait = || machines.run(&["job", "wait", "--request-id", "open"]);
-    if version < 13 {
+    if version < 14 {
         wait().ended_with(1, "upgraded from an older format");
     } else {
         machines.run(&["job", "cancel", "--request-id", "open"]).succeeded();
@@ -92,4 +92,9 @@ fn what_release_0_3_0_stored_opens_whole() {
 #[test]
 fn what_release_0_3_1_stored_opens_whole() {
     check_release(13);
+}
+
+#[test]
+fn what_release_0_4_0_stored_opens_whole() {
+    check_release(14);
 }

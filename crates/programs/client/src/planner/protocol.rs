@@ -160,7 +160,6 @@ pub struct JobRequest {
     /// How most workers use a spill store.
     pub spill_store: tidewater_types::SpillStoreUse,
     pub is_encrypted: bool,
-    pub cluster_version: tidewater_types::format::FormatVersion,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,
     /// The positions of the result's columns by which its output is partitioned.

@@ -421,7 +421,6 @@ impl PlannerSession {
             free_disk: request.free_disk,
             spill_store: request.spill_store,
             is_encrypted: request.is_encrypted,
-            cluster_version: request.cluster_version,
             destination: request.destination.clone(),
             overrides: request.overrides,
             partition_columns: if self.is_at_last_job() { &request.partition_columns } else { &[] },

@@ -94,7 +94,6 @@ pub fn request(original: &JobRequest, memory: ByteCount) -> JobRequest {
         free_disk: None,
         spill_store: Default::default(),
         is_encrypted: false,
-        cluster_version: original.cluster_version,
         destination: original.destination.clone(),
         overrides: PlanOverrides { split_size: Some(MAX_FILE_SIZE), ..PlanOverrides::default() },
         partition_columns: Vec::new(),

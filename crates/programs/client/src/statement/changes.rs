@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use tidewater_control::protocol::{ClaimRequest, ClaimState, ClaimStep, JobSummary};
+use tidewater_control::protocol::JobSummary;
 use tidewater_lake::{ChangeIntent, LakeWriter, RowBalance};
 use tidewater_s3::without_passwords;
 use tidewater_sql::{IfExists, StatementKind};
@@ -15,7 +15,7 @@ use tidewater_types::{Alteration, Cause, Failure, FailureKind, FilePositions, Ta
 
 use super::CheckedQuery;
 use super::lake_actions::LakeAction;
-use crate::output::{LakeTarget, commit_id, open_lake_table};
+use crate::output::{LakeTarget, open_lake_table};
 use crate::written_types::as_in_lake;
 use crate::{Client, Error, JobIdentity, Result, StatementTracker, TableSnapshot, run_blocking};
 
@@ -65,16 +65,15 @@ impl CheckedQuery {
         Some((without(deleted.end()), without(deleted.start())))
     }
 
-    /// Returns whether a lake table has recorded this request, which need not be possible to plan any more. It fails if a
+    /// Returns whether a lake table or the cluster has recorded this request, which need not be possible to plan any more. It fails if a
     /// different request had the id.
     pub async fn was_committed(&mut self, client: Option<&Client>) -> Result<bool> {
         let Some(path) = self.changed_path().filter(|_| self.identity.repeatable) else { return Ok(false) };
-        let id = commit_id(self.identity.id);
-        let recorded = async {
-            let table = open_lake_table(path, &self.environment.allowed).await?;
-            run_blocking(move || table.map_or(Ok(None), |table| Ok(table.recorded(&id)?))).await
+        let recorded = match (self.receipt_in(path).await, client) {
+            (Ok(None), Some(client)) => self.receipt_in_cluster(client).await,
+            (recorded, _) => recorded,
         };
-        match recorded.await {
+        match recorded {
             Ok(None) => Ok(false),
             Ok(Some(digest)) => self.check_recorded_request(digest, client).await.map(|()| true),
             Err(Error::Failed(failure)) if failure.kind == FailureKind::Faults => {
@@ -108,7 +107,13 @@ impl CheckedQuery {
         let writer = open_lake_table(path, &self.environment.allowed).await?.ok_or_else(|| {
             refusal("and SQL can change only a cluster's own tables, and those of Delta and Iceberg. To create a Delta table, add #format=delta")
         })?;
-        if let (LakeWriter::Iceberg(_), Some(client)) = (&writer, client) {
+        let may_be_idle = self.accepts_existing_table() && writer.exists()
+            || !writer.exists()
+                && matches!(
+                    self.kind(),
+                    StatementKind::Alter { alteration: Alteration::Drop { must_exist: false }, .. }
+                );
+        if let Some(client) = client.filter(|_| !may_be_idle) {
             self.check_not_forgotten(&name, path, client).await?;
         }
         let is_name_free = self.check_creation(&writer, path, client).await?;
@@ -133,37 +138,6 @@ impl CheckedQuery {
             }
         };
         Ok(())
-    }
-
-    /// An Iceberg table's ids go with it when it is dropped, so only the cluster can stop a retry from changing its successor.
-    async fn check_not_forgotten(&self, name: &str, path: &str, client: &Client) -> Result<()> {
-        // The others may succeed without a commit.
-        let always_commits = match self.kind() {
-            StatementKind::Insert { .. } => true,
-            StatementKind::Change { operation, .. } => *operation != TableOperation::Optimize,
-            StatementKind::CreateTable { .. } => !self.accepts_existing_table(),
-            _ => false,
-        };
-        let JobIdentity { id, repeatable } = self.identity;
-        if !always_commits
-            || !repeatable
-            || client.request_state(id).await?.claim != Some(ClaimState::Committed)
-        {
-            return Ok(());
-        }
-        // It is opened again, since another attempt may have just committed.
-        let table = open_lake_table(path, &self.environment.allowed).await?;
-        match run_blocking(move || table.map_or(Ok(None), |table| Ok(table.recorded(&commit_id(id))?)))
-            .await?
-        {
-            Some(_) => Ok(()),
-            None => Err(Failure::invalid(format!(
-                "a request with this id has succeeded, and \"{name}\" does not record it, as when a table has been dropped and \
-                 made again. So nothing ran now. Only if it should run again, use a new request id"
-            ))
-            .because(Cause::SavedLongAgo)
-            .into()),
-        }
     }
 
     fn intent(&self, name: &str, writer: &LakeWriter) -> Result<ChangeIntent> {
@@ -273,9 +247,10 @@ impl CheckedQuery {
         }
         let written = target.write(rows, self.effect.clone(), self.identity.id, digest).await?;
         target.discard_staging().await;
-        if let Some(claim) = self.claim
-            && let Err(error) = client.claim(ClaimRequest { step: ClaimStep::Commit, ..claim }).await
-        {
+        let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &self.lake else {
+            unreachable!("the statement has a lake table")
+        };
+        if let Err(error) = self.ask_to_commit(target.version()).await {
             written.discard().await;
             return Err(error);
         }

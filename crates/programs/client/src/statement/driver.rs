@@ -9,6 +9,8 @@ use tidewater_sql::{ExplainMode, IfExists, StatementKind};
 use tidewater_types::{Cause, Failure, JobId, OutputDestination};
 
 use super::{CheckedQuery, LastStep, QueryStep};
+use crate::error::no_job;
+use crate::request_claim::RequestClaim;
 use crate::{Client, Error, JobOptions, PreparedJob, PublicationState, Result, StatementTracker};
 
 /// The program for which a statement runs. It shows progress, knows when to cancel, and delivers the result.
@@ -125,14 +127,17 @@ impl CheckedQuery {
         options: &JobOptions,
         frontend: &mut F,
     ) -> Result<F::Outcome, F::Error> {
-        let has_found_table = matches!(last, LastStep::Done(_))
-            && self.accepts_existing_table()
-            && client.record.state() == PublicationState::NothingSent;
+        let has_sent_nothing =
+            matches!(last, LastStep::Done(_)) && client.record.state() == PublicationState::NothingSent;
+        let has_found_table = has_sent_nothing && self.accepts_existing_table();
         frontend.tracker().set_affected_rows(self.changed_rows());
         if has_found_table || self.has_left_lake_unchanged() {
             frontend.tracker().set_done_before();
         }
-        if has_found_table && self.identity.repeatable {
+        let is_recorded = has_sent_nothing
+            && self.lake_path.is_some()
+            && frontend.interruptible(self.record_nothing_to_do()).await?;
+        if has_found_table && self.identity.repeatable && !is_recorded {
             frontend.interruptible(self.submit_empty_job(client, options, frontend.tracker())).await?;
         }
         frontend.finish(self, last).await
@@ -152,7 +157,8 @@ impl CheckedQuery {
             let claim = ClaimRequest { id: self.identity.id, attempt: frontend.tracker().attempt(), step };
             frontend.interruptible(client.claim(claim)).await?;
             frontend.tracker().set_claimed();
-            self.claim = Some(claim);
+            let claim = client.claim_of(self.identity.id, frontend.tracker());
+            self.claim = Some(RequestClaim { step_of_format_14: ClaimStep::Commit, ..claim });
         }
         Ok(())
     }
@@ -161,7 +167,8 @@ impl CheckedQuery {
         matches!(self.kind(), StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. })
     }
 
-    /// Gives a request that has nothing to do a job, since a retry might otherwise find something.
+    /// Gives a request that has nothing to do a job, since a retry might otherwise find something. The request has that
+    /// job's outcome, and so has not succeeded while the job can be cancelled.
     async fn submit_empty_job(
         &self,
         client: &Client,
@@ -176,6 +183,14 @@ impl CheckedQuery {
         let QueryStep::Last(LastStep::FinalJob(mut job)) = step else { unreachable!("the query is one job") };
         job.plan.sql.clone_from(&self.sql);
         job.fingerprint = self.fingerprint_to_record(options);
-        job.of_statement(tracker, false).submit(client, self.identity, |_| {}, std::future::pending()).await
+        job.of_statement(tracker, false)
+            .submit(client, self.identity, |_| {}, std::future::pending())
+            .await?;
+        loop {
+            let report = client.watch(self.identity.id).await?.ok_or_else(|| no_job(self.identity.id))?;
+            if report.state.has_ended() {
+                return report.error.map_or(Ok(()), |failure| Err(failure.into()));
+            }
+        }
     }
 }

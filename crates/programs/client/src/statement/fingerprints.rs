@@ -29,12 +29,9 @@ impl CheckedQuery {
     }
 
     /// An INSERT or a change of rows is the same request whatever has become of its table.
-    fn as_retry(&self, mut fingerprint: RequestFingerprint) -> RequestFingerprint {
-        if matches!(self.kind(), StatementKind::Insert { .. } | StatementKind::Change { .. }) {
-            fingerprint.bound.iter_mut().for_each(|it| it.own_table = None);
-            fingerprint.details.iter_mut().for_each(|it| it.destination = None);
-        }
-        fingerprint
+    fn as_retry(&self, fingerprint: RequestFingerprint) -> RequestFingerprint {
+        let is_change = matches!(self.kind(), StatementKind::Insert { .. } | StatementKind::Change { .. });
+        if is_change { fingerprint.without_own_table() } else { fingerprint }
     }
 
     /// If the statement reads `output`, returns a fingerprint that does not depend on the files there.

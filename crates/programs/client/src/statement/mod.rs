@@ -14,6 +14,7 @@ mod driver;
 mod fingerprints;
 mod lake_actions;
 mod lake_digest;
+mod lake_requests;
 mod local_result;
 mod locations;
 mod names;
@@ -25,7 +26,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use tidewater_control::protocol::{ClaimRequest, FirstTry};
+use tidewater_control::protocol::FirstTry;
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{Alteration, Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
@@ -40,6 +41,7 @@ use crate::names::{NewName, Resolver};
 use crate::options::JobOptions;
 use crate::planner::{BindRequest, BoundStatement, ChangeEffect, StoredTable, TableSource};
 use crate::provenance::PathInput;
+use crate::request_claim::RequestClaim;
 use crate::target::TargetTable;
 use crate::written_types::with_partition_marks;
 use crate::{Client, JobIdentity, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
@@ -73,7 +75,7 @@ pub struct CheckedQuery {
     /// The `now()` of that request, if this try computes its rows again.
     first_now_us: Option<u64>,
     /// Its claim on that id, once the cluster has it.
-    claim: Option<ClaimRequest>,
+    claim: Option<RequestClaim>,
     effect: ChangeEffect,
     /// How often it has started again because another statement changed its table.
     conflicts: u32,

@@ -1,7 +1,7 @@
 //! What the planner is told of the cluster.
 
 use tidewater_control::protocol::{CatalogVersion, WorkerLiveness};
-use tidewater_types::format::{Build, FormatVersion};
+use tidewater_types::format::Build;
 use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, Member};
 
 use crate::{Client, Result};
@@ -15,8 +15,6 @@ pub struct PlanningTarget {
     pub free_disk: Option<ByteCount>,
     pub spill_store: tidewater_types::SpillStoreUse,
     pub is_encrypted: bool,
-    /// It is `None` if there is no cluster. One that is started for the statement has the newest version.
-    pub cluster_version: Option<FormatVersion>,
     /// Whether the leader, and so every worker that runs a job's tasks, has the client's build, and no older one can
     /// take over.
     pub has_own_build: bool,
@@ -55,7 +53,6 @@ impl PlanningTarget {
             free_disk,
             spill_store,
             is_encrypted,
-            cluster_version: Some(cluster.cluster_version),
             has_own_build,
             as_of: cluster.as_of,
         })

@@ -240,7 +240,8 @@ impl CheckedQuery {
             false => self.restarts += 1,
         }
         let parsed = Self::parse(self.sql.clone(), self.environment.clone(), self.planner.renewed()).await?;
-        let Self { restarts, conflicts, identity, claim, needs_job, .. } = *self;
+        let Self { restarts, conflicts, identity, needs_job, .. } = *self;
+        let claim = self.claim.take();
         let earlier_inputs = std::mem::take(&mut self.earlier_inputs);
         let fresh = Self { restarts, conflicts, identity, claim, earlier_inputs, needs_job, ..parsed };
         std::mem::replace(self, fresh).close().await;
@@ -256,16 +257,13 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget {
-            workers, io_limits, free_disk, spill_store, is_encrypted, cluster_version, ..
-        } = target;
+        let PlanningTarget { workers, io_limits, free_disk, spill_store, is_encrypted, .. } = target;
         Ok(JobRequest {
             workers,
             io_limits,
             free_disk,
             spill_store,
             is_encrypted,
-            cluster_version: cluster_version.unwrap_or(tidewater_types::format::FormatVersion::NEWEST),
             destination: self.destination(options),
             overrides: options.overrides,
             partition_columns: match &self.lake {

@@ -25,7 +25,6 @@ use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction, StepBudget};
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     ByteCount, Failure, FileId, JobId, JobReport, JobState, Priority, RedoneReport, TaskOutput, WorkerId,
 };
@@ -583,7 +582,7 @@ impl JobManager {
 
 /// An unlogged job saves no run, because a version of the catalog does not tell it from the next of its id.
 fn set_store_uses(cx: &ControlContext, sessions: &Sessions, id: JobId, schedule: &mut JobScheduler) {
-    if cx.consensus.cluster_version() >= FormatVersion::V14 && !cx.unlogged.jobs.is_open(id) {
+    if !cx.unlogged.jobs.is_open(id) {
         for worker in cx.workers().map(|member| member.id) {
             schedule
                 .set_store_use(worker, sessions.get(worker).map(|it| it.resources.store).unwrap_or_default());

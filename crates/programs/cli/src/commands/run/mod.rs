@@ -17,7 +17,6 @@ use tidewater_client::{
     RequestFingerprint, SchemaName, StatementKind, StatementTracker, Step, Target, TemporarySchema, UTC,
     check_table_names, defines_names, is_plainly_a_query,
 };
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
 
 use self::folder_export::FolderExport;
@@ -429,11 +428,7 @@ impl QueryRun<'_> {
             query.set_output_partitions(self.monitor.partition_columns(&*query.result_schema()?));
         }
         let temporary = self.temporary.insert(TemporaryCluster::new()?);
-        let target = PlanningTarget {
-            free_disk: temporary.free_disk(),
-            cluster_version: Some(FormatVersion::NEWEST),
-            ..target
-        };
+        let target = PlanningTarget { free_disk: temporary.free_disk(), ..target };
         let planning = async { if plans_ahead { query.plan_ahead(target, &options).await } else { Ok(()) } };
         let starting = async {
             let (planned, cluster) =

@@ -233,7 +233,7 @@ impl QueryRun<'_> {
         if let Some(job) = &mut prepared {
             interrupts.guard(self.monitor.record_origin(client, self.name, job)).await?;
             if !self.args.detach {
-                interrupts.guard(job.allow_restart(client, self.name)).await?;
+                job.allow_restart(self.name);
             }
         }
         self.require_claim(client);

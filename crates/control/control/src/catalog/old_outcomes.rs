@@ -1,34 +1,27 @@
-//! Gives each request id one outcome: it is either published, or closed for good.
+//! How format 14 gave each request id one outcome, and how the formats up to it kept the outcomes of jobs with such ids.
 //!
-//! The catalog itself publishes a save. A client publishes an export or a change to a lake table, and asks first. So the
-//! log orders every publication against every failure:
-//!
-//! | Step | Comes before | Is refused if |
-//! |---|---|---|
-//! | [`Decision::Export`], [`ClaimStep::Commit`], or the job with the id | A publication | The id is closed |
-//! | [`Decision::Close`], [`Decision::Cancel`] | Saying that the request has failed | Another attempt may be publishing |
-//!
-//! A job that fails closes its id too, since its outcome never changes. No clock is involved, so it does not matter when
-//! an attempt was started, how long it was paused, or which leader it reaches.
-//!
-//! [`ClaimStep::Commit`]: crate::protocol::ClaimStep::Commit
+//! This decides what old log entries do, and serves a cluster until it is finalized, so it must never change. Format 15
+//! moves all of it into [records](super::requests), because each of these queues forgot its part of a request by itself.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Failure, FailureKind, JobId, Statement, StatementState};
+use tidewater_types::{ByteCount, Failure, FailureKind, JobId, Statement, StatementState};
 
-use super::Catalog;
-use super::jobs::MAX_NAMED_OUTCOMES;
+use super::jobs::RememberedOutcome;
+use super::{Catalog, Jobs};
 use crate::protocol::Decision;
+
+pub(super) const MAX_NAMED_OUTCOMES: usize = 8192;
+const MAX_OLDER_WRITES: usize = 1024;
 
 /// Both queues have their oldest entry first.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Outcomes {
-    closed: VecDeque<JobId>,
+    pub(super) closed: VecDeque<JobId>,
     /// The attempts that may publish an export, or have. One whose client died stays, since it might only be paused. One
     /// that succeeded stays, since its statement's record is forgotten much sooner than its job.
-    exporting: VecDeque<(JobId, u64)>,
+    pub(super) exporting: VecDeque<(JobId, u64)>,
 }
 
 impl Outcomes {
@@ -73,6 +66,41 @@ fn remember<T: PartialEq>(queue: &mut VecDeque<T>, entry: T) {
     }
 }
 
+impl Jobs {
+    /// If the end of this job would push out the outcome of an export, keeps the export's id.
+    pub(super) fn keep_oldest_export(&mut self, ending: JobId, filter_size: ByteCount) {
+        if self.named.len() == MAX_NAMED_OUTCOMES
+            && self.open(ending).is_some_and(|open| open.job.fingerprint.is_some())
+            && let Some(oldest) = self.named.front()
+            && !self.is_write(oldest)
+            && !self.without_export.contains(&oldest.id)
+        {
+            self.past_exports.add(oldest.id, filter_size);
+        }
+    }
+
+    /// If the next outcome with a request id would push out that of a write, moves the write to safety.
+    pub(super) fn keep_oldest_write(&mut self, filter_size: ByteCount) {
+        if self.named.len() < MAX_NAMED_OUTCOMES
+            || !self.named.front().is_some_and(|oldest| self.is_write(oldest))
+        {
+            return;
+        }
+        if self.older_writes.len() == MAX_OLDER_WRITES
+            && let Some(oldest) = self.older_writes.pop_front()
+        {
+            self.past_writes.add(oldest.id, filter_size);
+            self.forget(&oldest);
+        }
+        self.older_writes.extend(self.named.pop_front());
+    }
+
+    /// A retry finds a successor's write only through the ids before it.
+    pub(super) fn is_write(&self, entry: &RememberedOutcome) -> bool {
+        !entry.is_read && (entry.outcome.is_ok() || self.restarted.contains(&entry.id))
+    }
+}
+
 impl Catalog {
     /// The exports from before format 14 may be publishing without having asked, so their ids can never be closed.
     pub(super) fn keep_earlier_exports_open(&mut self) {
@@ -102,9 +130,9 @@ impl Catalog {
                 } else if self.jobs.outcome(id) == Some(Ok(())) && !has_result {
                     return Err(Failure::data(format!("job {id} has the same request id and has succeeded")));
                 }
-                self.close(id)?;
+                self.old_close(id)?;
             }
-            Decision::Cancel => self.cancel(id)?,
+            Decision::Cancel => self.old_cancel(id)?,
         }
         Ok(())
     }
@@ -117,7 +145,7 @@ impl Catalog {
         if is_known { Ok(()) } else { self.jobs.check_never_saved(id) }
     }
 
-    fn close(&mut self, id: JobId) -> Result<(), Failure> {
+    fn old_close(&mut self, id: JobId) -> Result<(), Failure> {
         self.outcomes.check_not_exporting(id)?;
         self.claims.revoke_attempts(id)?;
         remember(&mut self.outcomes.closed, id);
@@ -125,7 +153,7 @@ impl Catalog {
     }
 
     /// Leaves the id open if there is nothing to stop, as after a delivery.
-    fn cancel(&mut self, id: JobId) -> Result<(), Failure> {
+    fn old_cancel(&mut self, id: JobId) -> Result<(), Failure> {
         if self.jobs.is_open(id) {
             // The job decides the outcome, but it must not start again.
             return self.claims.revoke_attempts(id);
@@ -147,7 +175,7 @@ impl Catalog {
         };
         drop(records);
         if has_work_left {
-            self.close(id)?;
+            self.old_close(id)?;
             let cancelled = Failure::new(FailureKind::Cancelled, "the statement was cancelled");
             self.statements.fail_request(id, &cancelled);
         }

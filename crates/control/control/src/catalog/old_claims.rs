@@ -1,14 +1,11 @@
-//! The request ids of statements that have begun, and that no job has yet.
+//! How formats 13 and 14 kept the request ids of statements that had begun, and that no job had yet.
 //!
-//! A change runs several jobs, of which only the last has the request's id. A change to a lake table has no such job at
-//! all. So each attempt claims the id first, and no different request can use it from then on.
+//! This decides what old log entries do, and serves a cluster until it is finalized, so it must never change. Format 15
+//! moves all of it into [records](super::requests).
 //!
-//! **An attempt that has begun may commit only while the claim lists it as live,** so forgetting one revokes it. So does
-//! [closing the id](super::outcomes), which also stops the attempts that have not begun. Version 13 cannot close an id. Its
-//! clients revoke the attempts whose processes are older than a failure, and those steps remain for them and for old logs.
-//!
-//! A job's outcome never changes. So if the last job loses a race at its commit, or an input file is touched, the claim
-//! passes to a *successor* id, under which the request starts again. Outputs still know the request by its first id.
+//! An attempt that has begun may commit only while the claim lists it as live, so forgetting one revokes it. So does
+//! [closing the id](super::old_outcomes). Version 13 could not close an id. Its clients revoked the attempts whose processes were
+//! older than a failure.
 
 use std::collections::VecDeque;
 
@@ -16,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::{Failure, FailureKind, JobId, LeaderTime, Statement, StatementState};
 
 use super::Catalog;
-use super::jobs::MAX_NAMED_OUTCOMES;
+use super::old_outcomes::MAX_NAMED_OUTCOMES;
 use crate::fingerprint::RequestText;
-use crate::protocol::{ClaimRequest, ClaimState, ClaimStep, RequestFingerprint, RequestState};
+use crate::protocol::{ClaimRequest, ClaimState, ClaimStep, RequestFingerprint};
 
 const MAX_ATTEMPTS: usize = 16;
 const MAX_REVOCATIONS: usize = 1024;
@@ -28,7 +25,7 @@ const FORGOTTEN_ATTEMPTS: u64 = u64::MAX;
 /// Both queues have their oldest entry first.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Claims {
-    claims: VecDeque<Claim>,
+    pub(super) claims: VecDeque<Claim>,
     /// When each id was last given up or cancelled. This outlasts the claim, and needs none.
     revocations: VecDeque<Revocation>,
 }
@@ -43,17 +40,17 @@ struct Revocation {
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct Claim {
-    id: JobId,
+pub(super) struct Claim {
+    pub id: JobId,
     /// The input is left out, since a retry may read newer rows as long as nothing has been committed.
-    text: RequestText,
-    attempts: Vec<(u64, AttemptState)>,
+    pub text: RequestText,
+    pub attempts: Vec<(u64, AttemptState)>,
     /// Whether a client has confirmed that the lake table has the change.
-    is_committed: bool,
+    pub is_committed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum AttemptState {
+pub(super) enum AttemptState {
     Running,
     Revoked,
     /// It may have sent a commit to a lake table, and so can no longer be stopped.
@@ -75,13 +72,7 @@ impl Claims {
 
     /// Fails if a different request has claimed the id.
     pub(super) fn check_request(&self, id: JobId, request: &RequestFingerprint) -> Result<(), Failure> {
-        match self.find(id).and_then(|claim| claim.text.difference_to(request.text())) {
-            Some(difference) => Err(Failure::invalid(format!(
-                "the request id already belongs to a statement that {difference}. That statement may have changed its \
-                 table, or may yet. Use a new request id only if this request should run in addition to it"
-            ))),
-            None => Ok(()),
-        }
+        self.find(id).map_or(Ok(()), |claim| claim.text.check_same(request.text()))
     }
 
     pub(super) fn state(&self, id: JobId) -> Option<ClaimState> {
@@ -118,7 +109,7 @@ impl Claims {
         }
     }
 
-    fn pass(&mut self, id: JobId, successor: JobId) {
+    pub(super) fn pass(&mut self, id: JobId, successor: JobId) {
         if let Some(claim) = self.find_mut(id) {
             claim.id = successor;
         }
@@ -206,29 +197,14 @@ impl Claims {
 }
 
 impl Catalog {
-    pub fn request_state(&self, id: JobId) -> RequestState {
-        let first_id = self.jobs.first_id(id);
-        RequestState {
-            claim: self.claims.state(id),
-            may_be_old_export: self.jobs.may_be_old_export(first_id),
-            successor: self.jobs.successor(id),
-            first_try: self.jobs.first_try(id),
-            answered_at: None,
-            is_closed: self.outcomes.is_closed(id),
-            first_id: (first_id != id).then_some(first_id),
-        }
+    /// Checks a job's submitter against the claim.
+    pub(super) fn check_old_claim(&self, statement: &Statement) -> Result<(), Failure> {
+        let has_begun =
+            statement.has_claimed || self.claims.was_revoked_since(statement.id, statement.launched);
+        self.claims.check_not_revoked(statement.id, statement.attempt, has_begun)
     }
 
-    /// Lets the request of a job that is about to fail start again, unless it has no attempt left.
-    pub(super) fn pass_to_successor(&mut self, id: JobId) {
-        if self.claims.state(id) == Some(ClaimState::Open) {
-            let successor = self.jobs.pass_request_id(id);
-            self.claims.pass(id, successor);
-            self.statements.pass(id, successor, &mut self.jobs);
-        }
-    }
-
-    pub(super) fn claim(
+    pub(super) fn old_claim(
         &mut self,
         ClaimRequest { id, attempt, step }: ClaimRequest,
         at: LeaderTime,

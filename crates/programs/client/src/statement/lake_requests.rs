@@ -1,0 +1,90 @@
+//! Ties a request that changes a lake table to its record in the cluster.
+//!
+//! The table's own receipt keeps two attempts from both committing to it. The record adds what a table cannot know: that an
+//! attempt was allowed to commit to an earlier table of that name, or has succeeded without a commit.
+
+use tidewater_control::protocol::{ClaimState, PublicationStep, RequestRecord, RequestState};
+use tidewater_datasource::LakeVersion;
+use tidewater_sql::StatementKind;
+use tidewater_types::{Cause, Failure, TableOperation};
+
+use super::CheckedQuery;
+use crate::output::{commit_id, open_lake_table};
+use crate::{Client, Permission, Result, run_blocking};
+
+/// The first byte of the name of a write. A digest of the table's UUID follows it.
+const COMMIT: u8 = b'C';
+/// The request's digest follows this one, as it would stand in the table's receipt.
+const NOTHING_TO_DO: u8 = b'N';
+
+/// Returns the digest of a request that has found nothing to commit.
+fn digest_without_commit(record: &RequestRecord) -> Option<i64> {
+    let digest = record.staged.as_ref()?.strip_prefix(&[NOTHING_TO_DO])?;
+    digest.try_into().ok().map(i64::from_le_bytes)
+}
+
+impl CheckedQuery {
+    /// Returns the digest that the table at `path` has recorded with the request's id.
+    pub(super) async fn receipt_in(&self, path: &str) -> Result<Option<i64>> {
+        let id = commit_id(self.identity.id);
+        let table = open_lake_table(path, &self.environment.allowed).await?;
+        run_blocking(move || table.map_or(Ok(None), |table| Ok(table.recorded(&id)?))).await
+    }
+
+    /// Like [`Self::receipt_in`], for a request that has succeeded without a commit.
+    pub(super) async fn receipt_in_cluster(&self, client: &Client) -> Result<Option<i64>> {
+        Ok(client.request_record(self.identity.id).await?.as_ref().and_then(digest_without_commit))
+    }
+
+    /// Refuses to change a table that lacks the receipt of a request which has succeeded.
+    pub(super) async fn check_not_forgotten(&self, name: &str, path: &str, client: &Client) -> Result<()> {
+        if !self.identity.repeatable {
+            return Ok(());
+        }
+        let RequestState { claim, record, .. } = client.request_state(self.identity.id).await?;
+        let has_found_nothing = match record {
+            Some(record) => digest_without_commit(&record).is_some(),
+            None => matches!(self.kind(), StatementKind::Change { operation: TableOperation::Optimize, .. }),
+        };
+        // The table is opened again, since another attempt may have just committed.
+        if claim != Some(ClaimState::Committed) || has_found_nothing || self.receipt_in(path).await?.is_some()
+        {
+            return Ok(());
+        }
+        Err(Failure::invalid(format!(
+            "a request with this id has succeeded, and \"{name}\" does not record it, as when a table has been dropped and \
+             made again. So nothing ran now. Only if it should run again, use a new request id"
+        ))
+        .because(Cause::SavedLongAgo)
+        .into())
+    }
+
+    /// Comes before a commit to `table`, which is absent if the commit creates it.
+    pub(super) async fn ask_to_commit(&self, table: Option<LakeVersion>) -> Result<()> {
+        let uuid = table.map(|it| crate::fingerprint::digest(&it.uuid).to_le_bytes());
+        self.ask_for(COMMIT, uuid.unwrap_or_default()).await
+    }
+
+    /// Comes before a request succeeds without a commit, since a retry might otherwise find something to do. Returns false
+    /// if the cluster keeps no record of it.
+    pub(super) async fn record_nothing_to_do(&self) -> Result<bool> {
+        let Some(claim) = &self.claim else { return Ok(false) };
+        if claim.recorded().await?.is_none() {
+            return Ok(false);
+        }
+        self.ask_for(NOTHING_TO_DO, self.digest().to_le_bytes()).await?;
+        claim.ask(PublicationStep::Confirm).await.map(|_| true)
+    }
+
+    async fn ask_for(&self, kind: u8, digest: [u8; 8]) -> Result<()> {
+        let Some(claim) = &self.claim else { return Ok(()) };
+        match claim.ask_to_publish(&[&[kind][..], &digest].concat(), None).await? {
+            Permission::Granted => Ok(()),
+            Permission::Taken(_) => Err(Failure::data(
+                "an earlier attempt at this request has ended it, or was allowed to commit before the table was created, \
+                 dropped or made again, so this attempt changed nothing",
+            )
+            .into()),
+        }
+    }
+}
