@@ -111,12 +111,11 @@ def a_late_job_of_the_last_release_spares_newer_rows(folder):
     Bug: 934
     """
     jobs = {}
-    # Only workers of 0.3.1 talk to both clients.
-    with local_cluster(folder, binary=released("0.3.1")) as cluster:
+    with local_cluster(folder, binary=released("0.3.0")) as cluster:
         for name in "control", "out":
             ok(run(folder, day_one("old"), "--output", name, *PLAIN_BY_DAY))
             jobs[name] = subprocess.check_output([released("0.3.0"), "run", day_one("late"), "--detach", *cluster], text=True).strip()
-        wait(lambda: all(state_of(job, cluster) == "succeeded" for job in jobs.values()), "the jobs to end")
+            ok(tidewater("job", "wait", jobs[name], *cluster, binary=released("0.3.0")))
     with local_cluster(folder) as cluster:
         ok(tidewater("cluster", "finalize", *cluster))
 

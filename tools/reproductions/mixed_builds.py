@@ -9,9 +9,9 @@ from harness import Cluster, case, expect, main, ok, options, released, wait
 
 
 def traced_old_release(folder):
-    """Release 0.3.1 converts these times rightly, so only a trace of the files that it creates shows whether it took part."""
+    """Release 0.4.0 converts these times rightly, so only a trace of the files that it creates shows whether it took part."""
     trace = f"strace -f --seccomp-bpf -y -e trace=open,openat,openat2 -A -o {folder}/old.trace"
-    (program := folder / "old").write_text(f'#!/bin/sh\nexec {trace} {released("0.3.1")} "$@"\n')
+    (program := folder / "old").write_text(f'#!/bin/sh\nexec {trace} {released("0.4.0")} "$@"\n')
     program.chmod(0o755)
     return program
 
@@ -53,12 +53,12 @@ def expect_exact_export(folder, cluster, *flags, files=12, fault=lambda: None):
     created = [line for line in (folder / "old.trace").read_text().splitlines() if "O_CREAT" in line]
     assert created, "the trace lacks even the workers' own files"
     exported = [line for line in created if re.search(rf"{re.escape(str(folder))}/(d/|\.tidewater)", line)]
-    expect(not exported, f"0.3.1 has written a part of the export: {exported[:1]}")
+    expect(not exported, f"0.4.0 has written a part of the export: {exported[:1]}")
 
 
 @case
 def an_export_does_not_mix_two_builds(folder):
-    """One export converts all its rows alike, although one member of three still runs 0.3.1.
+    """One export converts all its rows alike, although one member of three still runs 0.4.0.
 
     Bug: 1420
     """
@@ -70,7 +70,7 @@ def an_export_does_not_mix_two_builds(folder):
 
 @case
 def an_old_elastic_worker_writes_no_export_after_finalize(folder):
-    """Once `cluster finalize` has succeeded, no worker of 0.3.1 stores wrong values.
+    """Once `cluster finalize` has succeeded, no worker of 0.4.0 stores wrong values.
 
     Bug: 1420
     """
@@ -84,7 +84,7 @@ def an_old_elastic_worker_writes_no_export_after_finalize(folder):
 
 @case
 def a_large_export_is_exact_across_a_rollback(folder):
-    """An export that could be direct is exact, although a rollback starts its job again on 0.3.1.
+    """An export that could be direct is exact, although a rollback starts its job again on 0.4.0.
 
     Bug: 1421
     """

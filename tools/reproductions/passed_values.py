@@ -23,7 +23,7 @@ def table(folder, name, **row):
 
 
 def old_cluster(folder):
-    return LocalCluster(released("0.3.1"), folder / "old", "--workers", 1, "--cores", 1, "--memory", "256MiB")
+    return LocalCluster(released("0.4.0"), folder / "old", "--workers", 1, "--cores", 1, "--memory", "256MiB")
 
 
 @case
@@ -105,7 +105,7 @@ def a_char_is_found_in_its_export(folder):
 
 @case
 def both_releases_of_the_client_agree_on_a_char(folder):
-    """A 0.3.1 client must delete the 'a' that a new client inserted, before finalize or after a rollback.
+    """A 0.4.0 client must delete the 'a' that a new client inserted, before finalize or after a rollback.
 
     Bug: 1103
     """
@@ -115,8 +115,8 @@ def both_releases_of_the_client_agree_on_a_char(folder):
         def left(declared):
             ok(run(f"CREATE OR REPLACE TABLE t (k INT, c {declared})", *cluster))
             ok(run("INSERT INTO t VALUES (1, 'a')", *cluster))
-            ok(run("INSERT INTO t VALUES (2, 'a')", *cluster, binary=released("0.3.1")))
-            ok(run("DELETE FROM t WHERE c = 'a'", *cluster, binary=released("0.3.1")))
+            ok(run("INSERT INTO t VALUES (2, 'a')", *cluster, binary=released("0.4.0")))
+            ok(run("DELETE FROM t WHERE c = 'a'", *cluster, binary=released("0.4.0")))
             return rows(run("SELECT k FROM t WHERE c = 'a'", *cluster))
 
         assert not left("STRING")
@@ -125,7 +125,7 @@ def both_releases_of_the_client_agree_on_a_char(folder):
 
 @case
 def old_workers_break_a_tie_by_a_parsed_column(folder):
-    """With a new client, 0.3.1's workers must pick the row that either release picks by itself.
+    """With a new client, 0.4.0's workers must pick the row that either release picks by itself.
 
     Bug: 1104
     """
@@ -133,7 +133,7 @@ def old_workers_break_a_tie_by_a_parsed_column(folder):
     sql = f"SELECT x, y FROM (SELECT x, to_date(d, 'dd.MM.yyyy') AS y, row_number() OVER (ORDER BY g) AS r FROM '{folder}/t.csv') WHERE r = 1"
     with old_cluster(folder):
         cluster = "--cluster", folder / "old"
-        assert rows(run(sql)) == rows(run(sql, *cluster, binary=released("0.3.1"))) == ["b,2027-01-13"]
+        assert rows(run(sql)) == rows(run(sql, *cluster, binary=released("0.4.0"))) == ["b,2027-01-13"]
         expect((done := run(sql, *cluster)).returncode or rows(done) == ["b,2027-01-13"], f"they pick {done.stdout.split()[1:]}")
 
 
@@ -150,7 +150,7 @@ def greatest_does_not_round_long_ids(folder):
 
 @case
 def a_new_client_compares_a_decimal_with_text_on_old_workers(folder):
-    """What ran before must run with a new client on 0.3.1's workers.
+    """What ran before must run with a new client on 0.4.0's workers.
 
     Bug: 1106
     """
@@ -161,15 +161,15 @@ def a_new_client_compares_a_decimal_with_text_on_old_workers(folder):
                "SELECT (SELECT count(*) FROM t WHERE k < a.r[0]) AS n FROM (SELECT array(k * 1e0) AS r FROM t) AS a"]
     with old_cluster(folder):
         cluster = "--cluster", folder / "old"
-        ok(run(f"CREATE TABLE t AS SELECT * FROM '{folder}/t.csv'", *cluster, binary=released("0.3.1")))
-        assert all(rows(run(sql, *cluster, binary=released("0.3.1"))) for sql in queries)
+        ok(run(f"CREATE TABLE t AS SELECT * FROM '{folder}/t.csv'", *cluster, binary=released("0.4.0")))
+        assert all(rows(run(sql, *cluster, binary=released("0.4.0"))) for sql in queries)
         failed = [done.stderr.splitlines()[0] for sql in queries if (done := run(sql, *cluster)).returncode]
         expect(not failed, str(failed))
 
 
 @case
 def a_new_client_reads_the_strings_of_an_array_on_old_workers(folder):
-    """["1/31/2027"] and ["101", "NA"] are the same text for a new client on 0.3.1's workers as for 0.3.1's client.
+    """["1/31/2027"] and ["101", "NA"] are the same text for a new client on 0.4.0's workers as for 0.4.0's client.
 
     Bug: 1106
     """
@@ -183,7 +183,7 @@ def a_new_client_reads_the_strings_of_an_array_on_old_workers(folder):
 
 @case
 def a_new_client_reads_nested_local_dates_on_old_workers(folder):
-    """JSON that both releases read must be read by a new client on 0.3.1's workers.
+    """JSON that both releases read must be read by a new client on 0.4.0's workers.
 
     Bug: 1106
     """
@@ -191,7 +191,7 @@ def a_new_client_reads_nested_local_dates_on_old_workers(folder):
         def read(day, binary=None):
             return run("SELECT max(s) FROM t", *table(folder, "t", s={"day": day}), "--cluster", folder / "old", binary=binary)
 
-        assert rows(read("2027-01-31")) and rows(read("1/31/2027", released("0.3.1")))
+        assert rows(read("2027-01-31")) and rows(read("1/31/2027", released("0.4.0")))
         (folder / "s.json").write_text('{"s": {"day": "1/31/2027"}, "kg": [1.5, "NaN"]}')
         stated = f"SELECT max(s).day, max(array_min(kg)) FROM '{folder}/s.json#types=s.day:VARCHAR'"
         assert rows(run(stated, "--cluster", folder / "old")) == ["1/31/2027,1.5"]
@@ -225,7 +225,7 @@ def a_time_in_an_array_is_cut_as_it_is_written(folder):
 
 @case
 def old_workers_keep_a_late_version_apart(folder):
-    """With a new client, 0.3.1's workers must keep 1.10 apart from 1.1 after the sample, or fail.
+    """With a new client, 0.4.0's workers must keep 1.10 apart from 1.1 after the sample, or fail.
 
     Bug: 1368
     """
@@ -240,7 +240,7 @@ def old_workers_keep_a_late_version_apart(folder):
 
 @case
 def old_workers_write_delta_folders_that_deltalake_can_change(folder):
-    """With a new client, 0.3.1's workers must write a partition from which `deltalake` can delete.
+    """With a new client, 0.4.0's workers must write a partition from which `deltalake` can delete.
 
     Bug: 980
     """
@@ -338,7 +338,7 @@ def a_load_of_json_that_0_3_0_began_goes_on_unchanged(folder):
 
 @case
 def a_late_separator_of_times_is_seen_before_finalize(folder):
-    """One hour is not two groups on a cluster of 0.3.1 either, if a space first comes after a sample with `T`.
+    """One hour is not two groups on a cluster of 0.4.0 either, if a space first comes after a sample with `T`.
 
     Bug: 1246
     """
@@ -348,13 +348,11 @@ def a_late_separator_of_times_is_seen_before_finalize(folder):
     expect(done.returncode or rows(done) == ["1"], done.stdout)
 
 
-@open_bug
+@case
 def a_long_json_number_equals_itself_on_old_workers(folder):
     """A number that `->>` takes from a row equals the same one from a constant, as it does in either release alone.
 
-    Class: WRONG
-    Cause: the client computes the constant and the workers the row, and only those of 0.3.1 round it to a double.
-    Fix: see journal/bugs/two-releases-in-one-query.md.
+    Bug: 1909
     """
     document = '{"n": 1234567890123456.78}'
     words = f"SELECT count(*) FROM t WHERE (doc ->> 'n') = ('{document}' ->> 'n')", *table(folder, "t", doc=document)
@@ -365,7 +363,7 @@ def a_long_json_number_equals_itself_on_old_workers(folder):
             job = ok(tidewater("run", *words, "--detach", *cluster, binary=binary)).stdout.strip()
             return rows(tidewater("job", "wait", job, "--format", "csv", *cluster, binary=binary))
 
-        assert rows(run(*words)) == count(released("0.3.1")) == ["1"]
+        assert rows(run(*words)) == count(released("0.4.0")) == ["1"]
         expect((found := count()) == ["1"], f"it counts {found}")
 
 

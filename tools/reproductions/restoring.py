@@ -71,10 +71,11 @@ def a_backup_keeps_the_types_that_older_files_do_not_declare(folder):
     Bug: 1217
     """
     tests = {"times": "CAST(x AS DATE) = DATE '2027-01-02'", "sums": "x < 1.4", "codes": "x = 'a '"}
-    # Only workers of 0.3.1 talk to both clients.
+    # Workers of 0.3.1 talk to its clients, which declare types, and to those of 0.3.0.
     with LocalCluster(released("0.3.1"), folder / "cluster", "--workers", 3, "--cores", 1, "--memory", "64MiB"):
         cluster = "--cluster", folder / "cluster"
-        ok(tidewater("run", "CREATE TABLE sums AS SELECT sum(1) AS x; CREATE TABLE codes (x CHAR(4)); INSERT INTO codes VALUES ('a')", *cluster))
+        ok(tidewater("run", "CREATE TABLE sums AS SELECT sum(1) AS x; CREATE TABLE codes (x CHAR(4)); INSERT INTO codes VALUES ('a')", *cluster,
+                     binary=released("0.3.1")))
         older = ("CREATE TABLE times (x TIMESTAMP); INSERT INTO times VALUES ('2027-01-01 20:00:00'); "
                  "INSERT INTO sums VALUES (7); INSERT INTO codes VALUES ('b')")
         ok(subprocess.run([released("0.3.0"), "run", older, *cluster], capture_output=True, text=True, timeout=120))

@@ -269,17 +269,16 @@ def a_copy_elsewhere_does_not_settle_an_export(folder):
 
 
 @case
-def an_export_that_began_before_finalize_is_not_called_failed(folder):
-    """`job cancel` does not close the id of an export from before `cluster finalize`, whose client may not ask before it publishes."""
-    with local_cluster(folder, binary=released("0.3.1")):
+def an_export_that_began_before_finalize_has_one_outcome(folder):
+    """A client that was paused before `cluster finalize` asks the record that the cluster has afterwards."""
+    with local_cluster(folder, binary=released("0.4.0")):
         pass
-    with database(folder) as db:
-        with paused_during_its_job(db, "night", "--output", folder / "out") as finish:
-            ok(tidewater("cluster", "finalize", *db.flags))
-            ok(job(db, "cancel", "night"))
-            state = shown(db, "night")["state"]
-            code = finish()
-        expect(state != "failed" and code == 0 and any((folder / "out").rglob("*.parquet")), f"it was shown as {state}, and exited with {code}")
+    with database(folder) as db, contextlib.ExitStack() as stack:
+        finishes = {name: stack.enter_context(paused_during_its_job(db, name, "--output", folder / name)) for name in ("cancelled", "kept")}
+        ok(tidewater("cluster", "finalize", *db.flags))
+        ok(job(db, "cancel", "cancelled"))
+        found = [(finish(), shown(db, name)["state"], any((folder / name).rglob("*.parquet"))) for name, finish in finishes.items()]
+        expect(found == [(1, "failed", False), (0, "succeeded", True)], f"the exit codes, states and outputs are {found}")
 
 
 if __name__ == "__main__":

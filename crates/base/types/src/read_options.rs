@@ -102,6 +102,9 @@ pub struct ValueOptions {
     /// What the sample showed of some columns, and the answer depends on. A scan fails at a value that contradicts it.
     #[serde(with = "OptionalSince::<13>")]
     pub assumptions: Vec<(String, Assumption)>,
+    /// Whether the files are a table of Spark. A scan then reads lines and values as Spark does, or fails.
+    #[serde(with = "OptionalSince::<15>")]
+    pub follows_spark: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
