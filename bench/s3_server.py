@@ -136,8 +136,9 @@ class Store:
                 modified = "2027-01-01T00:00:00Z"
                 entries[key] = xml("Contents", Key=key, Size=stat.st_size, ETag=etag(stat), LastModified=modified)
         keys = sorted(key for key in entries if key.startswith(prefix) and key > after)
-        more = {"NextContinuationToken": keys[PAGE_KEYS - 1]} if len(keys) > PAGE_KEYS else {}
-        page = (entries[key] for key in keys[:PAGE_KEYS])
+        count = min(PAGE_KEYS, int(query.get("max-keys", PAGE_KEYS)))
+        more = {"NextContinuationToken": keys[count - 1]} if len(keys) > count else {}
+        page = (entries[key] for key in keys[:count])
         return Response(text=xml("ListBucketResult", *page, IsTruncated=str(bool(more)).lower(), **more))
 
     def delete_objects(self, bucket: Path, keys: list[str]) -> Response:

@@ -390,18 +390,19 @@ def a_slow_link_to_s3_is_not_wasted(folder: Path) -> None:
 def a_long_listing_is_whole_and_takes_little_memory(folder: Path) -> None:
     """300,000 objects are planned in 160 MiB, in ranges of keys if the store honours `start-after`, and otherwise in sequence."""
     scans(folder / "lake/one", files=1, rows=10)
-    size, starts = (folder / "lake/one/000.parquet").stat().st_size, set()
+    size, starts = (folder / "lake/one/000.parquet").stat().st_size, []
     keys = sorted(f"t/day={n // 100}/{hashlib.md5(b'%d' % n).hexdigest()}.parquet" for n in range(300_000))
     entry = f'</Key><Size>{size}</Size><ETag>"1"</ETag><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>'
 
     def fault(request: Any) -> Reply | None:
         query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(request.path).query))
         if query.get("prefix") == "t/":
-            starts.add(query.get("start-after"))
+            starts.append(query.get("start-after"))
             first = bisect.bisect(keys, query.get("continuation-token") or (query.get("start-after", "") if honours_start else ""))
-            page = "".join(f"<Contents><Key>{key}{entry}" for key in keys[first:first + 1000])
-            if first + 1000 < len(keys):
-                page += f"<IsTruncated>true</IsTruncated><NextContinuationToken>{keys[first + 999]}</NextContinuationToken>"
+            end = first + min(1000, int(query.get("max-keys", 1000)))
+            page = "".join(f"<Contents><Key>{key}{entry}" for key in keys[first:end])
+            if end < len(keys):
+                page += f"<IsTruncated>true</IsTruncated><NextContinuationToken>{keys[end - 1]}</NextContinuationToken>"
             return 200, {}, f"<ListBucketResult>{page}</ListBucketResult>"
         if request.path.startswith("/lake/t/"):
             request.path = "/lake/one/000.parquet"
@@ -414,7 +415,7 @@ def a_long_listing_is_whole_and_takes_little_memory(folder: Path) -> None:
             flags = "--table", "t=s3://lake/t", "--planning-memory", "160MiB", *cluster
             done = tidewater("run", f"EXPLAIN {SHIPMENTS}", *flags)
             expect(re.search("300,?000 files", done.stdout), f"expected 300,000 files, got {done.stdout[:300]} {done.stderr[-300:]}")
-            expect(len(starts) > 8 or not honours_start, "the keys were not listed in ranges")
+            expect(len(set(starts)) > 8 and len(starts) < 500 or not honours_start, f"the keys were not listed only in ranges: {len(starts)} requests")
             got = answer("SELECT count(*), count(DISTINCT day) FROM t WHERE day IN (0, 2, 1500, 2999, 999)", "s3://lake/t", *cluster)
             expect(got == ["5000,5"], f"expected the rows of five days, got {got}")
 

@@ -15,7 +15,7 @@ use crate::http::Connector;
 use crate::region::{Signing, learnt_region};
 use crate::retry::REQUEST_RETRIES;
 use crate::role::Role;
-use crate::settings::builder_from_env;
+use crate::settings::{builder_from_env, endpoint_of, is_on, names_bucket};
 use crate::url::S3Url;
 
 /// The library's own default.
@@ -125,8 +125,7 @@ pub fn close_idle_connections() {
 
 /// Whether requests are sent without a signature, as to a public bucket.
 pub(crate) fn is_anonymous() -> bool {
-    let setting = builder_from_env().get_config_value(&AmazonS3ConfigKey::SkipSignature);
-    setting.is_some_and(|it| ["1", "true", "on", "yes", "y"].contains(&it.to_ascii_lowercase().as_str()))
+    is_on(&builder_from_env(), AmazonS3ConfigKey::SkipSignature)
 }
 
 fn connect(
@@ -139,11 +138,19 @@ fn connect(
         // No request uses these. The library gives out a URL only with a signature, which the caller then removes.
         builder = builder.with_access_key_id("anonymous").with_secret_access_key("anonymous");
     }
-    let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
-    let endpoint = endpoints.iter().find_map(|key| builder.get_config_value(key));
+    let endpoint = endpoint_of(&builder);
     if endpoint.as_ref().is_some_and(|it| !it.starts_with("http://") && !it.starts_with("https://")) {
         let source = "the endpoint must start with https:// or http://".into();
         return Err(object_store::Error::Generic { store: "S3", source });
+    }
+    // With this setting, nothing but the endpoint tells the store which bucket is meant.
+    if is_on(&builder, AmazonS3ConfigKey::VirtualHostedStyleRequest)
+        && endpoint.as_ref().is_some_and(|it| !names_bucket(it, bucket))
+    {
+        let source = format!(
+            "with AWS_VIRTUAL_HOSTED_STYLE_REQUEST, only the bucket that the endpoint names can be used, which is not {bucket}"
+        );
+        return Err(object_store::Error::Generic { store: "S3", source: source.into() });
     }
     let timeouts =
         [(ClientConfigKey::Timeout, MAX_TRANSFER_TIME), (ClientConfigKey::PoolIdleTimeout, IDLE_TIMEOUT)];

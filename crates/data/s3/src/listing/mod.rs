@@ -3,9 +3,11 @@
 //! A page takes a round trip, so 800,000 keys take half a minute in sequence. The keys ahead are unknown, so a range is cut
 //! where a name of its latest page would change next: after `day=17/part-…`, at `day=18` and at `day=2`.
 //!
-//! That relies on S3's order of keys, so the order is checked throughout. A range's first page shows only the keys after its
-//! start, and would hide one that is out of place. So the range before it reads on for a whole page past its own end. A store
-//! whose pages show any other order, or that ignores `start-after`, is listed in sequence.
+//! Stores differ in their order and in what `start-after` hides, so no range is believed until it is shown to *join* the one
+//! before it. That one reads on by its tokens, and must meet exactly the keys of the range's first page, and then get the same
+//! token. By induction the ranges are then the pages of one listing in sequence. If any does not join, the store is listed so.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use object_store::list::PaginatedListOptions;
 use parking_lot::{Condvar, Mutex};
@@ -13,12 +15,11 @@ use parking_lot::{Condvar, Mutex};
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::listing_page::LACKS_TOKEN;
 use crate::read::ListedObject;
+use crate::settings::is_amazon;
 use crate::url::S3Url;
 
 /// Ranges are used only after this many keys have come in order.
 const KEYS_IN_SEQUENCE: usize = 8000;
-/// No page has more keys.
-const MAX_PAGE_KEYS: usize = 1000;
 const THREADS: usize = 16;
 /// This ends a listing that never would. Its keys take a few GB even when packed.
 const MAX_KEYS: usize = 20_000_000;
@@ -33,6 +34,8 @@ pub struct Pages<T> {
 /// A position in a listing.
 #[derive(Clone, Default)]
 pub(crate) struct Cursor {
+    /// The key after which this range begins.
+    start: String,
     /// The latest key, or the one after which the listing begins.
     after: String,
     token: Option<String>,
@@ -40,10 +43,34 @@ pub(crate) struct Cursor {
     until: Option<String>,
     /// The keys so far. An empty page counts as one.
     pub keys: usize,
-    /// How many keys it has seen beyond `until`, only to check their order.
-    keys_beyond: usize,
+    /// The keys that it has seen beyond `until`.
+    beyond: Digest,
+    /// The keys of its first page, and the token that came with them.
+    first_page: Option<(Digest, Option<String>)>,
+    /// The size of the next page, if it is not the store's choice.
+    max_keys: Option<usize>,
     is_out_of_order: bool,
     pub has_ended: bool,
+}
+
+/// Stands for a sequence of keys.
+#[derive(Clone, Default)]
+struct Digest {
+    keys: usize,
+    hasher: DefaultHasher,
+}
+
+impl Digest {
+    fn add(&mut self, object: &ListedObject) {
+        self.keys += 1;
+        object.url.key().hash(&mut self.hasher);
+    }
+}
+
+impl PartialEq for Digest {
+    fn eq(&self, other: &Self) -> bool {
+        (self.keys, self.hasher.finish()) == (other.keys, other.hasher.finish())
+    }
 }
 
 impl S3Url {
@@ -66,7 +93,8 @@ impl S3Url {
                 && !cursor.is_out_of_order
                 && std::mem::take(&mut may_use_ranges)
             {
-                match list_ranges(cursor.clone(), prefix.len(), &next_page, &pack) {
+                let store = Store { next_page: &next_page, has_trusted_tokens: is_amazon() };
+                match list_ranges(cursor.clone(), prefix.len(), &store, &pack) {
                     Err(RangeError::Failed(error)) if error.kind != S3ErrorKind::Rejected => {
                         return Err(error);
                     }
@@ -91,8 +119,9 @@ impl S3Url {
     ) -> Result<Vec<ListedObject>> {
         let page_token = cursor.token.take();
         let offset = Some(cursor.after.clone()).filter(|after| page_token.is_none() && !after.is_empty());
-        let (page, notes) =
-            self.list_page(prefix, PaginatedListOptions { page_token, offset, ..Default::default() })?;
+        let options =
+            PaginatedListOptions { page_token, offset, max_keys: cursor.max_keys, ..Default::default() };
+        let (page, notes) = self.list_page(prefix, options)?;
         if notes.lacks_token {
             return Err(S3Error::new(S3ErrorKind::Unavailable, self, LACKS_TOKEN));
         }
@@ -125,11 +154,16 @@ impl Cursor {
         if let Some(last) = page.last() {
             self.after = last.url.key().into();
         }
-        let listed = page.len();
-        page.retain(|it| self.until.as_deref().is_none_or(|until| it.url.key() <= until));
-        self.keys_beyond += listed - page.len();
+        self.first_page.get_or_insert_with(|| {
+            let mut keys = Digest::default();
+            page.iter().for_each(|it| keys.add(it));
+            (keys, token.clone())
+        });
+        let is_beyond =
+            |it: &mut ListedObject| self.until.as_deref().is_some_and(|until| it.url.key() > until);
+        page.extract_if(.., is_beyond).for_each(|it| self.beyond.add(&it));
         self.keys += page.len().max(1);
-        self.has_ended = token.is_none() || self.keys_beyond >= MAX_PAGE_KEYS;
+        self.has_ended = token.is_none() || self.beyond.keys > 0;
         self.token = token;
         page
     }
@@ -146,22 +180,75 @@ impl Cursor {
             }
             let bound = format!("{}{}", &self.after[..at], char::from(byte + 1));
             if self.until.as_ref().is_none_or(|until| bound < *until) {
-                let until = self.until.replace(bound.clone());
-                ranges.push(Self { after: bound, until, ..Self::default() });
+                ranges.push(self.split_off(bound));
             }
         }
         ranges
+    }
+
+    /// Ends this range at `bound`, and returns the rest.
+    fn split_off(&mut self, bound: String) -> Self {
+        let until = self.until.replace(bound.clone());
+        Self { start: bound.clone(), after: bound, until, ..Self::default() }
     }
 }
 
 enum RangeError {
     Failed(S3Error),
-    OutOfOrder,
+    /// The ranges may differ from a listing in sequence.
+    Unproven,
     TooLong,
+}
+
+struct Store<'a> {
+    next_page: &'a (dyn Fn(&mut Cursor) -> Result<Vec<ListedObject>> + Sync),
+    /// Amazon's tokens differ from one request to the next, but it specifies that they hold only a position.
+    has_trusted_tokens: bool,
+}
+
+impl Store<'_> {
+    /// Reads on from the end of `range`, as far as the first page of `next` went.
+    fn check_join(&self, mut range: Cursor, next: &Cursor) -> Result<(), RangeError> {
+        let (keys, token) = next.first_page.as_ref().expect("it has been listed");
+        // If that page was the last, so must this range's be.
+        let wanted = keys.keys + usize::from(token.is_none());
+        let own_keys = range.keys;
+        while range.beyond.keys < wanted && range.token.is_some() && range.keys <= own_keys + wanted {
+            range.max_keys = Some(wanted - range.beyond.keys);
+            // A key of the range's own has come after its end.
+            if !(self.next_page)(&mut range).map_err(RangeError::Failed)?.is_empty() {
+                return Err(RangeError::Unproven);
+            }
+        }
+        let goes_on_alike =
+            range.token == *token || self.has_trusted_tokens && range.token.is_some() && token.is_some();
+        let joins = range.beyond == *keys && goes_on_alike && !range.is_out_of_order;
+        if joins { Ok(()) } else { Err(RangeError::Unproven) }
+    }
+
+    /// Tries one join, so that a store whose ranges can never be proven is not listed twice.
+    fn try_join(&self, mut range: Cursor) -> Result<(), RangeError> {
+        let mut next = range.split_off(range.after.clone());
+        (self.next_page)(&mut next).map_err(RangeError::Failed)?;
+        self.check_join(range, &next)
+    }
+
+    fn check_joins(&self, mut ranges: Vec<Cursor>) -> Result<(), RangeError> {
+        ranges.sort_unstable_by(|one, other| one.start.cmp(&other.start));
+        let pairs = Vec::from_iter(ranges.windows(2));
+        std::thread::scope(|scope| {
+            let check =
+                |pairs: &[&[Cursor]]| pairs.iter().try_for_each(|it| self.check_join(it[0].clone(), &it[1]));
+            let shares = pairs.chunks(pairs.len().div_ceil(THREADS).max(1));
+            let threads = Vec::from_iter(shares.map(|pairs| scope.spawn(move || check(pairs))));
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
+        })
+    }
 }
 
 struct Ranges<T> {
     waiting: Vec<Cursor>,
+    ended: Vec<Cursor>,
     running: usize,
     keys: usize,
     /// Each page that has keys, with the first of them.
@@ -173,11 +260,18 @@ struct Ranges<T> {
 fn list_ranges<T: Send>(
     start: Cursor,
     fixed_bytes: usize,
-    next_page: &(impl Fn(&mut Cursor) -> Result<Vec<ListedObject>> + Sync),
+    store: &Store,
     pack: &(impl Fn(Vec<ListedObject>) -> T + Sync),
 ) -> Result<Vec<T>, RangeError> {
-    let shared =
-        Mutex::new(Ranges { waiting: vec![start], running: 0, keys: 0, pages: Vec::new(), error: None });
+    store.try_join(start.clone())?;
+    let shared = Mutex::new(Ranges {
+        waiting: vec![start],
+        ended: Vec::new(),
+        running: 0,
+        keys: 0,
+        pages: Vec::new(),
+        error: None,
+    });
     let changed = Condvar::new();
     let work = || {
         let mut ranges = shared.lock();
@@ -186,101 +280,34 @@ fn list_ranges<T: Send>(
             let Some(mut cursor) = ranges.waiting.pop().filter(|_| ranges.error.is_none()) else { return };
             ranges.running += 1;
             let page = parking_lot::MutexGuard::unlocked(&mut ranges, || {
-                let page = next_page(&mut cursor)?;
+                let page = (store.next_page)(&mut cursor)?;
                 Ok((page.len(), page.first().map(|it| it.url.key().to_owned()), pack(page)))
             });
             ranges.running -= 1;
             match page {
                 Err(error) => ranges.error = Some(RangeError::Failed(error)),
-                Ok(_) if cursor.is_out_of_order => ranges.error = Some(RangeError::OutOfOrder),
+                Ok(_) if cursor.is_out_of_order => ranges.error = Some(RangeError::Unproven),
                 Ok(_) if ranges.keys > MAX_KEYS => ranges.error = Some(RangeError::TooLong),
                 Ok((keys, first, page)) => {
                     ranges.keys += keys.max(1);
                     if let Some(first) = first {
                         let idle = THREADS.saturating_sub(1 + ranges.running + ranges.waiting.len());
-                        let count = if cursor.has_ended || cursor.keys_beyond > 0 { 0 } else { idle };
+                        let count = if cursor.has_ended { 0 } else { idle };
                         ranges.waiting.extend(cursor.cut(&first, fixed_bytes, count));
                         ranges.pages.push((first, page));
                     }
-                    ranges.waiting.extend((!cursor.has_ended).then_some(cursor));
+                    if cursor.has_ended { &mut ranges.ended } else { &mut ranges.waiting }.push(cursor);
                 }
             }
             changed.notify_all();
         }
     };
     std::thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
-    let Ranges { mut pages, error, .. } = shared.into_inner();
+    let Ranges { mut pages, ended, error, .. } = shared.into_inner();
+    error.map_or_else(|| store.check_joins(ended), Err)?;
     pages.sort_unstable_by(|one, other| one.0.cmp(&other.0));
-    error.map_or_else(|| Ok(pages.into_iter().map(|(_, page)| page).collect()), Err)
+    Ok(pages.into_iter().map(|(_, page)| page).collect())
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-    use super::*;
-
-    const PAGE: usize = 50;
-
-    /// Lists these keys as a store that has them in this order would. It also returns how many ranges were begun.
-    fn list(keys: &[String], honours_start: bool) -> Option<(Vec<String>, usize)> {
-        let bucket = S3Url::parse("s3://lake").unwrap().unwrap();
-        let ranges = AtomicUsize::new(0);
-        let next_page = |cursor: &mut Cursor| {
-            let start = cursor.after.clone();
-            let is_hidden = |key: &&String| honours_start && **key <= start;
-            let is_first_page = cursor.token.is_none();
-            let first = cursor.token.take().map(|token| token.parse().unwrap()).unwrap_or_else(|| {
-                ranges.fetch_add(1, Relaxed);
-                keys.iter().take_while(is_hidden).count()
-            });
-            let object =
-                |key: &String| ListedObject { url: bucket.join_path(key).unwrap(), size: 1, etag: None };
-            let token = (first + PAGE < keys.len()).then(|| (first + PAGE).to_string());
-            let page = keys[first..].iter().take(PAGE).filter(|key| !(is_first_page && is_hidden(key)));
-            Ok(cursor.advance(page.map(object).collect(), token))
-        };
-        let names = |page: Vec<ListedObject>| Vec::from_iter(page.iter().map(|it| it.url.key().to_owned()));
-        let pages = list_ranges(Cursor::default(), "t/".len(), &next_page, &names).ok()?;
-        Some((pages.concat(), ranges.into_inner()))
-    }
-
-    #[test]
-    fn ranges_have_every_key_once_whatever_the_names() {
-        let layouts: [fn(usize) -> String; 4] = [
-            |n| format!("t/day={}/part-{n:06}.parquet", n / 70),
-            |n| format!("t/{n}"),
-            |n| format!("t/{:016x}", (n as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)),
-            |n| format!("t/région={}/z{}é", ["Åre", "Zug", "z", "z-9"][n % 4], n),
-        ];
-        for name in layouts {
-            let mut keys = Vec::from_iter((0..30_000).map(name));
-            keys.sort();
-            let (listed, ranges) = list(&keys, true).unwrap();
-            assert!(
-                listed == keys && ranges > 8,
-                "{} keys like {} in {ranges} ranges",
-                listed.len(),
-                keys[0]
-            );
-        }
-    }
-
-    #[test]
-    fn ranges_are_given_up_in_a_store_that_does_not_keep_the_order() {
-        let mut keys = Vec::from_iter((0..5000).map(|n| format!("t/part-{n:06}")));
-        assert_eq!(list(&keys, false), None);
-        keys.swap(3000, 4000);
-        assert_eq!(list(&keys, true), None);
-    }
-
-    #[test]
-    fn a_key_that_is_listed_late_is_not_hidden_by_the_start_of_a_range() {
-        let sorted = Vec::from_iter((0..9000).map(|n| format!("t/day={}/{n:06}", n / 990)));
-        for late in (990..8000).step_by(990).map(|cut| cut + PAGE - 1) {
-            let mut keys = sorted.clone();
-            keys.insert(late, "t/day=0/000000-late".into());
-            assert!(list(&keys, true).is_none(), "a key at {late} went unnoticed");
-        }
-    }
-}
+mod tests;
