@@ -12,6 +12,8 @@ pub type Result<T, E = S3Error> = std::result::Result<T, E>;
 pub struct S3Error {
     pub kind: S3ErrorKind,
     message: String,
+    /// The store's name for the error, or empty.
+    code: Box<str>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +53,7 @@ impl S3Error {
             S3ErrorKind::Changed => format!("{url} changed while the job was running ({detail})"),
             S3ErrorKind::Unavailable => format!("{url} is not available ({detail})"),
         };
-        Self { kind, message }
+        Self { kind, message, code: Box::default() }
     }
 
     /// An S3 error response quotes the request, including its session token. So only the HTTP status and the error
@@ -87,7 +89,7 @@ impl S3Error {
             let reason = detail.rsplit(&format!("{NO_KEYS}: ")).next().unwrap_or_default();
             return Self::new(S3ErrorKind::Unavailable, url, &format!("{NO_KEYS}: {reason}"));
         }
-        Self::new(kind, url, detail)
+        Self { code: code.unwrap_or_default().into(), ..Self::new(kind, url, detail) }
     }
 
     /// Recovers the store's error from that of a library, which may have kept only its text.
@@ -101,6 +103,13 @@ impl S3Error {
         is_from_store.then(|| {
             Self::from_store(&object_store::Error::Generic { store: "S3", source: text.into() }, url)
         })
+    }
+
+    /// Whether a write was refused for a quota, or for lack of room. S3 has no code for that, so each store has its own.
+    pub fn is_out_of_room(&self) -> bool {
+        ["Quota", "StorageFull", "InsufficientStorage", "InsufficientCapacity"]
+            .iter()
+            .any(|it| self.code.contains(it))
     }
 
     /// Converts an error that the client meets before a job has been submitted.

@@ -18,11 +18,11 @@ use tokio::runtime::Handle;
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::bucket::TransferDirection;
-use crate::listing_page;
 use crate::region::{RegionClient, Signing};
 use crate::renewal::RenewingClient;
 use crate::role::Role;
 use crate::sending::unless_silent;
+use crate::{deletion_reply, listing_page};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Connector {
@@ -86,6 +86,7 @@ impl Client {
     async fn attempt(&self, request: HttpRequest, max_silence: Duration) -> Result<HttpResponse, HttpError> {
         let is_listing =
             request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
+        let is_deletion = request.method() == http::Method::POST && request.uri().query() == Some("delete");
         let notes = request.extensions().get().cloned();
         crate::pace::turn().await;
         if request.method() == http::Method::GET && request.headers().contains_key(http::header::RANGE) {
@@ -121,6 +122,10 @@ impl Client {
         } else if is_listing {
             let page = body.bytes().await.map_err(interrupted)?;
             body = listing_page::check(&String::from_utf8_lossy(&page), notes)?.into();
+        } else if is_deletion {
+            let reply = body.bytes().await.map_err(interrupted)?;
+            let (status, reply) = deletion_reply::check(String::from_utf8_lossy(&reply).into());
+            (head.status, body) = (status, reply.into());
         }
         Ok(HttpResponse::from_parts(head, body))
     }

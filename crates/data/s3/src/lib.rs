@@ -10,6 +10,7 @@
 //! - A process that never uses S3 starts no thread, and loads none of this code's pages.
 
 mod bucket;
+mod deletion_reply;
 mod error;
 mod hedge;
 mod http;
@@ -25,6 +26,7 @@ mod role;
 mod scratch;
 mod sending;
 mod settings;
+mod signing;
 mod traffic;
 mod uploads;
 mod url;

@@ -18,6 +18,8 @@ pub(crate) const LACKS_TOKEN: &str =
 pub(crate) struct PageNotes {
     /// Whether more pages follow, and cannot be asked for.
     pub lacks_token: bool,
+    /// Whether the page says that none follows. Some stores send a token even then.
+    pub is_last: bool,
     /// The keys of the objects with content that were left out because no request can name them.
     pub unreadable_keys: Vec<String>,
 }
@@ -38,7 +40,9 @@ pub(crate) fn check(page: &str, notes: Option<Arc<Mutex<PageNotes>>>) -> Result<
         unreadable_keys.extend((text_of(entry, "Size") != Some("0")).then(|| key.to_owned()))
     });
     match notes {
-        Some(notes) => *notes.lock() = PageNotes { lacks_token, unreadable_keys },
+        Some(notes) => {
+            *notes.lock() = PageNotes { lacks_token, is_last: is_truncated == Some(false), unreadable_keys }
+        }
         None if lacks_token => return fail(HttpErrorKind::Decode, LACKS_TOKEN),
         None => {}
     }
@@ -46,7 +50,7 @@ pub(crate) fn check(page: &str, notes: Option<Arc<Mutex<PageNotes>>>) -> Result<
 }
 
 /// A `<` in a key is escaped, so the page can be searched as text.
-fn text_of<'a>(xml: &'a str, element: &str) -> Option<&'a str> {
+pub(crate) fn text_of<'a>(xml: &'a str, element: &str) -> Option<&'a str> {
     xml.split_once(&format!("<{element}>"))?.1.split('<').next()
 }
 

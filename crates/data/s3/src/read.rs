@@ -108,6 +108,8 @@ impl S3Url {
                 store.list_paginated(Some(prefix), options.clone()).await
             })
         })?;
+        let mut notes = std::mem::take(&mut *notes.lock());
+        page.page_token.take_if(|_| notes.is_last);
         if page.page_token.is_some() && page.page_token == options.page_token {
             return Err(S3Error::new(S3ErrorKind::Unavailable, self, "its listing does not end"));
         }
@@ -116,7 +118,6 @@ impl S3Url {
             let key = object.location.as_ref();
             key.starts_with(prefix) || object.size == 0 && prefix.strip_suffix('/') == Some(key)
         });
-        let mut notes = std::mem::take(&mut *notes.lock());
         // These keys are still escaped for XML, so only the text before the first escape can be compared.
         notes.unreadable_keys.retain(|key| {
             key.starts_with(prefix) || key.split_once('&').is_some_and(|(start, _)| prefix.starts_with(start))

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use http::header::AUTHORIZATION;
 use http::{StatusCode, Uri};
-use object_store::aws::{AwsAuthorizer, AwsCredential};
-use object_store::client::{HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
+use object_store::aws::AwsCredential;
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
 use parking_lot::Mutex;
 
 use crate::role::Role;
+use crate::signing::sign_again;
 
 const REGION_HEADER: &str = "x-amz-bucket-region";
 
@@ -74,13 +75,8 @@ impl RegionClient {
             *request.uri_mut() = uri;
         }
         let keys = self.signing.fixed_keys.clone().or_else(Role::latest_keys);
-        if let Some(keys) = keys.filter(|_| request.headers_mut().remove(AUTHORIZATION).is_some()) {
-            let signs_payload =
-                request.headers().get("x-amz-content-sha256").is_none_or(|it| it != "UNSIGNED-PAYLOAD");
-            let signer = AwsAuthorizer::new(&keys, "s3", region).with_sign_payload(signs_payload);
-            signer
-                .try_authorize(&mut request, None)
-                .map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
+        if let Some(keys) = keys.filter(|_| request.headers().contains_key(AUTHORIZATION)) {
+            sign_again(&mut request, &keys, region)?;
         }
         Ok(request)
     }

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use http::header::AUTHORIZATION;
 use http::{Method, StatusCode};
-use object_store::aws::AwsAuthorizer;
-use object_store::client::{HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
 
 use crate::role::{MIN_FETCH_INTERVAL, Role};
+use crate::signing::sign_again;
 
 /// It is shorter than a call's deadline, so that the caller hears the store's reason.
 const RENEWAL_WINDOW: Duration = Duration::from_secs(40);
@@ -63,12 +63,7 @@ impl HttpService for RenewingClient {
                 let _ = self.role.renew(refused).await;
             }
             if let Some(keys) = Role::latest_keys() {
-                let signs_payload = header(&request, "x-amz-content-sha256") != "UNSIGNED-PAYLOAD";
-                request.headers_mut().remove(AUTHORIZATION);
-                let signer = AwsAuthorizer::new(&keys, "s3", &region).with_sign_payload(signs_payload);
-                signer
-                    .try_authorize(&mut request, None)
-                    .map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
+                sign_again(&mut request, &keys, &region)?;
             }
         }
     }
