@@ -274,9 +274,7 @@ impl ControlPlane {
         if let Some(leader) = &mut self.leader {
             self.cx.consensus.set_catalog_size(self.cx.catalog.footprint());
             leader.tick(&mut self.cx, elapsed);
-            if self.worker.resources.store.is_usable() {
-                self.store_sweeps.tick(&mut self.cx);
-            }
+            self.store_sweeps.tick(&mut self.cx);
         } else {
             self.cx.consensus.shrink_queues(FOLLOWER_QUEUE_CAPACITY);
             self.cx.actions.shrink_to(FOLLOWER_QUEUE_CAPACITY);

@@ -22,7 +22,7 @@ pub(crate) struct StoreSweeps {
 }
 
 impl StoreSweeps {
-    /// Call this while the worker leads, and has a store.
+    /// Call this while the worker leads. A store that cannot be used is swept too, since it may only be full.
     pub fn tick(&mut self, cx: &mut ControlContext) {
         let open = Vec::from_iter(cx.catalog.jobs.all_open().map(|it| (it.job.id, it.accepted)));
         if self.term != cx.term || self.open.iter().any(|job| !open.contains(job)) {

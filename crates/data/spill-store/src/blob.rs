@@ -17,9 +17,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_sys::PageBuffer;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::health::{Access, MAX_OUTAGE};
 use crate::job::JobFolder;
+use crate::location::RequestError;
 use crate::read_ahead::{CHUNK_BYTES, ChunkId};
-use crate::store::MAX_OUTAGE;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -128,7 +129,7 @@ pub(crate) enum WritePolicy {
 }
 
 impl WritePolicy {
-    /// A store that passes its check may still fail every large request, so the wait has a bound of its own.
+    /// Other writers' successes can end each outage, so the wait has a bound of its own.
     fn waits_after(self, error: &io::Error, since: Instant) -> bool {
         self == Self::WaitForStore
             && error.kind() == ErrorKind::ResourceBusy
@@ -184,13 +185,20 @@ impl BlobWriter {
 
     fn new_part(&self) -> io::Result<PartBuffer> {
         let store = &self.blob.folder.store;
-        let since = Instant::now();
+        let (bytes, since) = (self.blob.id.part_bytes as usize, Instant::now());
         loop {
-            store
-                .check_outage()
-                .or_else(|it| if self.policy.waits_after(&it, since) { Ok(()) } else { Err(it) })?;
-            if let Some(part) = store.uploads.take(self.blob.id.part_bytes as usize) {
-                return Ok(part);
+            let outcome = store.admit(Access::Write).and_then(|()| match store.uploads.take(bytes) {
+                None if store.uploads.are_stuck() => {
+                    let stuck = || Err(RequestError::Unavailable("earlier writes have never ended".into()));
+                    store.request(Access::Write, bytes, stuck)
+                }
+                part => Ok(part),
+            });
+            match outcome {
+                Ok(Some(part)) => return Ok(part),
+                Ok(None) => {}
+                Err(error) if self.policy.waits_after(&error, since) => std::thread::sleep(RETRY_DELAY),
+                Err(error) => return Err(error),
             }
         }
     }
@@ -224,6 +232,7 @@ impl BlobWriter {
 pub(crate) struct UploadBuffers {
     free: Mutex<usize>,
     released: Condvar,
+    last_taken: Mutex<Instant>,
 }
 
 /// It counts against the limit until the last request that refers to it has ended, even one that timed out.
@@ -235,7 +244,16 @@ struct PartBuffer {
 
 impl UploadBuffers {
     pub fn new(count: usize) -> Arc<Self> {
-        Arc::new(Self { free: Mutex::new(count), released: Condvar::new() })
+        Arc::new(Self {
+            free: Mutex::new(count),
+            released: Condvar::new(),
+            last_taken: Mutex::new(Instant::now()),
+        })
+    }
+
+    /// Whether every writer would have given its buffer up by now. A call to a mount that hangs keeps it for ever.
+    fn are_stuck(&self) -> bool {
+        self.last_taken.lock().elapsed() > 2 * MAX_OUTAGE
     }
 
     /// Waits only a short while.
@@ -243,6 +261,7 @@ impl UploadBuffers {
         let mut free = self.free.lock();
         self.released.wait_while_for(&mut free, |free| *free == 0, RETRY_DELAY);
         *free = free.checked_sub(1)?;
+        *self.last_taken.lock() = Instant::now();
         Some(PartBuffer { pages: PageBuffer::huge(bytes), filled: 0, limit: self.clone() })
     }
 }

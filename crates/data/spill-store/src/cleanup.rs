@@ -4,6 +4,7 @@
 //! cluster's folder, and so also finds what dead workers and killed clusters have left.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_types::{ClusterId, JobId};
@@ -14,6 +15,7 @@ use crate::location::{RequestError, StoreLocation};
 const NAMES_PER_REQUEST: usize = 1000;
 /// Any more are left to the sweep.
 const MAX_WAITING_REQUESTS: usize = 16;
+const RETRY_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(crate) struct Cleanup {
@@ -43,13 +45,17 @@ impl Cleanup {
         *self.sweep.lock() = Some(sweep);
     }
 
-    /// What cannot be deleted now is left to the next sweep.
+    /// Names that cannot be deleted now are left to the sweep, which is repeated until it succeeds or a later one is due.
     pub fn run(&self, root: &StoreLocation) {
         let dropped = std::mem::take(&mut *self.dropped.lock());
-        let sweep = self.sweep.lock().take();
         let deleting = dropped.into_iter().try_for_each(|(folder, names)| folder.delete(names));
-        if let Err(error) = deleting.and(sweep.map_or(Ok(()), |sweep| sweep.run(root))) {
+        let sweep = self.sweep.lock().take();
+        let sweeping = sweep.map_or(Ok(()), |sweep| {
+            sweep.run(root).inspect_err(|_| _ = self.sweep.lock().get_or_insert(sweep))
+        });
+        if let Err(error) = deleting.and(sweeping) {
             tracing::warn!(%error, "could not delete objects of the spill store, and will try again");
+            std::thread::sleep(RETRY_DELAY);
         }
     }
 }

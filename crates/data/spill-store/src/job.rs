@@ -11,6 +11,7 @@ use tidewater_types::{AttemptId, ClusterId, JobId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::blob::{BlobWriter, WritePolicy};
+use crate::health::Access;
 use crate::location::{RequestError, StoreLocation};
 use crate::store::SpillStore;
 
@@ -103,7 +104,7 @@ impl JobFolder {
     }
 
     pub(crate) fn put(&self, name: &str, content: Bytes) -> io::Result<()> {
-        self.store.request(|| {
+        self.store.request(Access::Write, content.len(), || {
             self.writes.add(content.len());
             // It is then the bucket or the mount that is absent.
             self.location.join(name).put(content).map_err(|error| RequestError::Refused(error.to_string()))
@@ -111,7 +112,9 @@ impl JobFolder {
     }
 
     pub(crate) fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.store.request(|| self.location.join(name).read(offset, buffer))?;
+        let count = self
+            .store
+            .request(Access::Read, buffer.len(), || self.location.join(name).read(offset, buffer))?;
         self.reads.add(count);
         Ok(count)
     }

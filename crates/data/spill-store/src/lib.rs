@@ -13,7 +13,8 @@
 //! | Module | Responsibility |
 //! |---|---|
 //! | `location` | One request to S3 or to the folder, with a timeout |
-//! | `store` | A worker's access: the check at its start, and whether the store answers |
+//! | `store` | A worker's access: the check at its start, and those during an outage |
+//! | `health` | Whether the store takes reads and writes, and when it is given up |
 //! | `job` | The objects of one job, and the count of its requests |
 //! | `blob` | Writing and reading a sequence of bytes as parts |
 //! | `read_ahead` | Turning small reads into large requests |
@@ -21,6 +22,7 @@
 
 mod blob;
 mod cleanup;
+mod health;
 mod job;
 mod location;
 mod read_ahead;
@@ -29,6 +31,7 @@ mod store;
 mod tests;
 
 pub use blob::{Blob, BlobId, BlobWriter};
+pub use health::MAX_OUTAGE;
 pub use job::JobFolder;
 pub use location::StoreLocation;
-pub use store::{MAX_OUTAGE, SpillStore};
+pub use store::SpillStore;

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{Failure, SPILL_STORE_ROOT};
 
-const READ_TIMEOUT: Duration = Duration::from_secs(8);
-const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(8);
+pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each call to a mount that hangs leaves a thread behind.
 const MAX_FOLDER_THREADS: usize = 512;
 
@@ -30,8 +30,9 @@ pub enum StoreLocation {
 pub(crate) enum RequestError {
     /// The store answered that it has no such object, or not those bytes of it.
     Absent(String),
-    /// The store refused, as it does for wrong credentials or when it is full.
+    /// The store refused, as it does for wrong credentials.
     Refused(String),
+    Full(String),
     Unavailable(String),
 }
 
@@ -62,9 +63,13 @@ impl StoreLocation {
 
     /// A reader of a folder may see a part of the content, which fails its checksum.
     pub(crate) fn put(&self, content: Bytes) -> Result<(), RequestError> {
+        self.put_within(content, WRITE_TIMEOUT)
+    }
+
+    pub(crate) fn put_within(&self, content: Bytes, timeout: Duration) -> Result<(), RequestError> {
         match self.clone() {
-            Self::Objects(url) => Ok(url.put_scratch(content, WRITE_TIMEOUT)?),
-            Self::Folder(path) => on_mount(WRITE_TIMEOUT, move || {
+            Self::Objects(url) => Ok(url.put_scratch(content, timeout)?),
+            Self::Folder(path) => on_mount(timeout, move || {
                 fs::write(&path, &content).or_else(|error| {
                     let in_root =
                         path.ancestors().skip(1).take_while(|folder| !folder.ends_with(SPILL_STORE_ROOT));
@@ -78,12 +83,21 @@ impl StoreLocation {
 
     /// Fills `buffer` with the bytes from `offset` on, as far as the object goes. Returns how many there were.
     pub(crate) fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<usize, RequestError> {
+        self.read_within(offset, buffer, READ_TIMEOUT)
+    }
+
+    pub(crate) fn read_within(
+        &self,
+        offset: u64,
+        buffer: &mut [u8],
+        timeout: Duration,
+    ) -> Result<usize, RequestError> {
         let path = match self {
-            Self::Objects(url) => return Ok(url.read_scratch(offset, buffer, READ_TIMEOUT)?),
+            Self::Objects(url) => return Ok(url.read_scratch(offset, buffer, timeout)?),
             Self::Folder(path) => path.clone(),
         };
         let wanted = buffer.len();
-        let bytes = on_mount(READ_TIMEOUT, move || {
+        let bytes = on_mount(timeout, move || {
             let mut file = File::open(path)?;
             let mut bytes = Vec::with_capacity(wanted);
             file.seek(SeekFrom::Start(offset))?;
@@ -166,6 +180,9 @@ fn on_mount<T: Send + 'static>(
     match outcome.recv_timeout(timeout) {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(error)) if error.kind() == ErrorKind::NotFound => Err(RequestError::Absent(error.to_string())),
+        Ok(Err(error)) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            Err(RequestError::Full(error.to_string()))
+        }
         Ok(Err(error)) => Err(RequestError::Refused(error.to_string())),
         Err(_) => Err(RequestError::Unavailable(format!("no answer in {timeout:?}"))),
     }
@@ -174,6 +191,7 @@ fn on_mount<T: Send + 'static>(
 impl From<S3Error> for RequestError {
     fn from(error: S3Error) -> Self {
         match error.kind {
+            _ if error.is_out_of_room() => Self::Full(error.to_string()),
             S3ErrorKind::NotFound | S3ErrorKind::Changed => Self::Absent(error.to_string()),
             S3ErrorKind::Rejected | S3ErrorKind::Unsupported => Self::Refused(error.to_string()),
             S3ErrorKind::Unavailable => Self::Unavailable(error.to_string()),
@@ -183,7 +201,8 @@ impl From<S3Error> for RequestError {
 
 impl fmt::Display for RequestError {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Self::Absent(detail) | Self::Refused(detail) | Self::Unavailable(detail)) = self;
+        let (Self::Absent(detail) | Self::Refused(detail) | Self::Full(detail) | Self::Unavailable(detail)) =
+            self;
         f.write_str(detail)
     }
 }

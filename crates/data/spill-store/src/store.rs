@@ -1,4 +1,4 @@
-//! A worker's access to the spill store, and whether the store answers.
+//! A worker's access to the spill store, and the checks of it.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -13,14 +13,18 @@ use tidewater_types::{ClusterId, Failure, JobId};
 
 use crate::blob::UploadBuffers;
 use crate::cleanup::{Cleanup, Sweep};
+use crate::health::{Access, Health, MAX_OUTAGE, Phase};
 use crate::job::JobFolder;
-use crate::location::{RequestError, StoreLocation};
+use crate::location::{READ_TIMEOUT, RequestError, StoreLocation, WRITE_TIMEOUT};
 use crate::read_ahead::ReadAhead;
 
-/// How long readers and writers wait for a store that has begun to fail. Its runs are then recomputed.
-pub const MAX_OUTAGE: Duration = Duration::from_secs(30);
 /// During a job, all workers learn of an outage within this time. Otherwise each would hold up the job in turn.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// While jobs wait, a check that gets no answer is soon repeated, since the store may be back before it times out.
+const QUICK_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Nothing may hold a job's folder between two of its attempts, so it counts for this much longer.
+const JOB_LINGER: Duration = Duration::from_secs(5);
+const CHECK_CONTENT: &[u8] = b"A worker writes this object to check its access, and deletes it.\n";
 const TICK: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
@@ -31,14 +35,7 @@ pub struct SpillStore {
     pub(crate) read_ahead: Arc<ReadAhead>,
     pub(crate) cleanup: Cleanup,
     jobs: Mutex<BTreeMap<JobId, Weak<JobFolder>>>,
-    outage: Mutex<Option<Outage>>,
-}
-
-/// While there is one, no request is made but the check that ends it.
-#[derive(Debug)]
-struct Outage {
-    give_up_at: Instant,
-    detail: String,
+    health: Mutex<Health>,
 }
 
 /// What the store's own thread remembers.
@@ -46,19 +43,21 @@ struct Maintenance {
     /// The object that all the checks of this process write.
     check_name: String,
     probed: Instant,
-    recovered: Option<Instant>,
+    saw_job: Instant,
+    /// When a check last wrote, or tried to.
+    wrote: Option<Instant>,
 }
 
 impl SpillStore {
-    /// Checks that the store can be written, read, listed and cleaned. One that only does not answer is used once it does.
-    /// This blocks.
+    /// Checks that the store can be written, read, listed and cleaned. One that only does not answer, or is full, is used
+    /// once it can be. This blocks.
     pub fn connect(root: StoreLocation, budget: SpillStoreBudget) -> Result<Arc<Self>, Failure> {
         let check_name = format!("check-{:016x}", rand::random::<u64>());
-        let outage = match check(&root, &check_name) {
-            Ok(()) => None,
-            Err(RequestError::Unavailable(detail)) => {
+        let health = match check(&root, &check_name) {
+            Ok(()) => Health::default(),
+            Err(RequestError::Unavailable(detail) | RequestError::Full(detail)) => {
                 tracing::error!(%root, %detail, "the spill store cannot be written, and is not used until it can");
-                Some(Outage { give_up_at: Instant::now(), detail })
+                Health::unwritable(detail, Instant::now())
             }
             Err(error) => {
                 return Err(Failure::invalid(format!("the spill store {root} cannot be written: {error}")));
@@ -71,18 +70,30 @@ impl SpillStore {
             read_ahead: ReadAhead::new(budget.max_read_ahead),
             cleanup: Cleanup::default(),
             jobs: Mutex::default(),
-            outage: Mutex::new(outage),
+            health: Mutex::new(health),
         });
-        let weak = Arc::downgrade(&store);
-        let maintain = move || {
-            let mut state = Maintenance { check_name, probed: Instant::now(), recovered: None };
-            while weak.upgrade().inspect(|store| store.maintain(&mut state)).is_some() {
+        let mut state =
+            Maintenance { check_name, probed: Instant::now(), saw_job: Instant::now(), wrote: None };
+        store.repeat("spill-store", move |store| store.maintain(&mut state))?;
+        // Deleting must go on whatever else fails, since it is what empties a full store.
+        store.repeat("spill-cleanup", |store| store.cleanup.run(&store.root))?;
+        Ok(store)
+    }
+
+    /// Does `work` on a thread of its own, for as long as the store exists.
+    fn repeat(
+        self: &Arc<Self>,
+        name: &str,
+        mut work: impl FnMut(&Self) + Send + 'static,
+    ) -> Result<(), Failure> {
+        let weak = Arc::downgrade(self);
+        let run = move || {
+            while weak.upgrade().inspect(|store| work(store)).is_some() {
                 std::thread::sleep(TICK);
             }
         };
-        let thread = std::thread::Builder::new().name("spill-store".into()).spawn(maintain);
-        thread.map_err(|error| Failure::internal(format!("no thread for the spill store: {error}")))?;
-        Ok(store)
+        let thread = std::thread::Builder::new().name(name.into()).spawn(run);
+        thread.map(drop).map_err(|error| Failure::internal(format!("no thread for the spill store: {error}")))
     }
 
     /// Names the source of the memory for reading ahead. Until then, each read is a request.
@@ -123,7 +134,7 @@ impl SpillStore {
 
     /// Whether the store answers, or has not been failing for long.
     pub fn is_usable(&self) -> bool {
-        self.outage.lock().as_ref().is_none_or(|outage| Instant::now() < outage.give_up_at)
+        self.health.lock().is_usable(Instant::now())
     }
 
     /// Whether a file of this size, at this path, should go to the store instead. The disk keeps room for the tasks' own
@@ -131,65 +142,107 @@ impl SpillStore {
     pub(crate) fn should_take(&self, path: &Path, bytes: u64) -> bool {
         let disk =
             path.parent().and_then(|folder| tidewater_sys::disk_space(folder).ok()).unwrap_or_default();
-        let is_failing = self.outage.lock().is_some();
+        let is_failing = self.health.lock().is_failing();
         let kept = if is_failing { bytes } else { (disk.size_bytes / 4).min(self.budget.max_kept_disk) };
         disk.free_bytes < tidewater_sys::reserved_disk() + kept + bytes && self.is_usable()
     }
 
-    /// Fails while the store does.
-    pub(crate) fn check_outage(&self) -> io::Result<()> {
-        let outage = self.outage.lock();
-        let Some(Outage { give_up_at, detail }) = &*outage else { return Ok(()) };
-        let kind = if Instant::now() < *give_up_at { ErrorKind::ResourceBusy } else { ErrorKind::Other };
-        Err(io::Error::new(kind, format!("the spill store is failing: {detail}")))
+    /// Fails while the store takes no such request.
+    pub(crate) fn admit(&self, access: Access) -> io::Result<()> {
+        self.health.lock().admit(access, Instant::now())
     }
 
-    /// Makes a request, unless the store is failing. Any error but an absent object begins an outage.
-    pub(crate) fn request<T>(&self, request: impl FnOnce() -> Result<T, RequestError>) -> io::Result<T> {
-        self.check_outage()?;
+    /// Makes a request for so many bytes, unless the store is failing. Any error but an absent object begins an outage.
+    pub(crate) fn request<T>(
+        &self,
+        access: Access,
+        bytes: usize,
+        request: impl FnOnce() -> Result<T, RequestError>,
+    ) -> io::Result<T> {
+        self.admit(access)?;
         let began = Instant::now();
-        request().map_err(|error| match error {
+        let outcome = request();
+        let mut health = self.health.lock();
+        if let Ok(_) | Err(RequestError::Absent(_)) = outcome {
+            health.succeeded(access, bytes);
+        }
+        outcome.map_err(|error| match error {
             RequestError::Absent(detail) => io::Error::new(ErrorKind::NotFound, detail),
-            RequestError::Refused(detail) | RequestError::Unavailable(detail) => {
-                self.outage.lock().get_or_insert_with(|| {
-                    tracing::warn!(%detail, "the spill store is failing");
-                    Outage { give_up_at: began + MAX_OUTAGE, detail: detail.clone() }
-                });
+            RequestError::Refused(detail)
+            | RequestError::Full(detail)
+            | RequestError::Unavailable(detail) => {
+                health.failed(access, bytes, &detail, began, Instant::now());
                 io::Error::new(ErrorKind::ResourceBusy, detail)
             }
         })
     }
 
-    fn maintain(&self, Maintenance { check_name, probed, recovered }: &mut Maintenance) {
+    fn maintain(&self, Maintenance { check_name, probed, saw_job, wrote }: &mut Maintenance) {
         self.read_ahead.release_if_idle();
-        if probed.elapsed() >= PROBE_INTERVAL && self.jobs.lock().values().any(|it| it.strong_count() > 0) {
-            *probed = Instant::now();
-            let _ = self.request(|| self.root.join("absent").read(0, &mut [0]));
+        let has_jobs = self.jobs.lock().values().any(|it| it.strong_count() > 0);
+        if has_jobs {
+            *saw_job = Instant::now();
         }
-        if self.check_outage().is_ok() {
-            // The write of a check that timed out may have arrived after the last one's deletion.
-            if recovered.take_if(|at| at.elapsed() > MAX_OUTAGE).is_some() {
-                self.cleanup.delete(&self.root, [check_name.clone()].into_iter());
-            }
-            self.cleanup.run(&self.root);
-        } else if check(&self.root, check_name).is_ok() {
-            *recovered = Some(Instant::now());
-            tracing::info!("the spill store answers again");
-            *self.outage.lock() = None;
+        self.health.lock().tick(saw_job.elapsed() < JOB_LINGER, Instant::now());
+        let read = |timeout| self.root.join("absent").read_within(0, &mut [0], timeout);
+        if has_jobs && probed.elapsed() >= PROBE_INTERVAL {
+            *probed = Instant::now();
+            let _ = self.request(Access::Read, 0, || read(READ_TIMEOUT));
+        }
+        self.check_outage(Access::Read, READ_TIMEOUT, |timeout| {
+            matches!(read(timeout), Ok(_) | Err(RequestError::Absent(_)))
+        });
+        let delete_check = |name: &String| self.cleanup.delete(&self.root, [name.clone()].into_iter());
+        self.check_outage(Access::Write, WRITE_TIMEOUT, |timeout| {
+            *wrote = Some(Instant::now());
+            let written = self
+                .root
+                .create_folder()
+                .and_then(|()| self.root.join(check_name).put_within(CHECK_CONTENT.into(), timeout));
+            written.inspect(|()| delete_check(check_name)).is_ok()
+        });
+        // The write of a check that timed out may have arrived after the last one's deletion.
+        if wrote.take_if(|at| at.elapsed() > MAX_OUTAGE).is_some() {
+            delete_check(check_name);
+        }
+    }
+
+    /// Sends one check, if an outage has stopped the jobs' requests.
+    fn check_outage(&self, access: Access, timeout: Duration, passes: impl FnOnce(Duration) -> bool) {
+        let timeout = match self.health.lock().phase(access) {
+            None | Some(Phase::Trying(_)) => return,
+            Some(Phase::Waiting) => QUICK_CHECK_TIMEOUT,
+            Some(Phase::GivenUp) => timeout,
+        };
+        let began = Instant::now();
+        if passes(timeout) {
+            self.health.lock().check_passed(access, Instant::now());
         } else {
-            std::thread::sleep(4 * TICK);
+            self.health.lock().check_failed(access, began, Instant::now());
+            std::thread::sleep((3 * TICK).saturating_sub(began.elapsed()));
         }
     }
 }
 
 fn check(root: &StoreLocation, name: &str) -> Result<(), RequestError> {
-    const CONTENT: &[u8] = b"A worker writes this object to check its access, and deletes it.\n";
     root.create_folder()?;
-    root.join(name).put(CONTENT.into())?;
-    let mut read = [0; CONTENT.len()];
+    let writing = root.join(name).put(CHECK_CONTENT.into());
+    if let Err(RequestError::Unavailable(_)) = writing {
+        return writing;
+    }
+    let mut read = [0; CHECK_CONTENT.len()];
     let reading = root.join(name).read(0, &mut read);
-    root.delete(vec![name.into()])?;
-    match reading? == CONTENT.len() && read == CONTENT {
+    let deleting = root.delete(vec![name.into()]);
+    match (writing, root) {
+        // Some stores enforce a quota as a missing permission. Only a worker that runs can delete what has filled it.
+        (Err(RequestError::Refused(detail)), StoreLocation::Objects(_))
+            if deleting.is_ok() && root.children().is_ok_and(|(names, _)| !names.is_empty()) =>
+        {
+            return Err(RequestError::Full(detail));
+        }
+        (writing, _) => writing.and(deleting)?,
+    }
+    match reading? == CHECK_CONTENT.len() && read == CHECK_CONTENT {
         true => root.children().map(drop),
         false => Err(RequestError::Refused("it returns other bytes than were written".into())),
     }

@@ -481,7 +481,8 @@ impl TestCluster {
                 }
             }
             ControlAction::Redirect { .. } => {}
-            ControlAction::SaveRun(_) | ControlAction::OpenRun(_) | ControlAction::SweepStore { .. } => {
+            ControlAction::SweepStore { .. } => {}
+            ControlAction::SaveRun(_) | ControlAction::OpenRun(_) => {
                 panic!("no worker has a store")
             }
             ControlAction::CopyRun { job, accepted, run, holder } => {

@@ -1,0 +1,208 @@
+//! Whether the store takes reads and writes. Each is judged by the requests of jobs, and deletions are always tried.
+//!
+//! A small check can pass where every part of a run fails. So a check only lets the jobs try again, and the outage goes on until
+//! a request as large as the failed one has succeeded. An outage that lasts makes the worker do without the store, and for longer
+//! each time, so that a store which keeps failing leaves the jobs time to end in passes.
+
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+/// How long readers and writers wait for a store that has begun to fail. Its runs are then recomputed.
+pub const MAX_OUTAGE: Duration = Duration::from_secs(30);
+const MAX_REST: Duration = Duration::from_secs(960);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    Read,
+    Write,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Health {
+    outages: [Option<Outage>; 2],
+    /// When the store was last given up, and for how long. This is forgotten once no job is left.
+    rest: Option<(Instant, Duration)>,
+}
+
+#[derive(Debug)]
+struct Outage {
+    deadline: Instant,
+    detail: String,
+    /// The size of the largest request that has failed.
+    bytes: usize,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Only checks are sent, and the jobs wait.
+    Waiting,
+    /// A check passed at this time, and the jobs try again.
+    Trying(Instant),
+    /// Only checks are sent, and the jobs go on without the store.
+    GivenUp,
+}
+
+impl Health {
+    /// That of a store which did not pass the check at the worker's start.
+    pub fn unwritable(detail: String, now: Instant) -> Self {
+        let outage = Outage { deadline: now, detail, bytes: 0, phase: Phase::GivenUp };
+        Self { outages: [None, Some(outage)], rest: None }
+    }
+
+    pub fn phase(&self, access: Access) -> Option<Phase> {
+        self.outages[access as usize].as_ref().map(|outage| outage.phase)
+    }
+
+    /// Whether new runs may go to the store, although they may have to wait.
+    pub fn is_usable(&self, now: Instant) -> bool {
+        self.outages.iter().flatten().all(|outage| outage.phase != Phase::GivenUp)
+            && self.rest.is_none_or(|(since, length)| now >= since + length)
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.outages.iter().any(Option::is_some)
+    }
+
+    /// Fails if no such request may be sent now. The error's kind says whether to wait. What cannot be read is not written.
+    pub fn admit(&self, access: Access, now: Instant) -> io::Result<()> {
+        let relevant = self.outages[..=access as usize].iter().flatten();
+        let stopped = relevant.filter(|outage| !matches!(outage.phase, Phase::Trying(_)));
+        let (kind, detail) = match stopped.max_by_key(|outage| outage.phase == Phase::GivenUp) {
+            Some(Outage { phase: Phase::GivenUp, detail, .. }) => (ErrorKind::Other, detail.as_str()),
+            _ if access == Access::Write && !self.is_usable(now) => {
+                (ErrorKind::Other, "it is not used for a while")
+            }
+            Some(outage) => (ErrorKind::ResourceBusy, outage.detail.as_str()),
+            None => return Ok(()),
+        };
+        Err(io::Error::new(kind, format!("the spill store is failing: {detail}")))
+    }
+
+    pub fn succeeded(&mut self, access: Access, bytes: usize) {
+        let is_over = |outage: &mut Outage| matches!(outage.phase, Phase::Trying(_)) && bytes >= outage.bytes;
+        if self.outages[access as usize].take_if(is_over).is_some() {
+            tracing::info!(?access, "the spill store works again");
+        }
+    }
+
+    /// Records the failure of a job's request, which was sent at `began`.
+    pub fn failed(&mut self, access: Access, bytes: usize, detail: &str, began: Instant, now: Instant) {
+        let outage = self.outages[access as usize].get_or_insert_with(|| {
+            tracing::warn!(?access, detail, "the spill store is failing");
+            Outage { deadline: began + MAX_OUTAGE, detail: detail.into(), bytes, phase: Phase::Waiting }
+        });
+        outage.bytes = outage.bytes.max(bytes);
+        // A request that was sent before the check passed says nothing about the store since then.
+        if matches!(outage.phase, Phase::Trying(since) if began >= since) {
+            outage.phase = Phase::Waiting;
+            self.check_failed(access, now, now);
+        }
+    }
+
+    pub fn check_passed(&mut self, access: Access, now: Instant) {
+        let outage = &mut self.outages[access as usize];
+        if outage.take_if(|outage| outage.phase == Phase::GivenUp).is_some() {
+            tracing::info!(?access, "the spill store answers again");
+        }
+        if let Some(outage) = outage {
+            tracing::info!(?access, "the spill store answers again");
+            outage.phase = Phase::Trying(now);
+        }
+    }
+
+    /// Only a check that `began` after the deadline shows that the outage has lasted until then.
+    pub fn check_failed(&mut self, access: Access, began: Instant, now: Instant) {
+        let was_usable = self.is_usable(now);
+        let outage = self.outages[access as usize].as_mut();
+        let Some(outage) = outage.filter(|it| it.phase == Phase::Waiting && began >= it.deadline) else {
+            return;
+        };
+        tracing::warn!(?access, detail = outage.detail, "the spill store is given up");
+        outage.phase = Phase::GivenUp;
+        if was_usable {
+            let length = self.rest.map_or(MAX_OUTAGE, |(_, last)| (2 * last).min(MAX_REST));
+            self.rest = Some((now, length));
+        }
+    }
+
+    /// Forgets the outages that no request has confirmed for a while.
+    pub fn tick(&mut self, has_jobs: bool, now: Instant) {
+        for outage in &mut self.outages {
+            outage.take_if(
+                |it| matches!(it.phase, Phase::Trying(since) if !has_jobs || now >= since + MAX_OUTAGE),
+            );
+        }
+        self.rest.take_if(|_| !has_jobs);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Access::{Read, Write};
+    use super::*;
+
+    const PART: usize = 2 << 20;
+
+    fn clock() -> impl Fn(u64) -> Instant {
+        let start = Instant::now();
+        move |seconds| start + Duration::from_secs(seconds)
+    }
+
+    fn refusal(health: &Health, access: Access, now: Instant) -> Option<ErrorKind> {
+        health.admit(access, now).err().map(|error| error.kind())
+    }
+
+    /// Has every part fail, and every check and small write pass, until the store is given up. Returns that second.
+    fn fail_parts(health: &mut Health, at: &impl Fn(u64) -> Instant, from: u64) -> u64 {
+        let is_given_up = |&second: &u64| {
+            health.check_passed(Write, at(second));
+            health.tick(true, at(second));
+            health.succeeded(Write, 100);
+            health.failed(Write, PART, "quota", at(second), at(second));
+            !health.is_usable(at(second))
+        };
+        (from..from + 100).find(is_given_up).expect("it is given up")
+    }
+
+    #[test]
+    fn a_store_that_takes_only_small_objects_is_given_up_for_longer_each_time() {
+        let (mut health, at) = (Health::default(), clock());
+        let mut second = 0;
+        for rest in [30, 60, 120] {
+            assert_eq!(fail_parts(&mut health, &at, second), second + 30);
+            health.check_passed(Write, at(second + 31));
+            second += 30 + rest;
+            assert_eq!(refusal(&health, Write, at(second - 1)), Some(ErrorKind::Other));
+            assert_eq!(refusal(&health, Read, at(second - 1)), None);
+            assert!(health.is_usable(at(second)));
+        }
+        second = fail_parts(&mut health, &at, second);
+        health.check_passed(Write, at(second));
+        health.tick(false, at(second));
+        assert_eq!(refusal(&health, Write, at(second)), None);
+    }
+
+    #[test]
+    fn a_full_store_is_still_read_but_an_unreadable_one_is_not_written() {
+        let at = clock();
+        for (failing, read) in [(Write, None), (Read, Some(ErrorKind::ResourceBusy))] {
+            let mut health = Health::default();
+            health.failed(failing, PART, "no", at(0), at(0));
+            assert_eq!(refusal(&health, Read, at(1)), read);
+            assert_eq!(refusal(&health, Write, at(1)), Some(ErrorKind::ResourceBusy));
+        }
+    }
+
+    #[test]
+    fn requests_that_were_sent_during_an_outage_do_not_prolong_it() {
+        let (mut health, at) = (Health::default(), clock());
+        health.failed(Write, PART, "silent", at(0), at(15));
+        health.check_failed(Write, at(28), at(31));
+        health.check_passed(Write, at(31));
+        health.failed(Write, PART, "silent", at(14), at(32));
+        assert_eq!(refusal(&health, Write, at(32)), None);
+        health.succeeded(Write, PART);
+        assert!(!health.is_failing());
+    }
+}

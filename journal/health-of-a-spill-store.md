@@ -1,0 +1,25 @@
+# The health of a spill store
+
+**Problem.** One flag said whether the store answered. Any failed write stopped reads and deletions too, so [a full store could not be emptied](bugs/2000-a-full-spill-store-was-never-emptied.md).
+A check of 65 bytes cleared the flag, so [a store that refused only parts was never given up](bugs/2001-a-store-that-took-only-small-objects.md). Fixing the first alone would have turned every full store into the second.
+
+| Option | Outcome |
+|---|---|
+| Check with a whole part | Not built. The buffers for parts are all held by the waiting writers, and a store with room for one part would still flap |
+| A job gives the store up for good | Not built. One outage of a minute would cost a fleet without disks its night |
+| **The jobs' own requests end an outage, and each give-up rests the store twice as long** | Chosen |
+
+`health.rs` is a state machine without I/O, with one outage for reads and one for writes. A check moves an outage from waiting to trying, and keeps its deadline. Deletions have their own thread, and ask nobody.
+
+Two details came from thinking through the cases, and each has a test.
+
+- A request that was sent during the outage times out after it. It must not count against the trial, or a silence of 18 s is given up at 32.
+- Only a check that began after the deadline may give the store up.
+
+**A wrong guess:** that a worker holds a job's folder for as long as the job runs. It holds it only during attempts and for runs, so the rest would have been forgotten just when the job throws its runs away for passes. A job now counts for 5 s longer.
+
+S3 has no code for a full bucket. A refusal counts as one if its code speaks of a quota or of storage, or if the store has runs and lets the worker list and delete.
+
+**Measured.** The rollup that needs no store ended in passes beside a store that refused large objects, where it had failed at its limit of 150 s.
+
+**Not done.** Objects that the store loses do not count against it (bug 2002), and a cancelled job still waits out an outage (2004).
