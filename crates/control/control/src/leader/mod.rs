@@ -304,7 +304,7 @@ impl Leader {
             // A move names its file by a position, which a purge may change. Repair goes first, so purges cannot starve it.
             if cx.catalog.version >= cx.last_purge {
                 let placement = self.placement.get(cx);
-                self.repair.run_pass(cx, &mut self.sessions, placement);
+                self.repair.run_pass(cx, &mut self.sessions, placement, self.jobs.reserved_disk());
                 self.leases.expire_versions(cx);
             }
         }
@@ -426,6 +426,7 @@ impl Leader {
             WorkerEvent::Ready { stopping } => {
                 self.sessions.set_ready(worker, stopping);
                 self.jobs.offer(worker);
+                self.repair.mark_dirty();
             }
             WorkerEvent::Ended { job, attempt, result } => {
                 let Some(session) = self.sessions.get_mut(worker) else { return };

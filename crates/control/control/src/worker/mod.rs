@@ -392,6 +392,7 @@ impl Worker {
             self.next_heartbeat = Duration::ZERO;
             return;
         }
+        self.reconciler.free_disk = self.resources.free_disk;
         self.reconciler.tick(cx, &mut self.channel, &self.down);
         if self.channel.tick(elapsed) {
             self.next_heartbeat = Duration::ZERO;

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use tidewater_types::{FileId, JobId, StoredFile, WorkerId};
+use tidewater_types::{ByteCount, FileId, JobId, StoredFile, WorkerId};
 
 use super::file_queue::{FileQueue, QueuedFile};
 use super::verifier::Verifier;
@@ -32,6 +32,8 @@ use crate::protocol::CatalogVersion;
 /// A sweep visits every file in the catalog, so changes that come close together share one sweep.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_REPORTED_FILES: usize = 4096;
+/// A surplus is verified ahead of the jobs while the free disk is less than this many times its size, since they need its space.
+const FREE_DISK_PER_SURPLUS: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct ReplicaReconciler {
@@ -54,6 +56,7 @@ pub(crate) struct ReplicaReconciler {
     pub(super) verifier: Verifier,
     /// The files that have been verified since the last sweep. A verification counts for only one sweep.
     verified: BTreeSet<FileId>,
+    pub(super) free_disk: ByteCount,
     /// What the leader has been told in this session.
     reported: ReplicaReport,
 }
@@ -338,7 +341,14 @@ impl ReplicaReconciler {
             return offered;
         }
         // Many targets fetch a draining worker's files at once, and it has them verified one by one.
-        let is_urgent = cx.catalog.members.is_draining(cx.me);
+        let is_draining = cx.catalog.members.is_draining(cx.me);
+        let surplus = cx
+            .catalog
+            .tables
+            .files()
+            .filter(|(_, _, file)| self.state_of(file.id) == Some(ReplicaState::Unreferenced));
+        let surplus: ByteCount = surplus.map(|(_, _, file)| file.size).sum();
+        let is_urgent = is_draining || surplus.0.saturating_mul(FREE_DISK_PER_SURPLUS) > self.free_disk.0;
         for (at, table, file) in cx.catalog.tables.files() {
             let id = file.id;
             let local = self.files.get_mut(&id).filter(|local| local.state == ReplicaState::Unreferenced);

@@ -18,6 +18,7 @@ mod records;
 mod repair;
 mod request_ids;
 mod results;
+mod room;
 mod statements;
 mod stops;
 mod swaps;

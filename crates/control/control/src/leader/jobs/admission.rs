@@ -184,8 +184,7 @@ pub(super) fn offer_space(
     if running.is_empty() {
         return;
     }
-    let unused = |job: &RunningJob| (job.disk.0 as f64 * (1.0 - job.schedule.progress())) as u64;
-    let reserved = running.values().map(unused).fold(0, u64::saturating_add);
+    let reserved = reserved_disk(running).0;
     let free = sessions.free_disk(cx).0;
     let memory: ByteCount = cx.workers().map(|it| WorkerBudget::new(it.memory, it.cores).runs).sum();
     let held: ByteCount = running.values().map(|job| job.schedule.held_space()).sum();
@@ -200,6 +199,15 @@ pub(super) fn offer_space(
         let disk = free.saturating_sub(reserved - unused(job)).max(unused(job).min(free));
         job.schedule.offer_space(ByteCount(disk) + memory);
     }
+}
+
+/// The space that the running jobs were admitted with, and have yet to use.
+pub(super) fn reserved_disk(running: &RunningJobs) -> ByteCount {
+    ByteCount(running.values().map(unused).fold(0, u64::saturating_add))
+}
+
+fn unused(job: &RunningJob) -> u64 {
+    (job.disk.0 as f64 * (1.0 - job.schedule.progress())) as u64
 }
 
 fn max_age(job: &RunningJob) -> Duration {

@@ -349,6 +349,10 @@ impl JobManager {
         cx.propose(&CatalogCommand::End { id, ending }).is_some() && self.ending.insert(id)
     }
 
+    pub fn reserved_disk(&self) -> ByteCount {
+        admission::reserved_disk(&self.running)
+    }
+
     pub fn tick(&mut self, cx: &mut ControlContext, sessions: &Sessions, budget: StepBudget) {
         self.crash_reports.propose(cx);
         // A job that can start now is not overdue in the queue.

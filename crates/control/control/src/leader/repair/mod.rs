@@ -9,9 +9,14 @@
 //! A file that [absences](super::absences) have left two replicas short is *endangered*. It is copied at once and at full
 //! speed, without waiting to see whether those holders are dead.
 //!
+//! Other copies leave [room] for jobs and saves. Those for a holder that returns are [undone](stand_ins).
+//!
 //! A worker may hold a replica that the catalog does not list, as when it returns under a new id. If no listed holder can
 //! be read, the leader plans a move to that worker, which copies nothing because the data is already there. In the same
 //! way, a draining holder whose replica is one too many is taken off the list by a move to a holder that stays.
+
+mod room;
+mod stand_ins;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,10 +26,12 @@ use std::time::Duration;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{ByteCount, FileId, WorkerId};
 
+use self::room::{Arrivals, Need, Room};
+use self::stand_ins::StandIns;
 use super::absences::Absences;
 use super::graceful_shutdown::is_about_to_vanish;
 use super::rebalance::Rebalancer;
-use super::sessions::Sessions;
+use super::sessions::{Session, Sessions};
 use crate::catalog::{CatalogCommand, ReplicaMove, TableFile, TableVersion};
 use crate::context::ControlContext;
 use crate::message::WorkerCommand;
@@ -70,6 +77,8 @@ pub(super) struct Repair {
     absences: Absences,
     /// The endangered files of the current pass, by the targets of their moves.
     hurried: BTreeMap<WorkerId, Vec<FileId>>,
+    stand_ins: StandIns,
+    arrivals: Arrivals,
     rebalancer: Rebalancer,
 }
 
@@ -82,6 +91,7 @@ struct ReplicaHealth {
     readable: usize,
     wanted: usize,
     is_endangered: bool,
+    is_drained: bool,
 }
 
 /// The workers that can take a move, by failure domain. The domains and their workers have the most free disk first.
@@ -100,6 +110,8 @@ impl Repair {
             given_up: BTreeSet::new(),
             absences: Absences::default(),
             hurried: BTreeMap::new(),
+            stand_ins: StandIns::default(),
+            arrivals: Arrivals::default(),
             rebalancer: Rebalancer::default(),
         }
     }
@@ -142,11 +154,13 @@ impl Repair {
         self.received.push((file, planned));
     }
 
+    /// The running jobs have yet to write `reserved`.
     pub fn run_pass(
         &mut self,
         cx: &mut ControlContext,
         sessions: &mut Sessions,
         placement: &ReplicaPlacement,
+        reserved: ByteCount,
     ) {
         if cx.catalog.version < self.proposed {
             return;
@@ -165,7 +179,7 @@ impl Repair {
                 if 2 * most < MAX_MOVES_TO_WORKER { MAX_MOVES_TO_WORKER } else { MAX_MOVES_TO_FAST_WORKER };
         }
         if mem::take(&mut self.has_changed) {
-            self.propose_moves(cx, sessions, placement);
+            self.propose_moves(cx, sessions, placement, reserved);
         }
         for (target, files) in mem::take(&mut self.hurried) {
             sessions.send(target, WorkerCommand::Hurry(files));
@@ -177,13 +191,19 @@ impl Repair {
             && let Some(version) =
                 cx.propose(&CatalogCommand::FinishMoves(self.received[..finished].to_vec()))
         {
-            self.received.drain(..finished);
+            self.arrivals.record(cx, self.received.drain(..finished).map(|(file, _)| file));
             self.proposed = version;
         }
     }
 
-    fn propose_moves(&mut self, cx: &mut ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) {
-        let mut moves = self.plan(cx, sessions, placement);
+    fn propose_moves(
+        &mut self,
+        cx: &mut ControlContext,
+        sessions: &Sessions,
+        placement: &ReplicaPlacement,
+        reserved: ByteCount,
+    ) {
+        let mut moves = self.plan(cx, sessions, placement, reserved);
         // `plan` sets `has_changed` again while any file lacks a replica, so rebalancing waits for repair.
         if !self.has_changed && cx.catalog.jobs.all_open().next().is_none() {
             moves = self.rebalancer.plan(cx, sessions, placement);
@@ -201,6 +221,7 @@ impl Repair {
         cx: &ControlContext,
         sessions: &Sessions,
         placement: &ReplicaPlacement,
+        reserved: ByteCount,
     ) -> Vec<ReplicaMove> {
         let tables = &cx.catalog.tables;
         let mut load: BTreeMap<WorkerId, usize> = BTreeMap::new();
@@ -210,11 +231,33 @@ impl Repair {
             if !sessions.get(planned.to).is_some_and(|session| session.is_missing(file)) {
                 *load.entry(planned.to).or_default() += 1;
             }
+            // An earlier leader may have planned it.
+            if let Some(absent) = planned.from.filter(|&from| self.absences.contains(from)) {
+                self.stand_ins.record(file, planned.to, absent);
+            }
             self.planned_at
                 .insert(planned.planned, earlier.get(&planned.planned).copied().unwrap_or(cx.uptime));
         }
-        let targets = [false, true]
-            .map(|is_urgent| Targets::of(cx, sessions, |worker| self.has_time(&load, worker, is_urgent)));
+        let members = &cx.catalog.members;
+        let may_return = |holder| {
+            members.get(holder).is_some() && !members.is_draining(holder) && !self.given_up.contains(&holder)
+        };
+        let standing_in = self.stand_ins.review(cx, may_return);
+        let awaited_of = |file: &TableFile| {
+            let replaced = tables.move_of(file.id).and_then(|planned| planned.from);
+            let is_awaited = |&holder: &WorkerId| {
+                self.absences.contains(holder) && may_return(holder) && Some(holder) != replaced
+            };
+            ByteCount(file.size.0.saturating_mul(file.holders().filter(is_awaited).count() as u64))
+        };
+        let awaited = tables.files().map(|(_, _, file)| awaited_of(file)).sum();
+        let mut room = Room::new(cx, sessions, &standing_in, awaited, &self.arrivals, reserved);
+        let targets = [Need::Urgent, Need::Drain, Need::Routine].map(|need| {
+            let has_time = |worker| self.has_time(&load, worker, need == Need::Urgent);
+            Targets::of(cx, |worker| Some(room.of(worker, need)).filter(|_| has_time(worker)))
+        });
+        let is_back =
+            |holder| !self.absences.contains(holder) && sessions.get(holder).is_some_and(Session::is_active);
         let mut urgent = Vec::new();
         let mut others = Vec::new();
         let mut moves = Vec::new();
@@ -231,6 +274,11 @@ impl Repair {
                         let planned = CatalogVersion::default();
                         moves.push(ReplicaMove { file: at, from: Some(from), to: health.intact[0], planned });
                     }
+                } else if let Some(undoing) = self.stand_ins.undo(cx, sessions, at, file, is_back)
+                    && file.holders().all(is_back)
+                {
+                    self.has_changed = true;
+                    moves.extend((moves.len() < MAX_MOVES_IN_ENTRY).then_some(undoing));
                 }
                 continue;
             }
@@ -239,7 +287,7 @@ impl Repair {
                 self.hurried.entry(planned.to).or_default().push(file.id);
             }
             let under_replicated = if health.is_urgent() { &mut urgent } else { &mut others };
-            let targets = &targets[usize::from(health.is_urgent())];
+            let targets = &targets[health.need() as usize];
             if under_replicated.len() < MAX_MOVES_IN_ENTRY
                 && self.is_due(cx, sessions, file, &health)
                 && !self.is_moving(cx, sessions, file, &health)
@@ -251,10 +299,13 @@ impl Repair {
         for under_replicated in [urgent, others] {
             let mut failures = 0;
             for (at, file, health) in under_replicated {
-                let has_time = |worker| self.has_time(&load, worker, health.is_urgent());
+                let is_free = |worker| {
+                    self.has_time(&load, worker, health.is_urgent())
+                        && room.of(worker, health.need()) > file.size
+                };
                 let target = match health.readable {
                     0 => self.unlisted_holder(file.id),
-                    _ => health.choose_target(cx, sessions, placement, file, has_time),
+                    _ => health.choose_target(cx, sessions, placement, file, is_free),
                 };
                 match target {
                     Some(to) => {
@@ -263,6 +314,9 @@ impl Repair {
                             self.hurried.entry(to).or_default().push(file.id);
                         }
                         let from = health.replaced_holder(cx, sessions, file, to);
+                        let absent = from.filter(|&from| self.absences.contains(from) && may_return(from));
+                        absent.inspect(|&absent| self.stand_ins.record(file.id, to, absent));
+                        room.take(to, file.size, absent.is_some());
                         moves.push(ReplicaMove { file: at, from, to, planned: CatalogVersion::default() });
                     }
                     None if failures == MAX_FAILED_SEARCHES => break,
@@ -320,8 +374,9 @@ impl Repair {
         file: &TableFile,
         health: &ReplicaHealth,
     ) -> bool {
-        let adds_a_replica =
-            |planned: &&ReplicaMove| planned.from.is_none_or(|from| !health.intact.contains(&from));
+        let adds_a_replica = |planned: &&ReplicaMove| {
+            planned.from.map_or(!file.is_held_by(planned.to), |from| !health.intact.contains(&from))
+        };
         cx.catalog.tables.move_of(file.id).filter(adds_a_replica).is_some_and(|planned| {
             let age = self.planned_at.get(&planned.planned).map_or(Duration::ZERO, |&at| cx.uptime - at);
             let timeout =
@@ -333,14 +388,11 @@ impl Repair {
 }
 
 impl<'a> Targets<'a> {
-    fn of(cx: &'a ControlContext, sessions: &Sessions, has_time: impl Fn(WorkerId) -> bool) -> Self {
+    fn of(cx: &'a ControlContext, room_of: impl Fn(WorkerId) -> Option<ByteCount>) -> Self {
         let mut by_domain = BTreeMap::<_, Vec<_>>::new();
-        for member in cx.catalog.members.active().filter(|member| has_time(member.id)) {
-            if let Some(session) = sessions.get(member.id).filter(|session| session.is_active()) {
-                by_domain
-                    .entry(&member.failure_domain)
-                    .or_default()
-                    .push((session.room_for_replicas(), member.id));
+        for member in cx.catalog.members.active() {
+            if let Some(room) = room_of(member.id) {
+                by_domain.entry(&member.failure_domain).or_default().push((room, member.id));
             }
         }
         let mut domains = Vec::from_iter(by_domain);
@@ -373,10 +425,7 @@ impl<'a> Targets<'a> {
 }
 
 fn can_receive(sessions: &Sessions, worker: WorkerId, file: &TableFile) -> bool {
-    !file.is_held_by(worker)
-        && sessions.get(worker).is_some_and(|session| {
-            session.is_active() && !session.is_missing(file.id) && session.room_for_replicas() > file.size
-        })
+    !file.is_held_by(worker) && sessions.get(worker).is_some_and(|session| !session.is_missing(file.id))
 }
 
 impl ReplicaHealth {
@@ -404,11 +453,20 @@ impl ReplicaHealth {
             readable: members.one_per_domain(readable.into_iter()).count(),
             wanted,
             is_endangered,
+            is_drained: file.holders().any(|holder| members.is_draining(holder)),
         }
     }
 
     fn is_urgent(&self) -> bool {
         self.is_endangered || self.readable < 2 || self.intact.is_empty()
+    }
+
+    fn need(&self) -> Need {
+        match (self.is_urgent(), self.is_drained) {
+            (true, _) => Need::Urgent,
+            (false, true) => Need::Drain,
+            (false, false) => Need::Routine,
+        }
     }
 
     /// Returns a holder that is leaving, if the members that stay have all the replicas that they can hold.
@@ -429,9 +487,9 @@ impl ReplicaHealth {
         sessions: &Sessions,
         placement: &ReplicaPlacement,
         file: &TableFile,
-        has_time: impl Fn(WorkerId) -> bool,
+        is_free: impl Fn(WorkerId) -> bool,
     ) -> Option<WorkerId> {
-        let usable = |worker| can_receive(sessions, worker, file) && has_time(worker);
+        let usable = |worker| can_receive(sessions, worker, file) && is_free(worker);
         let has_failed = |&target: &WorkerId| sessions.get(target).is_some_and(|it| it.is_missing(file.id));
         let Some(failed) = cx.catalog.tables.move_of(file.id).map(|it| it.to).filter(has_failed) else {
             return placement.choose(&self.intact, self.intact.len() + 1, file.id.0, usable).pop();
