@@ -77,6 +77,10 @@ impl OutputFolder {
             Failure::unusable_path(&error, refuse(format!("cannot be used: {error}")).message)
         };
         let root = path::absolute(path).map_err(unusable)?;
+        // Creating the missing folder would make the path lead somewhere else than where it was checked.
+        if let Some(last_up) = root.ancestors().find(|it| it.ends_with("..")) {
+            fs::metadata(last_up).map_err(unusable)?;
+        }
         let existing = root.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()).unwrap_or_default();
         if let Some(source) = sources.iter().find(|source| existing.starts_with(&source.path)) {
             return Err(refuse(format!("is inside the data folder {}", source.path.display())));
