@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use tidewater_fileio::{FileOpener, OpenFile, ReadPool, Result, ScanMemory, TAIL_BYTES};
 use tidewater_parquet::{DECLARED_TYPE_KEY, Footer};
 use tidewater_sys::{DirectFile, PageBuffer};
-use tidewater_types::{Failure, FailureKind, InputFile, TaskError};
+use tidewater_types::{Failure, FailureKind, InputFile, ReadOptions, TaskError};
 
 use crate::parallel::{THREADS, parallel_map, parallel_map_with};
 
@@ -141,4 +141,19 @@ pub(crate) fn retry_local<T>(mut attempt: impl FnMut() -> Result<T, TaskError>) 
         Err(TaskError::Local(_)) => attempt(),
         outcome => outcome,
     }
+}
+
+/// Whether a Parquet file's statistics hold for its rows, which are all read. It is false if they cannot be.
+pub fn has_true_statistics(
+    file: &InputFile,
+    columns: &SchemaRef,
+    options: &ReadOptions,
+    memory: usize,
+    open: &dyn FileOpener,
+) -> bool {
+    let opened = OpenFile::new(file, open, &ReadPool::default());
+    opened.is_ok_and(|file| {
+        tidewater_parquet::has_true_statistics(file, columns, options, &ScanMemory::new(memory))
+            .unwrap_or(false)
+    })
 }

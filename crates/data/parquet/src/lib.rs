@@ -22,7 +22,7 @@ mod writer;
 
 pub use reader::{
     Annotations, DECLARED_TYPE_KEY, FileColumn, Footer, MAGIC, PARTITION_TYPE_PREFIX, ParquetSlice, Pruning,
-    digits_of,
+    digits_of, has_true_statistics,
 };
 pub use stored_as::StoredAs;
 pub use types::{ambiguous_name, cast_to_schema, max_value_len};

@@ -3,7 +3,7 @@
 //! The input is divided into splits, and each becomes one file of the table. Every row is decoded before
 //! anything is published, so a table that exists is readable. A split that is one whole local Parquet file is
 //! stored byte for byte. Any other split (CSV, part of a huge file, many tiny files) is rewritten. So is a
-//! file whose columns are not exactly the table's, and a file in S3, to download it only once.
+//! file whose columns are not exactly the table's, one whose statistics are false, and a file in S3, to download it only once.
 
 use std::env::temp_dir;
 use std::fs::{File, Permissions};
@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
     AllowedPaths, FileOpener, PathOpener, ResultWriter, SCHEMA_PART, TableSpec, build_input, encode_schema,
-    is_exported_file_name, pad_chars, scan, without_null_types,
+    has_true_statistics, is_exported_file_name, pad_chars, scan, without_null_types,
 };
 use tidewater_sql::{declare_char, declare_like};
 use tidewater_sys::{CancellationToken, ScratchFile};
@@ -49,8 +49,8 @@ struct Uploader {
     input: JobInput,
     schema: SchemaRef,
     stored_schema: Bytes,
-    /// Whether a whole local file can be stored as it is.
-    copies_files: bool,
+    /// If a whole local file can be stored as it is, the columns and fields by whose statistics the table's scans will prune.
+    copied_columns: Option<SchemaRef>,
     char_columns: Vec<CharColumn>,
     large_reader: Mutex<()>,
     cancel: CancellationToken,
@@ -112,7 +112,7 @@ async fn upload_declared(
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
     let OutputDestination { table, scope, replicas, mode, .. } = destination;
     let path = path.to_owned();
-    let (input, schema, copies_files, char_columns) = run_blocking(move || {
+    let (input, schema, copied_columns, char_columns) = run_blocking(move || {
         let mut table =
             tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
         table.char_columns.retain(|column| !column.is_field);
@@ -124,13 +124,13 @@ async fn upload_declared(
             &Schema::new_with_metadata(columns, table.schema.metadata().clone()),
             &table.char_columns,
         );
-        let copies_files = table.has_self_contained_files();
+        let copied_columns = table.has_self_contained_files().then(|| table.schema.clone());
         table.refuse_other_columns();
         table.settle_doubts(&tidewater_types::ColumnUses::of_copy(
             table.schema.fields().iter().map(|it| it.name()),
         ));
         table.check_columns(&schema, &PathOpener)?;
-        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copies_files, table.char_columns))
+        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copied_columns, table.char_columns))
     })
     .await?;
     let stop = CancelOnDrop(CancellationToken::default());
@@ -141,7 +141,7 @@ async fn upload_declared(
             input: input.clone(),
             schema: schema.clone(),
             stored_schema: stored_schema(&schema, declared),
-            copies_files,
+            copied_columns: copied_columns.clone(),
             char_columns: char_columns.clone(),
             large_reader: Mutex::default(),
             cancel: stop.0.clone(),
@@ -171,18 +171,18 @@ fn is_backup(path: &str, files: &[InputFile]) -> bool {
     let given = PathBuf::from_iter(
         Path::new(below_last_parent).components().filter(|it| matches!(it, Component::Normal(_))),
     );
-    let is_plain_name = given.file_name().is_some_and(|name| !name.to_string_lossy().contains('='));
     // The path may also be one file of a backup, or a glob of them.
     let parent = given.ancestors().skip(1).find(|it| !it.ends_with("**"));
     let parent = parent.filter(|it| it.file_name().is_some()).unwrap_or(&given);
     let is_part = |file: &InputFile| {
         file.name().rsplit_once('/').is_some_and(|(folder, name)| {
-            let is_in = |given: &Path| Path::new(folder).ends_with(given);
-            if is_exported_file_name(name) && backup_names::is_marked(name) {
-                is_in(&given) || is_in(parent)
-            } else {
-                is_in(&given) && (name == SCHEMA_PART || is_plain_name && is_exported_file_name(name))
-            }
+            let is_plain =
+                |given: &Path| given.file_name().is_some_and(|it| !it.to_string_lossy().contains('='));
+            let is_exported =
+                |given| is_exported_file_name(name) && (backup_names::is_marked(name) || is_plain(given));
+            [&given, parent].into_iter().any(|given| {
+                Path::new(folder).ends_with(given) && (name == SCHEMA_PART || is_exported(given))
+            })
         })
     };
     given.file_name().is_some() && files.iter().all(is_part)
@@ -266,12 +266,13 @@ impl Uploader {
     }
 
     fn check_within(&self, split: Split, memory: usize) -> Result<ValidatedFile> {
-        let whole = match &split[..] {
-            [slice] if self.copies_files => Some(self.input.files.get(slice.file))
-                .filter(|file| slice.bytes == (0..file.size.0) && !file.is_object_store()),
+        let memory = memory.max(READER_MEMORY_PER_COLUMN * tidewater_datasource::leaf_count(&self.schema));
+        let whole = match (&split[..], &self.copied_columns) {
+            ([slice], Some(columns)) => Some(self.input.files.get(slice.file))
+                .filter(|file| slice.bytes == (0..file.size.0) && !file.is_object_store())
+                .filter(|file| has_true_statistics(file, columns, &self.input.options, memory, &PathOpener)),
             _ => None,
         };
-        let memory = memory.max(READER_MEMORY_PER_COLUMN * tidewater_datasource::leaf_count(&self.schema));
         let mut rows = 0;
         let mut batches = scan(&self.input, split, self.schema.clone(), memory, Arc::new(PathOpener))
             .with_spill_dir(&temp_dir())

@@ -23,6 +23,7 @@ mod schema;
 mod snappy;
 mod statistics;
 mod thrift;
+mod true_statistics;
 mod values;
 
 use std::ops::Range;
@@ -47,6 +48,7 @@ use self::nested::{LeafBuffer, NestedReader, Shape};
 use self::projection::{ProjectedColumn, ProjectedField, project};
 pub use self::pruning::Pruning;
 pub use self::schema::FileColumn;
+pub use self::true_statistics::has_true_statistics;
 
 /// Reads the row groups of one slice of a file.
 ///

@@ -1,0 +1,158 @@
+"""What `recover` vouches for and writes, and what `table put` makes of its files."""
+
+import json
+import os
+import shutil
+import struct
+import time
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from harness import case, expect, local_cluster, main, ok, tidewater
+from steps import machines, start, wait_until_down
+
+
+def run(cluster, sql, *flags, **more):
+    return tidewater("run", sql, *flags, *cluster, **more)
+
+
+def rows(cluster, sql, *flags, **more):
+    return sorted(ok(run(cluster, sql, "--format", "csv", *flags, **more)).stdout.splitlines()[1:])
+
+
+def subfolder(folder, name):
+    (folder / name).mkdir()
+    return folder / name
+
+
+def recover(old, output):
+    ok(tidewater("recover", "--data", *sorted((old / "cluster/workers").iterdir()), "--output", output, "--not-rolled-back"))
+
+
+def lower_the_footers_maximum(path, value):
+    """Clears one bit of the maximum in the footer's statistics, and leaves the pages alone."""
+    data = path.read_bytes()
+    at = len(data) - 8 - struct.unpack("<I", data[-8:-4])[0]
+    assert struct.pack("<q", value) in data[at:]
+    path.write_bytes(data[:at] + data[at:].replace(struct.pack("<q", value), struct.pack("<q", value & ~(1 << 19))))
+
+
+@case
+def a_table_that_was_put_does_not_believe_a_false_footer(folder):
+    """A table that `table put` has loaded answers as its file does, although the file's footer has a false statistic.
+
+    Bug: 2660
+    """
+    count = "SELECT count(*) FROM {} WHERE k > 500000"
+    pq.write_table(pa.table({"k": [*range(1000, 2000), 777777]}), foreign := folder / "foreign.parquet", use_dictionary=False)
+    wrong = []
+    with local_cluster(folder, memory="128MiB") as cluster:
+        ok(run(cluster, f"CREATE TABLE t AS SELECT * FROM '{foreign}'"))
+        ok(tidewater("table", "get", "t", folder / "backup", *cluster))
+        [part] = (folder / "backup").glob("*.parquet")
+        for path in foreign, folder / "backup":
+            ok(tidewater("table", "put", "t", path, *cluster))
+            assert rows(cluster, count.format("t")) == ["1"], "the control"
+        for file in foreign, part:
+            lower_the_footers_maximum(file, 777777)
+        for path in folder / "backup", foreign, f"{foreign}#statistics=ignore":
+            assert rows(cluster, count.format("x"), "--table", f"x={path}") == ["1"], "the file itself"
+            if tidewater("table", "put", "t", path, *cluster).returncode == 0:
+                found = rows(cluster, count.format("t"))
+                ok(run(cluster, "DELETE FROM t WHERE k > 500000"))
+                if (seen := (found, rows(cluster, "SELECT max(k) FROM t"))) != (["1"], ["1999"]):
+                    wrong.append((os.path.basename(path), *seen))
+    expect(not wrong, f"(source, rows above 500000, maximum after their DELETE) is {wrong}, and should be 1 and 1999")
+
+
+@case
+def a_file_with_true_statistics_is_stored_as_it_is(folder):
+    """Checking the statistics does not make `table put` rewrite a sound file, whatever its types."""
+    count = 3000
+    numbers = [None if n % 7 == 0 or n >= 2000 else n for n in range(count)]
+    columns = {"n": numbers, "x": [n / 3 + 1 for n in range(count)], "s": [f"depot {n % 40}" for n in range(count)], "one": [True] * count,
+               "day": pa.array(range(count), pa.date32()), "at": pa.array(range(count), pa.timestamp("us", "UTC")),
+               "price": pa.array(range(count), pa.int16()).cast(pa.decimal128(9, 2)), "place": [{"k": n} for n in numbers]}
+    pq.write_table(pa.table(columns), path := folder / "t.parquet", row_group_size=1000)
+    with local_cluster(folder, memory="128MiB") as cluster:
+        stored = json.loads(ok(tidewater("table", "put", "t", path, "--json", *cluster)).stdout)["bytes"]
+    expect(stored == path.stat().st_size, f"a file of {path.stat().st_size} bytes was stored in {stored}")
+
+
+@case
+def a_recovered_table_that_is_loaded_by_a_glob_keeps_its_request_ids_and_columns(folder):
+    """`table put` of `rescued/tables/t/*.parquet` loads the request ids, and adds no column.
+
+    Bug: 2661
+    """
+    old, output = subfolder(folder, "old"), folder / "day=2027-01-09"
+    requests = ("INSERT INTO t VALUES (1), (2)", "--request-id", "a"), ("DELETE FROM t WHERE k = 2", "--request-id", "b")
+    with local_cluster(old, memory="128MiB") as cluster:
+        ok(run(cluster, "CREATE TABLE t (k INT); CREATE TABLE u AS SELECT 5 AS k"))
+        for request in *requests, ("INSERT INTO t VALUES (2)",):
+            ok(run(cluster, *request))
+    recover(old, output)
+    found = []
+    for n, suffix in enumerate(["", "/*.parquet"]):
+        with local_cluster(subfolder(folder, f"new{n}"), memory="128MiB") as cluster:
+            for name in "tu":
+                ok(tidewater("table", "put", name, f"tables/{name}{suffix}" if name == "t" else f"{output}/tables/{name}{suffix}", *cluster, cwd=output))
+            if rows(cluster, "SELECT * FROM t") != ["1", "2"]:
+                shutil.copytree(output, folder / "plain")
+                ok(tidewater("table", "put", "t", f"{folder}/plain/tables/t{suffix}", *cluster))
+            found.append(([run(cluster, *request).returncode for request in requests], rows(cluster, "SELECT * FROM t"), rows(cluster, "SELECT * FROM u")))
+    assert found[0] == ([2, 2], ["1", "2"], ["5"]), found
+    expect(found[1] == found[0], f"(the retries' exit codes, t, u) is {found[1]} with a glob, and {found[0]} with the folder")
+
+
+@case
+def recover_does_not_vouch_for_the_log_of_a_removed_failure_domain(folder):
+    """`recover` exits with 0 only if it has every confirmed save, also from the folder of a member that was removed.
+
+    Bug: 2662
+    """
+    found = []
+    for is_relabelled in True, False:
+        own = subfolder(folder, str(is_relabelled))
+        with machines(own, 4, domains=list("aaab"), memory="128MiB") as cluster:
+            start(cluster)
+            cluster.ready()
+            ok(cluster.call("run", "CREATE TABLE totals AS SELECT 1 AS k; CREATE TABLE next AS SELECT 2 AS k"))
+            removed = cluster.status()[3]["id"]
+            cluster.kill(3)
+            wait_until_down(cluster, 3)
+            if cluster.call("cluster", "remove", removed).returncode != 0:
+                continue
+            for n in range(3 * is_relabelled):
+                cluster.kill(n)
+                cluster.domains[n] = f"a{n}"
+                start(cluster, n)
+                cluster.ready()
+                time.sleep(1)
+            sql = "CREATE OR REPLACE TABLE totals AS SELECT 2 AS k" if is_relabelled else "DROP TABLE totals; ALTER TABLE next RENAME TO totals"
+            if cluster.call("run", sql).returncode != 0:
+                continue
+        for survivor in 0, 3:
+            done = tidewater("recover", "--data", *map(cluster.data, range(3) if survivor == 0 else [3]), "--output", own / f"r{survivor}", "--not-rolled-back")
+            if done.returncode == 0 and (seen := rows((), f"SELECT k FROM '{own}/r{survivor}/tables/totals'")) != ["2"]:
+                found.append((sql, survivor, seen))
+    expect(not found, f"recover exited with 0 and an old table: {found}")
+
+
+@case
+def recover_refuses_a_full_folder_however_its_path_is_written(folder):
+    """`recover` overwrites no file of a folder that is not its own, also if the path has `..` after a folder that does not exist.
+
+    Bug: 2663
+    """
+    with local_cluster(folder, memory="128MiB") as cluster:
+        ok(run(cluster, "CREATE TABLE t AS SELECT 1 AS k"))
+    (own := subfolder(folder, "mine") / "definitions.sql").write_text("mine")
+    command = "recover", "--data", *(folder / "cluster/workers").iterdir(), "--output"
+    assert tidewater(*command, folder / "mine").returncode == 2
+    done = tidewater(*command, folder / "new/../mine")
+    expect(own.read_text() == "mine", f"recover exited with {done.returncode}, and overwrote definitions.sql")
+
+
+if __name__ == "__main__":
+    main()
