@@ -9,6 +9,7 @@ import os
 import re
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +26,7 @@ ROWS = ("--rows=6000000", "--rows-per-file=500000")
 NO_DISK, SMALL_DISK = "2m", "90m"
 # With this the distinct stage takes several seconds, so that a fault can be placed in it.
 SLOW_LINKS = "--network-rate=3MiB"
-LOG_ATTEMPTS = "--log-level=info,tidewater_worker::threads=debug"
+LOG_ATTEMPTS = "--log-level=info,tidewater_worker::threads=debug,tidewater_control::leader::jobs::attempts=debug"
 
 
 class Store:
@@ -144,43 +145,51 @@ def eventually(condition: Callable[[], object], message: str) -> None:
     expect(condition(), message)
 
 
-def lose_saved_runs(fleet: Fleet, store: Store, job: Rollup, stage: str, share: float) -> tuple[int, int]:
-    """Replaces every elastic worker once that share of a stage is saved. Returns how many of its tasks were saved and done."""
+def succeeded(fleet: Fleet, stage: str) -> list[tuple[str, str]]:
+    """The attempts of a stage that have succeeded, each with its task. It needs LOG_ATTEMPTS."""
+    number = [it["name"] for it in fleet.ask("job", "show", fleet.ask("job", "list")[-1]["id"])["stages"]].index(stage)
+    return re.findall(rf"an attempt succeeded \S+ attempt=(\S+) stage={number} position=(\d+)", fleet.logs())
+
+
+def lose_saved_runs(fleet: Fleet, job: Rollup, stage: str, share: float) -> Callable[[], set[str]]:
+    """Replaces every elastic worker once the leader knows that a share of a stage is saved.
+
+    Returns a function that gives the saved tasks which have been started and finished again since then.
+    """
+    def saved() -> set[str]:
+        runs = set(re.findall(r"a copy of a run has ended \S+ run=(\S+) has_succeeded=true", fleet.logs()))
+        return {task for attempt, task in succeeded(fleet, stage) if attempt in runs}
+
     job.reach(stage, share)
-    saved = job.stage(stage)["done"]
-    # The runs of later stages are saved first, and their manifests look the same.
-    later = "distinct" if stage == "map" else "group"
-    eventually(lambda: saved + job.stage(later)["done"] <= len(store.manifests()), "the runs were not saved")
-    time.sleep(1)
+    eventually(lambda: len(saved()) >= share * job.stage(stage)["tasks"], "the runs were not saved")
+    tasks, earlier = saved(), succeeded(fleet, stage)
     fleet.kill(lost := fleet.elastic())
-    done = job.stage(stage)["done"]
     fleet.add(len(lost))
-    return saved, done
+    return lambda: {task for _, task in set(succeeded(fleet, stage)) - set(earlier)} & tasks
 
 
 @case
 def finished_ranges_outlast_every_elastic_worker(folder: Path) -> None:
     """The distinct stage's runs are saved, and no others. None of them is recomputed when all elastic workers are lost."""
-    with bucket(folder) as store, workers(folder, store.flag, SLOW_LINKS, elastic=6) as fleet:
+    with bucket(folder) as store, workers(folder, store.flag, LOG_ATTEMPTS, SLOW_LINKS, elastic=6) as fleet:
         job = Rollup(fleet)
         job.reach("map", 1)
         expect(len(store.manifests()) <= job.stage("distinct")["done"] + 9, "the map's runs were saved on a clean night")
-        saved, done = lose_saved_runs(fleet, store, job, "distinct", 0.4)
+        redone = lose_saved_runs(fleet, job, "distinct", 0.4)
         job.finish()
         expect(fleet.store_usage()["reads"] > 0, "no saved run was read")
-        redone = job.stage("distinct")["redone"]
-        expect(redone <= done - saved + 2 * 9, f"{redone} ranges were redone, although {saved} of {done} were saved")
+        expect(not redone(), f"the saved ranges {redone()} were redone")
         eventually(lambda: not store.names(), "objects outlast their job")
 
 
 @case
 def a_job_that_writes_through_maps_nothing_twice(folder: Path) -> None:
     """With --write-through, the loss of all elastic workers after the map stage costs none of its tasks."""
-    with bucket(folder) as store, workers(folder, store.flag, "--write-through", SLOW_LINKS) as fleet:
+    with bucket(folder) as store, workers(folder, store.flag, "--write-through", LOG_ATTEMPTS, SLOW_LINKS) as fleet:
         job = Rollup(fleet)
         job.reach("map", 1)
         before = job.stage("map")["redone"]
-        lose_saved_runs(fleet, store, job, "map", 1)
+        lose_saved_runs(fleet, job, "map", 1)
         job.finish()
         expect(job.stage("map")["redone"] == before, f"{job.stage('map')['redone'] - before} splits were mapped again")
 
@@ -261,6 +270,17 @@ def joins_windows_and_sorts_overflow_too(folder: Path) -> None:
             eventually(lambda: fleet.store_usage()["read_bytes"] > before + 20e6, f"{sql} did not overflow")  # noqa: B023
 
 
+@contextlib.contextmanager
+def unread(store: Store) -> Iterator[None]:
+    """Holds back the reads of runs, so that the job cannot use up what a fault is meant for."""
+    has_ended = threading.Event()
+    store.proxy.before = lambda method, path, _: None if method != "GET" or path.endswith("/absent") else has_ended.wait() and None
+    try:
+        yield
+    finally:
+        has_ended.set()
+
+
 def damage(store: Store) -> None:
     """Deletes, cuts, changes or swaps four in seven of the objects."""
     names = store.names()
@@ -280,7 +300,6 @@ def damage(store: Store) -> None:
                 case 3:
                     store.write(name, store.read(twins[number % len(twins)]))
 
-    # It must be over before the job has read them all.
     with ThreadPoolExecutor(32) as pool:
         list(pool.map(strike, range(len(names)), names))
 
@@ -291,7 +310,8 @@ def damaged_objects_of_runs_that_overflowed_are_recomputed(folder: Path) -> None
     with bucket(folder) as store, workers(folder, store.flag, SLOW_LINKS, disk=NO_DISK) as fleet:
         job = Rollup(fleet)
         job.reach("map", 1)
-        damage(store)
+        with unread(store):
+            damage(store)
         job.finish()
         expect(job.stage("map")["redone"] > 0, "no damage was found")
 
@@ -303,8 +323,9 @@ def damaged_objects_of_saved_runs_are_recomputed(folder: Path) -> None:
         job = Rollup(fleet)
         job.reach("map", 1)
         eventually(lambda: len(store.manifests()) >= job.stage("map")["tasks"], "the runs were not saved")
-        damage(store)
-        fleet.kill(fleet.elastic())
+        with unread(store):
+            fleet.kill(fleet.elastic())
+            damage(store)
         fleet.add(3)
         job.finish()
         expect(job.stage("map")["redone"] > 0, "no damage was found")
@@ -314,14 +335,20 @@ def damaged_objects_of_saved_runs_are_recomputed(folder: Path) -> None:
 def short_outages_of_the_store_only_pause_the_job(folder: Path) -> None:
     """Workers without disks wait for a store that is down for 10 s, while they write to it and while they read."""
     with bucket(folder) as store, workers(folder, store.flag, SLOW_LINKS, disk=NO_DISK) as fleet:
+        began: dict[str, float] = {}
+
+        def fail(method: str, path: str, _: bytes) -> None:
+            """One outage begins with the first write of a run, and another with the first read after it."""
+            is_down = any(time.monotonic() < start + 10 for start in list(began.values()))
+            if not is_down and method in ("PUT", "GET") and method not in began and re.search(r"\.\d+$", path):
+                began[method], is_down = time.monotonic(), True
+            if is_down:
+                raise ConnectionError
+
+        store.proxy.before = fail
         job = Rollup(fleet)
-        for stage, share in [("map", 0), ("distinct", 0.01)]:
-            job.reach(stage, share)
-            store.set_down(True)
-            time.sleep(10)
-            store.set_down(False)
         job.finish()
-        expect("the spill store answers again" in fleet.logs(), "no worker met an outage")
+        expect(len(began) == 2 and "the spill store answers again" in fleet.logs(), "no worker met an outage")
         expect("is lost" not in fleet.logs(), "runs were given up")
 
 
@@ -333,7 +360,8 @@ def a_job_ends_in_passes_if_the_store_never_returns(folder: Path) -> None:
         job.reach("map", 1)
         expect(store.names(), "nothing overflowed")
         store.set_down(True)
-        job.finish()
+        passes = [stage["passes"] for stage in job.finish()["stages"]]
+        expect(max(passes) > 1, f"the job did not need the store, since its stages took {passes} passes")
         store.set_down(False)
         eventually(lambda: not store.names(), "objects outlast the outage")
 

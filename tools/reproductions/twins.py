@@ -6,6 +6,7 @@ import os
 import resource
 import shlex
 import signal
+import time
 import subprocess
 
 import pyarrow as pa
@@ -63,9 +64,13 @@ def slow_query(folder):
 def paused_during_its_job(db, request, *flags):
     """Starts an export, and stops its client until the job has succeeded. Yields a function that lets it end."""
     with started(db.flags, slow_query(db.folder), "--request-id", request, *flags) as client:
-        while shown(db, request).get("job_state") != "running":
-            assert client.poll() is None, "the job has ended too soon"
+        # The client runs only in slices that are far shorter than its job, however long it takes to ask for the state.
         os.killpg(client.pid, signal.SIGSTOP)
+        while shown(db, request).get("job_state") not in ("queued", "running", "succeeded"):
+            os.killpg(client.pid, signal.SIGCONT)
+            time.sleep(0.05)
+            assert client.poll() is None, "the job has ended too soon"
+            os.killpg(client.pid, signal.SIGSTOP)
         wait(lambda: shown(db, request)["job_state"] == "succeeded", "the job")
 
         def finish():

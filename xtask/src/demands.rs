@@ -10,6 +10,8 @@ use crate::pool::{Demand, Job, LOGS, Outcome};
 
 /// The first prefix that a job's name has decides. Any other job is one ordinary test.
 const DEMANDS: &[(&str, Demand)] = &[
+    // Each of these needs minutes of one core, and would end last if it got only what others leave.
+    ("sim seeds every_seed_keeps_every_promise::large", Demand::Own(1)),
     ("sim ", Demand::Spare(8)),
     ("consensus ", Demand::Spare(8)),
     ("control ", Demand::Spare(8)),
@@ -47,6 +49,14 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("reproductions membership a_replaced_", Demand::Own(3)),
     ("reproductions retries ctrl_c_", Demand::Own(3)),
     ("reproductions retries a_paused_", Demand::Own(3)),
+    ("reproductions limits a_long_task_ends_", Demand::Own(3)),
+    ("reproductions pauses ", Demand::Own(6)),
+    ("reproductions spill_store damaged_", Demand::Own(3)),
+    ("reproductions spill_store finished_ranges_", Demand::Own(3)),
+    ("reproductions spill_store a_job_that_writes_", Demand::Own(3)),
+    ("reproductions spill_store ", Demand::Shared(3)),
+    ("reproductions full_stores ", Demand::Shared(2)),
+    ("reproductions racks ", Demand::Shared(2)),
     ("reproductions clients ", Demand::Shared(2)),
 ];
 

@@ -310,7 +310,7 @@ impl ThreadContext {
             let result = slot.run(&plan, plans, tables, &task, &handle);
             match &result {
                 Ok(_) => {
-                    tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "an attempt succeeded")
+                    tracing::debug!(%job, %attempt, stage = task.stage.0, position = task.key().position, took = ?started.elapsed(), "an attempt succeeded")
                 }
                 Err(TaskError::Cancelled) => tracing::debug!(%job, %attempt, "an attempt was cancelled"),
                 Err(TaskError::InputTooLarge { .. }) => {

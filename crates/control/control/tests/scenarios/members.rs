@@ -651,9 +651,9 @@ fn a_leader_does_not_give_way_to_a_worker_that_has_fallen_silent() {
     }
 }
 
+/// Congests the link of each leader in turn. Returns how often the leader changed, and whether a worker was declared dead.
 /// These links stall whatever the workers send, so no successor would do better. See journal/bugs/leader-behind-a-bad-link.md.
-#[test]
-fn the_fourth_congested_leader_in_a_row_does_not_give_way() {
+fn congest_eight_leaders() -> (usize, bool) {
     let mut cluster = TestCluster::new(9);
     let mut changes = 0;
     for _ in 0..8 {
@@ -662,8 +662,18 @@ fn the_fourth_congested_leader_in_a_row_does_not_give_way() {
         cluster.run_for(15 * SECOND);
         changes += usize::from(cluster.leader() != Some(leader));
     }
-    assert_eq!(changes, 3);
-    assert!(!cluster.deaths.is_empty());
+    (changes, !cluster.deaths.is_empty())
+}
+
+#[test]
+fn the_fourth_congested_leader_in_a_row_does_not_give_way() {
+    assert_eq!(congest_eight_leaders().0, 3);
+}
+
+#[test]
+#[should_panic(expected = "live workers were declared dead")]
+fn expected_failure_the_fourth_congested_leader_in_a_row_declares_no_live_worker_dead() {
+    assert!(!congest_eight_leaders().1, "live workers were declared dead");
 }
 
 #[test]

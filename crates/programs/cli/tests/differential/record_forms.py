@@ -3,6 +3,7 @@
 The sample reads the start of each row group. So the odd values are all near the ends of row groups.
 """
 
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -43,6 +44,13 @@ QUERIES = [
     ("depot, hour, uuid", "count(DISTINCT address) AS a, sum(DISTINCT heavy)::BIGINT AS b", "ROLLUP (depot, hour, uuid)"),
     ("session, id", "count(price) AS a", "session, id"),
 ]
+# What the plan of each query must say, so that a change of the planner cannot leave a form untested.
+FORMS = [
+    ["commonest values of depot", "uuid that follow its usual pattern", "address travel packed", "DISTINCT id is routed by value", "inputs travel with id"],
+    ["commonest values of depot", "DISTINCT session is routed by value", "inputs travel with heavy"],
+    ["uuid that follow its usual pattern", "DISTINCT address is routed by value", "inputs travel with address"],
+    ["commonest values of session"],
+]
 WAYS = [
     ([], Random(0)),
     (["--task-memory=3MiB", "--split-size=1MiB"], AlwaysKills(0)),
@@ -56,14 +64,18 @@ def main(binary: str, scratch: str) -> None:
         try:
             fixture.database.execute(f"CREATE OR REPLACE TABLE a AS {TABLE}")
             fixture.database.execute(f"COPY a TO '{folder}/a.parquet' (ROW_GROUP_SIZE {GROUP_ROWS})")
-            for keys, counted, grouping in QUERIES:
+            for (keys, counted, grouping), forms in zip(QUERIES, FORMS, strict=True):
                 sql = f"SELECT {keys}, {MEASURES}, {counted} FROM a GROUP BY {grouping} HAVING {COMPARED}"
+                fixture.up()
+                plan = subprocess.check_output(fixture.command("run", f"EXPLAIN {sql}", f"--table=a={folder}/a.parquet"), text=True)
+                assert not (absent := [form for form in forms if form not in plan]), f"the plan lacks {absent}: {plan}"
                 for flags, random in WAYS:
                     assert not (mismatch := fixture.mismatch(sql, flags, random)), f"{sql} {flags}: {mismatch}"
         finally:
             fixture.down()
         print(dict(fixture.tally))
         assert fixture.tally["spilled"], "no query spilled"
+        assert fixture.tally["lost a worker"], "no query lost a worker"
 
 
 if __name__ == "__main__":

@@ -182,6 +182,7 @@ impl JobManager {
         has_succeeded: bool,
     ) {
         if let Some(job) = self.running.get_mut(&id) {
+            tracing::debug!(job = %id, %run, has_succeeded, "a copy of a run has ended");
             job.schedule.copy_ended(worker, run, has_succeeded, cx.uptime);
         }
     }
