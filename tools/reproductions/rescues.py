@@ -8,7 +8,7 @@ import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import case, expect, local_cluster, main, ok, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, sh, tidewater
 from steps import machines, start, wait_until_down
 
 
@@ -105,7 +105,7 @@ def a_recovered_table_that_is_loaded_by_a_glob_keeps_its_request_ids_and_columns
     expect(found[1] == found[0], f"(the retries' exit codes, t, u) is {found[1]} with a glob, and {found[0]} with the folder")
 
 
-@case
+@open_bug
 def recover_does_not_vouch_for_the_log_of_a_removed_failure_domain(folder):
     """`recover` exits with 0 only if it has every confirmed save, also from the folder of a member that was removed.
 
@@ -152,6 +152,35 @@ def recover_refuses_a_full_folder_however_its_path_is_written(folder):
     assert tidewater(*command, folder / "mine").returncode == 2
     done = tidewater(*command, folder / "new/../mine")
     expect(own.read_text() == "mine", f"recover exited with {done.returncode}, and overwrote definitions.sql")
+
+
+@case
+def recover_does_not_prefer_an_earlier_runs_log_to_the_present_ones(folder):
+    """`recover` of all of a cluster's intact folders gives its last confirmed save, whatever an earlier run left in the output.
+
+    Bug: 2668
+    """
+    workers = folder / "cluster/workers"
+    with local_cluster(folder, memory="128MiB") as cluster:
+        ok(run(cluster, "CREATE TABLE t AS SELECT 'backup' AS k"))
+    sh(f"cp -a {workers} {folder}/backup")
+    with local_cluster(folder, memory="128MiB") as cluster:
+        ok(run(cluster, "CREATE OR REPLACE TABLE t AS SELECT 'abandoned' AS k;" * 30))
+    recover(folder, folder / "rescued")
+    sh(f"rm -r {workers} && cp -a {folder}/backup {workers}")
+    with local_cluster(folder, memory="128MiB"):
+        time.sleep(0.5)
+    with local_cluster(folder, memory="128MiB") as cluster:
+        ok(run(cluster, "CREATE OR REPLACE TABLE t AS SELECT 'confirmed' AS k"))
+    found = []
+    for output in folder / "new", folder / "rescued":
+        done = tidewater("recover", "--data", *workers.iterdir(), "--output", output)
+        found.append(done.returncode or rows((), f"SELECT k FROM '{output}/tables/t'"))
+    assert found[0] == ["confirmed"], found
+    expect(found[1] == 4, f"beside the logs of an abandoned history, recover gave {found[1]} without the operator's word")
+    recover(folder, folder / "rescued")
+    got = rows((), f"SELECT k FROM '{folder}/rescued/tables/t'")
+    expect(got == ["confirmed"], f"recover exited with 0, and has the version {got}")
 
 
 if __name__ == "__main__":

@@ -94,6 +94,9 @@ fn assemble(
     mut warnings: Vec<String>,
 ) -> io::Result<RecoveryReport> {
     let logs = CollectedLogs::new(output.logs(stopped_since, &mut warnings)?, trusts_copies);
+    if logs.leave_out_later_commits() {
+        warnings.push("an old or damaged log has later commits than the intact ones, and was not used, since the cluster may have been restored".into());
+    }
     let committed = logs.committed_catalog();
     let latest = logs.latest_catalog();
     output.write("definitions.sql", definitions::script(committed.definitions())?.as_bytes())?;

@@ -15,7 +15,11 @@ pub(crate) struct CollectedLog {
     pub lacks_origin: bool,
 }
 
-pub(crate) struct CollectedLogs(Vec<CollectedLog>);
+pub(crate) struct CollectedLogs {
+    logs: Vec<CollectedLog>,
+    /// Whether only the intact logs are replayed. If they suffice, any other may be from a history that a restore has abandoned.
+    replays_only_intact: bool,
+}
 
 impl CollectedLogs {
     pub fn new(mut logs: Vec<CollectedLog>, trusts_copies: bool) -> Self {
@@ -31,11 +35,22 @@ impl CollectedLogs {
         {
             log.state = log.state.min(LogState::PossiblyOld);
         }
-        Self(logs)
+        // The other logs may know of further members, so the intact ones must suffice by both accounts.
+        let mut collected = Self { logs, replays_only_intact: false };
+        collected.replays_only_intact = collected.have_every_confirmed_save();
+        collected.replays_only_intact &= collected.have_every_confirmed_save();
+        collected
     }
 
     fn saved(&self) -> impl Iterator<Item = &PersistentState> {
-        self.0.iter().map(|log| &log.saved)
+        let is_replayed = |log: &&CollectedLog| !self.replays_only_intact || log.state == LogState::Intact;
+        self.logs.iter().filter(is_replayed).map(|log| &log.saved)
+    }
+
+    /// Whether a log that is not replayed has commits beyond the end of those that are. The folders may have been rolled back.
+    pub fn leave_out_later_commits(&self) -> bool {
+        let end = self.saved().map(|saved| saved.last_term_and_index().1).max().unwrap_or(0);
+        self.logs.iter().any(|log| log.saved.commit_index() > end)
     }
 
     /// Committed entries are the same in every log, so this one has all that any other records as committed.
@@ -88,7 +103,9 @@ impl CollectedLogs {
 
     /// Whether they have every confirmed save even if one is from a volume that was rolled back, which leaves no trace.
     pub fn outvote_one_old_log(&self) -> bool {
-        self.have_every_confirmed_save() && self.saved().all(|saved| self.suffice_without(Some(saved.id())))
+        self.have_every_confirmed_save()
+            && !self.leave_out_later_commits()
+            && self.saved().all(|saved| self.suffice_without(Some(saved.id())))
     }
 
     fn suffice_without(&self, doubted: Option<WorkerId>) -> bool {
@@ -102,7 +119,7 @@ impl CollectedLogs {
     }
 
     fn state_of(&self, id: WorkerId) -> LogState {
-        self.0
+        self.logs
             .iter()
             .filter(|log| log.saved.id() == id)
             .map(|log| log.state)

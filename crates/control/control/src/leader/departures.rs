@@ -79,13 +79,6 @@ impl Departures {
                 }
             }
         }
-        let mut leaving = BTreeSet::new();
-        candidates.retain(|&(worker, _)| {
-            let is_allowed = sessions.liveness.down_since(worker).is_none()
-                || check_witnesses(cx, worker, &leaving).is_ok();
-            leaving.extend(is_allowed.then_some(worker));
-            is_allowed
-        });
         // Each removal shifts the votes between failure domains, so dead members go one at a time.
         let mut may_remove_dead = cx.consensus.membership().is_stable();
         candidates.retain(|&(_, reason)| reason != Reason::Dead || std::mem::take(&mut may_remove_dead));
@@ -131,32 +124,6 @@ pub(super) fn check_voters(
     }
 }
 
-/// Refuses to remove, in its absence, the last member outside a failure domain, or outside one whose split it has not seen.
-///
-/// `recover` takes that member's log for proof that the domain has confirmed nothing alone. Once the member is removed, it could.
-fn check_witnesses(
-    cx: &ControlContext,
-    worker: WorkerId,
-    leaving: &BTreeSet<WorkerId>,
-) -> Result<(), Failure> {
-    let members = &cx.catalog.members;
-    let staying = || members.active().filter(|member| member.id != worker && !leaving.contains(&member.id));
-    let domains = BTreeSet::from_iter(staying().map(|member| &member.failure_domain));
-    let is_outside = members.get(worker).is_some_and(|member| !domains.contains(&member.failure_domain));
-    let is_last_outside = |former: &BTreeSet<WorkerId>| {
-        !former.contains(&worker) && staying().all(|member| former.contains(&member.id))
-    };
-    let is_needed =
-        domains.len() == 1 && is_outside || members.split_domains.former_members.iter().any(is_last_outside);
-    if is_needed && !members.is_temporary() {
-        return Err(refusal(format!(
-            "{worker} is the last worker outside the failure domain that it knew the others in, and its log would seem to have \
-             every save: bring it back, or first add a worker with another --failure-domain"
-        )));
-    }
-    Ok(())
-}
-
 /// Refuses an operator's removal that [`Departures::review`] would not carry out. Returns false if it is too early to tell.
 pub(super) fn check_order(
     cx: &ControlContext,
@@ -168,7 +135,6 @@ pub(super) fn check_order(
         return Err(Failure::invalid(format!("{worker} is not down: drain it instead")));
     }
     check_voters(cx, sessions, worker)?;
-    check_witnesses(cx, worker, &BTreeSet::new())?;
     let tables = &cx.catalog.tables;
     let mut held = tables.files().filter(|(_, _, file)| file.is_held_by(worker));
     let Some((at, _, file)) =

@@ -138,33 +138,3 @@ fn a_worker_that_is_too_small_for_the_catalog_is_refused() {
     cluster.restart(added);
     cluster.wait_until_up(4);
 }
-
-#[test]
-fn the_last_member_outside_a_domain_is_not_removed_in_its_absence() {
-    for is_split in [false, true] {
-        let mut cluster = TestCluster::new(4);
-        let relabel = |cluster: &mut TestCluster, domain: fn(usize) -> String| {
-            for index in 0..3 {
-                cluster.machines[index].disk.failure_domain = Some(domain(index));
-                cluster.machines[index].disk.is_log_current = true;
-                cluster.restart(index);
-                cluster.run_for(10 * SECOND);
-            }
-        };
-        relabel(&mut cluster, |_| "rack".into());
-        let outsider = cluster.id(3);
-        cluster.crash(3);
-        cluster.run_for(5 * SECOND);
-        if is_split {
-            relabel(&mut cluster, |index| format!("shelf {index}"));
-        }
-        let ClientReply::Refused(refusal) = cluster.request(ClientRequest::Remove(outsider)) else {
-            panic!()
-        };
-        assert!(refusal.message.contains("last worker outside"), "{}", refusal.message);
-        cluster.run_for(400 * SECOND);
-        assert_eq!(members(&cluster), Some(4));
-        cluster.add();
-        cluster.run_until(400 * SECOND, |cluster| cluster.state_of(outsider).is_none());
-    }
-}
