@@ -8,6 +8,6 @@ Bug 2600, found by an independent model tester of the core.
 
 **Fix.** If no buffer has been taken for a minute, the wait counts as a failed write. The store is then given up as for any other.
 
-**Test.** `workers_run_tasks_after_a_hung_spill_folder_was_mounted_again` in `tools/reproductions/hung_stores.py`.
+**Test.** `a_writer_does_not_wait_for_buffers_that_hung_calls_keep` in `crates/data/spill-store/src/blob.rs`, and the long reproduction `workers_run_tasks_after_a_hung_spill_folder_was_mounted_again` in `tools/reproductions/hung_stores.py`.
 
 **Cost.** Such a worker cannot write to the store until it is restarted, and each job that tries loses 30 s.

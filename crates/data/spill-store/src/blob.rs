@@ -279,3 +279,13 @@ impl Drop for PartBuffer {
         self.limit.released.notify_one();
     }
 }
+
+#[test]
+fn a_writer_does_not_wait_for_buffers_that_hung_calls_keep() {
+    let root = tempfile::tempdir().unwrap();
+    let store = crate::tests::connect(root.path()).unwrap();
+    let _kept = Vec::from_iter(std::iter::from_fn(|| store.uploads.take(1 << 20)));
+    *store.uploads.last_taken.lock() -= 3 * MAX_OUTAGE;
+    let folder = store.open_job(tidewater_types::ClusterId(1), tidewater_types::JobId(2), 5, 3);
+    assert!(folder.copy().append(b"run").unwrap_err().to_string().contains("never ended"));
+}

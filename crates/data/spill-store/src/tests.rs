@@ -16,7 +16,7 @@ use crate::{Blob, JobFolder, SpillStore, StoreLocation};
 const MIB: usize = 1 << 20;
 const RUN: AttemptId = AttemptId { term: 3, serial: 9 };
 
-fn connect(path: &Path) -> Result<Arc<SpillStore>, tidewater_types::Failure> {
+pub(crate) fn connect(path: &Path) -> Result<Arc<SpillStore>, tidewater_types::Failure> {
     let budget =
         SpillStoreBudget { part_bytes: 2 * MIB, parts: 2, max_read_ahead: 16 * MIB, max_kept_disk: 0 };
     SpillStore::connect(StoreLocation::parse(path.to_str().unwrap())?, budget)
