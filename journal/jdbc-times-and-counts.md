@@ -31,9 +31,11 @@ are refused, nested ones too, and dates are not.
 **Cost.** Every Java program that reads times needs one parameter, even if it was right. One that adds it without meeting its condition
 still gets shifted times.
 
-**The third choice, which stands.** The refusal of instants was taken back. The advised call is required to work with the plain driver, and 0.3.1's manual promises it with the
+**The third choice, in 0.4.0.** The refusal of instants was taken back. The advised call is required to work with the plain driver, and 0.3.1's manual promises it with the
 default URL. By the argument above, no fix or refusal of `getTimestamp` can then exist for that driver, so **1283 stays open for instants.** No such requirement covers `TIME` and
 `TIMESTAMP_NTZ`, which stay refused. To prefer the refusal, match `Timestamp(..)` in `has_times` (gateway/src/flight/jdbc.rs).
+
+**The fourth choice, which stands.** A wrong answer under default settings is worse than a refusal that names one parameter. So instants are refused again, as in 0f1546ff, and the changelog has the step.
 
 ## Counts
 

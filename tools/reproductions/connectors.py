@@ -15,7 +15,7 @@ from fixtures import connecting, services
 from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, dbt, jobs, package_variables, pause_during_the_first_job, rows, terminal
 from fixtures.retrying import run
 from fixtures.services import TOKEN, gateway, parquet
-from harness import case, expect, local_cluster, main, ok, open_bug, options, racy_bug, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, racy_bug, tidewater, wait
 
 ALLOW_TIMES = "&tidewater-allow-times=true"
 
@@ -1005,38 +1005,15 @@ def a_programs_script_may_end_only_in_the_zone_that_it_began_with(folder):
     expect(found == scripts, f"the exit codes are {found}")
 
 
-@open_bug
-def jdbc_gives_an_instant_to_a_jvm_outside_utc(folder):
-    """`getTimestamp` returns the instant that the gateway sent.
-
-    Bug: 1283
-    Class: WRONG
-    Promise: 1.8
-    Takes: a JVM or a gateway outside UTC.
-    Cause: the driver shifts the value by the zones' offsets.
-    Fix: in the driver. The guide names the calls that are right.
-    """
-    (program := folder / "Time.java").write_text("""
-        public class Time { public static void main(String[] words) throws Exception {
-            java.util.TimeZone.setDefault(java.util.TimeZone.getTimeZone("America/Chicago"));
-            var row = java.sql.DriverManager.getConnection(words[0], "user", words[1]).createStatement()
-                .executeQuery("SELECT TIMESTAMPTZ '2024-01-01 10:00:00Z'");
-            row.next();
-            System.out.println(row.getTimestamp(1).toInstant());
-            System.exit(0);
-        } }""")
-    with local_cluster(folder, workers=1) as cluster, gateway(folder, *cluster) as connection:
-        expect((found := run_jdbc(program, connection)) == ["2024-01-01T10:00:00Z"], f"it got {found}")
-
-
 @case
-def jdbc_is_refused_times_without_a_zone(folder):
+def jdbc_is_refused_times_that_its_driver_would_shift(folder):
     """With the default URL, a time that the driver would shift is refused. Dates, and times cast to strings, are right.
 
     Bug: 1283
     """
     local = "CAST('2024-01-01 10:00:00' AS TIMESTAMP_NTZ)"
     refused = [local, "TIME '10:00:00'", f"[{local}]", f"map('k', {{'t': {local}}})"]
+    refused += [value.replace(local, "TIMESTAMPTZ '2024-01-01 10:00:00Z'") for value in refused if local in value]
     right = {"DATE '2024-01-01'": "2024-01-01", "CAST(TIME '10:00:00' AS STRING)": "10:00:00"}
     (program := folder / "Time.java").write_text("""
         public class Time { public static void main(String[] words) throws Exception {
@@ -1189,7 +1166,7 @@ def jdbc_tells_the_two_halves_of_a_repeated_hour_apart(folder):
             }
         } }""".replace("ROWS", values))
     with local_cluster(folder, workers=1) as cluster, gateway(folder, *cluster, "--time-zone", "America/Chicago") as connection:
-        found = run_jdbc(program, connection)
+        found = run_jdbc(program, connection, ALLOW_TIMES)
         expect(found == [f"{instant}={instant}" for instant in instants], f"it got {found}")
 
 

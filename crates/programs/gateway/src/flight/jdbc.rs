@@ -4,8 +4,7 @@
 //! repeated hour, and the driver takes a zone such as `+05:30` for UTC. So its instants are labelled as UTC.
 //!
 //! Its getters for the classes of `java.sql` shift every timestamp and time by the JVM's offset from UTC. No call says
-//! which getter will be used, or in which zone. So times without a zone are sent only to a connection that asks for
-//! them. Instants are always sent, since `OffsetDateTime` must work with any URL (journal/jdbc-times-and-counts.md).
+//! which getter will be used, or in which zone. So such columns are sent only to a connection that asks for them.
 
 use std::sync::Arc;
 
@@ -28,8 +27,8 @@ pub fn schema_for(caller: &Caller, schema: SchemaRef) -> Result<SchemaRef, Statu
         && let Some(column) = schema.fields().iter().find(|field| has_times(field))
     {
         return Err(Status::invalid_argument(format!(
-            "the column {} has times without a zone, which the JDBC driver shifts by hours unless the JVM is in UTC. Start \
-             Java with -Duser.timezone=UTC, or read timestamps only with getObject(column, \
+            "the column {} has timestamps or times, which the JDBC driver shifts by hours unless the JVM is in UTC. Start \
+             Java with -Duser.timezone=UTC, or read timestamps only with getObject(column, OffsetDateTime.class) or \
              LocalDateTime.class). Then add {ALLOW_TIMES_HEADER}=true to the URL's parameters. Or cast the column to STRING",
             column.name()
         )));
@@ -41,7 +40,7 @@ pub fn schema_for(caller: &Caller, schema: SchemaRef) -> Result<SchemaRef, Statu
 fn has_times(field: &FieldRef) -> bool {
     let schema = Schema::new([field.clone()]);
     let is_time = |data_type: &DataType| {
-        matches!(data_type, DataType::Timestamp(_, None) | DataType::Time32(_) | DataType::Time64(_))
+        matches!(data_type, DataType::Timestamp(..) | DataType::Time32(_) | DataType::Time64(_))
     };
     schema.flattened_fields().iter().any(|part| is_time(part.data_type()))
 }
