@@ -218,6 +218,7 @@ impl ReplicaStore {
         let me = self.replica_client.dialer.worker_id();
         let others: Vec<_> = file.holders.iter().copied().filter(|&holder| holder != me).collect();
         let mut candidates = Candidates::new(file.id, &others);
+        let is_replacement = self.replicas.find(file.id).is_some();
         match self.copy_from_one_holder(file, &mut candidates).await {
             Err(TaskError::FileUnreadable { .. }) if candidates.may_have_met_bad_page() => {
                 candidates.restore();
@@ -226,7 +227,12 @@ impl ReplicaStore {
                 self.assemble(file, &mut candidates).await
             }
             outcome => outcome,
+        }?;
+        // A disk that could not read the last copy may not read this one. The leader then hears that the replica is missing.
+        if is_replacement {
+            self.verify(file.id, file.size).await.map_err(|error| not_stored(file.id, &error))?;
         }
+        Ok(())
     }
 
     /// Reads every page of this worker's replica, and fails unless all are intact. A bad page is also reported.
