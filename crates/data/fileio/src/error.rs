@@ -1,5 +1,8 @@
 //! Errors in reading a file. [`ScanError::in_file`] adds the file's name and converts them to task errors.
 
+use std::alloc::{Layout, handle_alloc_error};
+use std::io;
+
 use tidewater_types::{ByteCount, Failure, TaskError};
 
 pub type Result<T, E = ScanError> = std::result::Result<T, E>;
@@ -36,6 +39,16 @@ pub enum ScanError {
 #[cold]
 pub fn corrupt(detail: impl ToString) -> ScanError {
     ScanError::Corrupt(detail.to_string())
+}
+
+/// The error of a decompressor. One that allocates in C reports a lack of memory as an error, which says nothing about the file.
+/// That ends the process as any other failed allocation does, so its task is retried with smaller buffers.
+#[cold]
+pub fn codec_error(error: io::Error) -> ScanError {
+    if error.kind() == io::ErrorKind::OutOfMemory {
+        handle_alloc_error(Layout::new::<u8>());
+    }
+    corrupt(error)
 }
 
 impl ScanError {

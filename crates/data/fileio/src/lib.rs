@@ -18,7 +18,7 @@ mod spillable;
 
 pub use byte_stream::{ByteStream, MAX_LOOKAHEAD, unexpected_eof};
 pub use download::DownloadWindow;
-pub use error::{Result, ScanError, corrupt};
+pub use error::{Result, ScanError, codec_error, corrupt};
 pub use file::{DownloadSink, FileOpener, ReadAt, RemoteFile};
 pub use io_adapter::IoAdapter;
 pub use memory::{BATCH_ROWS, ScanMemory, SpillableReservation};

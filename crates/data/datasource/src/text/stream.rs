@@ -10,7 +10,8 @@ use std::ops::Range;
 use encoding_rs::{Encoding, UTF_8};
 use flate2::bufread::MultiGzDecoder;
 use tidewater_fileio::{
-    ByteStream, IoAdapter, MAX_LOOKAHEAD, OpenFile, RangeReader, Result, ScanError, ScanMemory, corrupt,
+    ByteStream, IoAdapter, MAX_LOOKAHEAD, OpenFile, RangeReader, Result, ScanError, ScanMemory, codec_error,
+    corrupt,
 };
 use tidewater_memory::MemoryReservation;
 
@@ -222,7 +223,7 @@ impl Decompressor {
             }
             (None, None) => StreamDecoder::Gzip(MultiGzDecoder::new(input).into()),
             (None, Some(log)) => {
-                let mut decoder = zstd::Decoder::with_buffer(input).map_err(corrupt)?;
+                let mut decoder = zstd::Decoder::with_buffer(input).map_err(codec_error)?;
                 decoder.window_log_max(log).map_err(corrupt)?;
                 StreamDecoder::Zstd(decoder.into())
             }
@@ -250,7 +251,7 @@ impl StreamDecoder {
             Self::Zstd(decoder) => (decoder.read(out), decoder.get_mut()),
             Self::Utf16(decoder) => return read_utf16(&mut decoder.0, &mut decoder.1.reader, out),
         };
-        input.error.take().map_or(outcome.map_err(corrupt), Err)
+        input.error.take().map_or(outcome.map_err(codec_error), Err)
     }
 
     fn input(&self) -> &IoAdapter<RangeReader> {

@@ -5,13 +5,14 @@
 //! every column, so each such page is first decompressed into a [`SpillableBuffer`]. The exception is a zstd page
 //! that fits in memory: it is decompressed in one call, into a larger window.
 
+use std::alloc::{Layout, handle_alloc_error};
 use std::cell::RefCell;
 use std::io::Read;
 use std::ops::Range;
 
 use tidewater_fileio::{
     ByteStream, IoAdapter, MAX_LOOKAHEAD, RangeReader, Result, ScanError, ScanMemory, SpillableBuffer,
-    SpillableReservation, corrupt,
+    SpillableReservation, codec_error, corrupt,
 };
 use tidewater_memory::MemoryReservation;
 use zstd::zstd_safe::DCtx;
@@ -22,7 +23,7 @@ use super::snappy::{self, BLOCK};
 
 thread_local! {
     /// Making a context takes longer than decompressing a small page. It holds about 100 KiB, and no window.
-    static ZSTD: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+    static ZSTD: RefCell<DCtx<'static>> = RefCell::new(DCtx::try_create().unwrap_or_else(|| handle_alloc_error(Layout::new::<DCtx>())));
 }
 
 enum PageSource {
@@ -184,7 +185,7 @@ impl PageStream {
         let mut decoder: Box<dyn Read> = match codec {
             Codec::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(&mut input)),
             Codec::Brotli => Box::new(brotli::Decompressor::new(&mut input, 16 << 10)),
-            _ => Box::new(zstd::Decoder::with_buffer(&mut input).map_err(corrupt)?),
+            _ => Box::new(zstd::Decoder::with_buffer(&mut input).map_err(codec_error)?),
         };
         let mut left = self.size;
         // Reading to the end of the stream makes the codec verify its own checksum.
@@ -193,7 +194,7 @@ impl PageStream {
                 Ok(0) if left == 0 => break Ok(()),
                 Ok(count) if count == 0 || count > left => break Err(wrong_size()),
                 Ok(count) => left -= buffer.append(&self.window[..count]).map(|()| count)?,
-                Err(error) => break Err(corrupt(error)),
+                Err(error) => break Err(codec_error(error)),
             }
         };
         drop(decoder);
