@@ -25,6 +25,8 @@ The filter sets 10 bits for each id. It is allocated when first needed, and take
 A unit test checks the first rate. The filter never empties, so a cluster that saves with a request id every minute reaches 1 in 100 after six years.
 Before then, the ids should move out of the catalog into a stored file.
 
+The labels and file times in the rest of this entry have since been replaced by [a compare-and-swap](late-deliveries.md).
+
 **A label is tied to its files (bug 1500).** A correction that was exported elsewhere and moved into a partition took on that partition's older label, so a
 late retry erased it. A second attribute now holds a digest of the files' names and sizes. Inside the label, it would keep 0.3.1 from parsing that. If the digest
 is missing or differs, both the label and the files' times must allow the replacement. Ignoring such a label would forget that a later job came.

@@ -619,15 +619,14 @@ class Checker:
             )
 
     def check_reruns(self):
-        """No request may put its rows over those of a later one, and the exit code must say what it did."""
+        """Only a request's first attempt may write, and the exit code must say what it did."""
         for event in self.events["rerun"]:
             own = sorted([part, digest, [event["tag"]]] for part, digest in self.expected(event["query"]).items())
             before, after = event["before"], event["after"]
-            is_outdated = any(tag > event["tag"] for _, tag in pairs(before))
-            if is_outdated or event["outcome"] == "nothing":
+            if not event["is_first"] or event["outcome"] == "nothing":
                 allowed = [before]
             else:
-                allowed = [own] if event["exit"] == 0 and event["is_first"] else [own, before]
+                allowed = [own] if event["exit"] == 0 else [own, before]
             self.judge(
                 "2.4 5.1 2.7",
                 after in allowed,

@@ -281,8 +281,8 @@ def emptied_folder(nemesis, client):
 
     def send(fields, words, is_first):
         before = nemesis.reference.digest_folder(folder)
-        # A plain export is refused if the folder has rows, and so is a request whose receipt was removed.
-        result = client.call({**fields, "exits": [0] if is_first else [0, 1, 2], "promises": "4.1"}, "run", *words)
+        # A plain export is refused if the folder has rows, and so is any request whose rows were removed.
+        result = client.call({**fields, "exits": [0] if is_first else [0, 2, 4], "promises": "4.1"}, "run", *words)
         after = nemesis.reference.digest_folder(folder)
         lab.record("rerun", **fields, **result, is_first=is_first, before=before, after=after)
 

@@ -6,9 +6,10 @@ import os
 import shutil
 import subprocess
 import time
+import uuid
 
 import deltalake
-from fixtures.retrying import BY_DAY, PLAIN_BY_DAY, last_line, rows, run
+from fixtures.retrying import BY_DAY, PLAIN_BY_DAY, killed_at, last_line, rows, run
 from fixtures.services import SLOW, slow_input
 from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
 
@@ -27,10 +28,10 @@ def values(folder, output):
 
 
 def undelivered(folder, cluster, sql, *flags):
-    """Runs a job to its end, and returns its id."""
-    job = ok(run(folder, sql, "--detach", *flags, *cluster)).stdout.strip()
-    wait(lambda: state_of(job, cluster) == "succeeded", "the job to end", 120)
-    return job
+    """Kills the client of an export while it stages the rows of its job, and returns the job's id."""
+    request = f"--request-id={uuid.uuid4()}"
+    assert killed_at(folder, "fsync", 1, sql, *flags, request, *cluster)
+    return json.loads(ok(tidewater("job", "show", request, "--json", *cluster)).stdout)["id"]
 
 
 def state_of(job, cluster):
@@ -78,7 +79,7 @@ def a_late_result_is_not_dropped_for_a_rewrite_of_older_rows(folder):
     with local_cluster(folder) as cluster:
         flags = "--output", "out", *DELTA, *BY_DAY
         ok(run(folder, day_one("old"), *flags))
-        job = undelivered(folder, cluster, day_one("new"))
+        job = undelivered(folder, cluster, day_one("new"), *flags)
         ok(run(folder, "SELECT day, upper(v) AS v FROM 'out'", *flags, *cluster, "--request-id", "upper"))
         found = deliver(folder, cluster, job, *flags).returncode, values(folder, "out")
         expect(found == (1, ["OLD"]), f"expected a refusal, and got {found}")
@@ -95,7 +96,7 @@ def a_late_result_does_not_undo_a_later_delete(folder):
             flags = "--output", name, *DELTA, *BY_DAY
             ok(run(folder, "SELECT * FROM (VALUES (1, 'a'), (2, 'b'), (3, 'c')) AS t(day, v)", *flags))
             ok(run(folder, f"DELETE FROM t WHERE day = {before}", "--table", f"t={name}"))
-            job = undelivered(folder, cluster, day_one("late"))
+            job = undelivered(folder, cluster, day_one("late"), *flags)
             ok(run(folder, f"DELETE FROM t WHERE day = {later}", "--table", f"t={name}"))
             return deliver(folder, cluster, job, *flags).returncode, values(folder, name)
 
@@ -106,14 +107,13 @@ def a_late_result_does_not_undo_a_later_delete(folder):
 
 @case
 def a_late_job_of_the_last_release_spares_newer_rows(folder):
-    """A job that a client of 0.3.0 submitted replaces only rows that are older than itself.
+    """A job that a client of 0.3.0 submitted fills a new output, and replaces no rows.
 
     Bug: 934
     """
     jobs = {}
     with local_cluster(folder, binary=released("0.3.0")) as cluster:
         for name in "control", "out":
-            ok(run(folder, day_one("old"), "--output", name, *PLAIN_BY_DAY))
             jobs[name] = subprocess.check_output([released("0.3.0"), "run", day_one("late"), "--detach", *cluster], text=True).strip()
             ok(tidewater("job", "wait", jobs[name], *cluster, binary=released("0.3.0")))
     with local_cluster(folder) as cluster:
@@ -131,29 +131,10 @@ def a_late_job_of_the_last_release_spares_newer_rows(folder):
 
 
 @case
-def a_refill_keeps_the_order_of_a_request_that_was_delivered_late(folder):
-    """After an output is emptied and its requests are repeated in their order, it has the rows that it had before.
+def no_order_of_old_requests_refills_an_emptied_output(folder):
+    """So an older request cannot pass a later one there, on a cluster that knows both, or one, or without any.
 
-    Bug: 935
-    """
-    with local_cluster(folder) as cluster:
-        def request(name):
-            return run(folder, day_one(name), "--output", "out", *PLAIN_BY_DAY, *cluster, "--request-id", name)
-
-        undelivered(folder, cluster, day_one("night"), "--request-id", "night")
-        ok(request("correction"))
-        ok(request("night"))
-        assert values(folder, "out") == ["correction"]
-        shutil.rmtree(folder / "out/day=1")
-        found = request("night").returncode, request("correction").returncode, values(folder, "out")
-        expect(found == (0, 0, ["correction"]), f"expected the correction, and got {found}")
-
-
-@case
-def a_refill_on_a_cluster_that_has_forgotten_a_request_keeps_its_order(folder):
-    """A request that has to run again does not thereby become the later one.
-
-    Bug: 935
+    Bug: 935, 1110, 1115, 1116, 1500
     """
     with local_cluster(folder, workers=1) as cluster:
         for kind in FORMATS:
@@ -165,8 +146,11 @@ def a_refill_on_a_cluster_that_has_forgotten_a_request_keeps_its_order(folder):
             ok(request("correction", *cluster))
             for child in (folder / kind).glob("[!.]*"):
                 shutil.rmtree(child)
-            found = request("night", *cluster).returncode, request("correction", *cluster).returncode, values(folder, kind)
-            expect(found == (0, 0, ["correction"]), f"{kind}: expected the correction, and got {found}")
+            for wanted in [], ["new"]:
+                codes = {request(name, *place).returncode for place in (cluster, ()) for name in ("night", "correction", "night")}
+                found = codes, values(folder, kind) if list((folder / kind).rglob("*.parquet")) else []
+                expect(found == ({4}, wanted), f"{kind}: expected refusals, and got {found}")
+                ok(request("new", *cluster))
 
 
 @case
@@ -219,29 +203,10 @@ def a_late_result_does_not_undo_a_later_restore(folder):
             flags = "--output", output, *DELTA, *BY_DAY
             for value in "good", "bad":
                 ok(run(folder, day_one(value), *flags))
-            job = undelivered(folder, cluster, day_one("late"))
+            job = undelivered(folder, cluster, day_one("late"), *flags)
             restore()
             found = deliver(folder, cluster, job, *flags).returncode, values(folder, output)
             expect(found == (1, ["good"]), f"{output}: expected a refusal, and got {found}")
-
-
-@case
-def a_refill_keeps_a_correction_that_was_written_before_the_older_request(folder):
-    """A repeated request spares a later request's partition, even if the later one was the first to be delivered.
-
-    Bug: 1110
-    """
-    with local_cluster(folder, workers=1) as cluster:
-        def request(name):
-            ok(run(folder, day_one(name), "--output", "out", *PLAIN_BY_DAY, *cluster, "--request-id", name))
-
-        undelivered(folder, cluster, day_one("night"), "--request-id", "night")
-        request("correction")
-        for first, second in ("night", "correction"), ("correction", "night"):
-            shutil.rmtree(folder / "out/day=1")
-            request(first)
-            request(second)
-            expect(values(folder, "out") == ["correction"], f"the correction was lost after {first} and {second}")
 
 
 @case
@@ -270,10 +235,9 @@ def a_late_result_spares_older_rows_that_were_moved_in(folder):
         for name, move in moves.items():
             flags = "--output-format", "parquet", "--partition-by=month", "--partition-by=day", "--replace-partitions"
             for value, output in ("old", name), ("fix", f"{name}-fix"):
-                # A statement that runs in the client leaves no label.
                 place = () if name == "tiny" else (*cluster, "--request-id", output)
                 ok(run(folder, f"{day_one(value)}, 1 AS month", "--output", output, *flags, *place))
-            job = undelivered(folder, cluster, f"{day_one('late')}, 1 AS month")
+            job = undelivered(folder, cluster, f"{day_one('late')}, 1 AS month", "--output", name, *flags)
             move(folder / f"{name}-fix/month=1/day=1", folder / f"{name}/month=1/day=1")
             ok(run(folder, "SELECT 2 AS day, 'fix' AS v, 1 AS month", "--output", name, *flags))
             found = deliver(folder, cluster, job, "--output", name, *flags).returncode, sorted(values(folder, name))
@@ -288,7 +252,7 @@ def a_late_result_does_not_undo_a_rollback(folder):
         ok(run(folder, day_one("good"), *flags, *cluster, "--request-id=good"))
         (folder / "out/day=1").rename(folder / "kept")
         ok(run(folder, day_one("bad"), *flags, *cluster, "--request-id=bad"))
-        job = undelivered(folder, cluster, day_one("late"))
+        job = undelivered(folder, cluster, day_one("late"), *flags)
         time.sleep(0.5)
         shutil.rmtree(folder / "out/day=1")
         (folder / "kept").rename(folder / "out/day=1")
@@ -327,7 +291,7 @@ def a_late_result_does_not_undo_a_rollback_of_a_whole_table(folder):
             bad = f"{day_one('bad')}, 1 AS month", *flags, *cluster, f"--request-id=bad-{number}"
             ok(run(folder, *bad))
             # The first delivery must not hide the rollback from the second.
-            jobs = [undelivered(folder, cluster, f"{day_one('late')}, 1 AS month") for _ in range(2)]
+            jobs = [undelivered(folder, cluster, f"{day_one('late')}, 1 AS month", *flags) for _ in range(2)]
             roll_back(path, kept)
             ok(run(folder, "SELECT 2 AS day, 'good' AS v, 1 AS month", *flags))
             attempts = [deliver(folder, cluster, job, *flags) for job in jobs]
@@ -353,13 +317,10 @@ def a_late_result_reaches_a_table_whose_surroundings_have_changed(folder):
             (top / "first").rename(top / "a")
             (top / "link").unlink()
             (top / "link").symlink_to("a")
-            earlier = undelivered(folder, cluster, day_one("earlier"))
-            job = undelivered(folder, cluster, day_one("late"))
+            job = undelivered(folder, cluster, day_one("late"), *flags("out"))
             for place in top, top / "a", top / "a/b", top / "a/b/out":
                 (place / "_new").mkdir()
             ok(run(folder, "SELECT 2 AS day, 'other' AS v", *flags("out")))
-            # An earlier request creates this table after the later one has begun.
-            ok(deliver(folder, cluster, earlier, *flags("new")))
             ok(deliver(folder, cluster, job, *flags("new")))
             ok(deliver(folder, cluster, job, *flags("out")))
             found = values(folder, f"{kind}/a/b/out"), values(folder, f"{kind}/a/b/new")
@@ -384,25 +345,6 @@ def a_retry_goes_through_a_link_that_was_made_again(folder):
         (folder / "link").symlink_to("out")
         done = run(folder, *request)
     expect((done.returncode, values(folder, "out")) == (0, ["new"]), last_line(done))
-
-
-@case
-def a_refill_spares_a_file_that_was_moved_in_during_it(folder):
-    """The record of an earlier request's refill does not vouch for a file that came after it.
-
-    Bug: 1500
-    """
-    with local_cluster(folder, workers=1) as cluster:
-        def request(name):
-            return run(folder, day_one(name), "--output", "out", *PLAIN_BY_DAY, *cluster, "--request-id", name).returncode
-
-        assert (request("first"), request("second")) == (0, 0)
-        ok(run(folder, "SELECT 'fix' AS v", "--output", "fix"))
-        shutil.rmtree(folder / "out/day=1")
-        assert (request("first"), values(folder, "out")) == (0, ["first"])
-        next(folder.glob("fix/*.parquet")).rename(next(folder.glob("out/day=1/*.parquet")))
-        found = request("second") == 0, values(folder, "out")
-        expect(found == (False, ["fix"]), f"expected a refusal, and got {found}")
 
 
 @case

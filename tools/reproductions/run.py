@@ -20,7 +20,7 @@ HERE = Path(__file__).resolve().parent
 ALLOWED_OUTCOMES = {"case": {"holds"}, "open_bug": {"BUG"}, "racy_bug": {"holds", "BUG"}}
 CASE_TIMEOUT_S = 1200
 CORES_PER_CASE = 5
-LONG_SUBJECTS = {"fleet", "hung_stores", "timed"}
+LONG_SUBJECTS = {"fleet", "hung_stores", "rollup_from_s3", "timed"}
 
 
 class Case(NamedTuple):

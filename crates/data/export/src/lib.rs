@@ -40,7 +40,7 @@ use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ens
 pub use crate::direct::{DirectOutput, DirectWriter, Listing, MAX_LISTING_SIZE, ReachableOutput};
 pub use crate::local_time::with_time_zone;
 pub use crate::partition::{
-    PartitionValues, check_partition_columns, has_offset_in_names, with_offset_in_names,
+    PartitionValues, check_partition_columns, folder_name, has_offset_in_names, with_offset_in_names,
     with_plain_folder_names,
 };
 pub use crate::staging::{

@@ -110,7 +110,8 @@ pub(crate) fn plain_folder_name(column: &str, value: Option<&str>) -> String {
     }
 }
 
-pub(crate) fn folder_name(column: &Field, value: Option<&str>) -> Result<String, Failure> {
+/// The name of the folder for a value of a partition column, escaped as Hive does it.
+pub fn folder_name(column: &Field, value: Option<&str>) -> Result<String, Failure> {
     let offset = if has_offset_in_names(column) { "Z" } else { "" };
     let column = column.name();
     let value = match value {

@@ -8,7 +8,6 @@ use tidewater_control::protocol::{
     ClaimRequest, ClaimState, ClaimStep, ClientReply, ClientRequest, Decision, PublicationStep, RequestPhase,
     RequestRecord, RequestState, closed_request,
 };
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{JobId, JobState, Statement, StatementOutcome, StatementReport, StatementState};
 
 use crate::error::{Error, Result, no_job, unexpected_reply};
@@ -148,11 +147,6 @@ impl Client {
 
     pub(crate) async fn claim(&self, request: ClaimRequest) -> Result<()> {
         self.leader.call(&ClientRequest::Claim(request.into())).await.map(drop)
-    }
-
-    /// Only then can it close ids, keep bound requests, and restart a request whose input was touched.
-    pub async fn has_format_14(&self) -> Result<bool> {
-        Ok(self.cluster().await?.cluster_version >= FormatVersion::V14)
     }
 
     async fn decide(&self, id: JobId, attempt: u64, decision: Decision) -> Result<()> {

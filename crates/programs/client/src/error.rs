@@ -34,6 +34,9 @@ pub enum Error {
     /// The storage failed in the step that makes a folder's files visible.
     #[error("the output may or may not have been published: {0}")]
     OutputUnknown(String),
+    /// This attempt has written nothing, but the request has not failed: an earlier attempt has published, or may have.
+    #[error("{0}")]
+    AlreadyPublished(String),
 }
 
 impl From<TaskError> for Error {

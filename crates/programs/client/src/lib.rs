@@ -50,7 +50,9 @@ pub use error::{Error, Result, run_blocking};
 pub use founding::InitializedCluster;
 pub use names::{AttachedCatalog, Grants, Listing, Relation, TemporarySchema};
 pub use options::JobOptions;
-pub use output::{ExportSummary, JobStaging, OutputFormat, OutputLocation, OutputOptions, OutputRequest};
+pub use output::{
+    ExportSummary, JobStaging, OutputFormat, OutputLocation, OutputOptions, OutputRequest, StatementOutput,
+};
 pub use planner::{
     Explanation, PLANNER_ARGUMENT, ParameterMessage, Planner, PlannerLimits, PlannerPool, bind_parameters,
     planner_main,
@@ -63,7 +65,7 @@ pub use snapshot::TableSnapshot;
 pub use statement::{CheckedQuery, Frontend, LastStep, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
-    ClusterStatus, FirstTry, IntendedExport, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,
+    ClusterStatus, IntendedExport, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,
     RequestFingerprint, RequestPhase, RequestRecord, TableSummary, WorkerLiveness, WorkerStatus, listed,
     lost_query,
 };

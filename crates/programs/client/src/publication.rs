@@ -89,6 +89,10 @@ impl PublicationRecord {
         self.0.lock().claim = Some(claim);
     }
 
+    pub(crate) fn has_claim(&self) -> bool {
+        self.0.lock().claim.is_some()
+    }
+
     /// Runs a step with the export's claim, and blocks. Without a standing cluster there is none, and the result is `alone`.
     fn with_claim<T>(&self, alone: T, step: impl AsyncFnOnce(RequestClaim) -> Result<T>) -> Result<T> {
         let Some(claim) = self.0.lock().claim.clone() else { return Ok(alone) };
@@ -115,19 +119,8 @@ impl PublicationRecord {
         self.with_claim((), async |claim| claim.ask(PublicationStep::Confirm).await.map(drop))
     }
 
-    /// Passes the export's claim, unless that has been done. Call it just before [`Self::publish`] to clean up after a
-    /// refusal. This blocks.
-    pub(crate) fn pass_claim(&self) -> Result<()> {
-        if self.ask_to_publish(&[], None)? != Permission::Granted {
-            self.ask_to_copy()?;
-        }
-        self.0.lock().claim = None;
-        Ok(())
-    }
-
     /// Runs the blocking step that publishes an export. It returns [`Error::Failed`] only if it has changed nothing.
     pub(crate) fn publish(&self, step: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.pass_claim()?;
         self.begin()?.end(step())
     }
 }
@@ -141,7 +134,7 @@ impl PendingPublication {
     }
 
     pub(crate) fn end(self, outcome: Result<()>) -> Result<()> {
-        if matches!(outcome, Ok(()) | Err(Error::Failed(_))) {
+        if matches!(outcome, Ok(()) | Err(Error::Failed(_) | Error::AlreadyPublished(_))) {
             self.settle(outcome.is_ok());
         }
         outcome

@@ -118,7 +118,11 @@ impl StatementTracker {
             Some(catalog) => format!("{}/{table}", catalog.trim_end_matches('/')),
             None => table.into(),
         };
-        self.0.lock().statement.output = Some(name_of_output(name.as_ref()));
+        self.set_output(name.as_ref());
+    }
+
+    pub fn set_output(&self, output: &Path) {
+        self.0.lock().statement.output = Some(name_of_output(output));
     }
 
     /// Records that it has found its work done, and leaves its output as it is.

@@ -3,11 +3,14 @@
 //! Such an export creates [`INTENT_RECORD`] in the folder's root, swaps the partitions, adds a receipt, and removes the
 //! record. So the receipts work like the counter of a seqlock: a listing is whole if the root had the same receipts before
 //! and after it, and no record after it. A reader holds no lock meanwhile, so one that pauses delays no writer.
+//!
+//! If the export was interrupted, a reader finishes it. One that may not do so reads the folder only if all of the partitions are new, or none.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use tidewater_types::{Failure, FailureKind};
@@ -23,6 +26,17 @@ pub const RECEIPT_PREFIX: &str = ".tidewater-written-by-";
 const MAX_WAIT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_LISTINGS: usize = 20;
+const RUN_AGAIN: &str = "Run that export again to finish it";
+
+/// Finishes the interrupted replacement in a root, and returns whether it could.
+pub type FinishReplacement = fn(&Path) -> io::Result<bool>;
+
+static FINISH_REPLACEMENT: OnceLock<FinishReplacement> = OnceLock::new();
+
+/// Lets this process's listings finish the replacements that they find. The client has that code, since it publishes exports.
+pub fn finish_replacements_with(finish: FinishReplacement) {
+    FINISH_REPLACEMENT.get_or_init(|| finish);
+}
 
 /// Repeats a listing of local files until no replacement has overlapped it. Only a folder with receipts is listed twice.
 pub(super) fn between_replacements(
@@ -33,7 +47,9 @@ pub(super) fn between_replacements(
         let found = list()?;
         let mut after = BTreeSet::new();
         for root in possible_roots(found.representatives().map(|it| it.path.as_str())) {
-            wait_until_whole(&root)?;
+            if is_interrupted(&root)? {
+                after.extend(settle(&root)?);
+            }
             after.extend(receipts_in(&root)?);
         }
         if after == before {
@@ -50,7 +66,11 @@ pub(super) fn between_replacements(
 
 /// Refuses files that are named one by one, if their folder is half replaced.
 pub(super) fn check_whole<'a>(files: impl Iterator<Item = &'a str>) -> Result<(), Failure> {
-    possible_roots(files).iter().try_for_each(|root| wait_until_whole(root))
+    // The list may lack a new partition, so it is not right even once the replacement has been finished.
+    possible_roots(files).iter().try_for_each(|root| match is_interrupted(root)? {
+        true => Err(half_replaced(root, RUN_AGAIN)),
+        false => Ok(()),
+    })
 }
 
 /// The folders that hold a partition which one of the files is in.
@@ -68,15 +88,15 @@ fn possible_roots<'a>(files: impl Iterator<Item = &'a str>) -> BTreeSet<PathBuf>
     roots
 }
 
-/// A writer locks the root for as long as its record exists, so a record without a lock is that of one that has ended.
-fn wait_until_whole(root: &Path) -> Result<(), Failure> {
+/// Waits for a replacement that is going on. A writer locks the root for as long as its record exists, so a record without a lock is that of one that has ended.
+fn is_interrupted(root: &Path) -> Result<bool, Failure> {
     let record = root.join(INTENT_RECORD);
     let has_record = || record.try_exists().map_err(|error| unreadable(&record, &error));
     let started = Instant::now();
     while has_record()? {
         let folder = File::open(root).map_err(|error| unreadable(root, &error))?;
         if !matches!(folder.try_lock_shared(), Err(TryLockError::WouldBlock)) && has_record()? {
-            return Err(half_replaced(root, "Run that export again to finish it"));
+            return Ok(true);
         } else if started.elapsed() > MAX_WAIT {
             let message = format!("an export is still replacing partitions of {}", root.display());
             return Err(Failure::new(FailureKind::Faults, message));
@@ -84,7 +104,55 @@ fn wait_until_whole(root: &Path) -> Result<(), Failure> {
         drop(folder);
         std::thread::sleep(POLL_INTERVAL);
     }
-    Ok(())
+    Ok(false)
+}
+
+/// Makes a root whose replacement was interrupted readable. If its record stays, this returns names for the state that it is in,
+/// which count like receipts.
+fn settle(root: &Path) -> Result<Vec<PathBuf>, Failure> {
+    let finished = FINISH_REPLACEMENT.get().map_or(Ok(false), |finish| finish(root));
+    // Another reader may be finishing it.
+    if !is_interrupted(root)? {
+        return Ok(Vec::new());
+    }
+    let record = root.join(INTENT_RECORD);
+    let failed = |error| unreadable(&record, &error);
+    // A new file is recorded as STAGING/PARTITION/FILE.CHECKSUM, and a receipt as one name.
+    let (mut state, mut swapped, mut new_files) = (Vec::new(), 0, BTreeMap::<PathBuf, usize>::new());
+    for recorded in recorded_paths(&record).map_err(failed)? {
+        let file = root.join(PathBuf::from_iter(recorded.iter().skip(1)).with_extension(""));
+        match file.parent().filter(|_| recorded.iter().count() > 1) {
+            Some(partition) => {
+                swapped += usize::from(file.try_exists().map_err(failed)?);
+                *new_files.entry(partition.into()).or_default() += 1;
+            }
+            None => state.push(record.join(recorded).with_added_extension("interrupted")),
+        }
+    }
+    // An old partition may have a file with a new one's name, beside others.
+    let has_only_new_files = |(partition, &count): (&PathBuf, &usize)| {
+        let entries = fs::read_dir(partition).and_then(Iterator::collect::<io::Result<Vec<_>>>)?;
+        io::Result::Ok(
+            entries.iter().filter(|it| !it.file_name().to_string_lossy().starts_with(['.', '_'])).count()
+                == count,
+        )
+    };
+    let is_all_new = swapped == new_files.values().sum::<usize>()
+        && new_files
+            .iter()
+            .try_fold(true, |all, it| io::Result::Ok(all && has_only_new_files(it)?))
+            .map_err(failed)?;
+    if !is_all_new && swapped > 0 || state.is_empty() {
+        return Err(half_replaced(
+            root,
+            &match finished {
+                Ok(_) => RUN_AGAIN.into(),
+                Err(error) => format!("This query could not finish it ({error}). {RUN_AGAIN}"),
+            },
+        ));
+    }
+    state.push(record.join(swapped.to_string()));
+    Ok(state)
 }
 
 fn half_replaced(root: &Path, advice: &str) -> Failure {
@@ -121,7 +189,7 @@ fn check_old_receipt(receipt: &Path) -> Result<(), Failure> {
 }
 
 /// Reads a list of relative paths that is stored as a tree of empty folders. A missing tree has none.
-pub fn recorded_paths(tree: &Path) -> std::io::Result<Vec<PathBuf>> {
+pub fn recorded_paths(tree: &Path) -> io::Result<Vec<PathBuf>> {
     let mut leaves = Vec::new();
     let mut unvisited = vec![PathBuf::new()];
     while let Some(folder) = unvisited.pop() {

@@ -11,6 +11,7 @@ mod escaped_listing;
 mod features;
 mod history;
 mod int96;
+mod late_delivery;
 mod later_commits;
 mod layout;
 mod local_times;
@@ -26,6 +27,7 @@ mod vacuum;
 mod versions;
 mod write;
 
+pub use self::late_delivery::{LateDelivery, TableState};
 pub(crate) use self::layout::delta_type;
 pub(crate) use self::local_times::TimeOptions;
 pub(crate) use self::read::{history, open_table};

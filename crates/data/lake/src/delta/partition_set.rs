@@ -40,17 +40,8 @@ impl PartitionSet {
         Ok(set)
     }
 
-    pub fn insert(&mut self, values: &LoggedValues) -> KernelResult<()> {
-        self.keys.insert(self.key_of(values)?);
-        Ok(())
-    }
-
     pub fn contains(&self, values: &LoggedValues) -> KernelResult<bool> {
         Ok(self.keys.contains(&self.key_of(values)?))
-    }
-
-    pub fn has_file(&self, file: &DataFile) -> KernelResult<bool> {
-        Ok(self.keys.contains(&self.key_of_file(file)?))
     }
 
     fn key_of(&self, values: &LoggedValues) -> KernelResult<String> {

@@ -25,6 +25,7 @@ use super::committer::CountingCommitter;
 use super::definition::Definition;
 use super::engine::DeltaEngine;
 use super::features::{needs_local_times, protocol_with, unsupported_feature, with_protocol};
+use super::late_delivery::LateDelivery;
 use super::layout::kernel_schema;
 use super::local_times::TimeOptions;
 use super::partition_set::PartitionSet;
@@ -69,16 +70,8 @@ pub struct DeltaCommit<'a> {
     pub layout: &'a LakeLayout,
     pub files: &'a [DataFile],
     pub statistics: &'a WrittenStatistics,
-    /// Is called with the path and the modification time, in milliseconds, of each file that the commit would remove.
-    pub check_replaced: &'a dyn Fn(&str, i64) -> Result<(), Failure>,
-    /// If the rows are delivered late, the commit fails for a partition that has had rows deleted since this time.
-    pub submitted_ms: Option<u64>,
-    /// If the commit may only create the table, this is how it fails once another writer has done so.
-    pub if_table_exists: Option<Failure>,
-    /// If the commit may only fill partitions that have no files, this is how it fails if one has.
-    pub if_partition_exists: Option<Failure>,
-    /// That limit does not apply while the table has no more versions than this.
-    pub older_versions: u64,
+    /// Present if a client that has not begun the request replaces partitions.
+    pub late: Option<LateDelivery>,
     /// If the rows were computed from the table, this is how the commit fails if a partition that it replaces has
     /// changed since the table was opened.
     pub if_partition_changed: Option<Failure>,
@@ -249,9 +242,6 @@ impl DeltaWriter {
     ) -> Result<Reply, Failure> {
         latest.check_not_dropped()?;
         latest.check_features()?;
-        if let (Some(failure), true) = (&commit.if_table_exists, latest.exists()) {
-            return Err(failure.clone());
-        }
         if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));
         }
@@ -262,32 +252,27 @@ impl DeltaWriter {
             local_times: Default::default(),
         };
         let failure = |error| self.table.failure(error);
-        let Some(snapshot) = &latest.snapshot else { return latest.send_creation(record, &added, None) };
+        let Some(snapshot) = &latest.snapshot else {
+            latest.check_late_delivery(commit, false)?;
+            return latest.send_creation(record, &added, None);
+        };
         let committer = &CountingCommitter::default();
         let is_blind_append = !self.removes_files && !commit.appends_to_input && !commit.files.is_empty();
         let kind = UpdateKind { is_blind_append, columns: Some(&commit.layout.schema), ..UpdateKind::WRITE };
         let mut update = self.begin_update(snapshot, kind, committer).map_err(failure)?;
-        let if_partition_exists =
-            commit.if_partition_exists.as_ref().filter(|_| snapshot.version() >= commit.older_versions);
         let mut removed = LiveFiles::new();
         // A local time may or may not be that of a partition to replace.
         self.check_local_times(snapshot, &added, &removed)?;
-        if self.removes_files || if_partition_exists.is_some() {
+        if self.removes_files {
             removed =
                 self.files_in_partitions(snapshot, commit, |it| update.remove_files(it)).map_err(failure)?;
-            if let (Some(failure), false) = (if_partition_exists, removed.is_empty()) {
-                return Err(failure.clone());
-            }
-            for (path, (_, modified_ms)) in &removed {
-                (commit.check_replaced)(path, *modified_ms)?;
-            }
-            self.check_no_change_since(snapshot, commit)?;
             if let Some(changed) = &commit.if_partition_changed
                 && (self.is_replaced_by(latest)
                     || removed != self.files_when_opened(commit).map_err(failure)?)
             {
                 return Err(changed.clone());
             }
+            latest.check_late_delivery(commit, !removed.is_empty())?;
         }
         self.check_kept_paths(snapshot, &removed)?;
         latest.send(update, committer, record, &added)
@@ -443,33 +428,6 @@ impl DeltaWriter {
     ) -> KernelResult<LiveFiles> {
         let replaced = PartitionSet::of_commit(snapshot, commit)?;
         self.select_files(snapshot, |file| replaced.contains(&file.partition_values), visit)
-    }
-
-    /// Leaves out the new files of each partition in which the table now has a file that is `wanted`, by its path and its
-    /// modification time.
-    pub fn without_partitions_that_have(
-        &self,
-        wanted: impl Fn(&str, i64) -> bool,
-        layout: &LakeLayout,
-        files: Vec<DataFile>,
-    ) -> Result<Vec<DataFile>, Failure> {
-        let Some(snapshot) = self.reopened()?.snapshot else { return Ok(files) };
-        let select = || {
-            let mut partitions = PartitionSet::new(&snapshot, layout);
-            let collect = |file: &ScanFile| match wanted(&file.path, file.modification_time) {
-                true => partitions.insert(&file.partition_values).map(|()| false),
-                false => Ok(false),
-            };
-            self.select_files(&snapshot, collect, drop)?;
-            let mut kept = Vec::new();
-            for file in files {
-                if !partitions.has_file(&file)? {
-                    kept.push(file);
-                }
-            }
-            KernelResult::Ok(kept)
-        };
-        select().map_err(|error| self.table.failure(error))
     }
 
     /// Returns the files that are `wanted`, and passes their log entries to `visit`.

@@ -305,6 +305,8 @@ pub struct DeliveryArgs {
     /// When the job is due: 06:00, 90m or 2027-01-02T06:00:00Z. If it may be late, it goes first within its priority
     #[arg(long, value_name = "TIME")]
     pub deadline: Option<Deadline>,
+    #[arg(skip)]
+    pub statement_output: Option<tidewater_client::StatementOutput>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -325,6 +327,7 @@ impl DeliveryArgs {
         self.partition_by = options.partition_by;
         self.replace_partitions = options.replace_partitions;
         self.add_columns = options.add_columns;
+        self.statement_output = options.statement;
     }
 
     pub fn output_options(&self) -> Option<OutputOptions> {
@@ -337,6 +340,7 @@ impl DeliveryArgs {
             partition_by: self.partition_by.clone(),
             replace_partitions: self.replace_partitions,
             add_columns: self.add_columns,
+            statement: self.statement_output.clone(),
         })
     }
 }

@@ -237,7 +237,7 @@ async fn deliver(
             "The result has been delivered there already. Keep it, since the cluster may have no other copy.",
         );
     }
-    if monitor.has_found_work_done() {
+    if monitor.was_written_before() {
         tracker.set_done_before();
     }
     if monitor.delivers() {

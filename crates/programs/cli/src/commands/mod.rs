@@ -86,19 +86,12 @@ fn warn_of_quorum_risk(risk: Option<QuorumRisk>) {
     }
 }
 
-const SUPERSEDED: &str =
-    "A later request has replaced some of this job's partitions, and they keep its rows.";
-
-/// Returns whether a later request has superseded any of the rows.
-async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<bool> {
+async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<()> {
     let bar = progress::transfer("writing", snapshot.manifest().size());
     let summary = snapshot.export(output, |size| bar.inc(size.0)).await?;
     drop(bar);
     summary.warning().into_iter().for_each(note);
-    if summary.was_superseded {
-        note(SUPERSEDED);
-    }
-    Ok(summary.was_superseded)
+    Ok(())
 }
 
 async fn print_rows(snapshot: &TableSnapshot, format: Format, max_rows: usize) -> Result<()> {

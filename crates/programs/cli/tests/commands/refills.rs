@@ -1,10 +1,10 @@
-//! An emptied output is refilled by its old requests, after their results have left the cluster.
+//! An emptied output is not refilled by its old requests, whether or not the cluster still has their results.
 
 use std::time::Duration;
 
 use tidewater_client::{Client, JobIdentity, ReadTarget, TableSnapshot};
 
-use crate::common::{Cluster, eventually, names_in};
+use crate::common::{Cluster, Outcome, eventually, names_in};
 
 const REPLACE: [&str; 2] = ["--partition-by=day", "--replace-partitions"];
 
@@ -28,9 +28,9 @@ fn empty(output: &str) {
     }
 }
 
-fn export(cluster: &Cluster, command: &[&str], format: &str, request_id: &str) {
+fn export(cluster: &Cluster, command: &[&str], format: &str, request_id: &str) -> Outcome {
     let to = ["--output", &cluster.path(format), "--output-format", format, "--request-id", request_id];
-    cluster.run(&[command, &to, &REPLACE].concat()).succeeded();
+    cluster.run(&[command, &to, &REPLACE].concat())
 }
 
 fn values(cluster: &Cluster, output: &str) -> String {
@@ -41,37 +41,19 @@ fn values(cluster: &Cluster, output: &str) -> String {
 }
 
 #[test]
-fn a_tiny_export_refills_its_output_after_its_result_has_expired() {
+fn a_tiny_export_does_not_refill_its_output() {
     let cluster = &Cluster::start(1);
     for format in ["parquet", "delta"] {
         let output = &cluster.path(format);
-        let night = ["run", "SELECT 1 AS day, now() AS n"];
-        export(cluster, &night, format, format);
-        let first = values(cluster, output);
-        expire_result(cluster, format);
+        let night = ["run", "SELECT 1 AS day, 'old' AS n"];
+        export(cluster, &night, format, format).succeeded();
         empty(output);
-        for _ in 0..2 {
-            export(cluster, &night, format, format);
-            assert_eq!(values(cluster, output), first);
-        }
-    }
-}
-
-#[test]
-fn a_refill_keeps_its_place_among_the_requests() {
-    let cluster = &Cluster::start(1);
-    for format in ["parquet", "delta"] {
-        let (output, fix) = (&cluster.path(format), &format!("fix-{format}"));
-        let night = ["run", "SELECT day, 'old' AS n FROM (VALUES (1), (2)) t(day)"];
-        export(cluster, &night, format, format);
+        export(cluster, &night, format, format).ended_with(4, "new request id");
         expire_result(cluster, format);
-        cluster.run(&["run", "SELECT 2 AS day, 'new' AS n", "--detach", "--request-id", fix]).succeeded();
-        let mut deliveries = [(night, format), (["job", "wait"], fix)];
-        for _ in 0..2 {
-            empty(output);
-            deliveries.iter().for_each(|(command, request_id)| export(cluster, command, format, request_id));
-            assert_eq!(values(cluster, output), "n\nold\nnew\n", "{format}, {deliveries:?}");
-            deliveries.reverse();
-        }
+        export(cluster, &night, format, format).ended_with(4, "new request id");
+        assert!(names_in(output).iter().all(|name| name.starts_with('.')));
+        export(cluster, &["run", "SELECT 1 AS day, 'new' AS n"], format, &format!("new-{format}"))
+            .succeeded();
+        assert_eq!(values(cluster, output), "n\nnew\n");
     }
 }

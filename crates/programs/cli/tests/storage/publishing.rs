@@ -178,10 +178,10 @@ fn job_wait_replaces_its_own_input_only_if_that_is_unchanged() {
     }
     replace_days_later(&cluster, &other, "second").ended_with(1, "Use a new request id");
     assert_eq!(writer.totals(&other), ["1,10"]);
-    // A request that has not failed may replace a table that it has not read.
+    // Nothing shows how old the rows are of a table that the request has neither named nor read.
     merge_detached(&cluster, &output, "third", "1,1");
-    replace_days_later(&cluster, &other, "third").succeeded();
-    assert_eq!(writer.totals(&other), ["1,111"]);
+    replace_days_later(&cluster, &other, "third").ended_with(1, "may be newer");
+    assert_eq!(writer.totals(&other), ["1,10"]);
 }
 
 #[test]
@@ -575,7 +575,8 @@ fn the_retry_of_a_finished_folder_succeeds() {
     for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
         fs::remove_file(Path::new(&output).join(name)).unwrap();
     }
-    writer.write(TOTALS, &output, "--request-id night").succeeded();
+    writer.write(TOTALS, &output, "--request-id night").ended_with(4, "new request id");
+    writer.write(TOTALS, &output, "--request-id other").succeeded();
     assert_eq!(writer.totals(&output), ["1,10"]);
 }
 
@@ -906,12 +907,14 @@ fn replacing_partitions_leaves_no_file_but_those_of_the_rows() {
 }
 
 #[test]
-fn a_folder_that_was_emptied_is_written_again() {
+fn a_folder_that_was_emptied_is_written_again_only_under_new_ids() {
     let writer = Writer::new();
     let output = writer.server.path("out");
-    let write = |day| writer.write(&one_row(day, 7), &output, &format!("{REPLACE_DAYS} --request-id {day}"));
     let remove = |day| fs::remove_dir_all(format!("{output}/day={day}")).unwrap();
-    for _ in 0..2 {
+    for round in 0..2 {
+        let write = |day| {
+            writer.write(&one_row(day, 7), &output, &format!("{REPLACE_DAYS} --request-id {round}-{day}"))
+        };
         write("1").succeeded();
         write("2").succeeded();
         assert_eq!(writer.totals(&output), ["1,7", "2,7"]);
@@ -919,6 +922,7 @@ fn a_folder_that_was_emptied_is_written_again() {
         remove("1");
         write("1").ended_with(0, "nothing is written again");
         remove("2");
+        write("2").ended_with(4, "new request id");
     }
 
     let flat = writer.server.path("flat");
@@ -939,34 +943,11 @@ fn a_retry_from_before_a_folder_was_emptied_leaves_newer_partitions_alone() {
     for day in 1..=3 {
         fs::remove_dir_all(format!("{output}/day={day}")).unwrap();
     }
-    write("second", "2", 6).succeeded();
+    write("second", "2", 6).ended_with(4, "new request id");
     write("corrected", "1", 8).succeeded();
-    write("wrong", "1", 5).ended_with(4, "use a new request id");
-    write("third", "3", 7).succeeded();
-    assert_eq!(writer.totals(&output), ["1,8", "2,6", "3,7"]);
-}
-
-#[test]
-fn reruns_into_an_emptied_folder_keep_the_order_of_their_first_runs() {
-    let writer = Writer::new();
-    let requests = [("1", 5, "--partition-by day"), ("1", 8, REPLACE_DAYS), ("2", 9, REPLACE_DAYS)];
-    let output = writer.server.path("out");
-    for order in [[0, 1, 2], [0, 2, 1], [1, 2, 0], [0, 1, 2], [2, 1, 0]] {
-        for number in order {
-            let (day, n, flags) = requests[number];
-            let flags = if number == order[0] { flags } else { REPLACE_DAYS };
-            let sql = format!("SELECT {day} AS day, {n} AS n FROM t");
-            writer.write(&sql, &output, &format!("{flags} --request-id {number}")).succeeded();
-        }
-        assert_eq!(
-            duckdb(&format!("SELECT day, n FROM read_parquet('{output}/**') ORDER BY day")),
-            ["1,8", "2,9"]
-        );
-        assert_eq!(writer.totals(&output), ["1,8", "2,9"]);
-        for day in 1..=2 {
-            fs::remove_dir_all(format!("{output}/day={day}")).unwrap();
-        }
-    }
+    write("wrong", "1", 5).ended_with(4, "new request id");
+    write("third", "3", 7).ended_with(4, "new request id");
+    assert_eq!(writer.totals(&output), ["1,8"]);
 }
 
 #[test]
@@ -981,7 +962,7 @@ fn a_late_retry_leaves_a_plain_export_into_an_emptied_folder_alone() {
         writer
             .write(&one_row("1", 8), &output, format!("--partition-by day {request_id}").trim())
             .succeeded();
-        write_wrong().ended_with(4, "use a new request id");
+        write_wrong().ended_with(4, "new request id");
         assert_eq!(writer.totals(&output), ["1,8"]);
     }
 }
@@ -1019,12 +1000,12 @@ fn clients_that_fill_an_emptied_folder_take_turns() {
     for round in 0..10 {
         let start = |n| {
             let sql = format!("SELECT day, CAST({n} AS BIGINT) AS n FROM t");
-            writer.start(&sql, &output, &format!("{REPLACE_DAYS} --request-id {n}"))
+            writer.start(&sql, &output, &format!("{REPLACE_DAYS} --request-id {round}-{n}"))
         };
         for client in [1, 2, 3, 1, 2, 3].map(start) {
             client.wait().succeeded();
         }
-        assert_eq!(names_in(&output).len(), 4, "three receipts and the partition, in round {round}");
+        assert_eq!(names_in(&output).len(), 3 * round + 4, "three receipts a round, and the partition");
         fs::remove_dir_all(format!("{output}/day=1")).unwrap();
     }
 }
@@ -1066,35 +1047,6 @@ fn a_local_time_replaces_the_partition_of_its_own_instant() {
     write("CAST('2027-03-01 10:00:00' AS TIMESTAMP_NTZ)", 300).succeeded();
     write("DATE '2027-03-01'", 4000).ended_with(2, "does not name a value of type Date32");
     assert_eq!(duckdb(&format!("SELECT sum(n) FROM '{output}/*/*.parquet'")), ["320"]);
-}
-
-#[test]
-fn a_late_delivery_replaces_only_the_partitions_that_are_older_than_its_job() {
-    let cluster = Cluster::start(1);
-    for format in ["parquet", "delta"] {
-        let output = cluster.path(format);
-        let write = |words: &[&str]| {
-            let flags = ["--output", &output, "--output-format", format];
-            cluster.run(&[words, &flags, &["--partition-by", "day", "--replace-partitions"]].concat())
-        };
-        let days = |days: &str, n: u32| format!("SELECT day, {n} AS n FROM (VALUES {days}) AS v(day)");
-        let submit = |sql: &str| cluster.run(&["run", sql, "--detach"]).succeeded().stdout.trim().to_owned();
-        let total = || {
-            let sql = format!("SELECT sum(n) AS n FROM '{output}'");
-            cluster.run(&["run", &sql, "--format", "csv"]).succeeded().stdout
-        };
-        write(&["run", &days("(1), (2), (3)", 1)]).succeeded();
-        let [night, other] = [days("(1), (2)", 10), days("(2), (3)", 10_000)].map(|sql| submit(&sql));
-
-        write(&["run", &days("(1)", 100), "--request-id", format]).succeeded();
-        write(&["job", "wait", &night]).ended_with(0, "they keep its rows");
-        assert_eq!(total(), "n\n111\n");
-
-        // This statement runs no job, so only its files' times say that it is the later one.
-        write(&["run", &days("(3)", 1000)]).succeeded();
-        write(&["job", "wait", &other]).ended_with(1, "may be newer");
-        assert_eq!(total(), "n\n1110\n");
-    }
 }
 
 #[test]
@@ -1217,7 +1169,7 @@ fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone()
         write("new", "1", 7).succeeded();
         write("old", "1", 100).ended_with(4, "may be newer");
         assert_eq!(writer.totals(&output), ["1,7"]);
-        // A rerun fills a partition that has no rows, once.
+        // Only its receipt is gone, so it counts as a new request.
         write("other", "2", 200).succeeded();
         write("other", "2", 200).ended_with(0, "nothing is written again");
         write("newer", "3", 8).succeeded();
@@ -1255,18 +1207,12 @@ fn a_retry_from_before_a_delta_log_in_s3_was_deleted_leaves_newer_partitions_alo
     });
     write("1", 100).ended_with(4, "is not available");
     writer.server.proxy.set(|_| Fault::None);
-    write("2", 200).succeeded();
-    assert_eq!(writer.totals("s3://lake/t"), ["1,7", "2,200"]);
-
-    // Requests can be run again in their order.
-    delete_log();
-    write("1", 100).succeeded();
-    write("1", 7).succeeded();
+    write("2", 200).ended_with(4, "may be newer");
     assert_eq!(writer.totals("s3://lake/t"), ["1,7"]);
 }
 
 #[test]
-fn a_delta_commit_in_s3_needs_no_right_to_its_receipt_and_a_retry_adds_one_that_failed() {
+fn a_delta_commit_in_s3_needs_no_right_to_write_its_receipt_and_a_retry_adds_one_that_failed() {
     let writer = Writer::new();
     let write = |n: u32| {
         let flags = format!("{DELTA_BY_DAY} --replace-partitions --request-id {n}");
@@ -1278,11 +1224,12 @@ fn a_delta_commit_in_s3_needs_no_right_to_its_receipt_and_a_retry_adds_one_that_
             false => Fault::None,
         })
     };
-    for (method, n) in [("", 1), ("PUT", 2)] {
-        fail(method, "403 Forbidden", "AccessDenied");
-        write(n).succeeded();
-        write(n).ended_with(0, "nothing is written again");
-    }
+    // A receipt that cannot be listed may be there.
+    fail("", "403 Forbidden", "AccessDenied");
+    write(1).ended_with(2, RECEIPTS);
+    fail("PUT", "403 Forbidden", "AccessDenied");
+    write(2).succeeded();
+    write(2).ended_with(0, "nothing is written again");
     fail("PUT", "503 Slow Down", "SlowDown");
     write(3).ended_with(4, "is not available");
     writer.server.proxy.set(|_| Fault::None);
@@ -1295,82 +1242,29 @@ fn a_delta_commit_in_s3_needs_no_right_to_its_receipt_and_a_retry_adds_one_that_
 }
 
 #[test]
-fn the_requests_of_a_deleted_delta_table_can_be_run_again_in_their_order() {
+fn no_request_of_a_deleted_delta_table_runs_again() {
     let writer = Writer::new();
-    let modes = [("added", "", "1,111"), ("days", "--partition-by day --replace-partitions", "1,100")];
-    for (name, mode, total) in modes {
+    for (name, mode) in [("added", ""), ("days", "--partition-by day --replace-partitions")] {
         let output = writer.server.path(name);
         let flags = format!("--output-format delta {mode}");
         let write = |n: u32| writer.write(&one_row("1", n), &output, &format!("{flags} --request-id {n}"));
-        let start_again_with = |n: u32| {
-            for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
-                fs::remove_dir_all(format!("{output}/{name}")).unwrap();
-            }
-            write(n).succeeded();
-        };
-        for n in [1, 10, 100] {
-            write(n).succeeded();
-        }
-        start_again_with(1);
-        write(10).succeeded();
-        write(100).succeeded();
-        assert_eq!(writer.totals(&output), [total]);
-
-        // Neither a later request nor a writer without a receipt is written over.
-        start_again_with(10);
-        write(1).ended_with(4, "may be newer");
-        writer.write(&one_row("1", 7), &output, &flags).succeeded();
-        write(100).ended_with(4, "may be newer");
-    }
-}
-
-#[test]
-fn a_receipt_that_a_retry_adds_does_not_order_the_reruns_of_a_delta_table() {
-    let writer = Writer::new();
-    let output = writer.server.path("out");
-    let write = |n: u32| {
-        let flags = format!("{DELTA_BY_DAY} --replace-partitions --request-id {n}");
-        writer.write(&one_row("1", n), &output, &flags)
-    };
-    let delete = |is_hidden: bool| {
-        for name in names_in(&output).iter().filter(|name| name.starts_with('.') == is_hidden) {
-            fs::remove_dir_all(format!("{output}/{name}")).unwrap();
-        }
-    };
-    write(1).succeeded();
-    delete(true);
-    write(2).succeeded();
-    write(1).ended_with(0, "nothing is written again");
-    for (first, second) in [(2, 1), (1, 2)] {
-        delete(false);
-        write(first).succeeded();
-        write(second).ended_with(4, "may be newer");
-    }
-}
-
-#[test]
-fn a_delta_receipt_that_a_retry_adds_does_not_order_the_reruns_of_plain_files() {
-    let writer = Writer::new();
-    for (first, second) in [(2, 1), (1, 2)] {
-        let output = writer.server.path(&format!("out{first}"));
-        // The same command adds to a Delta table if there is one, and otherwise writes plain files.
-        let write = |n: u32| {
-            writer.write(&one_row("1", n), &output, &format!("{REPLACE_DAYS} --request-id {first}-{n}"))
-        };
-        let delete = |is_chosen: fn(&str) -> bool| {
-            for name in names_in(&output).iter().filter(|name| is_chosen(name)) {
+        let delete = |is_hidden: bool| {
+            for name in names_in(&output).iter().filter(|name| name.starts_with('.') == is_hidden) {
                 fs::remove_dir_all(format!("{output}/{name}")).unwrap();
             }
         };
-        writer.write(&one_row("1", 7), &output, &format!("{DELTA_BY_DAY} --replace-partitions")).succeeded();
         write(1).succeeded();
-        write(2).succeeded();
-        delete(|name| name.ends_with(".2.delta"));
-        write(2).ended_with(0, "nothing is written again");
-        delete(|name| !name.starts_with('.'));
-        write(first).succeeded();
-        write(second).ended_with(4, "may now hold the rows of a later request");
-        assert_eq!(writer.totals(&output), [format!("1,{first}")]);
+        delete(true);
+        write(10).succeeded();
+        // This retry adds the receipt that is missing.
+        write(1).ended_with(0, "nothing is written again");
+        delete(false);
+        for _ in 0..2 {
+            write(1).ended_with(4, "may be newer");
+            write(10).ended_with(4, "may be newer");
+            write(7).succeeded();
+        }
+        assert_eq!(writer.totals(&output), ["1,7"]);
     }
 }
 

@@ -3,6 +3,7 @@
 //! Readers take a column that a file lacks for NULL, so a partition with other columns would give wrong totals.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,7 +12,8 @@ use tidewater_datasource::{StoredAs, StringLength, columns_of_files, modified_ns
 use tidewater_sql::{char_length, declare_like};
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile};
 
-use super::partitions::visible_children;
+use super::partitions::{unusable, visible_children};
+use super::receipts::if_found;
 use super::tasks::OutputLayout;
 
 /// The columns come from an even sample of at most this many partitions, and of as many of their files.
@@ -129,8 +131,11 @@ fn is_convertible(from: &DataType, to: &DataType) -> bool {
 fn sample_files(partitions: Vec<&PathBuf>) -> Result<Vec<InputFile>, Failure> {
     let mut paths = Vec::new();
     for partition in even_sample(&partitions) {
-        // A partition may be private to another user.
-        let mut children = visible_children(partition).unwrap_or_default();
+        let mut children = match visible_children(partition) {
+            // A partition may be private to another user.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Vec::new(),
+            children => children.map_err(|error| unusable(partition, &error))?,
+        };
         retain_committed_in(partition, &mut children);
         paths.extend(children);
     }
@@ -145,13 +150,15 @@ fn sample_files(partitions: Vec<&PathBuf>) -> Result<Vec<InputFile>, Failure> {
             "{path} is not Parquet, so its folder's partitions cannot be replaced"
         )));
     }
-    let file = |(_, path): &(String, PathBuf)| {
-        let metadata = path.metadata().ok().filter(|it| it.is_file())?;
-        let location =
-            FileLocation::Path { path: path.to_str()?.into(), modified_ns: modified_ns(&metadata) };
-        Some(InputFile::new(location, ByteCount(metadata.len())))
-    };
-    Ok(even_sample(&paths).filter_map(file).collect())
+    let mut files = Vec::new();
+    for (_, path) in even_sample(&paths) {
+        let metadata = if_found(path.metadata()).map_err(|error| unusable(path, &error))?;
+        if let (Some(metadata), Some(path)) = (metadata.filter(|it| it.is_file()), path.to_str()) {
+            let location = FileLocation::Path { path: path.into(), modified_ns: modified_ns(&metadata) };
+            files.push(InputFile::new(location, ByteCount(metadata.len())));
+        }
+    }
+    Ok(files)
 }
 
 /// The sample has the first item and the last.

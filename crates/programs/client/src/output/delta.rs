@@ -4,10 +4,8 @@
 //! what a killed client has left.
 //!
 //! The log says which jobs have committed, but `rm -r table/*` removes it. So a request also leaves a
-//! hidden receipt, after its commit. A job that has a receipt and no commit is older than the table that is there now.
+//! hidden receipt, after its commit. A job that has a receipt and no commit is older than the table that is there now, and is refused.
 
-use std::cell::OnceCell;
-use std::collections::HashSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -16,15 +14,15 @@ use arrow::datatypes::Schema;
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{RECEIPT_PREFIX, table_format_above};
 use tidewater_export::{STAGING_PREFIX, StagedFile, check_partition_columns};
-use tidewater_lake::delta::{DataFile, DeltaCommit, DeltaWriter, LOG_FOLDER};
+use tidewater_lake::delta::{DataFile, DeltaCommit, DeltaWriter, LOG_FOLDER, LateDelivery};
 use tidewater_lake::{CommitOutcome, LakeLayout, Rejection, WrittenStatistics};
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::{Cause, Failure};
 
-use super::arrival;
-use super::order::{LateDelivery, PartitionAge, RequestOrder, may_be_newer};
-use super::owner::{Digests, OutputRequest, Owner};
-use super::partitions::{belongs_to_table, check_not_table_format};
+use super::baseline::{self, Baseline};
+use super::owner::{Delivery, Digests, OutputRequest, Owner};
+use super::partitions::{belongs_to_table, check_not_table_format, unusable};
+use super::permit::{Permit, Ticket, published_before};
 use super::receipts::{self, Receipts};
 use super::tasks::OutputLayout;
 use crate::fingerprint::resolved;
@@ -48,42 +46,14 @@ pub(super) struct DeltaTable {
     pub owner: Owner,
     /// The version with which the owner had already committed when the table was checked.
     committed_version: Option<i64>,
+    /// Whether the owner had a receipt here, and no commit.
+    has_lost_commit: bool,
     /// Whether the result is computed from the table, and replaces partitions of it.
     pub replaces_own_input: bool,
     /// Whether the result is computed from the table, and is appended to it.
     pub appends_to_input: bool,
-}
-
-/// When a local table came to its path. The log does not show that, since it moves with the table.
-struct TableArrival {
-    folder_ms: u64,
-    log_ms: u64,
-}
-
-impl TableArrival {
-    fn of(table: &Path, late: &LateDelivery) -> Result<Self, Failure> {
-        let find = || {
-            let folder_ms = arrival::table_came_ms(table)?.max(late.relinked_ms()?);
-            io::Result::Ok(Self { folder_ms, log_ms: arrival::moved_ms(&table.join(LOG_FOLDER))? })
-        };
-        find().map_err(|error| {
-            Failure::unusable_path(&error, format!("{} cannot be used: {error}", table.display()))
-        })
-    }
-
-    /// Whether it came after both the job and a file that the log has with this modification time.
-    fn is_after(&self, late: &LateDelivery, modified_ms: i64) -> bool {
-        let modified_ms = modified_ms.try_into().unwrap_or_default();
-        match modified_ms <= late.submitted_ms() {
-            true => self.folder_ms.max(self.log_ms) > late.submitted_ms(),
-            // A new table's log is created just after the time of its first files.
-            false => self.folder_ms > modified_ms,
-        }
-    }
-}
-
-fn is_local(path: &Path) -> bool {
-    matches!(S3Url::parse(&path.to_string_lossy()), Ok(None))
+    /// Whether the job has read the table, and found exactly the files that it had when it was checked. Those are then its baseline.
+    pub has_files_of_input: bool,
 }
 
 /// Lists the names in a local folder or in S3, or at least the first of them. A missing folder has none.
@@ -121,10 +91,6 @@ pub(super) fn check_free_for_table(path: &Path) -> Result<(), Failure> {
     check_not_inside_a_table(path)
 }
 
-pub(super) fn new_data_folder(table: &Path) -> PathBuf {
-    table.join(format!("{DATA_FOLDER_PREFIX}{:016x}", rand::random::<u64>()))
-}
-
 /// Describes the files of a data folder, with paths from its parent.
 pub(super) fn data_files(folder: &Path, files: &[StagedFile]) -> Vec<DataFile> {
     let name = folder.file_name().expect("it is in the table").to_string_lossy();
@@ -152,30 +118,19 @@ fn check_not_inside_a_table(path: &Path) -> Result<(), Failure> {
 }
 
 impl DeltaTable {
-    pub fn check(
-        path: &Path,
-        owner: Owner,
-        replaces_partitions: bool,
-        adds_columns: bool,
-    ) -> Result<Self, Failure> {
+    pub fn check(path: &Path, owner: Owner, replaces_partitions: bool, adds_columns: bool) -> Result<Self> {
+        // A receipt follows its commit, so in this order none is found without that commit.
+        let has_receipt = list_receipts(path).map(|it| it.has_any(&owner));
         let mut writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
         writer.adds_columns = adds_columns;
         let path = &PathBuf::from(writer.folder()?);
         if !writer.exists() {
             check_free_for_table(path)?;
         }
-        if writer.exists() && is_local(path) {
-            arrival::record_table(path);
-        }
         let transaction_id = transaction_id(&owner.name);
         let committed_version = writer.transaction_version(&transaction_id)?;
-        if writer.exists()
-            && committed_version.is_none()
-            && let Some(failure) = late_retry_failure(path, &owner)
-        {
-            return Err(failure);
-        }
-        if committed_version.and_then(digests_in).is_some() {
+        let has_lost_commit = committed_version.is_none() && has_receipt.clone()?;
+        if matches!(has_receipt, Ok(false)) && committed_version.and_then(digests_in).is_some() {
             // The attempt that committed may have been killed before its receipt. This one may lack the right to write.
             _ = record_commit(path, &owner, true);
         }
@@ -186,8 +141,10 @@ impl DeltaTable {
             replaces_partitions,
             owner,
             committed_version,
+            has_lost_commit,
             replaces_own_input: false,
             appends_to_input: false,
+            has_files_of_input: false,
         })
     }
 
@@ -198,6 +155,9 @@ impl DeltaTable {
     /// See [`super::OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         self.owner.bind(request);
+        if self.has_lost_commit {
+            return Err(published_before(&self.shown()));
+        }
         self.committed_version.map_or(Ok(()), |version| self.check_request(version))
     }
 
@@ -225,7 +185,11 @@ impl DeltaTable {
         if self.owner.has_lasting_digest(digests, DIGEST_MASK) {
             return Ok(());
         }
-        self.owner.check_bits(&format_args!("the Delta table {}", self.path.display()), digests, DIGEST_MASK)
+        self.owner.check_bits(&self.shown(), digests, DIGEST_MASK)
+    }
+
+    fn shown(&self) -> String {
+        format!("the Delta table {}", self.path.display())
     }
 
     pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<OutputLayout, Failure> {
@@ -240,23 +204,46 @@ impl DeltaTable {
         Ok(OutputLayout { partition_columns: check_partition_columns(&schema, &partition_by)?, schema })
     }
 
-    /// Chooses a folder in the table for the files of one export. The name of a replacement's folder ends in its label.
+    /// Chooses a folder in the table for the files of one export.
     pub fn new_data_folder(&self) -> PathBuf {
-        let mut folder = new_data_folder(&self.path).into_os_string();
-        if let Some(order) = self.owner.order.filter(|_| self.replaces_partitions && !self.replaces_own_input)
-        {
-            folder.push(format!("-{order}"));
-        }
-        folder.into()
+        self.path.join(self.writer.data_folder_name(rand::random()))
     }
 
-    /// Leaves out the files of the partitions that a later request has replaced.
-    fn due_files(&self, layout: &LakeLayout, files: Vec<DataFile>) -> Result<Vec<DataFile>, Failure> {
-        let Some(late) = self.owner.late.as_ref().filter(|_| self.replaces_partitions) else {
-            return Ok(files);
+    /// Says what a late replacement must find, or fails if the request has found no Delta table here but other rows.
+    fn late_delivery(&self) -> Result<Option<LateDelivery>, Failure> {
+        let (Delivery::Late(first), true) = (&self.owner.delivery, self.replaces_partitions) else {
+            return Ok(None);
         };
-        let is_later = |path: &str, modified_ms| age_of(late, path, modified_ms) == PartitionAge::Superseded;
-        self.writer.without_partitions_that_have(is_later, layout, files)
+        let (since, refusal) = match first {
+            Baseline::Unknown if self.has_files_of_input => return Ok(None),
+            Baseline::Unknown => (None, baseline::unproven(&self.path)),
+            Baseline::Delta(state) => (state.clone(), baseline::changed(&self.path)),
+            Baseline::Folder(state) if state.is_empty() => (None, baseline::changed(&self.path)),
+            Baseline::Folder(_) => return Err(baseline::changed(&self.path)),
+        };
+        Ok(Some(LateDelivery { since, refusal }))
+    }
+
+    /// Gets the permit to commit the files in `folder`. The transaction id keeps two attempts from both committing to one log. So an
+    /// earlier attempt's ticket can be taken over for as long as the table has that attempt's files.
+    fn obtain_permit(&self, folder: &Path, permit: &mut Permit) -> Result<()> {
+        if list_receipts(&self.path)?.has_any(&self.owner) {
+            return Err(published_before(&self.shown()));
+        }
+        let name = folder.file_name().expect("it is in the table").to_string_lossy();
+        let number =
+            name.strip_prefix(DATA_FOLDER_PREFIX).and_then(|it| u64::from_str_radix(it.get(..16)?, 16).ok());
+        let number =
+            number.ok_or_else(|| Failure::internal(format!("{name} is not the name of a data folder")))?;
+        permit.obtain(&self.shown(), [number, 0], |earlier| self.has_files_of(earlier))
+    }
+
+    fn has_files_of(&self, attempt: Ticket) -> Result<bool> {
+        let start = format!("{DATA_FOLDER_PREFIX}{:016x}", attempt.folder);
+        Ok(match S3Url::parse(&self.path.to_string_lossy())? {
+            Some(table) => !table.list_prefix(table.join(&start).key())?.is_empty(),
+            None => children(&self.path)?.iter().any(|name| name.starts_with(&start)),
+        })
     }
 
     /// Adds the files, which have been published in `folder`, to the table. If the folder `is_shared`, another attempt
@@ -267,6 +254,7 @@ impl DeltaTable {
         layout: &OutputLayout,
         files: &[StagedFile],
         is_shared: bool,
+        permit: &mut Permit,
     ) -> Result<()> {
         let clean_up = || {
             if !is_shared {
@@ -274,50 +262,36 @@ impl DeltaTable {
             }
         };
         let layout = LakeLayout { schema: layout.schema.clone(), partition_by: layout.partition_names() };
-        let files = self.due_files(&layout, data_files(folder, files)).inspect_err(|_| clean_up())?;
+        let files = data_files(folder, files);
         let statistics = WrittenStatistics::read(&self.path.to_string_lossy(), &files, &layout);
         let statistics = statistics.inspect_err(|_| clean_up())?;
-        let receipts = list_receipts(&self.path).inspect_err(|_| clean_up())?;
-        if is_local(&self.path) {
-            // The check has not recorded a table that this commit creates.
-            arrival::record_table(&self.path);
+        let late = self.late_delivery().inspect_err(|_| clean_up())?;
+        match self.obtain_permit(folder, permit) {
+            Err(refusal @ Error::Failed(_)) => return Err(refusal).inspect_err(|_| clean_up()),
+            Err(refusal @ Error::AlreadyPublished(_)) => {
+                clean_up();
+                let latest = DeltaWriter::open(&self.path.to_string_lossy(), false)?;
+                return self.check_request(latest.transaction_version(&self.transaction_id)?.ok_or(refusal)?);
+            }
+            outcome => outcome?,
         }
-        let arrived = OnceCell::new();
-        let check_replaced = |path: &str, modified_ms| {
-            if let Some(late) = self.owner.late.as_ref().filter(|_| is_local(&self.path)) {
-                let arrived = arrived.get_or_init(|| TableArrival::of(&self.path, late));
-                if arrived.as_ref().map_err(Failure::clone)?.is_after(late, modified_ms) {
-                    return Err(may_be_newer(&self.path));
-                }
-            }
-            match self.owner.late.as_ref().map(|late| age_of(late, path, modified_ms)) {
-                None | Some(PartitionAge::NotNewer) => Ok(()),
-                // The receipts order the jobs that fill a table again.
-                Some(PartitionAge::Unknown) if receipts.has_any(&self.owner) => Ok(()),
-                Some(_) => Err(may_be_newer(&self.path.join(path))),
-            }
-        };
         let outcome = self.writer.commit(&DeltaCommit {
             transaction_id: &self.transaction_id,
             transaction_version: self.transaction_version(),
             layout: &layout,
             files: &files,
             statistics: &statistics,
-            check_replaced: &check_replaced,
-            submitted_ms: self
-                .owner
-                .late
-                .as_ref()
-                .filter(|_| !receipts.has_any(&self.owner))
-                .map(LateDelivery::submitted_ms),
-            if_table_exists: late_retry_failure(&self.path, &self.owner),
-            if_partition_exists: rerun_failure(&self.path, &self.owner, &receipts),
-            older_versions: older_versions(&self.path, &self.owner, &receipts),
+            late,
             appends_to_input: self.appends_to_input,
             if_partition_changed: self.replaces_own_input.then(|| super::changed_meanwhile(&self.path)),
         });
-        if matches!(outcome, CommitOutcome::NotApplied(_)) {
-            clean_up();
+        // The cluster keeps the ticket of an attempt that has followed another, so a retry will look for these files.
+        let may_be_retried =
+            |failure: &Failure| permit.has_taken_over() && failure.cause != Cause::Undeliverable;
+        match &outcome {
+            CommitOutcome::NotApplied(Rejection::Failed(failure)) if may_be_retried(failure) => {}
+            CommitOutcome::NotApplied(_) => clean_up(),
+            _ => {}
         }
         match outcome {
             CommitOutcome::Applied => {}
@@ -358,68 +332,14 @@ impl DeltaTable {
     }
 }
 
-/// `path` is that of a data file in the table's log.
-fn age_of(late: &LateDelivery, path: &str, modified_ms: i64) -> PartitionAge {
-    let label =
-        || RequestOrder::parse(path.strip_prefix(DATA_FOLDER_PREFIX)?.split_once('/')?.0.split_once('-')?.1);
-    late.age_of_file(label(), modified_ms.try_into().unwrap_or_default())
-}
-
-/// A job that wrote to the folder before it was a table may only create the table. One that exists may have the job's
-/// rows already, or newer ones, and its log would not say so.
-fn late_retry_failure(path: &Path, owner: &Owner) -> Option<Failure> {
-    Receipts::list(path).is_ok_and(|it| it.has_written_plain_files(owner)).then(|| {
-        Failure::invalid(format!(
-            "{} wrote to {} before that became a Delta table, whose rows may be newer: use a new request id to \
-             write there again",
-            owner.name,
-            path.display()
-        )).because(Cause::Undeliverable)
-    })
-}
-
-/// A job whose commit is no longer in the log may only fill partitions that have no rows, unless all rows are older.
-fn rerun_failure(path: &Path, owner: &Owner, receipts: &Receipts) -> Option<Failure> {
-    receipts.has_any(owner).then(|| {
-        Failure::invalid(format!(
-            "{} wrote to {} before, which the table's log no longer shows, and the rows that its partitions have now \
-             may be newer: use a new request id to write there again",
-            owner.name,
-            path.display()
-        )).because(Cause::Undeliverable)
-    })
-}
-
-/// Counts the table's versions, from the first on, that were committed by jobs which first wrote here before the owner
-/// did. The count ends at a version that cannot be read.
-fn older_versions(path: &Path, owner: &Owner, receipts: &Receipts) -> u64 {
-    let older: HashSet<_> = receipts.jobs_before(owner).map(transaction_id).collect();
-    let names_older_job = |line: &str| {
-        let id = line.strip_prefix(r#"{"txn":{"appId":""#).and_then(|rest| rest.split_once('"'));
-        id.is_some_and(|(id, _)| older.contains(id))
-    };
-    let is_older = |version: &u64| {
-        read_text(&path.join(LOG_FOLDER).join(format!("{version:020}.json")))
-            .is_some_and(|commit| commit.lines().any(names_older_job))
-    };
-    (0..older.len() as u64).take_while(is_older).count() as u64
-}
-
 pub(super) fn transaction_id(job: &str) -> String {
     format!("Tidewater {job}")
 }
 
-fn read_text(path: &Path) -> Option<String> {
-    match S3Url::parse(&path.to_string_lossy()).ok()? {
-        Some(url) => url.read_version().ok().map(|(text, _)| text),
-        None => fs::read_to_string(path).ok(),
-    }
-}
-
-pub(super) fn list_receipts(path: &Path) -> Result<Receipts> {
+fn list_receipts(path: &Path) -> Result<Receipts> {
     match S3Url::parse(&path.to_string_lossy())? {
-        Some(url) => Ok(Receipts::list_in_s3(&url)?),
-        None => Ok(Receipts::list(path).unwrap_or_default()),
+        Some(url) => Ok(Receipts::list_in_s3(&url).map_err(S3Error::into_client_failure)?),
+        None => Ok(Receipts::list(path).map_err(|error| unusable(path, &error))?),
     }
 }
 

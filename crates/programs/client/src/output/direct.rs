@@ -17,7 +17,7 @@ use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{Failure, InputFile, TaskError};
 
 use super::files::FileOutput;
-use super::origin::with_records_of;
+use super::origin::{with_records_of, without_records};
 use super::s3::for_each_concurrently;
 use super::staging::{self, StagingFolder};
 use super::tasks::OutputLayout;
@@ -68,7 +68,7 @@ impl JobStaging {
     ) -> Result<Option<Self>> {
         let encoded = &job.plan.result_schema;
         let Some(task_size) = job.direct_task_size else { return Ok(None) };
-        if encoded.len() > MAX_SCHEMA_BYTES {
+        if without_records(encoded).len() > MAX_SCHEMA_BYTES {
             return Ok(None);
         }
         let mut schema = decode_schema(encoded)?.as_ref().clone();

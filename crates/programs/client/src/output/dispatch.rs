@@ -66,8 +66,6 @@ pub struct ExportSummary {
     pub bytes_by_client: ByteCount,
     /// The latest reason why a worker did not finish a task.
     pub worker_error: Option<String>,
-    /// Whether it has left out a partition, which a later request has replaced.
-    pub was_superseded: bool,
 }
 
 impl ExportSummary {

@@ -8,22 +8,25 @@ use tidewater_s3::S3Url;
 use tidewater_types::ByteCount;
 
 use super::dispatch::ExportDispatcher;
-use super::folder::LocalFolder;
+use super::folder::{LocalFolder, Replaces};
 use super::owner::Owner;
+use super::permit::{Permit, published_before};
 use super::receipts::Receipts;
 use super::s3::S3Folder;
 use super::staging::StagingFolder;
 use super::tasks::{ExportSources, OutputLayout};
 use super::{checksums, direct, partitions};
-use crate::{Error, PublicationRecord, Result, run_blocking};
+use crate::{Error, Result, run_blocking};
 
 #[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "a command has one output")]
 pub(super) enum FileOutput {
     Folder(LocalFolder),
     S3(S3Folder),
 }
 
 /// An export that has begun, and has published nothing.
+#[allow(clippy::large_enum_variant, reason = "a command has one output")]
 enum Staging {
     Folder(LocalFolder, StagingFolder),
     S3(S3Folder),
@@ -31,24 +34,23 @@ enum Staging {
 
 impl FileOutput {
     /// See [`LocalFolder::check`]. This blocks.
-    pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self> {
+    pub fn check(path: &Path, owner: Owner, replaces: Replaces) -> Result<Self> {
+        let replaces_partitions = replaces == Replaces::Partitions;
         match S3Url::parse(&path.to_string_lossy())? {
             Some(url) if replaces_partitions => {
                 Err(partitions::not_atomic(&url, "S3 cannot rename a folder").into())
             }
             Some(url) => S3Folder::check(url, owner).map(Self::S3),
-            None => LocalFolder::check(path, owner.clone(), replaces_partitions).map(Self::Folder).map_err(
-                |failure| {
-                    let has_swapped = |it: Receipts| it.is_partly_written(&owner) || it.is_complete(&owner);
-                    if replaces_partitions && Receipts::list(path).is_ok_and(has_swapped) {
-                        Error::OutputUnknown(format!(
-                            "an earlier attempt with this id has replaced partitions, and {failure}"
-                        ))
-                    } else {
-                        failure.into()
-                    }
-                },
-            ),
+            None => LocalFolder::check(path, owner.clone(), replaces).map(Self::Folder).map_err(|failure| {
+                let has_swapped = |it: Receipts| it.is_partly_written(&owner) || it.is_complete(&owner);
+                if replaces_partitions && Receipts::list(path).is_ok_and(has_swapped) {
+                    Error::OutputUnknown(format!(
+                        "an earlier attempt with this id has replaced partitions, and {failure}"
+                    ))
+                } else {
+                    failure
+                }
+            }),
         }
     }
 
@@ -91,18 +93,25 @@ impl FileOutput {
         layout: &OutputLayout,
         dispatcher: &ExportDispatcher<'_>,
         progress: &(dyn Fn(ByteCount) + Sync),
-        record: PublicationRecord,
+        permit: Permit,
     ) -> Result<Vec<StagedFile>> {
         let (job, mut staged) = match &mut result.staged {
             Some((job, files)) => (Some(job.clone()), std::mem::take(files)),
             None => (None, Vec::new()),
         };
         job.iter().try_for_each(|job| self.expect_files_of(job, layout))?;
-        let staging = run_blocking(move || match self {
-            Self::Folder(folder) => folder.stage().map(|staging| Staging::Folder(folder, staging)),
-            Self::S3(folder) => folder.claim().map(|()| Staging::S3(folder)),
+        let claiming = run_blocking(move || {
+            let staging = match self {
+                Self::Folder(folder) => folder.stage().map(|staging| Staging::Folder(folder, staging)),
+                // In S3, it is `_STARTED` that an earlier attempt has staged.
+                Self::S3(folder) if permit.follows_another()? && !folder.is_claimed()? => {
+                    Err(published_before(folder.url()))
+                }
+                Self::S3(folder) => folder.claim().map(|()| Staging::S3(folder)),
+            };
+            Ok((staging?, permit))
         });
-        let staging = staging.await?;
+        let (staging, permit) = claiming.await?;
         let area = match &staging {
             Staging::Folder(_, staging) => StagingArea::Folder(staging.path().into()),
             Staging::S3(folder) => StagingArea::S3(folder.url().to_string()),
@@ -129,11 +138,12 @@ impl FileOutput {
             match staging {
                 // A staging folder is removed when it is dropped.
                 Staging::Folder(folder, staging) => {
-                    outcome.and_then(|()| record.publish(|| folder.commit(staging, &files, &layout)))?
+                    outcome.and_then(|()| folder.prepare(&staging, &files))?;
+                    permit.publish(|permit| folder.commit(staging, &files, &layout, permit))?
                 }
                 Staging::S3(folder) => {
-                    outcome.and_then(|()| record.pass_claim()).inspect_err(|_| folder.abort(&files))?;
-                    record.publish(|| folder.commit(&files))?
+                    outcome.inspect_err(|_| folder.abort(&files))?;
+                    permit.publish(|permit| folder.commit(&files, permit))?
                 }
             }
             Ok(files)

@@ -1,28 +1,54 @@
-//! Output to a local or shared folder, which is [staged](super::staging) under a hidden name. A new folder is published by
-//! one atomic rename, and partitions of an existing one by a [`Replacement`].
+//! Output to a local or shared folder, which is [staged](super::staging) under a hidden name. Every write to a plain folder ends here.
+//!
+//! | The folder | Is published by |
+//! |---|---|
+//! | Is missing or empty | One rename |
+//! | Has only receipts, or is overwritten | One exchange, under its lock |
+//! | Has partitions replaced | A [`Replacement`], under its lock |
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use rustix::fs::{CWD, RenameFlags};
 use rustix::io::Errno;
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::INTENT_RECORD;
 use tidewater_export::StagedFile;
+use tidewater_sql::TextFormat;
 use tidewater_sys::sync_folder;
 use tidewater_types::{Cause, Failure};
 
-use super::owner::{OutputRequest, Owner};
+use super::baseline::FolderState;
+use super::enclosing::EnclosingTables;
+use super::overwrite::{changed_while_read, check_overwritable};
+use super::owner::{Delivery, OutputRequest, Owner};
 use super::partitions::{self, Partitions};
-use super::receipts::{self, Receipts, TableLock};
-use super::replace::Replacement;
+use super::past_partitions::PastPartitions;
+use super::permit::Permit;
+use super::receipts::{self, Receipts, TableLock, entries_of, if_found};
+use super::replace::{DELETION_DELAY, Replacement, check_unchanged};
 use super::staging::{self, StagingFolder, is_mount_point};
 use super::tasks::OutputLayout;
-use super::{access, arrival, intent, seal};
+use super::{access, intent, seal, text_files};
 use crate::{Error, Result};
+
+/// How long an attempt whose ticket has been taken over waits for the other attempt's receipt.
+const MAX_TAKEOVER_WAIT: Duration = Duration::from_secs(10);
+const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What a write removes from its folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Replaces {
+    /// The folder must be new or empty.
+    Nothing,
+    /// The partitions that the result has rows for.
+    Partitions,
+    Everything,
+}
 
 /// An output folder that was available when it was checked. The check leaves nothing behind, so neither does a job
 /// that fails or is killed.
@@ -30,54 +56,82 @@ use crate::{Error, Result};
 pub(super) struct LocalFolder {
     path: PathBuf,
     pub owner: Owner,
-    replaces_partitions: bool,
+    replaces: Replaces,
+    enclosing: EnclosingTables,
     /// What the folder held when it was checked.
     receipts: Receipts,
     is_sealed: bool,
+    /// The files that a folder to be overwritten had when it was checked, and whether the result is computed from them.
+    overwritten: Option<FolderState>,
+    is_read: bool,
+    /// If the rows are to become one file of text, its format and its time zone.
+    pub text: Option<(TextFormat, String)>,
 }
 
 impl LocalFolder {
     /// This also finishes a replacement that was interrupted there.
-    pub fn check(given: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
+    pub fn check(given: &Path, owner: Owner, replaces: Replaces) -> Result<Self> {
         let refuse = |why: &str| Failure::invalid(format!("the output folder {} {why}", given.display()));
         let unusable = |error: io::Error| {
             Failure::unusable_path(&error, refuse(&format!("cannot be used: {error}")).message)
         };
-        // A rename would replace a symbolic link instead of the folder that it points to.
-        let path = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
+        let path = resolve(given, replaces).map_err(unusable)?;
         if path.components().as_path().ancestors().any(|it| it.is_symlink() && !it.exists()) {
-            return Err(refuse("is behind a link to a missing folder: create that folder"));
+            return Err(refuse("is behind a link to a missing folder: create that folder").into());
         }
         // Every check below would look at another place than the one that is written once that folder has been created.
         if path.ancestors().any(|it| it.ends_with("..") && !it.exists()) {
-            return Err(refuse("has .. after a folder that does not exist"));
+            return Err(refuse("has .. after a folder that does not exist").into());
         }
-        if path.join(INTENT_RECORD).exists() {
-            let lock = TableLock::acquire(&path).map_err(unusable)?;
-            intent::roll_forward(&lock, &StagingFolder::beside(&path).map_err(unusable)?)
-                .map_err(unusable)?;
+        if replaces == Replaces::Everything {
+            check_overwritable(&path, &path)?;
+        }
+        let enclosing = EnclosingTables::of(given, &path).map_err(unusable)?;
+        enclosing.finish_replacements()?;
+        if path.join(INTENT_RECORD).try_exists().map_err(unusable)? {
+            lock(&path).and_then(|lock| intent::finish_if_interrupted(&lock)).map_err(unusable)?;
         }
         let receipts = Receipts::list(&path).map_err(unusable)?;
         let is_sealed = seal::is_intact(&path, &owner);
-        if receipts.has_contents && !replaces_partitions && !is_sealed && !receipts.is_complete(&owner) {
-            return Err(refuse("is not empty: remove it, or choose another").because(Cause::Exists));
+        if receipts.has_contents
+            && replaces == Replaces::Nothing
+            && !is_sealed
+            && !receipts.is_complete(&owner)
+        {
+            return Err(refuse("is not empty: remove it, or choose another").because(Cause::Exists).into());
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
-        arrival::record_before_change(parent);
         tempfile::tempfile_in(parent).map_err(unusable)?;
-        if let (Ok(inside), Ok(outside)) = (path.metadata(), parent.metadata())
-            && (inside.dev() != outside.dev() || is_mount_point(CWD, &path))
+        if let Some(inside) = if_found(path.symlink_metadata()).map_err(unusable)?
+            && (inside.dev() != parent.metadata().map_err(unusable)?.dev() || is_mount_point(CWD, &path))
         {
-            return Err(refuse("is a mount point, which cannot be replaced at once: name a folder in it"));
+            return Err(
+                refuse("is a mount point, which cannot be replaced at once: name a folder in it").into()
+            );
         }
-        if replaces_partitions && let Err(error) = partitions::probe_exchange(parent) {
+        if (replaces == Replaces::Partitions || replaces == Replaces::Everything && receipts.has_contents)
+            && let Err(error) = partitions::probe_exchange(parent)
+        {
             return Err(partitions::failed_probe(
                 given,
                 "its file system cannot exchange two folders",
                 &error,
-            ));
+            )
+            .into());
         }
-        Ok(Self { path, owner, replaces_partitions, receipts, is_sealed })
+        let overwritten = (replaces == Replaces::Everything).then(|| FolderState::of(&path));
+        let overwritten = overwritten.transpose().map_err(unusable)?;
+        Ok(Self {
+            path,
+            owner,
+            replaces,
+            enclosing,
+            receipts,
+            is_sealed,
+            overwritten,
+            is_read: false,
+            text: None,
+        })
     }
 
     pub fn path(&self) -> &Path {
@@ -86,7 +140,7 @@ impl LocalFolder {
 
     /// Whether nothing shows that this has been a folder of plain files before.
     pub fn is_new(&self) -> bool {
-        !self.receipts.has_contents && !self.receipts.has_any_of_plain_files()
+        self.receipts.is_new_folder()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -109,15 +163,16 @@ impl LocalFolder {
         self.is_complete() && self.receipts.has_lasting_digest(&self.owner)
     }
 
-    /// Refuses a result that is computed from this folder. No file system swaps a folder on condition that it is
-    /// unchanged, so the swap could erase what another program has written since it was read.
-    pub fn refuse_rewrite(&self) -> Result<()> {
+    /// Call this if the result is computed from this folder. An overwrite then fails if the folder has changed. A replacement of
+    /// partitions is refused, since its swaps cannot be undone once they have begun.
+    pub fn expect_unchanged(&mut self) -> Result<()> {
         let message = format!(
             "the statement reads {}, so it cannot replace that folder's partitions: what others write meanwhile would \
              be lost. Use a Delta table (--output-format delta), or write to another folder",
             self.path.display()
         );
-        if self.is_complete() {
+        self.is_read = true;
+        if self.replaces != Replaces::Partitions || self.is_complete() {
             Ok(())
         } else if self.is_partly_written() {
             Err(Error::OutputUnknown(format!(
@@ -130,7 +185,8 @@ impl LocalFolder {
 
     /// Lists the partitions that the result may replace, and checks that they have its partition columns.
     pub fn existing_partitions(&self, layout: &OutputLayout) -> Result<Option<Partitions<'_>>, Failure> {
-        self.replaces_partitions.then(|| Partitions::list(&self.path, layout.partition_fields())).transpose()
+        let list = || Partitions::list(&self.path, layout.partition_fields());
+        (self.replaces == Replaces::Partitions).then(list).transpose()
     }
 
     pub fn stage(&self) -> Result<StagingFolder> {
@@ -139,121 +195,224 @@ impl LocalFolder {
         StagingFolder::beside(&self.path).map_err(|error| Error::local(parent, error))
     }
 
-    /// Publishes the files. If the output has filled in the meantime and is not to be replaced, this fails and changes
-    /// nothing.
-    pub fn commit(&self, staging: StagingFolder, files: &[StagedFile], layout: &OutputLayout) -> Result<()> {
-        let Self { path: target, owner, replaces_partitions, .. } = self;
-        let failed = |error| Error::local(target, error);
-        let output = staging.output();
-        staging.gather(files).and_then(|()| self.make_publishable(&output, files)).map_err(failed)?;
-        let renamed = match self.rename_into_place(&output, files) {
-            Err(_) if output.exists() && seal::is_intact(target, owner) => Ok(()),
-            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && *replaces_partitions => {
-                return Replacement { table: target, owner, staging: &staging, layout, files }.publish();
-            }
-            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {
-                self.replace_emptied(&staging, files)?
-            }
-            renamed => renamed,
-        };
-        match renamed {
-            Ok(()) => {
-                target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
-            }
-            // A network file system can report an error for a rename that its server has made.
-            Err(error) if !output.exists() => Err(Error::unknown(target, error)),
-            Err(error) => match Receipts::list(target) {
-                // Another attempt at the same job was quicker.
-                Ok(receipts) if receipts.has_finished(owner) && (receipts.has_data || files.is_empty()) => {
-                    receipts.check_request(owner)
-                }
-                // Without a request id there is no receipt, but the names of a job's files are its own.
-                _ if owner.order.is_some()
-                    && !files.is_empty()
-                    && files.iter().all(|it| target.join(&it.path).is_file()) =>
-                {
-                    Ok(())
-                }
-                _ => Err(failed(error)),
-            },
+    /// Moves the accepted files to where [`Self::commit`] expects them, with their receipt and their rights.
+    pub fn prepare(&self, staging: &StagingFolder, files: &[StagedFile]) -> Result<()> {
+        let failed = |error| Error::local(&self.path, error);
+        let output = &staging.output();
+        staging.gather(files).map_err(failed)?;
+        if let Some((format, zone)) = &self.text {
+            let parquet = staging.unused_path();
+            fs::rename(output, &parquet).map_err(failed)?;
+            text_files::convert(&parquet, output, format, zone)?;
         }
+        self.make_publishable(output, files).map_err(failed)
     }
 
-    fn rename_into_place(&self, output: &Path, files: &[StagedFile]) -> io::Result<()> {
-        // Until it is recorded, another replacement would take this move for a rollback.
-        let _lock = self.replaces_partitions.then(|| TableLock::acquire(output));
-        fs::rename(output, &self.path).inspect(|()| self.record_arrival(files))
-    }
-
-    /// Records that the partitions came with their table, which has just been published.
-    fn record_arrival(&self, files: &[StagedFile]) {
-        if self.replaces_partitions {
-            for place in partition_folders(Path::new(""), files) {
-                arrival::record_folders_above(&self.path, &place);
-                arrival::record_settled(&self.path.join(place));
-            }
-        }
-    }
-
-    /// Gives the gathered output its labels, its receipt and its rights.
     fn make_publishable(&self, output: &Path, files: &[StagedFile]) -> io::Result<()> {
-        if let Some(order) = self.owner.order.filter(|_| self.replaces_partitions) {
-            for place in partition_folders(Path::new(""), files) {
-                order.label(&output.join(&place), &self.path, &place);
-            }
-        }
-        if self.replaces_partitions || self.owner.digests().is_some() {
+        let partitions = partitions_of(files);
+        // A reader of several partitions notices their exchange only by a new receipt.
+        let has_readers =
+            self.replaces == Replaces::Everything && (!partitions.is_empty() || self.receipts.has_partitions);
+        if self.replaces == Replaces::Partitions || has_readers || self.owner.digests().is_some() {
             receipts::create_first(output, &self.owner)?;
-        } else if self.owner.order.is_some()
+        } else if self.owner.delivery != Delivery::Unlogged
             && seal::apply(output, &self.owner).is_err()
-            && self.owner.late.is_some()
+            && self.owner.delivery != Delivery::First
         {
             // NFS may have no extended attributes, and it is the late deliveries that are repeated.
             receipts::create_first(output, &self.owner)?;
         }
         access::copy_rights_and_owner(&self.path, output)?;
+        if self.is_new() && !partitions.is_empty() {
+            PastPartitions::none().store(partitions.into_iter(), output)?;
+        }
         sync_folder(output)
     }
 
-    /// Puts `output` in the place of a folder that has nothing but receipts, which it takes over in the same step. The
-    /// inner result is that of the rename.
-    fn replace_emptied(&self, staging: &StagingFolder, files: &[StagedFile]) -> Result<io::Result<()>> {
-        let Self { path: target, owner, .. } = self;
-        let output = &staging.output();
-        let failed = |error| Error::local(target, error);
-        let not_empty = || Ok(Err(Errno::NOTEMPTY.into()));
-        let lock = TableLock::acquire(target);
-        let receipts = Receipts::list(target).map_err(failed)?;
-        if receipts.has_contents {
-            return not_empty();
-        }
-        match partitions::probe_exchange(staging.path()) {
-            // No partition is ever replaced on such a file system, so the order of the jobs is not needed.
-            Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => {
-                receipts.remove().map_err(failed)?;
-                return Ok(fs::rename(output, target));
+    /// Publishes what [`Self::prepare`] has prepared. After [`Error::Failed`], nothing has changed.
+    pub fn commit(
+        &self,
+        mut staging: StagingFolder,
+        files: &[StagedFile],
+        layout: &OutputLayout,
+        permit: &mut Permit,
+    ) -> Result<()> {
+        let is_unfinished = || Ok(Receipts::list(&self.path)?.is_replacing(&self.owner));
+        let permitted = staging.obtain_permit(&self.path, is_unfinished, permit);
+        let outcome = match permitted.and_then(|()| self.publish(&staging, files, layout)) {
+            Err(refusal @ (Error::Failed(_) | Error::AlreadyPublished(_))) => {
+                let started = Instant::now();
+                let mut is_published = self.is_published_by_another(files);
+                while matches!(is_published, Ok(false))
+                    && staging.is_revoked()
+                    && started.elapsed() < MAX_TAKEOVER_WAIT
+                {
+                    thread::sleep(TAKEOVER_POLL_INTERVAL);
+                    is_published = self.is_published_by_another(files);
+                }
+                if matches!(is_published, Ok(true)) { Ok(()) } else { Err(refusal) }
             }
-            probed => probed.map_err(failed)?,
+            outcome => outcome,
+        };
+        staging.release_tickets(&outcome);
+        outcome
+    }
+
+    fn publish(&self, staging: &StagingFolder, files: &[StagedFile], layout: &OutputLayout) -> Result<()> {
+        self.enclosing.finish_replacements()?;
+        self.enclosing.forget_past_partitions()?;
+        if self.fill_vacancy(staging, files)? {
+            return Ok(());
         }
-        let _lock = lock.map_err(failed)?;
-        receipts.copy_to(output, owner, &partition_folders(output, files)).map_err(failed)?;
+        let locks = if self.replaces == Replaces::Nothing { Vec::new() } else { self.enclosing.lock()? };
+        let has_replaced = match self.replaces {
+            Replaces::Partitions => {
+                Replacement { table: &self.path, owner: &self.owner, staging, layout, files }.publish()?
+            }
+            Replaces::Nothing | Replaces::Everything => self.exchange(staging, files)?,
+        };
+        drop(locks);
+        if has_replaced {
+            thread::sleep(DELETION_DELAY);
+        }
+        Ok(())
+    }
+
+    /// Renames the new folder into place. Returns false if anything but an empty folder is there.
+    fn fill_vacancy(&self, staging: &StagingFolder, files: &[StagedFile]) -> Result<bool> {
+        let target = &self.path;
+        let failed = |error| Error::local(target, error);
+        if target.is_symlink() || !entries_of(target).map_err(failed)?.is_empty() {
+            return Ok(false);
+        }
+        self.check_replaced(target)?;
+        if self.replaces == Replaces::Partitions {
+            check_unchanged(target, &self.owner, &Receipts::default(), &partitions_of(files))?;
+        }
+        let ready = staging.intact_output().map_err(failed)?;
+        match fs::rename(&ready, target) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(false),
+            renamed => self.conclude(renamed, &ready, staging).map(|()| true),
+        }
+    }
+
+    /// Puts the new folder in the place of the old one, whose receipts it takes over in the same step. Returns whether the old one had files.
+    fn exchange(&self, staging: &StagingFolder, files: &[StagedFile]) -> Result<bool> {
+        let Self { path: target, owner, .. } = self;
+        let failed = |error| Error::local(target, error);
+        let output = staging.output();
+        let can_exchange = match partitions::probe_exchange(staging.path()) {
+            Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => false,
+            probed => probed.map(|()| true).map_err(failed)?,
+        };
+        // Nothing is ever replaced on a file system without exchanges, which may have no locks either.
+        let lock = can_exchange.then(|| lock(target)).transpose().map_err(failed)?;
+        lock.iter().try_for_each(|it| intent::finish_if_interrupted(it).map(drop)).map_err(failed)?;
+        let receipts = Receipts::list(target).map_err(failed)?;
+        if receipts.has_published(owner, !files.is_empty())? {
+            return Ok(false);
+        }
+        self.check_replaced(target)?;
+        receipts.copy_to(&output, owner).map_err(failed)?;
+        if !receipts.is_new_folder() {
+            PastPartitions::forget(&output).map_err(failed)?;
+        }
+        if !can_exchange {
+            if receipts.has_contents {
+                return Err(failed(Errno::NOTEMPTY.into()));
+            }
+            let ready = staging.intact_output().map_err(failed)?;
+            receipts.remove().map_err(failed)?;
+            return self.conclude(fs::rename(&ready, target), &ready, staging).map(|()| false);
+        }
         // The new folder is locked too, until the exchange can no longer be undone.
-        let _new_lock = TableLock::acquire(output).map_err(failed)?;
-        let exchange = || partitions::rename(output, target, RenameFlags::EXCHANGE);
+        let _new_lock = TableLock::acquire(&output).map_err(failed)?;
+        let ready = staging.intact_output().map_err(failed)?;
+        let exchange = || partitions::rename(&ready, target, RenameFlags::EXCHANGE);
         exchange().map_err(failed)?;
         // Other programs take no lock, and what one of them has just written must not be deleted.
-        if Receipts::list(output).is_ok_and(|old| !old.has_contents) {
-            self.record_arrival(files);
-            return Ok(Ok(()));
+        if !ready.is_symlink()
+            && let Err(refusal) = self.check_replaced(&ready)
+        {
+            if let Err(error) = exchange() {
+                return Err(Error::OutputUnknown(format!("{refusal}. {}: {error}", target.display())));
+            }
+            return self.conclude(Ok(()), &ready, staging).and(Err(refusal));
         }
-        exchange().map_err(|error| Error::unknown(target, error))?;
-        not_empty()
+        self.conclude(Ok(()), &ready, staging).map(|()| receipts.has_data)
+    }
+
+    /// Fails unless the whole of `old` may be deleted. That is the output, or what has just been moved out of its place.
+    fn check_replaced(&self, old: &Path) -> Result<()> {
+        let failed = |error| Error::local(&self.path, error);
+        match &self.overwritten {
+            Some(first) if self.is_read && *first != FolderState::of(old).map_err(failed)? => {
+                Err(changed_while_read(&self.path).into())
+            }
+            Some(_) => Ok(check_overwritable(old, &self.path)?),
+            None if self.replaces == Replaces::Nothing
+                && Receipts::list(old).map_err(failed)?.has_contents =>
+            {
+                Err(failed(Errno::NOTEMPTY.into()))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Makes the rename of `ready` durable, or says what its failure means.
+    fn conclude(&self, renamed: io::Result<()>, ready: &Path, staging: &StagingFolder) -> Result<()> {
+        let target = &self.path;
+        match renamed {
+            Ok(()) => {
+                target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
+            }
+            // A network file system can report an error for a rename that its server has made.
+            Err(error) if !ready.exists() && !staging.is_revoked() => Err(Error::unknown(target, error)),
+            Err(error) => Err(Error::local(target, error)),
+        }
+    }
+
+    /// Whether another attempt at the same job was quicker.
+    fn is_published_by_another(&self, files: &[StagedFile]) -> Result<bool> {
+        let Self { path: target, owner, .. } = self;
+        let receipts = Receipts::list(target).map_err(|error| Error::local(target, error))?;
+        if receipts.has_published(owner, !files.is_empty())? {
+            return Ok(true);
+        }
+        // Without a request id there is no receipt, but the names of a job's files are its own.
+        let has_files = self.replaces == Replaces::Nothing
+            && owner.delivery != Delivery::Unlogged
+            && !files.is_empty()
+            && files.iter().all(|it| target.join(&it.path).is_file());
+        Ok(has_files || seal::is_intact(target, owner))
     }
 }
 
-fn partition_folders(output: &Path, files: &[StagedFile]) -> BTreeSet<PathBuf> {
+/// Resolves the links in an output's path, since a rename would replace a link instead of the folder that it leads to. An overwrite
+/// is to do just that, as in Spark.
+fn resolve(given: &Path, replaces: Replaces) -> io::Result<PathBuf> {
+    let absolute = path::absolute(given)?;
+    match (absolute.parent(), absolute.file_name()) {
+        (Some(parent), Some(name)) if replaces == Replaces::Everything => {
+            Ok(resolve(parent, Replaces::Nothing)?.join(name))
+        }
+        _ => Ok(if_found(absolute.canonicalize())?.unwrap_or(absolute)),
+    }
+}
+
+/// Locks the folder that a path leads to. Its last part may be a link, which another client may be about to replace.
+fn lock(path: &Path) -> io::Result<TableLock> {
+    loop {
+        let lock = TableLock::acquire(&path.canonicalize()?)?;
+        if lock.table() == path.canonicalize()? {
+            return Ok(lock);
+        }
+    }
+}
+
+fn partitions_of(files: &[StagedFile]) -> BTreeSet<&Path> {
     let partitioned = files.iter().filter(|file| !file.partition.is_empty());
-    partitioned.filter_map(|file| Some(output.join(Path::new(&file.path).parent()?))).collect()
+    partitioned.filter_map(|file| Path::new(&file.path).parent()).collect()
 }
 
 #[cfg(test)]
@@ -272,8 +431,8 @@ mod tests {
         fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
     }
 
-    fn check(root: &TempDir) -> Result<LocalFolder, Failure> {
-        LocalFolder::check(&root.path().join("out"), Owner::new("job 1".into()), false)
+    fn check(root: &TempDir) -> Result<LocalFolder> {
+        LocalFolder::check(&root.path().join("out"), Owner::new("job 1".into()), Replaces::Nothing)
     }
 
     fn stage(root: &TempDir) -> StagingFolder {
@@ -281,11 +440,9 @@ mod tests {
     }
 
     fn commit(target: &LocalFolder, staging: StagingFolder, files: &[StagedFile]) -> Result<()> {
-        target.commit(
-            staging,
-            files,
-            &OutputLayout { schema: Schema::empty(), partition_columns: Vec::new() },
-        )
+        let layout = OutputLayout { schema: Schema::empty(), partition_columns: Vec::new() };
+        target.prepare(&staging, files)?;
+        target.commit(staging, files, &layout, &mut Permit::default())
     }
 
     fn attempt(staging: &StagingFolder, attempt: u64, path: &str) -> StagedFile {
@@ -306,7 +463,7 @@ mod tests {
         commit(&check(&root).unwrap(), staging, &[accepted]).unwrap();
         assert_eq!(names(root.path()), ["out"]);
         assert_eq!(names(&root.path().join("out")), ["accepted"]);
-        assert!(check(&root).unwrap_err().message.contains("is not empty"));
+        assert!(check(&root).unwrap_err().to_string().contains("is not empty"));
     }
 
     #[test]

@@ -8,7 +8,7 @@
 //!
 //! The record has only empty folders, because Polars and DuckDB's globs take even a hidden file for Parquet. It says what
 //! each partition must hold, and not which steps have been taken, so finishing it twice is harmless. Whoever locks the
-//! table finishes it before doing anything else, and Tidewater does not read the table meanwhile.
+//! table finishes it before doing anything else, and so does a query that finds it.
 //!
 //! Each partition is swapped by one `renameat2(RENAME_EXCHANGE)`, so its path always leads to a whole version of it.
 
@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::RenameFlags;
@@ -26,7 +26,7 @@ use tidewater_sys::sync_folder;
 
 use super::checksums;
 use super::partitions::{rename, visible_children};
-use super::receipts::{Receipts, TableLock, entries_of};
+use super::receipts::{Receipts, TableLock, entries_of, if_found};
 use super::staging::{REPLACING, StagingFolder};
 
 /// The checksums of a partition's files, by their names.
@@ -43,9 +43,32 @@ pub(super) struct Intent {
 /// Finishes the table's replacement, if one was interrupted. Returns the partitions whose new files are lost or damaged.
 /// If there are any, the record stays until another replacement has them all.
 pub(super) fn roll_forward(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Vec<PathBuf>> {
-    super::arrival::record_table(lock.table());
-    Receipts::list(lock.table())?.record_if_emptied(scratch)?;
+    let receipts = Receipts::list(lock.table())?;
+    if !receipts.has_data {
+        // If a swap has been made, its partition has been deleted since, and the others must not come back.
+        let is_untouched =
+            Intent::read(lock.table())?.map(|it| it.is_all_staged()).transpose()? == Some(true);
+        receipts.record_emptied(!is_untouched, scratch)?;
+    }
     resume(lock, scratch)
+}
+
+/// Like [`roll_forward`], but changes nothing if the table has no record.
+pub(super) fn finish_if_interrupted(lock: &TableLock) -> io::Result<Vec<PathBuf>> {
+    match lock.table().join(INTENT_RECORD).try_exists()? {
+        true => roll_forward(lock, &StagingFolder::beside(lock.table())?),
+        false => Ok(Vec::new()),
+    }
+}
+
+/// Like [`finish_if_interrupted`], for a client that nobody has asked to write to the table. It follows no other user's record, and
+/// fails if the table is locked. Returns whether the record has gone.
+pub(crate) fn finish_own_replacement(table: &Path) -> io::Result<bool> {
+    let table = &table.canonicalize()?;
+    if table.join(INTENT_RECORD).symlink_metadata()?.uid() != rustix::process::geteuid().as_raw() {
+        return Ok(false);
+    }
+    Ok(finish_if_interrupted(&TableLock::try_acquire(table)?)?.is_empty())
 }
 
 /// Like [`roll_forward`], for whoever has held the lock since the record's commit. It knows that a table without partitions
@@ -53,9 +76,9 @@ pub(super) fn roll_forward(lock: &TableLock, scratch: &StagingFolder) -> io::Res
 pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Vec<PathBuf>> {
     let Some(intent) = Intent::read(lock.table())? else { return Ok(Vec::new()) };
     // Anyone who may write next to the table could create a folder with the name of one that has been removed.
-    let owner_of = |path: PathBuf| path.symlink_metadata().map(|it| it.uid()).ok();
-    let has_staging =
-        owner_of(intent.table.with_file_name(&intent.staging)) == owner_of(intent.table.join(INTENT_RECORD));
+    let owner_of = |path: PathBuf| if_found(path.symlink_metadata().map(|it| it.uid()));
+    let has_staging = owner_of(intent.table.with_file_name(&intent.staging))?
+        == owner_of(intent.table.join(INTENT_RECORD))?;
     let mut lost = Vec::new();
     for (partition, files) in &intent.partitions {
         if has_staging && holds_exactly(&intent.staged().join(partition), files)? {
@@ -102,9 +125,22 @@ impl Intent {
             .join(self.table.file_name().unwrap_or_default())
     }
 
-    /// Makes the staged partitions durable, and writes the record beside them. Returns its path, for [`Self::commit`].
+    fn is_all_staged(&self) -> io::Result<bool> {
+        let staged = self.staged();
+        self.partitions
+            .iter()
+            .try_fold(true, |all, (partition, files)| Ok(all && has_only(&staged.join(partition), files)?))
+    }
+
+    /// Makes the staged partitions durable, and writes the record in the folder that they have left, so that the commit uses
+    /// up the attempt's ticket. Returns its path, for [`Self::commit`].
     pub fn prepare(&self, receipts: &[String], staging: &StagingFolder) -> io::Result<PathBuf> {
-        let draft = staging.unused_path();
+        let draft = staging.output();
+        entries_of(&draft)?.iter().try_for_each(|entry| staging.discard(&entry.path()))?;
+        let user = staging.path().metadata()?.uid();
+        if draft.metadata()?.uid() != user {
+            chown(&draft, Some(user), None)?;
+        }
         let mut leaves = Vec::from_iter(receipts.iter().map(|name| draft.join(name)));
         leaves.extend([draft.join(&self.staging), self.staged()]);
         for (partition, files) in &self.partitions {
@@ -117,7 +153,7 @@ impl Intent {
         super::access::copy_rights(&self.table, &draft, |mode| mode)?;
         leaves.extend(self.partitions.keys().map(|partition| self.staged().join(partition)));
         sync_parents(leaves, self.table.parent().unwrap_or(&self.table))?;
-        Ok(draft)
+        staging.intact_output()
     }
 
     /// Moves the record into the table, in the place of any that it supersedes.
@@ -136,15 +172,15 @@ impl Intent {
     fn swap(&self, partition: &Path) -> io::Result<()> {
         let target = self.table.join(partition);
         fs::create_dir_all(target.parent().expect("it is in the table"))?;
-        super::arrival::record_folders_above(&self.table, partition);
-        move_or_exchange(&self.staged().join(partition), &target)?;
-        super::arrival::record_settled(&target);
-        Ok(())
+        move_or_exchange(&self.staged().join(partition), &target)
     }
 
     fn sync_swaps(&self) -> io::Result<()> {
-        let partitions = self.partitions.keys().map(|partition| self.table.join(partition));
-        sync_parents(partitions.filter(|it| it.exists()).collect(), &self.table)
+        let mut swapped = Vec::new();
+        for partition in self.partitions.keys().map(|partition| self.table.join(partition)) {
+            swapped.extend(partition.try_exists()?.then_some(partition));
+        }
+        sync_parents(swapped, &self.table)
     }
 
     /// Readers rely on the receipts being there before the record has gone.
@@ -159,7 +195,11 @@ fn move_or_exchange(from: &Path, to: &Path) -> io::Result<()> {
     rename(
         from,
         to,
-        if to.symlink_metadata().is_ok() { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE },
+        if if_found(to.symlink_metadata())?.is_some() {
+            RenameFlags::EXCHANGE
+        } else {
+            RenameFlags::NOREPLACE
+        },
     )
 }
 
@@ -176,11 +216,12 @@ fn has_names(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
         == files.len())
 }
 
+pub(super) fn has_only(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
+    Ok(visible_children(partition)?.len() == files.len() && has_names(partition, files)?)
+}
+
 fn holds_exactly(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
-    if partition.is_symlink()
-        || visible_children(partition)?.len() != files.len()
-        || !has_names(partition, files)?
-    {
+    if partition.is_symlink() || !has_only(partition, files)? {
         return Ok(false);
     }
     for (name, &checksum) in files {

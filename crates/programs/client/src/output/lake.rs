@@ -12,7 +12,7 @@ use tidewater_lake::{
 };
 use tidewater_types::{Failure, JobId};
 
-use super::delta::{check_free_for_table, data_files, new_data_folder, remove_folder, transaction_id};
+use super::delta::{check_free_for_table, data_files, remove_folder, transaction_id};
 use super::dispatch::{ExportDispatcher, ExportSummary};
 use super::tasks::{ExportSources, OutputLayout};
 use super::{JobStaging, write_data_folder};
@@ -67,7 +67,7 @@ impl LakeTarget {
                 check_free_for_table(Path::new(&writer.data_folder()?))?;
             }
             let partition_columns = check_partition_columns(&layout.schema, &layout.partition_by)?;
-            let folder = new_data_folder(Path::new(&writer.data_folder()?));
+            let folder = Path::new(&writer.data_folder()?).join(writer.data_folder_name(rand::random()));
             Ok(Self { name, writer, intent, layout, partition_columns, folder, staging: None })
         })
         .await

@@ -5,29 +5,34 @@
 //! For a Delta table, a commit follows (`delta`). A job may also have staged the files itself (`direct`).
 
 mod access;
-mod arrival;
+mod baseline;
 mod checksums;
 mod columns;
 mod delta;
 mod direct;
 mod dispatch;
+mod enclosing;
 mod fence;
 mod files;
 mod folder;
 mod intent;
 mod lake;
 mod old_digests;
-mod order;
 mod origin;
+mod overwrite;
 mod owner;
 mod partition_key;
 mod partitions;
+mod past_partitions;
+mod permit;
 mod receipts;
 mod replace;
 mod s3;
 mod seal;
 mod staging;
+mod statement_output;
 mod tasks;
+mod text_files;
 mod write_mode;
 
 use std::path::{Path, PathBuf};
@@ -47,17 +52,21 @@ pub(crate) use self::direct::not_stored;
 use self::dispatch::ExportDispatcher;
 pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
+use self::folder::Replaces;
+pub(crate) use self::intent::finish_own_replacement;
 pub(crate) use self::lake::{LakeTarget, commit_id, open_lake_table};
-use self::order::LateDelivery;
 pub(crate) use self::origin::JobOrigin;
+use self::origin::{FirstSight, Submission};
 pub use self::owner::OutputRequest;
 use self::owner::Owner;
+use self::permit::Permit;
+pub use self::statement_output::StatementOutput;
 use self::tasks::{ExportSources, OutputLayout};
 use self::write_mode::WriteMode;
 use crate::environment::UTC;
 use crate::{Error, PublicationRecord, Result, TableSnapshot, provenance, run_blocking};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub struct OutputOptions {
     /// A folder on this machine, or an `s3://` URL.
     pub path: PathBuf,
@@ -69,6 +78,8 @@ pub struct OutputOptions {
     pub replace_partitions: bool,
     /// Whether a Delta table gains the columns that only the result has.
     pub add_columns: bool,
+    /// Present if the statement itself names the output, which is then a plain folder.
+    pub statement: Option<StatementOutput>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,8 +92,6 @@ pub enum OutputFormat {
 #[derive(Clone)]
 pub struct OutputLocation {
     storage: Storage,
-    /// Its links are not resolved.
-    given_path: PathBuf,
     partition_by: Vec<String>,
     /// The zone of the result's local times. It is `None` if that is not known.
     time_zone: Option<String>,
@@ -90,6 +99,9 @@ pub struct OutputLocation {
     is_backup: bool,
     intended: IntendedExport,
     record: PublicationRecord,
+    first_sight: Option<FirstSight>,
+    /// Present if this client has begun the request, and has submitted its job.
+    submission: Option<Submission>,
 }
 
 #[derive(Clone)]
@@ -103,7 +115,8 @@ impl OutputLocation {
     /// Checks that the place is available, and publishes nothing new. `owner` describes what will be
     /// written, such as "job 7". The same owner may return to the place, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
-        let OutputOptions { path, format, partition_by, replace_partitions, add_columns } = options;
+        let OutputOptions { path, format, partition_by, replace_partitions, add_columns, statement } =
+            options;
         if let Some(text) = path.to_str()
             && tidewater_datasource::TableSpec::parse(text)?.path != text
         {
@@ -118,13 +131,20 @@ impl OutputLocation {
                 output: origin::digest_path(&path),
                 replaces_partitions: replace_partitions,
             };
-            let files = FileOutput::check(&path, owner.clone(), replace_partitions);
+            let replaces = match &statement {
+                _ if replace_partitions => Replaces::Partitions,
+                Some(statement) if statement.overwrites => Replaces::Everything,
+                _ => Replaces::Nothing,
+            };
+            let files = FileOutput::check(&path, owner.clone(), replaces);
             // A place that is free for a new folder is empty, so it cannot be a table.
             let may_be_table = replace_partitions
                 || files
                     .as_ref()
                     .is_err_and(|it| matches!(it, Error::Failed(it) if it.kind == FailureKind::Invalid));
-            let storage = if format == Some(OutputFormat::Delta) || may_be_table && delta::is_table(&path)? {
+            let storage = if format == Some(OutputFormat::Delta)
+                || may_be_table && statement.is_none() && delta::is_table(&path)?
+            {
                 let table = DeltaTable::check(&path, owner, replace_partitions, add_columns)?;
                 if table.is_complete() {
                     table.writer.check_partition_by(&partition_by)?;
@@ -138,7 +158,10 @@ impl OutputLocation {
                 )
                 .into());
             } else {
-                let files = files?.checked_as_plain_folder()?;
+                let mut files = files?.checked_as_plain_folder()?;
+                if let FileOutput::Folder(folder) = &mut files {
+                    folder.text = statement.and_then(|it| Some((it.text?, UTC.into())));
+                }
                 let is_new = matches!(&files, FileOutput::Folder(folder) if folder.is_new());
                 if replace_partitions && is_new && format.is_none() {
                     return Err(needs_format(&path).into());
@@ -147,12 +170,13 @@ impl OutputLocation {
             };
             Ok(Self {
                 storage,
-                given_path: path,
                 partition_by,
                 time_zone: Some(UTC.into()),
                 is_backup: false,
                 intended,
                 record,
+                first_sight: None,
+                submission: None,
             })
         })
         .await
@@ -160,26 +184,22 @@ impl OutputLocation {
 
     /// Like [`Self::check`], for the new folder of `table get`. It refuses a Delta table, as it does any folder that is not empty.
     pub async fn check_new_folder(path: PathBuf, owner: String, record: PublicationRecord) -> Result<Self> {
-        let given_path = path.clone();
         let (files, output) = run_blocking(move || {
-            let files = FileOutput::check(&path, Owner::new(owner), false)?.checked_as_plain_folder()?;
+            let files =
+                FileOutput::check(&path, Owner::new(owner), Replaces::Nothing)?.checked_as_plain_folder()?;
             Ok((files, origin::digest_path(&path)))
         })
         .await?;
         Ok(Self {
             storage: Storage::Files(files),
-            given_path,
             partition_by: Vec::new(),
             time_zone: None,
             is_backup: true,
             intended: IntendedExport { output, replaces_partitions: false },
             record,
+            first_sight: None,
+            submission: None,
         })
-    }
-
-    /// Call this if the cluster keeps only the request's old fingerprint, which is then all that `job wait` can compare.
-    pub fn record_old_digests(&mut self) {
-        self.owner_mut().records_old_digests = true;
     }
 
     pub fn intended_export(&self) -> IntendedExport {
@@ -194,29 +214,14 @@ impl OutputLocation {
         }
     }
 
-    /// Whether a late delivery has left out a partition, which a later request has replaced.
-    pub fn was_superseded(&self) -> bool {
-        let owner = match &self.storage {
-            Storage::Files(FileOutput::Folder(folder)) => &folder.owner,
-            Storage::Files(FileOutput::S3(folder)) => &folder.owner,
-            Storage::Delta(table) => &table.owner,
-        };
-        owner.late.as_ref().is_some_and(LateDelivery::was_superseded)
-    }
-
-    /// Whether the owner has written here before, even if its rows have been deleted since.
-    async fn has_own_receipt(&self) -> Result<bool> {
-        let (path, owner) = match &self.storage {
-            Storage::Files(FileOutput::Folder(folder)) => (folder.path().to_owned(), folder.owner.clone()),
-            Storage::Files(FileOutput::S3(_)) => return Ok(false),
-            Storage::Delta(table) => (table.path.clone(), table.owner.clone()),
-        };
-        run_blocking(move || Ok(delta::list_receipts(&path)?.has_any(&owner))).await
-    }
-
     /// Sets the zone in which the result was computed, or that it is not known. The default is UTC.
     pub fn set_time_zone(&mut self, zone: Option<&str>) {
         self.time_zone = zone.map(String::from);
+        if let Storage::Files(FileOutput::Folder(folder)) = &mut self.storage
+            && let (Some((_, of_text)), Some(zone)) = (&mut folder.text, zone)
+        {
+            *of_text = zone.into();
+        }
     }
 
     /// Checks that a result with these columns can be written here.
@@ -256,11 +261,11 @@ impl OutputLocation {
         matches!(&self.storage, Storage::Files(FileOutput::Folder(folder)) if folder.is_partly_written())
     }
 
-    /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. A plain
-    /// folder is refused. A Delta commit fails if one of those partitions has changed, because the result may lack that change.
+    /// Call this if the result replaces rows of this output, and the query has read it since it was checked. The write then fails if
+    /// those rows have changed, because the result may lack that change. A replacement of a plain folder's partitions is refused.
     pub fn expect_unchanged_partitions(&mut self) -> Result<()> {
         match &mut self.storage {
-            Storage::Files(FileOutput::Folder(folder)) => return folder.refuse_rewrite(),
+            Storage::Files(FileOutput::Folder(folder)) => return folder.expect_unchanged(),
             Storage::Files(FileOutput::S3(_)) => {}
             Storage::Delta(table) => table.replaces_own_input = true,
         }
@@ -308,6 +313,9 @@ impl OutputLocation {
                     false => output.expect_only_appends(),
                 }
                 provenance::check_unchanged(&path, &inputs)?;
+                if let Storage::Delta(table) = &mut output.storage {
+                    table.has_files_of_input = true;
+                }
             }
             Ok(output)
         });
@@ -328,6 +336,16 @@ impl OutputLocation {
         }
     }
 
+    /// Call this if the output [is complete](Self::is_complete). The attempt that wrote it may have died before it could tell the cluster.
+    pub async fn confirm(&self) -> Result<()> {
+        let permit = Permit::new(self.record.clone(), self.intended.output, false);
+        run_blocking(move || {
+            permit.confirm();
+            Ok(())
+        })
+        .await
+    }
+
     /// Writes rows that were computed on this machine. The iterator is driven on a blocking thread.
     pub async fn write_batches(
         &self,
@@ -336,7 +354,7 @@ impl OutputLocation {
     ) -> Result<()> {
         let result = run_blocking(move || ExportSources::spool(schema, batches)).await?;
         let dispatcher = ExportDispatcher::local(Arc::new(PathOpener));
-        self.write(result, &dispatcher, &|_| {}).await
+        self.write(result, &dispatcher, &|_| {}, false).await
     }
 
     async fn write(
@@ -344,6 +362,7 @@ impl OutputLocation {
         result: ExportSources,
         dispatcher: &ExportDispatcher<'_>,
         progress: &(dyn Fn(ByteCount) + Sync),
+        is_copy: bool,
     ) -> Result<()> {
         if self.is_complete() {
             self.record.record_published();
@@ -351,10 +370,10 @@ impl OutputLocation {
         }
         let layout = self.layout(&result.schema)?;
         let task_layout = self.with_time_zones(&layout, &result.schema)?;
-        let record = self.record.clone();
+        let permit = Permit::new(self.record.clone(), self.intended.output, is_copy);
         match self.storage.clone() {
             Storage::Files(output) => {
-                output.write(result, &task_layout, dispatcher, progress, record).await.map(drop)
+                output.write(result, &task_layout, dispatcher, progress, permit).await.map(drop)
             }
             Storage::Delta(table) => {
                 let new = table.new_data_folder();
@@ -369,11 +388,7 @@ impl OutputLocation {
                         Some(url) => s3::with_published_sizes(url, files)?,
                         None => files,
                     };
-                    if let Err(refusal) = record.pass_claim() {
-                        shared.is_none().then(|| delta::remove_folder(&folder));
-                        return Err(refusal);
-                    }
-                    record.publish(|| table.commit(&folder, &layout, &files, shared.is_some()))
+                    permit.publish(|permit| table.commit(&folder, &layout, &files, shared.is_some(), permit))
                 })
                 .await
             }
@@ -465,9 +480,11 @@ async fn write_data_folder(
     progress: &(dyn Fn(ByteCount) + Sync),
 ) -> Result<Vec<tidewater_export::StagedFile>> {
     let path = folder.to_owned();
-    let output =
-        run_blocking(move || FileOutput::check(&path, Owner::new("a Delta commit".into()), false)).await?;
-    let written = output.write(result, layout, dispatcher, progress, PublicationRecord::default());
+    let output = run_blocking(move || {
+        FileOutput::check(&path, Owner::new("a Delta commit".into()), Replaces::Nothing)
+    })
+    .await?;
+    let written = output.write(result, layout, dispatcher, progress, Permit::default());
     written.await.map_err(|error| match error {
         Error::OutputUnknown(cause) => Failure::new(FailureKind::Faults, cause).into(),
         other => other,
@@ -499,16 +516,11 @@ impl TableSnapshot {
         progress: impl Fn(ByteCount) + Sync,
     ) -> Result<ExportSummary> {
         let mut output = output.clone();
-        let order = self.request_order().await?;
-        let has_same_links = self.origin.as_ref().is_some_and(|it| it.was_bound_for(output.intended.output));
-        let linked_path = (!has_same_links).then(|| output.given_path.clone());
-        let owner = output.owner_mut();
-        owner.late = order.filter(|_| owner.order != order).map(|it| LateDelivery::new(it, linked_path));
-        owner.order = order;
+        output.owner_mut().delivery = self.delivery_to(&output);
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
         let mut sources = ExportSources::of_snapshot(self).await?;
         sources.is_backup = output.is_backup;
-        output.write(sources, &dispatcher, &progress).await?;
+        output.write(sources, &dispatcher, &progress, self.is_copied_to(&output)).await?;
         if let Some(job) = self.direct.clone() {
             run_blocking(move || {
                 direct::discard(&job);
@@ -516,7 +528,7 @@ impl TableSnapshot {
             })
             .await?;
         }
-        Ok(ExportSummary { was_superseded: output.was_superseded(), ..dispatcher.into_summary() })
+        Ok(dispatcher.into_summary())
     }
 
     /// Whether the plain folder at `output` has the files that the job has staged itself.
@@ -568,7 +580,7 @@ mod tests {
             fs::write(staged, bytes).unwrap();
         };
         let dispatcher = ExportDispatcher::local(Arc::new(PathOpener));
-        let outcome = output.write(result, &dispatcher, &after_staging).await;
+        let outcome = output.write(result, &dispatcher, &after_staging, false).await;
         assert_eq!(path.exists(), outcome.is_ok());
         outcome
     }

@@ -10,8 +10,8 @@ use std::fmt::Display;
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_types::{Cause, Failure};
 
+use super::baseline::Baseline;
 use super::old_digests::OldDigests;
-use super::order::{LateDelivery, RequestOrder};
 use super::write_mode::{self, WriteMode};
 use crate::fingerprint::request_digests;
 use crate::{Error, Result};
@@ -34,21 +34,30 @@ pub enum OutputRequest {
     },
 }
 
+/// How the rows come to this client.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Delivery {
+    /// No job in the cluster's log has them, so no other client can deliver them.
+    Unlogged,
+    /// It has begun the request itself.
+    First,
+    /// Another client has begun the request, and saw this at the output.
+    Late(Baseline),
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Owner {
     /// Such as "job 7".
     pub name: String,
-    /// A statement that runs no job has none.
-    pub order: Option<RequestOrder>,
-    /// Present if another client has submitted the job.
-    pub late: Option<LateDelivery>,
+    pub delivery: Delivery,
     /// The digests that an attempt of this request may have recorded, starting with those that this one records.
     digests: Vec<Digests>,
     /// If the request reads its own output, a digest that leaves that input out, and so outlasts the write. It is
     /// recorded in place of the first digest.
     lasting_digest: Option<u64>,
     old: OldDigests,
-    pub records_old_digests: bool,
+    /// Whether the cluster has kept only the old fingerprint of a job from before format 14.
+    records_old_digests: bool,
     mode: WriteMode,
     /// The bits of the mode that an earlier write must have had too. `job wait` need not repeat its job's options.
     required_mode: u64,
@@ -71,8 +80,7 @@ impl Owner {
     pub fn new(name: String) -> Self {
         Self {
             name,
-            order: None,
-            late: None,
+            delivery: Delivery::Unlogged,
             digests: Vec::new(),
             lasting_digest: None,
             old: OldDigests::default(),
@@ -86,10 +94,6 @@ impl Owner {
 
     pub fn writing(self, mode: WriteMode) -> Self {
         Self { mode, ..self }
-    }
-
-    pub fn in_any_mode(&self) -> Self {
-        Self { required_mode: 0, ..self.clone() }
     }
 
     pub fn bind(&mut self, request: OutputRequest) {

@@ -38,6 +38,21 @@ impl PartitionKey {
         }
     }
 
+    /// A text that only equal keys share. Stored digests depend on it, so it never changes.
+    pub fn canonical(&self) -> String {
+        match self {
+            Self::Null => String::new(),
+            Self::Text(text) => format!("'{text}"),
+            Self::Boolean(value) => value.to_string(),
+            Self::Number { is_negative, digits, exponent } => {
+                format!("{}{digits}e{exponent}", if *is_negative { "-" } else { "" })
+            }
+            Self::Time(time) => {
+                format!("@{}.{}", time.and_utc().timestamp(), time.and_utc().timestamp_subsec_nanos())
+            }
+        }
+    }
+
     /// If this is a time in text, says whether it has an offset.
     pub fn text_has_offset(&self) -> Option<bool> {
         let Self::Text(text) = self else { return None };

@@ -17,6 +17,7 @@ use tidewater_types::{Failure, FailureKind};
 
 use super::columns;
 use super::partition_key::{self, PartitionKey};
+use super::receipts::{entries_of, if_found};
 use super::staging::is_mount_point;
 use super::tasks::OutputLayout;
 use crate::UTC;
@@ -83,6 +84,12 @@ impl<'a> Partitions<'a> {
         };
         let decimals = Vec::from_iter((0..columns.len()).map(decimals));
         Ok(Self { table, columns, folders, inferred, is_text, decimals })
+    }
+
+    /// The relative paths of the partitions that may have files.
+    pub fn innermost(&self) -> impl Iterator<Item = &Path> {
+        let innermost = self.folders.iter().filter(|(keys, _)| keys.len() == self.columns.len());
+        innermost.map(|(_, folder)| folder.strip_prefix(self.table).expect("it is in the table"))
     }
 
     /// See [`columns::conform`].
@@ -309,7 +316,7 @@ pub(super) fn check_replaceable(partition: &Path, replacement: &Path) -> Result<
     // What is mounted in a hidden folder would move with the old partition, and be deleted with it. Of a link, only
     // the link is replaced.
     if !partition.is_symlink()
-        && let Some(folder) = mount_point_below(partition)
+        && let Some(folder) = mount_point_below(partition).map_err(|error| unusable(partition, &error))?
     {
         let folder = folder.display();
         return Err(Failure::invalid(format!(
@@ -324,7 +331,7 @@ pub(super) fn check_replaceable(partition: &Path, replacement: &Path) -> Result<
 /// could stop a swap: rights, mount points, and the layers of an overlay.
 fn check_movable(folder: &Path, occupied: &Path) -> io::Result<()> {
     use ErrorKind::{AlreadyExists, DirectoryNotEmpty, IsADirectory, NotFound};
-    if folder.symlink_metadata().is_err() {
+    if if_found(folder.symlink_metadata())?.is_none() {
         // A new partition moves into the nearest folder that exists.
         let parent = folder.ancestors().find(|it| it.exists()).unwrap_or(folder);
         return check_movable(
@@ -341,19 +348,24 @@ fn check_movable(folder: &Path, occupied: &Path) -> io::Result<()> {
 }
 
 /// Finds a mounted file or folder, or a btrfs subvolume, at any depth.
-fn mount_point_below(root: &Path) -> Option<PathBuf> {
-    let device = root.metadata().ok()?.dev();
+pub(super) fn mount_point_below(root: &Path) -> io::Result<Option<PathBuf>> {
+    let Some(device) = if_found(root.metadata())?.map(|it| it.dev()) else { return Ok(None) };
     let mut folders = vec![root.to_owned()];
     while let Some(folder) = folders.pop() {
-        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-            let inner = entry.metadata().ok().filter(fs::Metadata::is_dir);
+        let entries = match entries_of(&folder) {
+            // Nothing can be deleted from a folder that cannot be listed.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => continue,
+            entries => entries?,
+        };
+        for entry in entries {
+            let inner = if_found(entry.metadata())?.filter(fs::Metadata::is_dir);
             if is_mount_point(CWD, &entry.path()) || inner.as_ref().is_some_and(|it| it.dev() != device) {
-                return Some(entry.path());
+                return Ok(Some(entry.path()));
             }
             folders.extend(inner.map(|_| entry.path()));
         }
     }
-    None
+    Ok(None)
 }
 
 pub(super) fn belongs_to_table(path: &dyn Display, format: &str) -> Failure {
@@ -363,15 +375,12 @@ pub(super) fn belongs_to_table(path: &dyn Display, format: &str) -> Failure {
     ))
 }
 
-fn unusable(path: &Path, error: &io::Error) -> Failure {
+pub(super) fn unusable(path: &Path, error: &io::Error) -> Failure {
     Failure::unusable_path(error, format!("{} cannot be used: {error}", path.display()))
 }
 
 pub(super) fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
-    let entries = match fs::read_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries?.collect::<io::Result<Vec<_>>>()?,
-    };
+    let entries = entries_of(folder)?;
     let named = entries.iter().map(|entry| (entry.file_name().to_string_lossy().into_owned(), entry.path()));
     Ok(named.filter(|(name, _)| !name.starts_with(['.', '_'])).collect())
 }

@@ -5,7 +5,6 @@
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.pending/   release 0.2.1 was interrupted in the job's swaps
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.emptied/   the job's rows were deleted with all others
 //! .tidewater-written-by-job-ID.NUMBER.delta/                     the job has committed to a Delta table here
-//! PARTITION/.tidewater-rerun-NUMBER/                             such a job has written this partition again
 //! ```
 //!
 //! They hold no files, because Polars and DuckDB's globs take even a hidden file for Parquet. In S3 only a Delta table has
@@ -13,12 +12,9 @@
 //!
 //! While a job replaces partitions, its pending receipt is in the [intent record](super::intent).
 //!
-//! Jobs are numbered in the order of their first writes, and **a job keeps its number for as long as the folder exists**.
-//! A job that writes again after the folder was emptied is a *rerun*. It replaces a partition only if the partition
-//! itself says that a rerun with no higher number wrote it. Any other partition is newer than the emptying, and so than
-//! the job.
+//! **A job that has a receipt never writes to the folder again**, so the receipts stay when the folder is emptied or overwritten. Their
+//! numbers give the order of the jobs' writes.
 
-use std::collections::BTreeSet;
 use std::fs::{self, DirEntry, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -28,8 +24,8 @@ use tidewater_datasource::{INTENT_RECORD, RECEIPT_PREFIX, recorded_paths};
 use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_sys::sync_folder;
 
-use super::order::PartitionAge;
 use super::owner::{Digests, Owner, format_digests, parse_digests};
+use super::permit::published_before;
 use super::staging::StagingFolder;
 use crate::Result;
 
@@ -38,7 +34,6 @@ const S3_FOLDER: &str = ".tidewater-written-by-jobs";
 const PENDING_SUFFIX: &str = ".pending";
 const EMPTIED_SUFFIX: &str = ".emptied";
 const DELTA_SUFFIX: &str = ".delta";
-const RERUN_PREFIX: &str = ".tidewater-rerun-";
 /// In a pending receipt of release 0.2.1, this folder names a file of each new partition.
 const INTENDED: &str = "intended";
 const FIRST_NUMBER: u64 = 1;
@@ -69,13 +64,6 @@ struct Receipt {
     state: State,
 }
 
-/// A job that writes to the folder again: after it was emptied, or after others have followed its unfinished attempt.
-pub(super) struct Rerun {
-    number: u64,
-    /// It is false if another request has reused the job's id.
-    is_same_request: bool,
-}
-
 /// The receipts that a folder had when it was listed.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Receipts {
@@ -87,6 +75,7 @@ pub(super) struct Receipts {
     pub has_contents: bool,
     /// Whether it had anything that readers do not skip. Otherwise the rows that its receipts describe are gone.
     pub has_data: bool,
+    pub has_partitions: bool,
 }
 
 /// Only the holder of a folder's lock changes its receipts or its partitions, or puts another folder in its place.
@@ -157,7 +146,10 @@ pub(super) fn record_delta_commit_in_s3(table: &S3Url, owner: &Owner, is_late: b
     let Some(receipt) = Receipts::list_in_s3(table)?.missing_delta_receipt(owner, is_late) else {
         return Ok(());
     };
-    ignore_refusal(table.join(S3_FOLDER).join(&receipt.name()).create(&owner.name)).map(drop)
+    match table.join(S3_FOLDER).join(&receipt.name()).create(&owner.name) {
+        Err(error) if error.kind != S3ErrorKind::Rejected => Err(error),
+        _ => Ok(()),
+    }
 }
 
 impl TableLock {
@@ -185,33 +177,6 @@ impl TableLock {
     }
 }
 
-impl Rerun {
-    /// Durably records the job's number in a staged partition, with which the record is then swapped.
-    pub fn label(&self, partition: &Path) -> io::Result<()> {
-        fs::create_dir(partition.join(format!("{RERUN_PREFIX}{}", self.number)))?;
-        sync_folder(partition)
-    }
-
-    pub fn age_of(&self, partition: &Path) -> io::Result<PartitionAge> {
-        if !partition.try_exists()? {
-            return Ok(PartitionAge::NotNewer);
-        }
-        let number =
-            |entry: &DirEntry| entry.file_name().to_str()?.strip_prefix(RERUN_PREFIX)?.parse::<u64>().ok();
-        let entries = entries_of(partition)?;
-        let record = entries.iter().find(|it| number(it).is_some());
-        if record.map_or(Ok(false), |it| super::arrival::has_files_after(partition, &it.path()))? {
-            return Ok(PartitionAge::Unknown);
-        }
-        Ok(match record.and_then(number) {
-            Some(number) if [number, self.number].contains(&UNKNOWN_NUMBER) => PartitionAge::Unknown,
-            Some(number) if number <= self.number => PartitionAge::NotNewer,
-            Some(_) if self.is_same_request => PartitionAge::Superseded,
-            _ => PartitionAge::Unknown,
-        })
-    }
-}
-
 impl Receipts {
     /// A missing folder has none.
     pub fn list(folder: &Path) -> io::Result<Self> {
@@ -224,14 +189,15 @@ impl Receipts {
             let receipt = Receipt::parse(&name);
             found.has_contents |= receipt.as_ref().is_none_or(|it| it.state == State::Pending);
             found.has_data |= !name.starts_with(['.', '_']);
+            found.has_partitions |= name.contains('=');
             found.receipts.extend(receipt);
         }
         Ok(found)
     }
 
-    /// Lists the receipts of a Delta table in S3. Credentials that may not list them find none.
+    /// Lists the receipts of a Delta table in S3.
     pub fn list_in_s3(table: &S3Url) -> Result<Self, S3Error> {
-        let objects = ignore_refusal(table.join(S3_FOLDER).list())?;
+        let objects = table.join(S3_FOLDER).list()?;
         let receipts = objects.iter().filter_map(|object| Receipt::parse(object.url.name())).collect();
         Ok(Self { receipts, ..Self::default() })
     }
@@ -255,10 +221,7 @@ impl Receipts {
 
     /// The owner's number, which is the next one if it has not written here.
     fn number(&self, owner: &Owner) -> u64 {
-        let next = || match &owner.late {
-            Some(late) if late.was_superseded() => UNKNOWN_NUMBER,
-            _ => self.all().map(|it| it.number + 1).max().unwrap_or(FIRST_NUMBER),
-        };
+        let next = || self.all().map(|it| it.number + 1).max().unwrap_or(FIRST_NUMBER);
         self.of(owner).next().map_or_else(next, |receipt| receipt.number)
     }
 
@@ -266,26 +229,16 @@ impl Receipts {
         self.of(owner).next().is_some()
     }
 
-    /// Names the jobs that are known to have written here before the owner first did. It is empty if the owner never has.
-    pub fn jobs_before(&self, owner: &Owner) -> impl Iterator<Item = &str> {
-        let own = self.of(owner).map(|it| it.number).filter(|&number| number != UNKNOWN_NUMBER).min();
-        let earlier = FIRST_NUMBER..own.unwrap_or(FIRST_NUMBER);
-        self.receipts.iter().filter(move |it| earlier.contains(&it.number)).map(|it| it.owner.as_str())
-    }
-
-    pub fn has_written_plain_files(&self, owner: &Owner) -> bool {
-        self.of(owner).any(|receipt| receipt.state != State::Delta)
-    }
-
-    pub fn has_any_of_plain_files(&self) -> bool {
-        self.all().any(|receipt| receipt.state != State::Delta)
+    /// Whether nothing shows that this has been a folder of plain files before.
+    pub fn is_new_folder(&self) -> bool {
+        !self.has_contents && self.all().all(|receipt| receipt.state == State::Delta)
     }
 
     pub fn has_finished(&self, owner: &Owner) -> bool {
         self.of(owner).any(|receipt| receipt.state == State::Finished)
     }
 
-    /// Like [`Self::has_finished`], but a folder whose files have all been deleted is written again.
+    /// Like [`Self::has_finished`], but a folder whose files have all been deleted does not count.
     pub fn is_complete(&self, owner: &Owner) -> bool {
         self.has_data && self.has_finished(owner)
     }
@@ -305,6 +258,11 @@ impl Receipts {
         self.has_data && !self.has_finished(owner) && self.of(owner).any(|it| it.state == State::Pending)
     }
 
+    /// Whether the intent record is the owner's.
+    pub fn is_replacing(&self, owner: &Owner) -> bool {
+        self.intended.iter().any(|it| it.owner == owner.name)
+    }
+
     /// See [`Owner::has_lasting_digest`].
     pub fn has_lasting_digest(&self, owner: &Owner) -> bool {
         self.of(owner).any(|receipt| {
@@ -312,53 +270,53 @@ impl Receipts {
         })
     }
 
-    pub fn rerun(&self, owner: &Owner) -> Option<Rerun> {
-        let is_overtaken =
-            |own: &Receipt| self.receipts.iter().any(|it| it.number > own.number && it.state.is_current());
-        let mut own = self.receipts.iter().filter(|it| it.owner == owner.name);
-        let receipt = own.find(|it| !it.state.is_current() || is_overtaken(it))?;
-        // Its rows are gone, so it may write in another way. It has to, if other reruns have filled the folder first.
-        let is_same_request = owner.in_any_mode().check(&self.folder.display(), receipt.digests).is_ok();
-        Some(Rerun { number: receipt.number, is_same_request })
+    /// Returns whether the owner has nothing left to write here. It fails if the owner has written here, and its rows are gone with
+    /// all others.
+    pub fn has_published(&self, owner: &Owner, has_rows: bool) -> Result<bool> {
+        if self.has_data {
+            self.check_request(owner)?;
+        }
+        // Release 0.2.1 let later jobs pass an interrupted one.
+        let is_overtaken = |own: &Receipt| self.receipts.iter().any(|it| it.number > own.number);
+        if self.of(owner).all(|own| own.state == State::Pending && self.has_data && !is_overtaken(own)) {
+            Ok(false)
+        } else if self.is_complete(owner) || !has_rows {
+            Ok(true)
+        } else {
+            Err(published_before(&self.folder.display()))
+        }
     }
 
-    /// If the folder's partitions have all been deleted, lets each job write its own again. The caller holds the
-    /// folder's lock.
-    pub fn record_if_emptied(self, scratch: &StagingFolder) -> io::Result<()> {
-        if self.has_data {
-            return Ok(());
-        }
-        let stale = Vec::from_iter(self.all().filter(|it| it.state.is_current()));
+    /// Records that the folder's rows have all been deleted. The caller holds its lock.
+    pub fn record_emptied(self, withdraws_intent: bool, scratch: &StagingFolder) -> io::Result<()> {
+        let intended = self.intended.iter().filter(|_| withdraws_intent);
+        let stale = Vec::from_iter(self.receipts.iter().chain(intended).filter(|it| it.state.is_current()));
         // The folder must never be empty, or another client could rename a new one over it, and get past the lock.
         stale.iter().try_for_each(|it| fs::create_dir_all(self.path(&it.emptied())))?;
         sync_folder(&self.folder)?;
         stale.iter().try_for_each(|it| scratch.discard(&self.path(it)))?;
-        scratch.discard(&self.folder.join(INTENT_RECORD))
+        if withdraws_intent { scratch.discard(&self.folder.join(INTENT_RECORD)) } else { Ok(()) }
     }
 
-    /// Durably copies the receipts of an emptied folder to the owner's new folder, which has these partitions and is to
-    /// take its place. The caller holds the old folder's lock.
-    pub fn copy_to(&self, successor: &Path, owner: &Owner, partitions: &BTreeSet<PathBuf>) -> io::Result<()> {
-        let number = self.number(owner);
+    /// Durably copies the receipts to the owner's new folder, which is to take this one's place. The caller holds this one's lock.
+    pub fn copy_to(&self, successor: &Path, owner: &Owner) -> io::Result<()> {
         let staged = Self::list(successor)?;
         for own in &staged.receipts {
-            fs::remove_dir(staged.path(own))?;
-            fs::create_dir(staged.path(&Receipt { number, ..own.clone() }))?;
+            fs::rename(
+                staged.path(own),
+                staged.path(&Receipt { number: self.number(owner), ..own.clone() }),
+            )?;
         }
-        for receipt in self.receipts.iter().filter(|it| it.owner != owner.name || staged.receipts.is_empty())
-        {
-            fs::create_dir_all(staged.path(&receipt.emptied()))?;
-        }
-        if self.has_any(owner) {
-            let rerun = Rerun { number, is_same_request: true };
-            partitions.iter().try_for_each(|partition| rerun.label(partition))?;
+        for receipt in self.all() {
+            let is_confirmed = self.has_data && receipt.state == State::Finished;
+            fs::create_dir_all(staged.path(&if is_confirmed { receipt.clone() } else { receipt.emptied() }))?;
         }
         sync_folder(successor)
     }
 
     /// Removes the receipts of a folder that has no contents.
     pub fn remove(&self) -> io::Result<()> {
-        self.receipts.iter().try_for_each(|receipt| ignore_missing(fs::remove_dir(self.path(receipt))))
+        self.receipts.iter().try_for_each(|receipt| if_found(fs::remove_dir(self.path(receipt))).map(drop))
     }
 
     /// Names the receipts for the owner's intent record. They include those of the record that it supersedes.
@@ -395,14 +353,13 @@ fn strike_partitions(list: &Path, is_replaced: impl Fn(&Path) -> bool) -> io::Re
 
 /// A missing folder has none.
 pub(super) fn entries_of(folder: &Path) -> io::Result<Vec<DirEntry>> {
-    ignore_missing(fs::read_dir(folder).and_then(Iterator::collect))
+    Ok(if_found(fs::read_dir(folder).and_then(Iterator::collect))?.unwrap_or_default())
 }
 
-fn ignore_missing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
-    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
-}
-
-fn ignore_refusal<T: Default>(outcome: Result<T, S3Error>) -> Result<T, S3Error> {
-    outcome
-        .or_else(|error| if error.kind == S3ErrorKind::Unavailable { Err(error) } else { Ok(T::default()) })
+/// Only "not found" means absent.
+pub(super) fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }

@@ -3,7 +3,7 @@
 //! Everything that can refuse the replacement comes first, and changes nothing. Then the [`Intent`] commits it.
 //! The result is never computed from the folder itself, so it is right whatever the old partitions hold by then.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,19 +12,20 @@ use tidewater_datasource::INTENT_RECORD;
 use tidewater_export::{StagedData, StagedFile};
 use tidewater_types::Failure;
 
+use super::baseline::{self, Baseline, FolderState};
 use super::intent::{self, Intent, PartitionFiles};
-use super::order::{LateDelivery, PartitionAge, may_be_newer};
-use super::owner::Owner;
+use super::owner::{Delivery, Owner};
 use super::partitions::{self, Partitions};
+use super::past_partitions::PastPartitions;
 use super::receipts::{Receipts, TableLock};
 use super::staging::StagingFolder;
 use super::tasks::OutputLayout;
-use super::{access, arrival, checksums};
+use super::{access, checksums};
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
 /// list it as empty.
-const DELETION_DELAY: Duration = Duration::from_millis(250);
+pub(super) const DELETION_DELAY: Duration = Duration::from_millis(250);
 
 /// A result whose files have been gathered in a staging folder.
 pub(super) struct Replacement<'a> {
@@ -36,28 +37,24 @@ pub(super) struct Replacement<'a> {
 }
 
 impl Replacement<'_> {
-    /// After [`Error::Failed`], the table has none of the result's rows.
-    pub fn publish(&self) -> Result<()> {
+    /// Returns false if another attempt has published the result. After [`Error::Failed`], the table has none of its rows.
+    pub fn publish(&self) -> Result<bool> {
         let failed = |error| Error::local(self.table, error);
         let lock = TableLock::acquire(self.table).map_err(failed)?;
         let lost = intent::roll_forward(&lock, self.staging).map_err(failed)?;
         let receipts = Receipts::list(self.table).map_err(failed)?;
-        receipts.check_request(self.owner)?;
-        if receipts.has_finished(self.owner) {
-            return Ok(());
+        if receipts.has_published(self.owner, !self.files.is_empty())? {
+            return Ok(false);
         }
         let intent = self.plan(&receipts)?;
         if let Some(partition) = lost.iter().find(|it| !intent.partitions.contains_key(*it)) {
-            return Err(self.still_half_replaced(partition).into());
+            return Err(still_half_replaced(self.table, partition).into());
         }
         let draft = intent.prepare(&receipts.pending_with(self.owner), self.staging).map_err(failed)?;
         match intent.commit(&draft) {
-            Err(error) if !self.staging.is_needed() => return Err(failed(error)),
-            _ => self.carry_out(&intent, &lock)?,
+            Err(error) if !self.staging.is_needed() => Err(failed(error)),
+            _ => self.carry_out(&intent, &lock).map(|()| true),
         }
-        drop(lock);
-        std::thread::sleep(DELETION_DELAY);
-        Ok(())
     }
 
     /// After an error this tries once more. Only the receipt shows that it has succeeded.
@@ -91,21 +88,27 @@ impl Replacement<'_> {
         existing.check_padding(self.layout, self.files)?;
         let staging = self.staging.path().file_name().expect("it has a name").into();
         let mut intent = Intent { table: self.table.into(), staging, partitions: BTreeMap::new() };
+        let mut changed = BTreeSet::new();
+        let is_unfinished = receipts.is_partly_written(self.owner);
         for (folder, files) in
             self.new_partitions(&checksums::recorded(self.staging.path()).map_err(failed)?)?
         {
             let partition = existing.place_of(folder)?;
             let (new, old) = (self.staging.output().join(folder), self.table.join(&partition));
-            if !self.is_due(receipts, &new, &files, &partition)? {
-                continue;
-            }
-            arrival::record_folders_above(self.table, &partition);
             partitions::check_replaceable(&old, &new)?;
+            // The request's own interrupted attempt may have swapped it.
+            if !(is_unfinished && intent::has_only(&old, &files).map_err(failed)?) {
+                changed.insert(folder);
+            }
             access::copy_rights_and_owner(&old, &new).map_err(failed)?;
             let staged = intent.staged().join(&partition);
             fs::create_dir_all(staged.parent().expect("it is in the staging folder")).map_err(failed)?;
             fs::rename(&new, &staged).map_err(failed)?;
             intent.partitions.insert(partition, files);
+        }
+        check_unchanged(self.table, self.owner, receipts, &changed)?;
+        if let Some(past) = PastPartitions::of(self.table).map_err(failed)? {
+            past.store(existing.innermost().chain(changed), self.table).map_err(failed)?;
         }
         let targets = Vec::from_iter(intent.partitions.keys().map(|partition| self.table.join(partition)));
         partitions::check_not_table_format(targets.iter().map(PathBuf::as_path))?;
@@ -133,40 +136,44 @@ impl Replacement<'_> {
         }
         Ok(partitions)
     }
+}
 
-    /// Whether `new`, which has these files, is to replace the partition at `place`. A job that is delivered late, or that writes for a second
-    /// time, leaves the rows of later jobs alone.
-    fn is_due(&self, receipts: &Receipts, new: &Path, files: &PartitionFiles, place: &Path) -> Result<bool> {
-        let old = &self.table.join(place);
-        let failed = |error| Error::local(old, error);
-        let mut age = match &self.owner.late {
-            Some(late) => {
-                late.age_of_folder(self.table, place, |name| files.contains_key(name)).map_err(failed)?
-            }
-            None => PartitionAge::NotNewer,
-        };
-        if let Some(rerun) = receipts.rerun(self.owner) {
-            // Receipts are numbered by first writes, which may have come in another order than the requests.
-            if age == PartitionAge::Unknown || !self.owner.late.as_ref().is_some_and(LateDelivery::is_ranked)
-            {
-                age = rerun.age_of(old).map_err(failed)?;
-            }
-            rerun.label(new).map_err(failed)?;
+/// Refuses a late delivery unless these partitions are as its request first saw them.
+pub(super) fn check_unchanged(
+    table: &Path,
+    owner: &Owner,
+    receipts: &Receipts,
+    partitions: &BTreeSet<&Path>,
+) -> Result<()> {
+    let failed = |error| Error::local(table, error);
+    let Delivery::Late(first) = &owner.delivery else { return Ok(()) };
+    let now = FolderState::of(table).map_err(failed)?;
+    let mut partitions = partitions.iter().copied();
+    let refusal = match first {
+        Baseline::Folder(first) => {
+            first.find_change(now, partitions).map(|it| baseline::changed(&table.join(it)))
         }
-        match age {
-            PartitionAge::NotNewer => Ok(true),
-            PartitionAge::Superseded => Ok(false),
-            PartitionAge::Unknown => Err(may_be_newer(old).into()),
+        // Whatever format the request expected, it found nothing.
+        Baseline::Delta(None) => {
+            partitions.find(|it| now.has(it)).map(|it| baseline::changed(&table.join(it)))
         }
-    }
+        Baseline::Delta(Some(_)) => Some(baseline::changed(table)),
+        Baseline::Unknown if receipts.is_new_folder() => None,
+        Baseline::Unknown => {
+            let past = PastPartitions::of(table).map_err(failed)?;
+            let may_have_had = |it: &&Path| now.has(it) || past.as_ref().is_none_or(|past| past.may_have(it));
+            partitions.find(may_have_had).map(|it| baseline::unproven(&table.join(it)))
+        }
+    };
+    refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
+}
 
-    fn still_half_replaced(&self, partition: &Path) -> Failure {
-        Failure::invalid(format!(
-            "an earlier export to {} was interrupted, and its files for {} are lost or damaged. Run that export again \
-             first, or remove {} to accept the folder as it is",
-            self.table.display(),
-            partition.display(),
-            self.table.join(INTENT_RECORD).display()
-        ))
-    }
+pub(super) fn still_half_replaced(table: &Path, partition: &Path) -> Failure {
+    Failure::invalid(format!(
+        "an earlier export to {} was interrupted, and its files for {} are lost or damaged. Run that export again \
+         first, or remove {} to accept the folder as it is",
+        table.display(),
+        partition.display(),
+        table.join(INTENT_RECORD).display()
+    ))
 }

@@ -23,6 +23,7 @@ use tidewater_types::{Failure, FailureKind};
 
 use super::fence::Fence;
 use super::owner::{Digests, OutputRequest, Owner, format_digests, parse_digests};
+use super::permit::Permit;
 use crate::{Error, Result};
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -140,6 +141,11 @@ impl S3Folder {
         Ok(())
     }
 
+    /// Whether an attempt of the owner has claimed the folder, and that has not been removed since.
+    pub fn is_claimed(&self) -> Result<bool> {
+        Ok(self.check_again()?.started.is_some())
+    }
+
     fn check_again(&self) -> Result<Self> {
         Self::check(self.folder.clone(), self.owner.clone())
     }
@@ -164,7 +170,14 @@ impl S3Folder {
     }
 
     /// Publishes the files, which are in the order of their paths.
-    pub fn commit(&self, files: &[StagedFile]) -> Result<()> {
+    pub fn commit(&self, files: &[StagedFile], permit: &mut Permit) -> Result<()> {
+        // The fence decides between the attempts that share `_STARTED`.
+        if let Err(refusal) = permit.obtain(&self.folder, [0, 0], |_| Ok(true)) {
+            self.abort(files);
+            let is_finished =
+                matches!(refusal, Error::AlreadyPublished(_)) && self.check_again()?.is_complete;
+            return if is_finished { Ok(()) } else { Err(refusal) };
+        }
         let wanted: BTreeSet<String> = files.iter().map(|file| file.path.clone()).collect();
         let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
         // Without a request id, all attempts export one stored result.

@@ -98,8 +98,6 @@ pub struct BindRequest {
     pub listed_rows: BTreeMap<String, ListedRows>,
     pub time_zone: Option<String>,
     pub only_describes: bool,
-    /// The value of `now()`, if that is not the present time.
-    pub now_us: Option<u64>,
 }
 
 impl BindRequest {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -101,10 +101,10 @@ impl PlannerSession {
         }
         let change = PendingChange::of(&request, &mut opened)?;
         let target = request.kind.target().map(String::from);
-        let BindRequest { sql, names, tables, listed_rows, time_zone, only_describes, now_us, .. } = request;
+        let BindRequest { sql, names, tables, listed_rows, time_zone, only_describes, .. } = request;
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
-        let now = Some(now_us.map_or_else(SystemTime::now, |us| UNIX_EPOCH + Duration::from_micros(us)));
+        let now = Some(SystemTime::now());
         let mut catalog =
             PlanningCatalog { names, time_zone, only_describes, now, ..PlanningCatalog::default() };
         catalog.listed_rows.extend(listed_rows.into_iter().map(|(name, rows)| (name, rows.to_batch())));

@@ -26,7 +26,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use tidewater_control::protocol::FirstTry;
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{Alteration, Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
@@ -72,8 +71,6 @@ pub struct CheckedQuery {
     identity: JobIdentity,
     /// The request that the cluster knows under its id. It is fetched only if views or macros may matter.
     first_try: Option<crate::RequestFingerprint>,
-    /// The `now()` of that request, if this try computes its rows again.
-    first_now_us: Option<u64>,
     /// Its claim on that id, once the cluster has it.
     claim: Option<RequestClaim>,
     effect: ChangeEffect,
@@ -125,7 +122,6 @@ impl CheckedQuery {
             lake_path: None,
             saved_as: None,
             first_try: None,
-            first_now_us: None,
             claim: None,
             tables: Vec::new(),
             bound: None,
@@ -202,13 +198,6 @@ impl CheckedQuery {
             self.try_to_bind(client).await?;
         }
         Ok(())
-    }
-
-    /// Plans a bound query again, with the time of its request's first try.
-    pub async fn bind_as(&mut self, client: &Client, first: FirstTry) -> Result<()> {
-        self.first_now_us = Some(first.now_us);
-        self.planner = self.planner.renewed();
-        self.bind_tables(Some(client)).await
     }
 
     /// Leaves the statement unbound if its table got another path meanwhile, as the two methods that it calls do.
@@ -303,7 +292,6 @@ impl CheckedQuery {
             // In another zone, a query gives other types to the timestamps that it only copies.
             time_zone: self.environment.time_zone.clone().filter(|_| !self.is_restated_alteration()),
             only_describes: self.environment.only_describes,
-            now_us: self.first_now_us,
             listed_rows: self.listed_rows.clone(),
         })
     }
@@ -365,15 +353,6 @@ impl CheckedQuery {
     /// Makes even a tiny statement a job, which the cluster finishes without its client and recognizes in a retry.
     pub fn require_job(&mut self) {
         self.needs_job = !self.kind().only_changes_names();
-    }
-
-    pub fn is_tiny(&self) -> bool {
-        self.bound().is_tiny
-    }
-
-    /// Undoes [`Self::require_job`].
-    pub fn waive_job(&mut self) {
-        self.needs_job = false;
     }
 
     /// Whether its rows come from a job, and not from the planner process.

@@ -18,7 +18,8 @@ pub fn status(error: impl Into<Error>) -> Status {
         | Error::FoundingUnfinished { .. }
         | Error::SaveUnconfirmed { .. }
         | Error::CommitUnknown(_)
-        | Error::OutputUnknown(_) => Code::Unavailable,
+        | Error::OutputUnknown(_)
+        | Error::AlreadyPublished(_) => Code::Unavailable,
         Error::Failed(failure) => match failure.kind {
             FailureKind::Invalid => Code::InvalidArgument,
             FailureKind::Refused => Code::ResourceExhausted,

@@ -81,10 +81,6 @@ impl JobMonitor {
                 } else {
                     output.write_batches(schema, batches).await?;
                 }
-                if output.was_superseded() {
-                    self.was_superseded.store(true, Ordering::Relaxed);
-                    note(crate::commands::SUPERSEDED);
-                }
             }
             (None, format) => {
                 print_batches(schema, batches, format.unwrap_or(Format::Table), usize::MAX).await?
@@ -109,6 +105,9 @@ impl JobMonitor {
         interrupts: &Interrupts,
     ) -> Result<()> {
         self.note_earlier_write();
+        if let Some(written) = self.output.as_ref().filter(|output| output.is_complete()) {
+            interrupts.until_second(written.confirm()).await?;
+        }
         let output = self.output.as_ref().filter(|output| !output.is_complete());
         if output.is_none() && self.delivery.format.is_none() {
             return Ok(());
@@ -162,9 +161,7 @@ impl JobMonitor {
                 PUBLICATION.record_published();
                 Ok(())
             }
-            outcome => {
-                outcome.map(|was_superseded| self.was_superseded.store(was_superseded, Ordering::Relaxed))
-            }
+            outcome => outcome,
         }
     }
 

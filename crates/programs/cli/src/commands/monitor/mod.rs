@@ -6,7 +6,6 @@ mod report_file;
 mod spool;
 
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tidewater_client::{
@@ -58,7 +57,6 @@ pub struct JobMonitor {
     /// Whether this client has listed the job's input itself, after it checked the output.
     has_listed_input: bool,
     may_be_unlogged: bool,
-    was_superseded: AtomicBool,
 }
 
 impl JobMonitor {
@@ -87,7 +85,6 @@ impl JobMonitor {
             intermediate_report: None,
             has_listed_input: false,
             may_be_unlogged: false,
-            was_superseded: AtomicBool::new(false),
         };
         monitor.delivery.report.as_deref().map_or(Ok(()), check_report_path)?;
         // This also replaces an earlier job's report, which must not be mistaken for this job's.

@@ -1,10 +1,8 @@
 //! Prepares a job's output, and decides whether an earlier attempt has written it.
 
-use std::sync::atomic::Ordering;
-
 use tidewater_client::{
-    CheckedQuery, Client, FirstTry, IntendedExport, JobIdentity, JobOptions, JobStaging, OutputLocation,
-    OutputOptions, OutputRequest, PreparedJob, RequestFingerprint,
+    CheckedQuery, Client, IntendedExport, JobIdentity, JobOptions, JobStaging, OutputLocation, OutputOptions,
+    OutputRequest, PreparedJob, RequestFingerprint, StatementTracker,
 };
 use tidewater_types::JobId;
 
@@ -18,6 +16,13 @@ impl JobMonitor {
             self.output = Some(OutputLocation::check(options, owner, PUBLICATION.clone()).await?);
         }
         Ok(())
+    }
+
+    /// Makes the folder that the statement itself names its output, in place of any printing.
+    pub async fn write_to_folder(&mut self, options: OutputOptions) -> Result<()> {
+        self.delivery.set_output_options(options);
+        self.print_nothing();
+        self.check_output().await
     }
 
     /// The output, if there is one, and the name under which the job writes there.
@@ -55,11 +60,6 @@ impl JobMonitor {
         Ok(())
     }
 
-    /// See [`OutputLocation::record_old_digests`].
-    pub fn record_old_digests(&mut self) {
-        self.output.iter_mut().for_each(OutputLocation::record_old_digests);
-    }
-
     pub fn intended_export(&self) -> Option<IntendedExport> {
         self.output.as_ref().map(OutputLocation::intended_export)
     }
@@ -71,11 +71,6 @@ impl JobMonitor {
     /// Whether the output was complete under the job's id when it was checked.
     pub fn was_written_before(&self) -> bool {
         self.output.as_ref().is_some_and(OutputLocation::is_complete)
-    }
-
-    /// Whether the output already had this request's rows, or a later one's. It then makes up for no other's failure.
-    pub fn has_found_work_done(&self) -> bool {
-        self.was_written_before() || self.was_superseded.load(Ordering::Relaxed)
     }
 
     /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster
@@ -94,17 +89,6 @@ impl JobMonitor {
             .is_some_and(|it| output.bind_to_own_reader(it)))
     }
 
-    /// See [`OutputLocation::lacks_expired_result`].
-    pub async fn lacks_expired_result(&self, client: &Client) -> Result<bool> {
-        let Some(output) = &self.output else { return Ok(false) };
-        Ok(output.lacks_expired_result(client, self.id).await?)
-    }
-
-    /// See [`OutputLocation::deliver_as`].
-    pub fn deliver_as(&mut self, client: &Client, first: FirstTry) {
-        self.output.iter_mut().for_each(|output| output.deliver_as(client, first));
-    }
-
     /// See [`OutputLocation::is_partly_written`].
     pub fn has_partly_written_output(&self) -> bool {
         self.output.as_ref().is_some_and(OutputLocation::is_partly_written)
@@ -113,14 +97,17 @@ impl JobMonitor {
     /// If the query writes to an output that its script reads, keeps it from undoing what others write meanwhile.
     pub async fn protect_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> Result<()> {
         self.has_listed_input = true;
-        if let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options())
-            && (given.replace_partitions || output.is_delta())
-            && (query.fingerprint_without(&given.path, options).await?.is_some()
-                || query.follows_reader_of(&given.path).await?)
+        let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options()) else {
+            return Ok(());
+        };
+        let may_conflict = given.replace_partitions || output.is_delta();
+        if (may_conflict || given.statement.is_some())
+            && query.fingerprint_without(&given.path, options).await?.is_some()
+            || may_conflict && query.follows_reader_of(&given.path).await?
         {
-            match given.replace_partitions {
-                true => output.expect_unchanged_partitions()?,
-                false => output.expect_only_appends(),
+            match output.is_delta() && !given.replace_partitions {
+                true => output.expect_only_appends(),
+                false => output.expect_unchanged_partitions()?,
             }
         }
         Ok(())
@@ -141,23 +128,28 @@ impl JobMonitor {
         self.bind_to_request(OutputRequest::Accepted { original, retry })
     }
 
-    /// See [`PreparedJob::record_origin`].
-    pub async fn record_origin(
+    /// See [`OutputLocation::record_baseline`].
+    pub async fn record_baseline(
         &mut self,
         client: &Client,
         name: JobIdentity,
-        job: &mut PreparedJob,
+        tracker: &StatementTracker,
     ) -> Result<()> {
-        Ok(job.record_origin(client, name, self.output.as_mut().zip(self.delivery.output_options())).await?)
+        let Some(output) = &mut self.output else { return Ok(()) };
+        Ok(output.record_baseline(client, name, tracker).await?)
     }
 
-    /// See [`OutputOptions::with_those_of_job`]. If that adds any, the output must be checked again.
+    /// See [`PreparedJob::record_origin`].
+    pub fn record_origin(&mut self, client: &Client, job: &mut PreparedJob) {
+        job.record_origin(client, self.id, self.output.as_mut().zip(self.delivery.output_options()));
+    }
+
+    /// See [`OutputOptions::add_those_of_job`]. If that adds any, the output must be checked again.
     /// It also learns the id by which outputs know the job, so call it before the first check.
     pub async fn adopt_output_options(&mut self, client: &Client) -> Result<()> {
-        let Some(given) = self.delivery.output_options() else { return Ok(()) };
+        let Some(mut options) = self.delivery.output_options() else { return Ok(()) };
         self.first_id = client.request_state(self.id).await?.first_id.unwrap_or(self.id);
-        let options = given.clone().with_those_of_job(client, self.id).await?;
-        if options != given {
+        if options.add_those_of_job(client, self.id).await? {
             note("The output is written with the options of the job's own statement.");
             self.delivery.set_output_options(options);
             self.output = None;

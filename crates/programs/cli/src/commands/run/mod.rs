@@ -1,25 +1,22 @@
 //! `tidewater run`, which checks a query, plans it, submits it, follows the job and fetches the result.
 
 mod csv_columns;
-mod folder_export;
 mod retries;
 mod spark_steps;
 mod steps;
-mod text_files;
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_client::{
-    AttachedCatalog, CheckedQuery, Client, ExplainMode, Explanation, JobIdentity, JobOptions, OutputRequest,
-    PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
-    RequestFingerprint, SchemaName, StatementKind, StatementTracker, Step, Target, TemporarySchema, UTC,
-    check_table_names, defines_names, is_plainly_a_query,
+    AttachedCatalog, CheckedQuery, Client, ExplainMode, Explanation, Export, JobIdentity, JobOptions,
+    OutputOptions, OutputRequest, PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob,
+    PublicationState, QueryEnvironment, RequestFingerprint, SchemaName, StatementKind, StatementTracker,
+    Step, Target, TemporarySchema, UTC, check_table_names, defines_names, is_plainly_a_query,
 };
 use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
 
-use self::folder_export::FolderExport;
 use self::spark_steps::steps_of;
 use super::failure::left_open;
 use super::monitor::JobMonitor;
@@ -184,17 +181,8 @@ impl QueryRun<'_> {
         let mut statements = statements.into_iter().peekable();
         while let Some(statement) = statements.next() {
             let statement = interrupts.guard(self.resolved(statement)).await?;
-            let writes_folder = matches!(statement.target, Target::Folder(_));
-            match statements.peek() {
-                None if !writes_folder => return self.run(&statement, interrupts).await,
-                None if needs_one_job => {
-                    return Err(Failure::invalid(
-                        "--detach and --request-id are not for an INSERT into a plain folder",
-                    )
-                    .into());
-                }
-                None => self.refuse_destination()?,
-                Some(_) => {}
+            if statements.peek().is_none() {
+                return self.run(&statement, interrupts).await;
             }
             self.run_separately(&statement, interrupts).await?;
         }
@@ -208,19 +196,12 @@ impl QueryRun<'_> {
     async fn run_separately(&mut self, statement: &Step, interrupts: &Interrupts) -> Result<()> {
         // A program that has the last result written gives no format, and could not tell a drawn table from a plan.
         let is_written_for_a_program = self.args.events && (self.save.is_some() || self.monitor.has_output());
-        let export = match &statement.target {
-            Target::Folder(export) => Some(FolderExport::prepare(export)?),
-            _ => None,
-        };
         let name = JobIdentity::new(None);
         let delivery = DeliveryArgs {
             format: self.monitor.format().or(is_written_for_a_program.then_some(Format::Arrow)),
             deadline: self.monitor.deadline(),
             ..DeliveryArgs::default()
         };
-        let delivery = export
-            .as_ref()
-            .map_or(delivery, |it| DeliveryArgs { deadline: self.monitor.deadline(), ..it.delivery() });
         let monitor = JobMonitor::new(name.id, delivery).await?;
         let mut run = QueryRun {
             args: self.args,
@@ -255,7 +236,6 @@ impl QueryRun<'_> {
         self.plan = run.plan.take();
         let id = run.name.id;
         run.finish(outcome, interrupts).await?;
-        export.map_or(Ok(()), |it| it.publish(self.time_zone.as_deref().unwrap_or(UTC)))?;
         if self.args.events && PUBLICATION.state() == PublicationState::Published {
             events::Event::Changed.emit();
         }
@@ -269,7 +249,7 @@ impl QueryRun<'_> {
         if let Some(cluster) = self.args.cluster.as_ref().filter(|_| self.is_recorded)
             && let Some(client) = self.client.clone().or_else(|| self.connect(cluster).ok())
         {
-            if self.monitor.has_found_work_done() {
+            if self.monitor.was_written_before() {
                 self.tracker.set_done_before();
             }
             outcome::record(&self.tracker, &client, outcome::state_after(outcome.as_ref()), interrupts).await;
@@ -281,6 +261,9 @@ impl QueryRun<'_> {
         let sql = step.sql.clone();
         self.time_zone = step.time_zone.clone().or(self.time_zone.take());
         self.tracker.set_sql(&sql);
+        if let Target::Folder(export) = &step.target {
+            interrupts.guard(self.write_to_folder(export)).await?;
+        }
         let delivers = self.args.detach || self.monitor.has_output() || self.save.is_some();
         self.only_reads = !delivers && is_plainly_a_query(&sql);
         let checking = CheckedQuery::check(sql.clone(), self.environment(), self.planner());
@@ -370,6 +353,21 @@ impl QueryRun<'_> {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Gives a statement that writes to a plain folder that folder as its output.
+    async fn write_to_folder(&mut self, export: &Export) -> Result<()> {
+        if self.args.detach || self.name.repeatable {
+            return Err(Failure::invalid(
+                "--detach and --request-id are not for an INSERT into a plain folder",
+            )
+            .into());
+        }
+        self.refuse_destination()?;
+        self.tracker.set_output(export.location.as_ref());
+        let options = OutputOptions::of_statement(export).await?;
+        self.tracker.set_output(&options.path);
+        self.monitor.write_to_folder(options).await
     }
 
     async fn use_schema(&mut self, schema: &SchemaName) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Recognizes a request whose id has been used before.
 
-use tidewater_client::{CheckedQuery, Client, ExplainMode, JobOptions, OutputRequest};
+use tidewater_client::{CheckedQuery, Client, ExplainMode};
 use tidewater_types::{Failure, FailureKind};
 
 use super::QueryRun;
@@ -29,37 +29,6 @@ impl QueryRun<'_> {
         self.monitor.succeed_locally(Some(0));
         note("The table records that this request has changed it, so nothing new runs.");
         Ok(true)
-    }
-
-    /// Prepares a retry to refill an emptied output without its job, whose result has expired. It returns false if that is not
-    /// needed, or if the client cannot compute the same rows.
-    pub(super) async fn prepare_refill(
-        &mut self,
-        client: &Client,
-        query: &mut CheckedQuery,
-        options: &JobOptions,
-    ) -> Result<bool> {
-        if self.save.is_some() || !self.monitor.lacks_expired_result(client).await? {
-            return Ok(false);
-        }
-        let first_try = client.request_state(self.name.id).await?.first_try;
-        if let Some(first) = first_try {
-            query.bind_as(client, first).await?;
-        }
-        let retry = query.fingerprint(options);
-        // A retry is also recognized if its input has been emptied.
-        let original = client.job_fingerprint(self.name.id).await?;
-        let Some(original) = original.filter(|it| query.is_tiny() && it.has_inputs_of(&retry)) else {
-            return Ok(false);
-        };
-        if original.bound.is_none() {
-            self.monitor.record_old_digests();
-        }
-        first_try.inspect(|&first| self.monitor.deliver_as(client, first));
-        self.require_claim(client);
-        query.waive_job();
-        self.check_delivery(query)?;
-        self.monitor.bind_to_request(OutputRequest::Local(retry)).map(|()| true)
     }
 
     /// Takes on the id to which the request id has passed, and returns whether there is one.

@@ -69,9 +69,6 @@ impl Frontend for Steps<'_, '_> {
             }
             let fingerprint = query.fingerprint(options);
             run.is_retry = interrupts.guard(client.recognize(run.name.id, fingerprint)).await?;
-            if run.is_retry && interrupts.guard(run.prepare_refill(client, query, options)).await? {
-                return Ok(None);
-            }
             if run.is_retry {
                 interrupts.guard(run.monitor.bind_to_accepted_job(client, Some(fingerprint))).await?;
                 return run
@@ -79,14 +76,13 @@ impl Frontend for Steps<'_, '_> {
                     .await
                     .map(Some);
             }
-            if run.monitor.has_output() && !interrupts.guard(client.has_format_14()).await? {
-                run.monitor.record_old_digests();
-            }
             run.monitor.bind_to_request(OutputRequest::New(fingerprint))?;
             run.new_request = Some(fingerprint);
         }
         if !query.has_jobs() {
             run.tracker.start(client);
+        } else if run.args.cluster.is_some() {
+            interrupts.guard(run.monitor.record_baseline(client, run.name, &run.tracker)).await?;
         }
         if !(run.args.detach
             || run.name.repeatable
@@ -231,7 +227,7 @@ impl QueryRun<'_> {
             note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
         }
         if let Some(job) = &mut prepared {
-            interrupts.guard(self.monitor.record_origin(client, self.name, job)).await?;
+            self.monitor.record_origin(client, job);
             if !self.args.detach {
                 job.allow_restart(self.name);
             }

@@ -12,13 +12,13 @@ use arrow::util::display::FormatOptions;
 use bzip2::write::BzEncoder;
 use flate2::write::GzEncoder;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use tidewater_client::{Compression, CsvFormat, TextFormat};
 use tidewater_datasource::{SUCCESS_MARKER, is_exported_file_name};
+use tidewater_sql::{Compression, CsvFormat, TextFormat};
 use tidewater_types::Failure;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-pub fn convert(
+pub(super) fn convert(
     parquet: &Path,
     folder: &Path,
     format: &TextFormat,
@@ -104,7 +104,7 @@ fn texts(values: &ArrayRef, zone: &str) -> Result<StringArray> {
         }
         DataType::Decimal128(_, 7..) => edited(cast(values, &DataType::Utf8)?, &with_exponent),
         other if other.is_nested() || matches!(other, DataType::Binary | DataType::Duration(_)) => {
-            return Err(format!("CSV cannot have {}", tidewater_client::sql_type_name(other)).into());
+            return Err(format!("CSV cannot have {}", tidewater_sql::sql_type_name(other)).into());
         }
         _ => tidewater_expr::to_text(values)?.as_string().clone(),
     })

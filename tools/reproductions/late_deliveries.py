@@ -1,0 +1,337 @@
+"""Retries and `job wait`, which publish a request once, and only if its partitions are as it first saw them."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+
+from fixtures.changing import said
+from fixtures.retrying import BY_DAY, killed_at, rows, run
+from fixtures.services import s3
+from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
+from output import stopped_at
+
+FORMATS = "parquet", "delta"
+STEPS = "mkdir", "fsync", "rename", "renameat", "renameat2", "linkat", "flock", "unlinkat"
+
+
+class Output:
+    """A table of days with two folders above it, and requests that replace its days."""
+
+    def __init__(self, folder, cluster, kind, name):
+        self.folder, self.cluster, self.kind, self.name = folder, cluster, kind, f"{kind}-{name}"
+        self.path = folder / self.name / "above/out"
+
+    def request(self, value, *days):
+        sql = " UNION ALL ".join(f"SELECT {day} AS day, '{value}' AS v" for day in days or [1])
+        return sql, "--output", self.path, "--output-format", self.kind, *BY_DAY, *self.cluster, f"--request-id={self.name}-{value}"
+
+    def attempt(self, value, *days):
+        return run(self.folder, *self.request(value, *days))
+
+    def write(self, value, *days):
+        ok(self.attempt(value, *days))
+
+    def begin(self, value, *days):
+        """Kills a request's client while it stages the rows of its job."""
+        assert killed_at(self.folder, "fsync", 1, *self.request(value, *days))
+
+    def rows(self):
+        return rows(self.folder, f"SELECT day, v FROM '{self.path}'")
+
+    def commits(self):
+        return sorted(self.path.glob("_delta_log/*.json"))
+
+
+def copy_back(path, kept):
+    shutil.rmtree(path)
+    shutil.copytree(kept, path)
+
+
+@case
+def a_late_delivery_undoes_no_rollback(folder):
+    """However a table was rolled back after the request began, and whatever has happened to its folders since.
+
+    Bug: 1900
+    """
+    def moved_back(out, kept):
+        out.path.rename(out.path.with_name("bad"))
+        kept.rename(out.path)
+        for place in out.path, out.path.parent:
+            (place / "_entry").mkdir()
+
+    def mounted(out, kept):
+        subprocess.run(["mount", "--bind", kept.parent, out.path.parent], check=True)
+        mounts.callback(subprocess.run, ["umount", out.path.parent], check=True)
+
+    def linked(out, kept):
+        shutil.rmtree(out.path)
+        out.path.symlink_to(kept)
+
+    def overwritten_in_place(out, kept):
+        file = next(out.path.glob("day=1/*.parquet"))
+        before = file.stat()
+        file.write_bytes(next(kept.glob("day=1/*.parquet")).read_bytes())
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        assert file.stat().st_size == before.st_size
+
+    def log_cut(out, _):
+        out.commits()[-1].unlink()
+
+    def log_cut_and_continued(out, _):
+        out.commits()[-1].unlink()
+        out.write("other", 3)
+
+    def restored(out, _):
+        ok(run(folder, "RESTORE t VERSION AS OF 0", f"--table=t={out.path}"))
+
+    common = moved_back, mounted, linked, lambda out, kept: copy_back(out.path, kept)
+    rollbacks = {
+        "parquet": [*common, overwritten_in_place, lambda out, kept: copy_back(out.path / "day=1", kept / "day=1")],
+        "delta": [*common, log_cut, log_cut_and_continued, restored],
+    }
+    with local_cluster(folder, workers=1) as cluster, contextlib.ExitStack() as mounts:
+        for kind in FORMATS:
+            for number, roll_back in enumerate(rollbacks[kind]):
+                out = Output(folder, cluster, kind, number)
+                out.write("yes")
+                kept = shutil.copytree(out.path, folder / out.name / "kept/out")
+                out.write("bad")
+                out.begin("late")
+                roll_back(out, kept)
+                done = tidewater("job", "wait", f"--request-id={out.name}-late", "--output", out.path, *BY_DAY, *cluster) if number % 2 else out.attempt("late")
+                expect(done.returncode == 1 and "may be newer" in done.stderr and out.rows()[0] == "1,yes", f"{out.name}: {out.rows()}, {said(done)}")
+
+
+@case
+def a_late_delivery_to_s3_undoes_no_rollback(folder):
+    """Copied objects and an unreadable commit hide no change.
+
+    Bug: 1900, 2055
+    """
+    with s3(folder) as proxy, local_cluster(folder, workers=1, env=dict(os.environ)) as cluster:
+        def refuse(is_refused):
+            class Refusing(healthy):
+                def forward(self):
+                    self.send_error(403) if is_refused(self.command, self.path) else super().forward()
+
+                do_GET = do_POST = do_PUT = forward
+
+            proxy.server.RequestHandlerClass = Refusing
+
+        healthy = proxy.server.RequestHandlerClass
+        for name, wanted in ("control", "1,late"), ("copied", "1,good"), ("unreadable", "1,good"):
+            out, on_disk = Output(folder, cluster, "delta", name), folder / f"s3/lake/{name}"
+            out.path = f"s3://lake/{name}"
+            table = f"--table=t={out.path}#format=delta"
+            ok(run(folder, "CREATE TABLE t PARTITIONED BY (day) TBLPROPERTIES ('delta.checkpointInterval' = '1') AS SELECT 1 AS day, 'good' AS v", table))
+            kept = shutil.copytree(on_disk, folder / name)
+            out.write("bad")
+            refuse(lambda method, _: method == "PUT")
+            assert out.attempt("late").returncode == 4
+            refuse(lambda *_: False)
+            if name == "copied":
+                copy_back(on_disk, kept)
+            elif name == "unreadable":
+                ok(run(folder, "RESTORE t TO VERSION AS OF 0; COMMENT ON TABLE t IS 'restored'; COMMENT ON TABLE t IS 'checked'", table))
+                refuse(lambda _, path: f"/_delta_log/{2:020}.json" in path)
+            done = out.attempt("late")
+            refuse(lambda *_: False)
+            expect(out.rows() == [wanted] and (done.returncode == 0) == (name == "control"), f"{name}: {out.rows()}, {said(done)}")
+
+
+@case
+def a_late_delivery_minds_only_its_own_partitions(folder):
+    """Rights, owners, file times, neighbours and other partitions are no conflict.
+
+    Bug: 1930
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in FORMATS:
+            out = Output(folder, cluster, kind, "t")
+            out.write("old", 1, 2)
+            out.begin("late", 1, 3)
+            out.write("other", 2, 4)
+            ok(run(folder, "SELECT 1 AS n", "--output", out.path.with_name("neighbour")))
+            out.path.parent.rename(folder / "aside")
+            (folder / "aside").rename(out.path.parent)
+            for path in folder / out.name, *(folder / out.name).rglob("*"):
+                path.chmod(path.stat().st_mode | 0o020)
+                os.chown(path, -1, 1234)
+                os.utime(path, (4e9, 4e9))
+            done = out.attempt("late", 1, 3)
+            expect((done.returncode, out.rows()) == (0, ["1,late", "2,other", "3,late", "4,other"]), f"{kind}: {out.rows()}, {said(done)}")
+
+
+@case
+def a_late_delivery_does_not_refill_a_partition_that_was_deleted(folder):
+    """That holds whether the request named its output at once or only later.
+
+    Bug: 2052
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in FORMATS:
+            for is_named in True, False:
+                out = Output(folder, cluster, kind, is_named)
+                out.write("old", 1, 2)
+                if is_named:
+                    out.begin("late")
+                else:
+                    ok(run(folder, out.request("late")[0], *out.request("late")[-3:], "--detach"))
+                if kind == "delta":
+                    ok(run(folder, "DELETE FROM t WHERE day = 1", f"--table=t={out.path}"))
+                else:
+                    shutil.rmtree(out.path / "day=1")
+                done = out.attempt("late")
+                expect((done.returncode, out.rows()) == (1, ["2,old"]), f"{out.name}: {out.rows()}, {said(done)}")
+
+
+@case
+def an_output_that_is_named_later_only_gains_partitions(folder):
+    """The result of a detached job creates an output, or adds a partition that it never had. It replaces none."""
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in FORMATS:
+            out = Output(folder, cluster, kind, "t")
+            for value, day, code in ("first", 1, 0), ("second", 2, 0), ("third", 1, 1):
+                sql, *flags = out.request(value, day)
+                ok(run(folder, sql, *flags[-3:], "--detach"))
+                done = tidewater("job", "wait", *flags)
+                expect(done.returncode == code, f"{kind}, {value}: {said(done)}")
+            expect(out.rows() == ["1,first", "2,second"], f"{kind}: {out.rows()}")
+
+
+@case
+def a_request_that_was_killed_before_its_last_job_spares_a_correction(folder):
+    """What the request first saw is recorded before its first job."""
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in FORMATS:
+            for day, wanted in (1, (1, ["1,fix"])), (2, (0, ["1,late", "2,fix"])):
+                out = Output(folder, cluster, kind, day)
+                out.write("old")
+                sql, *flags = out.request("late")
+                slow = f"{sql} LIMIT (SELECT count(DISTINCT md5(CAST(i AS VARCHAR))) FROM generate_series(1, 3000000) AS g(i))"
+
+                def states():
+                    return {job["job_state"] for job in json.loads(ok(tidewater("job", "list", "--json", *cluster)).stdout)}
+
+                with subprocess.Popen(list(map(str, [options.binary, "run", slow, *flags])), stderr=subprocess.DEVNULL) as client:
+                    wait(lambda: "running" in states(), "the first job")
+                    client.kill()
+                out.write("fix", day)
+                done = run(folder, slow, *flags)
+                assert "accepted before" not in done.stderr, "the client was killed too late"
+                expect((done.returncode, out.rows()) == wanted, f"{out.name}: {out.rows()}, {said(done)}")
+
+
+def kill_at_every_step(folder, kind, prepare, days=(1, 2), mode=BY_DAY):
+    """Kills a request before each of its changes to a folder, and its first retry at the same step. Yields the output and the request."""
+    with local_cluster(folder, workers=1) as cluster:
+        kills = 0
+        for call in STEPS:
+            for step in range(1, 100):
+                prepare(out := Output(folder, cluster, kind, f"{call}-{step}"))
+                request = [word for word in out.request("new", *days) if word not in BY_DAY or word in mode]
+                if not killed_at(folder, call, step, *request):
+                    break
+                kills += 1
+                if step % 2:
+                    killed_at(folder, call, step, *request)
+                yield out, request
+        assert kills >= 10, kills
+
+
+def expect_one_write_after_every_kill(folder, kind, prepare, wanted, **more):
+    for out, request in kill_at_every_step(folder, kind, prepare, **more):
+        done = run(folder, *request)
+        expect((done.returncode, out.rows()) == (0, wanted), f"{out.name}: {said(done)}")
+
+
+@case
+def a_new_folder_is_written_once_after_a_kill_at_any_step(folder):
+    """The retry confirms the write or finishes it."""
+    expect_one_write_after_every_kill(folder, "parquet", lambda _: None, ["1,new", "2,new"], mode=BY_DAY[:2])
+
+
+@case
+def an_emptied_folder_is_filled_once_after_a_kill_at_any_step(folder):
+    """A replacement that has made no swap yet is not taken for one whose partitions were deleted."""
+    def emptied(out):
+        out.write("old")
+        shutil.rmtree(out.path / "day=1")
+
+    for name, mode in ("exchanged", BY_DAY[:2]), ("replaced", BY_DAY):
+        (folder / name).mkdir()
+        expect_one_write_after_every_kill(folder / name, "parquet", emptied, ["1,new", "2,new"], mode=mode)
+
+
+@case
+def partitions_are_replaced_once_after_a_kill_at_any_step(folder):
+    """The retry confirms the write or finishes it."""
+    expect_one_write_after_every_kill(folder, "parquet", lambda out: out.write("old", 1, 3), ["1,new", "2,new", "3,old"])
+
+
+@case
+def a_delta_table_is_written_once_after_a_kill_at_any_step(folder):
+    """The retry confirms the commit or makes it."""
+    for name, mode, wanted in ("appended", BY_DAY[:2], ["1,new", "1,old", "2,new"]), ("replaced", BY_DAY, ["1,new", "2,new"]):
+        (folder / name).mkdir()
+        expect_one_write_after_every_kill(folder / name, "delta", lambda out: out.write("old"), wanted, mode=mode)
+
+
+@case
+def no_retry_publishes_again_what_was_removed_after_a_kill_at_any_step(folder):
+    """If the killed attempt has published, removing the output restores just what the request first saw. Only its ticket tells."""
+    for kind in FORMATS:
+        (folder / kind).mkdir()
+        outcomes = set()
+        for out, request in kill_at_every_step(folder / kind, kind, lambda _: None):
+            is_published = bool(out.commits() or list(out.path.glob("day=*")))
+            if is_published:
+                shutil.rmtree(out.path)
+            done = run(folder, *request)
+            outcomes.add(is_published)
+            found = done.returncode, bool(out.commits() or list(out.path.glob("day=*")))
+            expect(found == ((4, False) if is_published else (0, True)), f"{out.name}: {said(done)}")
+        assert outcomes == {True, False}
+
+
+@case
+def an_attempt_that_stalls_before_it_publishes_is_overtaken(folder):
+    """Its retry publishes. When it goes on, it confirms that write, and does not undo a later one."""
+    with local_cluster(folder, workers=1) as cluster:
+        for name in "new", "old":
+            out = Output(folder, cluster, "parquet", name)
+            out.path.parent.mkdir(parents=True)
+            if name == "old":
+                out.write("old")
+            with stopped_at(folder / "trace", out.path.parent, "fsync", "run", *out.request("first")) as stalled:
+                assert list(out.path.parent.glob(".tidewater-staged-*/ready")), "the client has not staged its files"
+                out.write("first")
+                out.write("later")
+            expect((stalled.returncode, out.rows()) == (0, ["1,later"]), f"{name}: exit {stalled.returncode}, and {out.rows()}")
+
+
+@case
+def an_output_that_was_emptied_or_removed_needs_a_new_request_id(folder):
+    """The old id is refused with exit code 4, since it has published. Another output may still get a copy."""
+    with s3(folder), local_cluster(folder, workers=1, env=dict(os.environ)) as cluster:
+        for kind, place, pattern in [(kind, place, pattern) for kind in FORMATS for place in ("local", "s3") for pattern in ("out", "out/[!.]*")]:
+            name = f"{kind}-{place}-{len(pattern)}"
+            root = folder / ("s3/lake" if place == "s3" else "") / name
+            flags = "--output-format", kind, "--partition-by=day", *cluster
+
+            def export(output, request, name=name, flags=flags, url="s3://lake" if place == "s3" else folder):
+                return run(folder, "SELECT 1 AS day, 2 AS n", f"--output={url}/{name}/{output}", f"--request-id={name}-{request}", *flags)
+
+            ok(export("out", "old"))
+            for path in list(root.glob(pattern)):
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+            done = export("out", "old")
+            expect(done.returncode == 4 and "new request id" in done.stderr and not list(root.rglob("*.parquet")), f"{name}: {said(done)}")
+            ok(export("copy", "old"))
+            ok(export("out", "new"))
+
+
+if __name__ == "__main__":
+    main()
