@@ -40,6 +40,8 @@ pub struct ChangeIntent {
     pub columns: Schema,
     /// Each partition's column and transform: those of a new table, or those that an overwrite of partitions takes the table to have.
     pub partition_by: Vec<(String, String)>,
+    /// The columns that the statement takes for plain partition columns of the table.
+    pub named_partition_columns: Vec<String>,
     /// Whether it inserts rows without giving every column a value.
     pub needs_defaults: bool,
     /// The comments and the properties of a new table, or the comments of new columns.
@@ -61,7 +63,11 @@ impl ChangeIntent {
         let folded = |fields: &[(String, String)]| {
             BTreeSet::from_iter(fields.iter().map(|(column, it)| (column.to_lowercase(), it.clone())))
         };
-        if self.operation != TableOperation::Overwrite
+        let is_plain =
+            |name: &&String| folded(partitions).contains(&(name.to_lowercase(), "identity".into()));
+        if let Some(name) = self.named_partition_columns.iter().find(|name| !is_plain(name)) {
+            return Err(format!("has no plain partition column {name}, which PARTITION names"));
+        } else if self.operation != TableOperation::Overwrite
             || self.partition_by.is_empty()
             || folded(&self.partition_by) == folded(partitions)
         {

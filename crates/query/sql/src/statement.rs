@@ -32,6 +32,8 @@ pub struct StatementSummary {
     pub declared_types: Vec<Option<DeclaredType>>,
     /// The PARTITIONED BY of a CREATE TABLE, or the PARTITION of an overwrite that [replaces partitions](StatementKind::Change).
     pub partition_by: Vec<PartitionField>,
+    /// In the Spark dialect, the PARTITION of an overwrite or a TRUNCATE, which the caller must compare with the table's own.
+    pub partition_clause: crate::PartitionClause,
     /// The comments and the properties of a new table, or the comments of new columns.
     pub description: TableDescription,
     /// The USING of a CREATE TABLE: `delta` or `iceberg`.

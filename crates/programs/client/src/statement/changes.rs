@@ -183,6 +183,7 @@ impl CheckedQuery {
                 .iter()
                 .map(|it| (it.column.clone(), it.transform.clone()))
                 .collect(),
+            named_partition_columns: self.summary.partition_clause.columns().cloned().collect(),
             needs_defaults: listed.is_some_and(|count| count < result.fields().len()),
             description: self.summary.description.clone(),
             alteration,

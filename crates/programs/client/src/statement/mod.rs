@@ -246,6 +246,7 @@ impl CheckedQuery {
             self.listed_rows.insert(tidewater_sql::SHOWN_ROWS.into(), rows);
         }
         self.check_added_columns()?;
+        self.check_partition_clause()?;
         // Only as jobs do swaps take turns.
         self.needs_job |= self.swapped_snapshot().is_some();
         self.bind_opened().await

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use crate::environment::{QueryEnvironment, columns_of};
 use futures::{StreamExt, TryStreamExt};
 use tidewater_control::protocol::{CatalogEntry, CatalogVersion, is_same_name};
-use tidewater_sql::{StarredView, StatementKind, TableName, TableRef};
+use tidewater_sql::{PARTITION_COLUMN_KEY, StarredView, StatementKind, TableName, TableRef};
 use tidewater_types::{
     Alteration, Definition, Failure, NameAction, NameChange, NameScope, Namespace, ObjectKind, TableState,
 };
@@ -304,6 +304,19 @@ impl CheckedQuery {
         };
         self.target = Some(TargetTable { name, scope, version });
         Ok(())
+    }
+
+    /// Refuses an overwrite or a TRUNCATE whose PARTITION does not fit the columns that its cluster table was partitioned by.
+    pub(super) fn check_partition_clause(&self) -> Result<(), Failure> {
+        let Some(table) = self.changed_snapshot() else { return Ok(()) };
+        let marked = crate::written_types::with_partition_marks(&table.schema());
+        let columns = marked.fields().iter().filter(|it| it.metadata().contains_key(PARTITION_COLUMN_KEY));
+        let clause = &self.summary.partition_clause;
+        match &Vec::from_iter(columns.map(|it| it.name().clone()))[..] {
+            // Only the clause says what the partitions of such a table are, as for dbt's models.
+            [] if clause.is_dynamic => Ok(()),
+            columns => clause.check(columns),
+        }
     }
 
     /// Opens the tables that the names have been resolved to. Returns false if the name of the table to change has

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::queries::column_type;
 pub(crate) use self::syntax::{column_name, is_by_name, partition_field, respell};
 use crate::bind::RelationName;
+use crate::spark::PartitionClause;
 use crate::statement::TargetColumns;
 
 pub const ALL_FILES: &str = "all files of the target";
@@ -77,6 +78,7 @@ pub struct Change {
     new_rows: Option<NewRows>,
     /// The values in its PARTITION, which must read no column of the target.
     partition_values: Vec<ast::Expr>,
+    pub partition_clause: PartitionClause,
 }
 
 struct Source {

@@ -11,6 +11,7 @@ use super::{Change, Clause, NewRows, PartitionField, Source, Values};
 use crate::bind::{RelationName, call_of, column_default, parts_of};
 use crate::context::CHOOSE;
 use crate::parse::{refuse, table_name};
+use crate::spark::PartitionClause;
 use crate::statement::StatementKind;
 
 const BY_NAME_QUOTE: char = '[';
@@ -76,6 +77,11 @@ impl Change {
             .collect()
     }
 
+    /// Whether its PARTITION has a column in parentheses.
+    pub fn has_unused_partition_column(&self) -> bool {
+        self.new_rows.iter().any(|it| it.dynamic_partition.len() < self.partition_clause.without_values.len())
+    }
+
     /// Returns the table's name, and a change that does nothing to it.
     fn of_table(table: &ast::ObjectName, alias: Option<RelationName>) -> Result<(String, Self)> {
         let change = Self {
@@ -85,6 +91,7 @@ impl Change {
             unmatched: Vec::new(),
             inserts: Vec::new(),
             partition_values: Vec::new(),
+            partition_clause: PartitionClause::default(),
             new_rows: None,
         };
         Ok((table_name(table)?, change))
@@ -213,9 +220,18 @@ fn overwrite(insert: &ast::Insert) -> Result<(String, Change)> {
     let name_in =
         |entry: &Expr| if let Expr::Identifier(name) = entry { Some(name.value.clone()) } else { None };
     let dynamic_partition = Vec::from_iter(entries.iter().filter_map(name_in));
-    entries.retain(|entry| name_in(entry).is_none());
+    // The Spark dialect writes `(column)` for one that a static overwrite leaves without a value.
+    let unvalued = |entry: &Expr| if let Expr::Nested(name) = entry { name_in(name) } else { name_in(entry) };
+    let without_values = Vec::from_iter(entries.iter().filter_map(unvalued));
+    entries.retain(|entry| unvalued(entry).is_none());
     let partition = entries.iter().map(constant).collect::<Result<Vec<_>>>()?;
     let (name, mut change) = emptying(table, &partition)?;
+    change.partition_clause = PartitionClause {
+        without_values,
+        is_dynamic: !dynamic_partition.is_empty(),
+        is_of_overwrite: true,
+        ..change.partition_clause
+    };
     change.new_rows = Some(NewRows { query, columns, partition, dynamic_partition });
     Ok((name, change))
 }
@@ -258,6 +274,7 @@ fn emptying(table: &ast::ObjectName, partition: &[(String, Expr)]) -> Result<(St
     };
     let condition = all_of(partition.iter().map(is_replaced));
     change.partition_values = partition.iter().map(|(_, value)| value.clone()).collect();
+    change.partition_clause.with_values = partition.iter().map(|(name, _)| name.clone()).collect();
     change.unmatched.push(Clause { condition, values: None });
     Ok((name, change))
 }

@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::PartitionClause;
 use super::lexer::{quoted, string_literal};
 use super::statements::{Outcome, unsupported};
 use crate::functions::spark::STRICTLY;
@@ -98,6 +99,8 @@ pub struct Insert {
     pub(super) is_dynamic: bool,
     /// The columns to which PARTITION gives a value, with its SQL.
     pub(super) constants: Vec<(String, String)>,
+    /// The other columns in PARTITION.
+    pub(super) without_values: Vec<String>,
     pub(super) columns: Vec<String>,
     pub(super) is_by_name: bool,
     pub(super) query: String,
@@ -169,6 +172,13 @@ impl Insert {
         } else if self.is_by_name {
             return unsupported("BY NAME for a table that is a plain folder");
         }
+        let clause = PartitionClause {
+            with_values: self.constants.iter().map(|it| it.0.clone()).collect(),
+            without_values: self.without_values.clone(),
+            is_dynamic: self.is_dynamic,
+            is_of_overwrite: self.overwrites,
+        };
+        clause.check(&Vec::from_iter(table.partition_columns.iter().map(|it| it.0.clone())))?;
         let constant =
             |column: &Column| self.constants.iter().find(|it| it.0.eq_ignore_ascii_case(&column.0));
         let fixed = table.partition_columns.iter().map_while(|it| Some((it, &constant(it)?.1)));

@@ -2,7 +2,7 @@
 
 use super::Target;
 use super::folders::{Compression, CsvFormat, Export, Insert, TextFormat};
-use super::lexer::{Token, quoted, respell};
+use super::lexer::{Token, quoted};
 use super::settings::{HIVE_DYNAMIC_MODE, OVERWRITE_MODE};
 use super::statements::{Outcome, Reader, Statement, unsupported};
 use super::tables::Options;
@@ -30,12 +30,10 @@ impl Reader<'_> {
         self.takes("TABLE");
         let is_dynamic = self.session.has(OVERWRITE_MODE, "dynamic");
         let mut insert = Insert { table: self.table()?, overwrites, is_dynamic, ..Insert::default() };
-        let mut dynamic = Vec::new();
-        for mut entry in if self.takes("PARTITION") { self.list()? } else { Vec::new() } {
-            let name = entry.name()?;
-            match entry.takes("=") {
-                true => insert.constants.push((name, respell(entry.rest)?)),
-                false => entry.end().map(|()| dynamic.push(quoted(&name)))?,
+        for (name, value) in self.partition_entries()? {
+            match value {
+                Some(value) => insert.constants.push((name, value)),
+                None => insert.without_values.push(name),
             }
         }
         if self.takes("IF NOT EXISTS") || self.takes("REPLACE") {
@@ -52,6 +50,7 @@ impl Reader<'_> {
             insert.columns = names.collect::<Outcome<_>>()?;
         }
         insert.query = self.source(ctes)?;
+        let dynamic = &insert.without_values;
         let has_mode = is_dynamic || self.session.has(OVERWRITE_MODE, "static");
         if overwrites && is_dynamic && dynamic.is_empty() && insert.constants.is_empty() {
             insert.refusal = Some(
@@ -66,18 +65,18 @@ impl Reader<'_> {
             ));
         } else if overwrites
             && !has_mode
-            && insert.constants.len() + dynamic.len() != insert.constants.len()
+            && !dynamic.is_empty()
             && self.session.has(HIVE_DYNAMIC_MODE, "nonstrict")
         {
             insert.refusal = Some(format!(
                 "this is no Hive table, so {HIVE_DYNAMIC_MODE} does not apply: set {OVERWRITE_MODE}"
             ));
         }
-        Ok(Statement::Targeted(into_table(&insert, dynamic), Target::Table(insert)))
+        Ok(Statement::Targeted(into_table(&insert), Target::Table(insert)))
     }
 
     fn source(&mut self, ctes: &[Token]) -> Outcome<String> {
-        let (ctes, query) = (respell(ctes)?, respell(self.rest)?);
+        let (ctes, query) = (Reader { rest: ctes, ..*self }.respelled()?, self.respelled()?);
         let has_own_ctes = self.rest.first().is_some_and(|it| it.is("with"));
         let query = if has_own_ctes && !ctes.is_empty() { format!("({query})") } else { query };
         Ok(format!("{ctes} {query}"))
@@ -116,12 +115,12 @@ impl Reader<'_> {
             other => return unsupported(format!("writing the format {other}")),
         };
         options.finish()?;
-        Ok(Export { location: self.location(&location)?, text, ..Export::default() })
+        Ok(Export { location: self.session.path_of(&location)?, text, ..Export::default() })
     }
 }
 
 /// The statement for a table that is not a plain folder.
-fn into_table(insert: &Insert, dynamic: Vec<String>) -> String {
+fn into_table(insert: &Insert) -> String {
     let Insert { table, constants, query, .. } = insert;
     let query = if insert.is_by_name { &format!("BY NAME {query}") } else { query };
     let in_parentheses = |before: &str, list: Vec<String>| match list.is_empty() {
@@ -130,9 +129,12 @@ fn into_table(insert: &Insert, dynamic: Vec<String>) -> String {
     };
     let mut columns = Vec::from_iter(insert.columns.iter().map(|it| quoted(it)));
     if insert.overwrites {
-        // A static overwrite replaces all that the constants select, whichever partitions the result has.
+        // A static overwrite replaces all that the constants select, whichever partitions the result has. Its other columns
+        // are in parentheses, so that they are only compared with the table's.
+        let unvalued =
+            |name: &String| if insert.is_dynamic { quoted(name) } else { format!("({})", quoted(name)) };
         let constants = constants.iter().map(|(name, value)| format!("{} = {value}", quoted(name)));
-        let partition = constants.chain(dynamic.into_iter().filter(|_| insert.is_dynamic)).collect();
+        let partition = constants.chain(insert.without_values.iter().map(unvalued)).collect();
         return format!(
             "INSERT OVERWRITE {table}{}{} {query}",
             in_parentheses("", columns),

@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use tidewater_types::Failure;
 
+use super::SparkSession;
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Kind {
     /// A keyword, a name or a number.
@@ -16,6 +18,8 @@ pub enum Kind {
     /// A string, with its value.
     Text(String),
     Symbol,
+    /// A `?`, with the number of its value. That follows from its place as it was written, and a statement's parts may move.
+    Parameter(usize),
     /// A string, a name or a comment that the text ends in.
     Unclosed,
 }
@@ -48,6 +52,14 @@ impl Token<'_> {
         }
     }
 
+    pub fn is_number(&self) -> bool {
+        self.kind == Kind::Word && number_length(self.text) > 0
+    }
+
+    pub fn starts_line(&self) -> bool {
+        self.gap.contains('\n')
+    }
+
     /// A comment leaves only its line ends, so that an error has the line that the user sees.
     fn push_gap(&self, out: &mut String) {
         match self.gap.trim().is_empty() {
@@ -60,8 +72,13 @@ impl Token<'_> {
 pub fn tokenize(sql: &str) -> Vec<Token<'_>> {
     let mut tokens: Vec<Token> = Vec::new();
     let mut at = 0;
+    // These two are about the statement that is being read.
+    let mut is_set = false;
+    let mut parameters = 0;
     loop {
-        let gap = &sql[at..at + gap_length(&sql[at..])];
+        // As in `SET source=/data/*/scans`, where no comment begins.
+        let is_glob = is_set && sql[at..].starts_with("/*");
+        let gap = &sql[at..at + if is_glob { 0 } else { gap_length(&sql[at..]) }];
         at += gap.len();
         let rest = &sql[at..];
         let Some(first) = rest.chars().next() else { return tokens };
@@ -74,14 +91,24 @@ pub fn tokenize(sql: &str) -> Vec<Token<'_>> {
                 None => (Kind::Unclosed, rest.len()),
             },
             '`' => quoted_name(rest),
-            '/' if rest.starts_with("/*") => (Kind::Unclosed, rest.len()),
+            '/' if rest.starts_with("/*") && !is_glob => (Kind::Unclosed, rest.len()),
+            '?' => (Kind::Parameter(parameters + 1), 1),
             '.' if !follows_name && rest[1..].starts_with(|it: char| it.is_ascii_digit()) => {
                 (Kind::Word, word_length(rest))
             }
             _ if is_part_of_word(first) => (Kind::Word, word_length(rest)),
             _ => (Kind::Symbol, first.len_utf8()),
         };
-        tokens.push(Token { kind, text: &rest[..length], gap, range: at..at + length });
+        let token = Token { kind, text: &rest[..length], gap, range: at..at + length };
+        match (&token.kind, tokens.last()) {
+            _ if token.is(";") => (is_set, parameters) = (false, 0),
+            (Kind::Parameter(number), _) => parameters = *number,
+            (_, Some(last)) if last.is("$") => {
+                parameters = parameters.max(token.text.parse::<u16>().map_or(0, usize::from))
+            }
+            (_, last) => is_set |= token.is("set") && last.is_none_or(|it| it.is(";")),
+        }
+        tokens.push(token);
         at += length;
     }
 }
@@ -234,6 +261,14 @@ pub fn as_written(tokens: &[Token]) -> String {
     out.trim_start().into()
 }
 
+/// An unclosed token has all the rest of its script.
+pub fn check_closed(tokens: &[Token]) -> Result<(), Failure> {
+    match tokens.last().filter(|it| it.kind == Kind::Unclosed) {
+        Some(last) => Err(Failure::invalid(format!("syntax error: {:.20} is not closed", last.text))),
+        None => Ok(()),
+    }
+}
+
 pub fn string_literal(value: &str) -> String {
     format!("'{}'", value.replace('\'', "''"))
 }
@@ -243,12 +278,13 @@ pub fn quoted(name: &str) -> String {
 }
 
 /// Writes tokens so that Tidewater's tokenizer finds in them what Spark's does.
-pub fn respell(tokens: &[Token]) -> Result<String, Failure> {
+pub fn respell(tokens: &[Token], session: &SparkSession) -> Result<String, Failure> {
+    check_closed(tokens)?;
     let mut out = String::new();
     let mut at = 0;
     while let Some(token) = tokens.get(at) {
         token.push_gap(&mut out);
-        let (text, length) = respell_first(at.checked_sub(1).map(|it| &tokens[it]), &tokens[at..])?;
+        let (text, length) = respell_first(at.checked_sub(1).map(|it| &tokens[it]), &tokens[at..], session)?;
         // A word before a quote could be taken for a prefix, such as PostgreSQL's E.
         if text.starts_with('\'') && out.ends_with(is_part_of_word) {
             out.push(' ');
@@ -260,7 +296,11 @@ pub fn respell(tokens: &[Token]) -> Result<String, Failure> {
 }
 
 /// Returns the new text of the first tokens, and their number.
-fn respell_first(before: Option<&Token>, tokens: &[Token]) -> Result<(String, usize), Failure> {
+fn respell_first(
+    before: Option<&Token>,
+    tokens: &[Token],
+    session: &SparkSession,
+) -> Result<(String, usize), Failure> {
     const BEFORE_OPERANDS: &str =
         "select distinct where having on by and or not case when then else between as in";
     const UNRESERVED: &str =
@@ -269,9 +309,7 @@ fn respell_first(before: Option<&Token>, tokens: &[Token]) -> Result<(String, us
     let ends_operand =
         before.is_some_and(|it| (it.kind != Kind::Symbol || it.is_any(") ]")) && !it.is_any(BEFORE_OPERANDS));
     Ok(match tokens {
-        [first, ..] if first.kind == Kind::Unclosed => {
-            return Err(Failure::invalid(format!("syntax error: {:.20} is not closed", first.text)));
-        }
+        [Token { kind: Kind::Parameter(number), .. }, ..] => (format!(" ${number} "), 1),
         [first, ..] if is_text(first) => {
             let parts = Vec::from_iter(tokens.iter().take_while(|it| is_text(it)).map(Token::value));
             (string_literal(&parts.concat()), parts.len())
@@ -297,7 +335,7 @@ fn respell_first(before: Option<&Token>, tokens: &[Token]) -> Result<(String, us
                 && path.kind == Kind::Quoted
                 && path.text.contains('/') =>
         {
-            (string_literal(&super::statements::local_path(&path.value())?), 3)
+            (string_literal(&session.path_of(&path.value())?), 3)
         }
         // The parser would take the comma for one that ends a list.
         [first, ..] if before.is_some_and(|it| it.is(",")) && first.is_any(UNRESERVED) => {
@@ -372,8 +410,14 @@ mod tests {
 
     #[test]
     fn no_string_can_end_early_once_it_is_respelled() {
-        let respelled = |sql| respell(&tokenize(sql)).unwrap();
+        let respelled = |sql| respell(&tokenize(sql), &SparkSession::default()).unwrap();
         assert_eq!(respelled(r#"e'\\' , "'" '\''"#), r"e '\' , ''''''");
-        assert!(["$$'$$", "a #'", "'a", "r'a"].iter().all(|sql| respell(&tokenize(sql)).is_err()));
+        assert!(
+            ["$$'$$", "a #'", "'a", "r'a"].iter().all(|sql| respell(
+                &tokenize(sql),
+                &SparkSession::default()
+            )
+            .is_err())
+        );
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::Failure;
 
 use super::folders::{Column, CsvSource, Export, Insert, listed, unknown_columns};
-use super::lexer::{Token, as_written, spark_statements_of, tokenize};
+use super::lexer::{Kind, Token, as_written, spark_statements_of, tokenize};
 use super::statements::{self, Statement};
 use super::{Dialect, settings};
 use crate::{MAX_SQL_BYTES, SessionNames};
@@ -14,13 +14,15 @@ use crate::{MAX_SQL_BYTES, SessionNames};
 /// The names of those views are kept in variables too, with the time zones that they were made in, so that one process can hand all of it to another.
 const TEMPORARY_VIEW: &str = "tidewater.temporary_view.";
 /// A variable whose name is this and the start of a location gives the text that replaces that start.
-pub(super) const RELOCATION: &str = "tidewater.location.";
+const RELOCATION: &str = "tidewater.location.";
 const MAX_VARIABLE_DEPTH: usize = 32;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SparkSession {
     /// As in Spark, variables and settings share their names.
     variables: BTreeMap<String, String>,
+    /// The values with which the session began, and to which RESET returns.
+    first_values: BTreeMap<String, String>,
     /// It follows each USE, since a new table's catalog decides what its clauses mean.
     pub names: SessionNames,
 }
@@ -73,10 +75,10 @@ impl SparkSession {
     pub fn new(variables: &[(String, String)]) -> Result<Self, Failure> {
         let mut session = Self::default();
         variables.iter().try_for_each(|(name, value)| session.set(name, value))?;
-        Ok(session)
+        Ok(Self { first_values: session.variables.clone(), ..session })
     }
 
-    /// With these, [`Self::new`] gives the same session.
+    /// With these, [`Self::new`] gives a session in which a statement means the same.
     pub fn variables(&self) -> impl Iterator<Item = (&String, &String)> {
         self.variables.iter()
     }
@@ -117,7 +119,16 @@ impl SparkSession {
 
     /// One statement may become several steps, or none.
     pub(super) fn translate(&mut self, statement: &str) -> Result<Vec<Step>, Failure> {
-        let text = self.substitute(&as_written(&tokenize(statement)), 0)?;
+        let written = tokenize(statement);
+        // A stray quote or comment in a value would hide the statements after it.
+        let quoted =
+            written.iter().filter(|it| it.kind == Kind::Quoted).map(|it| it.text.matches(';').count());
+        if written[0].is("set") && statement.matches(';').count() > quoted.sum() {
+            return Err(Failure::invalid(
+                "syntax error: a quote or a comment in this SET holds a semicolon. Close it, or put the value in backticks",
+            ));
+        }
+        let text = self.substitute(&as_written(&written), 0)?;
         let mut steps = Vec::new();
         let tokens = tokenize(&text);
         let statements = statements::read(&tokens, self)?;
@@ -125,7 +136,7 @@ impl SparkSession {
         for statement in statements {
             match statement {
                 Statement::Set(name, value) => self.set(&name, &value)?,
-                Statement::Reset(name) => _ = self.variables.remove(&name),
+                Statement::Reset(name) => self.reset(without_namespace(&name))?,
                 Statement::Temporary(view) => {
                     let zone = self.time_zone().unwrap_or_default().to_owned();
                     self.set(&format!("{TEMPORARY_VIEW}{view}"), &zone)?;
@@ -174,8 +185,27 @@ impl SparkSession {
         self.variables.contains_key(&format!("{TEMPORARY_VIEW}{}", view.to_lowercase()))
     }
 
+    /// Turns a location, as Hadoop spells it, into a path. Whatever comes before a colon in its first part is a scheme.
+    pub(super) fn path_of(&self, written: &str) -> Result<String, Failure> {
+        let location = self.relocated(written);
+        let Some((scheme, rest)) = location.split_once(':').filter(|it| !it.0.contains('/')) else {
+            return plain_path(location);
+        };
+        let host = rest.strip_prefix("//").map(|it| it.split('/').next().unwrap_or_default());
+        match (&*scheme.to_lowercase(), host) {
+            ("s3" | "s3a" | "s3n", Some(bucket)) if !bucket.is_empty() => plain_path(format!("s3:{rest}")),
+            ("file", None | Some("")) if rest.starts_with('/') => {
+                plain_path(rest.strip_prefix("//").unwrap_or(rest).into())
+            }
+            (_, host) => Err(Failure::invalid(format!(
+                "a location in {scheme}: needs --var {RELOCATION}{scheme}:{}=FOLDER",
+                if host.is_some() { "//HOST" } else { "/START" }
+            ))),
+        }
+    }
+
     /// The longest start that ends at a slash applies.
-    pub(super) fn relocated(&self, location: &str) -> String {
+    fn relocated(&self, location: &str) -> String {
         let moved = |(name, value): (&String, &String)| {
             let rest = location.strip_prefix(name.strip_prefix(RELOCATION)?.trim_end_matches('/'))?;
             (rest.is_empty() || rest.starts_with('/'))
@@ -188,6 +218,13 @@ impl SparkSession {
         let name = without_namespace(name);
         settings::check(name, value)?;
         self.variables.insert(name.into(), value.into());
+        Ok(())
+    }
+
+    fn reset(&mut self, name: &str) -> Result<(), Failure> {
+        settings::check_name(name)?;
+        self.variables.remove(name);
+        self.variables.extend(self.first_values.get(name).map(|value| (name.into(), value.clone())));
         Ok(())
     }
 
@@ -223,6 +260,14 @@ impl SparkSession {
     }
 }
 
+/// Refuses a location that Tidewater would read as more than a path.
+fn plain_path(path: String) -> Result<String, Failure> {
+    match path.is_empty() || path.contains('#') || path.starts_with('@') {
+        true => statements::unsupported("a location that is empty, starts with @ or has a #"),
+        false => Ok(path),
+    }
+}
+
 /// Returns the text before the first `${name}`, the name, and the text after it.
 fn first_variable(text: &str) -> Option<[&str; 3]> {
     text.match_indices("${").find_map(|(start, _)| {
@@ -236,4 +281,67 @@ fn first_variable(text: &str) -> Option<[&str; 3]> {
 fn without_namespace(name: &str) -> &str {
     let namespaces = ["hivevar:", "hiveconf:", "spark:", "sparkconf:"];
     namespaces.iter().find_map(|it| name.strip_prefix(it)).unwrap_or(name)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn steps(script: &str) -> Result<usize, Failure> {
+        SparkSession::default().translate_script(script).map(|steps| steps.len())
+    }
+
+    #[test]
+    fn a_missing_semicolon_never_hides_the_next_statement() {
+        for first in [
+            "ANALYZE TABLE t PARTITION (a = 1, b) COMPUTE STATISTICS",
+            "ANALYZE TABLE t COMPUTE STATISTICS FOR COLUMNS a, b",
+            "ANALYZE TABLE t COMPUTE STATISTICS NOSCAN",
+            "CLEAR CACHE",
+            "CACHE TABLE t",
+            "UNCACHE TABLE IF EXISTS s.t",
+            "MSCK REPAIR TABLE t SYNC PARTITIONS",
+            "REFRESH TABLE t",
+            "ALTER TABLE t RECOVER PARTITIONS",
+            "ALTER TABLE t ADD IF NOT EXISTS PARTITION (a = 'x') PARTITION (a = DATE '2027-01-01')",
+            "ALTER TABLE t ADD COLUMNS (a INT)",
+            "ALTER TABLE t WRITE ORDERED BY a DESC NULLS LAST, bucket(4, b)",
+            "ALTER TABLE t WRITE DISTRIBUTED BY PARTITION LOCALLY ORDERED BY (a, b)",
+            "ALTER TABLE t WRITE UNORDERED",
+            "SET day = 2027-01-01",
+            "SET empty =",
+            "SET query = SELECT 1\nUNION ALL\nSELECT 2",
+            "SET source = /data/*/scans/*.parquet",
+            "SET spark.app.name = nightly insert",
+            "RESET day",
+            "CREATE DATABASE d",
+            "TRUNCATE TABLE t PARTITION (a = -1)",
+        ] {
+            let own = steps(first).unwrap();
+            assert_eq!(steps(&format!("{first};\nINSERT INTO t VALUES (1); SET z = */;")).unwrap(), own + 1);
+            assert!(steps(&format!("{first}\nINSERT INTO t VALUES (1)")).is_err(), "{first}");
+        }
+    }
+
+    #[test]
+    fn a_setting_never_hides_the_next_statement() {
+        for script in [
+            "SET a = it's; DROP TABLE t",
+            "SET a = it's; DROP TABLE t; SET b = it's",
+            "SET a = /*/x; DROP TABLE t",
+            "SET a = x--y;\nSELECT 1",
+            "SET spark.sql.shuffle.partitions = 8 DROP TABLE t",
+        ] {
+            assert!(steps(script).is_err(), "{script}");
+        }
+    }
+
+    #[test]
+    fn a_table_has_a_listed_format_and_each_clause_once() {
+        for clauses in ["USING orc", "USING org.example.Other", "STORED AS AVRO", "USING delta USING parquet"]
+        {
+            assert!(steps(&format!("CREATE TABLE t (n INT) {clauses}")).is_err(), "{clauses}");
+        }
+        assert!(steps("CREATE TABLE t (at DATE) USING delta PARTITIONED BY (days(at))").is_err());
+    }
 }

@@ -44,15 +44,37 @@ const IGNORED: &str = "spark.app. spark.broadcast. spark.cores. spark.databricks
     hive.optimize. hive.vectorized. mapred.job. mapred.reduce.tasks mapreduce.job. mapreduce.map. mapreduce.reduce. \
     parquet.block.size parquet.compression";
 
+/// The ends of the names of the ignored settings whose values may have spaces.
+const WITH_FREE_TEXT: [&str; 5] = ["name", "options", "opts", "description", "tags"];
+
+fn starts_with_any(name: &str, list: &str) -> bool {
+    list.split_whitespace().any(|it| name.starts_with(it))
+}
+
+fn is_ignored(name: &str) -> bool {
+    starts_with_any(name.strip_prefix("spark.hadoop.").unwrap_or(name), IGNORED)
+}
+
+/// Spark's names for its settings have one spelling. So RESET of another would leave the setting as it is.
+pub fn check_name(name: &str) -> Result<(), Failure> {
+    let is_other_spelling = |known: &&str| *known != name && known.eq_ignore_ascii_case(name);
+    match LIMITED.iter().map(|it| it.0).chain([TIME_ZONE]).find(is_other_spelling) {
+        Some(known) => Err(Failure::invalid(format!("the setting {name} is spelled {known}"))),
+        None => Ok(()),
+    }
+}
+
 pub fn check(name: &str, value: &str) -> Result<(), Failure> {
-    let starts = |name: &str, list: &str| list.split_whitespace().any(|it| name.starts_with(it));
-    let of_hadoop = name.strip_prefix("spark.hadoop.").unwrap_or(name);
+    check_name(name)?;
+    let is_free_text = WITH_FREE_TEXT.iter().any(|end| name.to_lowercase().ends_with(end));
     match LIMITED.iter().find(|it| it.0 == name) {
         Some((_, values)) if values.contains(&&*value.to_lowercase()) => Ok(()),
         Some((_, values)) => Err(Failure::invalid(format!("{name} can only be {}", values.join(" or ")))),
-        None if name == TIME_ZONE || !starts(&name.to_lowercase(), ENGINES) || starts(of_hadoop, IGNORED) => {
-            Ok(())
+        None if name == TIME_ZONE || !starts_with_any(&name.to_lowercase(), ENGINES) => Ok(()),
+        None if is_ignored(name) && !is_free_text && value.contains(char::is_whitespace) => {
+            Err(Failure::invalid(format!("{name} takes one word, and not {value:.40}")))
         }
+        None if is_ignored(name) => Ok(()),
         None => Err(Failure::invalid(format!(
             "the setting {name} is not supported, and it could change an answer"
         ))),

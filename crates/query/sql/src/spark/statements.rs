@@ -3,14 +3,14 @@
 use datafusion_sql::sqlparser::ast::Ident;
 use tidewater_types::Failure;
 
-use super::lexer::{Kind, Token, as_written, quoted, respell};
-use super::session::RELOCATION;
+use super::lexer::{Kind, Token, as_written, check_closed, quoted, respell};
 use super::{Dialect, SparkSession, Target, settings};
 use crate::resolve::{GLOBAL_PREFIX, NameResolver};
 
-/// The starts of the statements that only keep Spark's caches, statistics and lists of partitions up to date.
-const WITHOUT_EFFECT: [&str; 6] =
-    ["ANALYZE TABLE", "CLEAR CACHE", "MSCK REPAIR", "REFRESH TABLE", "REPAIR TABLE", "UNCACHE TABLE"];
+/// The first words of statements, apart from those of queries.
+const STATEMENT_WORDS: &str = "add alter analyze cache create delete describe drop explain insert merge msck optimize refresh \
+    reset restore set show truncate uncache update use vacuum";
+const QUERY_WORDS: &str = "select with values (";
 
 pub enum Statement {
     Set(String, String),
@@ -25,24 +25,12 @@ pub enum Statement {
 pub(super) type Outcome<T> = Result<T, Failure>;
 
 pub fn read(tokens: &[Token], session: &SparkSession) -> Outcome<Vec<Statement>> {
+    check_closed(tokens)?;
     Reader { rest: tokens, session }.statement()
 }
 
 pub fn unsupported<T>(what: impl std::fmt::Display) -> Outcome<T> {
     Err(Failure::invalid(format!("{what} is not supported")))
-}
-
-/// Turns Hadoop's name for a location into Tidewater's.
-pub fn local_path(location: &str) -> Outcome<String> {
-    match location.split_once("://").or(location.split_once(':').filter(|it| it.0 == "file")) {
-        _ if location.contains('#') => unsupported("a location with #"),
-        Some(("s3" | "s3a" | "s3n", rest)) => Ok(format!("s3://{rest}")),
-        Some(("file", rest)) => Ok(rest.into()),
-        Some((scheme, _)) => Err(Failure::invalid(format!(
-            "a location in {scheme}:// needs --var {RELOCATION}{scheme}://HOST=FOLDER"
-        ))),
-        None => Ok(location.into()),
-    }
 }
 
 fn dotted(parts: &[String]) -> String {
@@ -112,9 +100,13 @@ impl<'a> Reader<'a> {
         resolved.map_err(|error| crate::statement_plan::planning_failure(&error))
     }
 
-    /// Respells the rest of the statement.
+    pub fn respelled(&self) -> Outcome<String> {
+        respell(self.rest, self.session)
+    }
+
+    /// Respells the rest of the statement, and leaves nothing.
     pub fn remainder(&mut self) -> Outcome<String> {
-        respell(std::mem::take(&mut self.rest))
+        respell(std::mem::take(&mut self.rest), self.session)
     }
 
     fn statement(mut self) -> Outcome<Vec<Statement>> {
@@ -122,7 +114,11 @@ impl<'a> Reader<'a> {
         let statement = if self.takes("SET") {
             self.set()?
         } else if self.takes("RESET") && !self.rest.is_empty() {
-            Statement::Reset(as_written(self.rest).replace('`', ""))
+            let name = as_written(self.rest).replace('`', "");
+            if name.contains(char::is_whitespace) {
+                return self.expected("only the name of a setting");
+            }
+            Statement::Reset(name)
         } else if self.takes("USE") {
             let _ = ["CATALOG", "DATABASE", "NAMESPACE", "SCHEMA"].iter().any(|it| self.takes(it));
             let schema = dotted(&self.dotted_name()?);
@@ -134,11 +130,14 @@ impl<'a> Reader<'a> {
         } else if self.takes("ALTER TABLE") {
             return self.alter();
         } else if self.takes("TRUNCATE TABLE") {
-            Statement::Sql(format!("TRUNCATE TABLE {} {}", self.table()?, respell(self.rest)?))
+            let table = self.table()?;
+            let clause = self.respelled()?;
+            self.partition_entries()?;
+            self.end().map(|()| Statement::Sql(format!("TRUNCATE TABLE {table} {clause}")))?
         } else if self.takes("CACHE TABLE") || self.takes("CACHE LAZY TABLE") {
             return self.cache();
-        } else if WITHOUT_EFFECT.iter().any(|it| self.takes(it)) {
-            return Ok(Vec::new());
+        } else if self.ignored_statement()? {
+            return self.end().map(|()| Vec::new());
         } else if self.starts_with("insert with") && let Some(at) = super::inserts::after_ctes(self.rest) {
             Self { rest: &self.rest[at + 1..], ..self }.insert(&self.rest[..at])?
         } else if self.starts_with("select with values ( explain describe desc show delete update merge optimize vacuum restore comment") {
@@ -149,7 +148,7 @@ impl<'a> Reader<'a> {
         Ok(vec![statement])
     }
 
-    fn starts_with(&self, words: &str) -> bool {
+    pub fn starts_with(&self, words: &str) -> bool {
         self.rest.first().is_some_and(|it| it.is_any(words))
     }
 
@@ -169,25 +168,17 @@ impl<'a> Reader<'a> {
 
     fn alter(mut self) -> Outcome<Vec<Statement>> {
         let table = self.table()?;
-        let has_location = self.rest.iter().any(|it| it.is("location"));
-        // The order in which rows are written changes no answer, and a folder's partitions are found whenever it is read.
-        if self.takes("WRITE") || self.takes("RECOVER PARTITIONS") {
-            return Ok(Vec::new());
-        } else if self.takes("ADD PARTITION") || self.takes("ADD IF NOT EXISTS PARTITION") {
-            return if has_location {
-                unsupported("a partition with a LOCATION of its own")
-            } else {
-                Ok(Vec::new())
-            };
+        if self.ignored_alteration()? {
+            return self.end().map(|()| Vec::new());
         } else if self.takes("ADD COLUMNS") {
-            let columns = if self.has_list() { self.list()? } else { vec![self] };
+            let columns = if self.has_list() { (self.list()?, self.end()?).0 } else { vec![self] };
             let additions = columns.into_iter().map(|it| Ok(format!("ADD COLUMN {}", it.column_sql()?)));
             return Ok(vec![Statement::Sql(format!(
                 "ALTER TABLE {table} {}",
                 additions.collect::<Outcome<Vec<_>>>()?.join(", ")
             ))]);
         }
-        Ok(vec![Statement::Sql(format!("ALTER TABLE {table} {}", respell(self.rest)?))])
+        Ok(vec![Statement::Sql(format!("ALTER TABLE {table} {}", self.respelled()?))])
     }
 
     pub fn refuse<T>(&self) -> Outcome<T> {
@@ -202,6 +193,7 @@ impl<'a> Reader<'a> {
             let zone = self.string()?;
             return self.end().map(|()| Statement::Set(settings::TIME_ZONE.into(), zone));
         }
+        self.check_is_one_setting()?;
         let text = as_written(self.rest);
         match text.split_once('=').map(|(name, value)| (name.trim().trim_matches('`'), value.trim())) {
             Some((name, value)) if !name.contains(char::is_whitespace) => {
@@ -212,6 +204,27 @@ impl<'a> Reader<'a> {
                 ))
             }
             _ => unsupported("this form of SET, unlike SET name = value,"),
+        }
+    }
+
+    /// The value of a SET may be any text, so it would also take in the next statement if their semicolon were missing.
+    fn check_is_one_setting(&self) -> Outcome<()> {
+        let value = self.rest.splitn(2, |it| it.is("=")).nth(1).unwrap_or_default();
+        let is_query = value.first().is_some_and(|it| it.is_any(QUERY_WORDS));
+        let mut depth = 0;
+        for pair in value.windows(2) {
+            depth += i32::from(pair[0].is("(")) - i32::from(pair[0].is(")"));
+            let next = &pair[1];
+            let starts_statement = next.is_any(STATEMENT_WORDS) || !is_query && next.is_any("select with");
+            if depth == 0 && next.starts_line() && starts_statement {
+                return Self { rest: &pair[1..], ..*self }.expected("a semicolon after SET");
+            }
+        }
+        match value.first() {
+            Some(first) if first.starts_line() && first.is_any(STATEMENT_WORDS) => {
+                Self { rest: value, ..*self }.expected("a semicolon after SET")
+            }
+            _ => Ok(()),
         }
     }
 
@@ -232,9 +245,9 @@ impl<'a> Reader<'a> {
             return self.end().map(|()| vec![Statement::Sql(format!("CREATE SCHEMA {if_absent}{name}"))]);
         } else if !is_temporary && (self.takes("TABLE") || self.takes("EXTERNAL TABLE")) {
             let if_absent = self.optional("IF NOT EXISTS");
-            let has_catalog = !self.names_cluster_table()?;
+            let is_of_cluster = self.names_cluster_table()?;
             let head = format!("CREATE {replaces}TABLE {if_absent}{}", self.table()?);
-            return Ok(vec![self.create_table(&head, has_catalog)?]);
+            return Ok(vec![self.create_table(&head, is_of_cluster)?]);
         }
         unsupported(format!("CREATE {}", self.rest.first().map_or("", |it| it.text).to_uppercase()))
     }
@@ -268,10 +281,6 @@ impl<'a> Reader<'a> {
         Err(Failure::invalid("syntax error: a parenthesis is not closed"))
     }
 
-    pub fn location(&self, written: &str) -> Outcome<String> {
-        local_path(&self.session.relocated(written))
-    }
-
     pub fn has_list(&self) -> bool {
         self.rest.first().is_some_and(|it| it.is("("))
     }
@@ -303,7 +312,7 @@ impl<'a> Reader<'a> {
 
     fn drop(mut self) -> Outcome<Vec<Statement>> {
         if self.takes("DATABASE") || self.takes("SCHEMA") {
-            return Ok(vec![Statement::Sql(format!("DROP SCHEMA {}", respell(self.rest)?))]);
+            return Ok(vec![Statement::Sql(format!("DROP SCHEMA {}", self.respelled()?))]);
         }
         let Some(kind) = ["TABLE", "VIEW"].into_iter().find(|it| self.takes(it)) else {
             return unsupported("this form of DROP");

@@ -4,13 +4,13 @@
 //! |---|---|
 //! | `USING delta` or `iceberg` | That lake table |
 //! | In another format, with a `LOCATION` | A remembered [folder](super::folders) |
-//! | Without a `LOCATION` | The cluster's own, or its catalog's |
+//! | Without a `LOCATION` | The cluster's own, or the lake table that its name leads to |
 
 use std::collections::BTreeMap;
 
 use super::Target;
 use super::folders::{Column, CsvSource, FolderTable, unknown_columns};
-use super::lexer::{Kind, as_written, quoted, respell, string_literal};
+use super::lexer::{Kind, as_written, quoted, string_literal};
 use super::statements::{Outcome, Reader, Statement, unsupported};
 use crate::functions::spark::PARTITION_VALUE;
 
@@ -18,6 +18,9 @@ use crate::functions::spark::PARTITION_VALUE;
 pub const PARTITION_PROPERTY: &str = "tidewater.partition_column.";
 /// That property has this value if Spark keeps the column after all the others.
 pub const STAYS_LAST: &str = "last";
+
+/// The formats that one of the cluster's tables can stand for, since it is known what an overwrite of each deletes.
+const STORED_FORMATS: [&str; 7] = ["parquet", "csv", "json", "delta", "iceberg", "hive", "textfile"];
 
 /// The names and values that follow the `#` of a path.
 type PathOptions = Vec<(String, String)>;
@@ -127,7 +130,7 @@ impl Reader<'_> {
         let name = self.name()?;
         let data_type = self.data_type()?;
         let own_type = data_type.replace("TIMESTAMP_LTZ", "TIMESTAMPTZ");
-        let sql = format!("{} {own_type} {}", quoted(&name), respell(self.rest)?);
+        let sql = format!("{} {own_type} {}", quoted(&name), self.respelled()?);
         self.takes("NOT NULL");
         if self.takes("COMMENT") {
             self.string()?;
@@ -150,7 +153,18 @@ impl Reader<'_> {
         if self.has_list() && !self.rest.get(1).is_some_and(|it| it.is_any("select with")) {
             table.columns = self.list()?.into_iter().map(Self::column).collect::<Outcome<_>>()?;
         }
-        while self.table_clause(&mut table)? {}
+        let mut clauses = Vec::new();
+        while let Some(first) = self.rest.first()
+            && self.table_clause(&mut table)?
+        {
+            clauses.push(first.text.to_uppercase());
+        }
+        let count = |word: &str| clauses.iter().filter(|it| *it == word).count();
+        if let Some(word) = clauses.iter().find(|it| count(it) > 1) {
+            return unsupported(format!("CREATE TABLE with {word} twice"));
+        } else if count("USING") > 0 && count("ROW") + count("STORED") > 0 {
+            return unsupported("CREATE TABLE with both USING and one of Hive's formats");
+        }
         if self.takes("AS") || self.has_list() || self.rest.first().is_some_and(|it| it.is_any("select with"))
         {
             table.query = Some(self.remainder()?);
@@ -158,7 +172,7 @@ impl Reader<'_> {
             return unsupported(format!("CREATE TABLE with {}", other.text.to_uppercase()));
         }
         table.location =
-            table.location.or(table.options.take("path")).map(|it| self.location(&it)).transpose()?;
+            table.location.or(table.options.take("path")).map(|it| self.session.path_of(&it)).transpose()?;
         self.end().map(|()| table)
     }
 
@@ -166,6 +180,7 @@ impl Reader<'_> {
     fn table_clause(&mut self, table: &mut Table) -> Outcome<bool> {
         if self.takes("USING") {
             table.format = Some(self.dotted_name()?.join(".").to_lowercase());
+            table.is_of_hive = table.format.as_deref() == Some("hive");
         } else if self.takes("OPTIONS") || self.takes("WITH SERDEPROPERTIES") {
             table.options = self.options()?;
         } else if self.takes("LOCATION") {
@@ -174,7 +189,7 @@ impl Reader<'_> {
             table.description += &format!(" COMMENT {}", string_literal(&self.string()?));
         } else if self.takes("TBLPROPERTIES") {
             for entry in self.clone().list()? {
-                table.property_entries.push(respell(entry.rest)?);
+                table.property_entries.push(entry.respelled()?);
             }
             table.properties = self.options()?;
         } else if self.takes("PARTITIONED BY") {
@@ -185,7 +200,7 @@ impl Reader<'_> {
                     table.partition_by.push(if let [name] = entry.rest {
                         quoted(&name.value())
                     } else {
-                        respell(entry.rest)?
+                        entry.respelled()?
                     });
                 }
             }
@@ -231,31 +246,36 @@ impl Reader<'_> {
     }
 
     /// `head` has the words up to the table's name, and that name.
-    pub(super) fn create_table(mut self, head: &str, has_catalog: bool) -> Outcome<Statement> {
+    pub(super) fn create_table(mut self, head: &str, is_of_cluster: bool) -> Outcome<Statement> {
         let mut table = self.table_definition()?;
-        let is_in_lake = has_catalog && table.format.is_none()
+        let is_in_lake = !is_of_cluster && table.format.is_none()
             || matches!(table.format.as_deref(), Some("delta" | "iceberg"));
         if let Some(location) = table.location.clone().filter(|_| !is_in_lake) {
             let (path, source) = table.path()?;
             let target = source.map_or(Target::NewFolder(location), Target::Csv);
             return Ok(Statement::Targeted(format!("{head} LOCATION {}", string_literal(&path)), target));
         }
+        if let Some(format) = table.format.as_deref().filter(|it| !STORED_FORMATS.contains(it)) {
+            return unsupported(format!("the format {format}"));
+        }
         table.options.take("compression");
         std::mem::take(&mut table.options).finish()?;
         let mut clauses = table.description.clone();
         if is_in_lake
-            && (has_catalog || table.location.is_some() || table.format.as_deref() == Some("iceberg"))
+            && (!is_of_cluster || table.location.is_some() || table.format.as_deref() == Some("iceberg"))
         {
             clauses.extend(table.format.iter().map(|it| format!(" USING {it}")));
             clauses.extend(table.location.iter().map(|it| format!(" LOCATION {}", string_literal(it))));
             if !table.partition_by.is_empty() {
                 clauses += &format!(" PARTITIONED BY ({})", table.partition_by.join(", "));
             }
+        } else if !is_of_cluster && !table.partition_by.is_empty() {
+            return unsupported("a partitioned lake table that is not USING delta or iceberg");
         } else if is_in_lake && table.partition_by.len() > 1 {
             // The cluster's table would not know which columns a dynamic overwrite has left out.
             return unsupported("a Delta table with several partition columns, but no LOCATION or catalog,");
         } else if !table.partition_by.is_empty() {
-            table.record_partition_columns(if is_in_lake { "in place" } else { STAYS_LAST });
+            table.record_partition_columns(if is_in_lake { "in place" } else { STAYS_LAST })?;
             if !is_in_lake {
                 table.move_partition_columns_last()?;
             }
@@ -279,9 +299,11 @@ impl Reader<'_> {
 
 impl Table {
     /// For one of the cluster's own tables, which has no partitions.
-    fn record_partition_columns(&mut self, place: &str) {
+    fn record_partition_columns(&mut self, place: &str) -> Outcome<()> {
         for column in &self.partition_by {
-            let Some(name) = column.strip_prefix('`').and_then(|it| it.strip_suffix('`')) else { continue };
+            let Some(name) = column.strip_prefix('`').and_then(|it| it.strip_suffix('`')) else {
+                return unsupported(format!("PARTITIONED BY {column}, outside an Iceberg catalog,"));
+            };
             let key =
                 string_literal(&format!("{PARTITION_PROPERTY}{}", name.replace("``", "`").to_lowercase()));
             self.property_entries.push(format!("{key} = '{place}'"));
@@ -293,6 +315,7 @@ impl Table {
                 *query = format!("SELECT * FROM ({query}) WHERE assert_true({is_kept}, {advice}) IS NULL");
             }
         }
+        Ok(())
     }
 
     fn move_partition_columns_last(&mut self) -> Outcome<()> {

@@ -1,0 +1,126 @@
+"""A script in the Spark dialect runs all its statements, and deletes only what Spark would."""
+
+import pyarrow.parquet as pq
+from fixtures.dialects import answer, control, rows, spark
+from fixtures.services import fetch, gateway
+from harness import case, expect, local_cluster, main, ok
+
+MODE = "spark.sql.sources.partitionOverwriteMode"
+
+
+@case
+def a_variable_with_a_glob_does_not_swallow_the_script(folder):
+    """A script that exits with 0 has run its statements, even if a SET has `/*` or an apostrophe in its value."""
+    with local_cluster(folder) as cluster:
+        def overwrite(value, n):
+            return spark(cluster, f"SET source={value};\nINSERT OVERWRITE DIRECTORY '{folder}/out' USING parquet SELECT {n} AS n;\n")
+
+        ok(overwrite("/data/today/scans", 1))
+        control(pq.read_table(folder / "out")["n"].to_pylist(), [1])
+        done = overwrite("/data/*/scans", 2)
+        found = pq.read_table(folder / "out")["n"].to_pylist()
+        expect(found == [2], f"exit {done.returncode} with the messages {done.stderr!r}, but the folder still has {found}")
+
+
+@case
+def an_overwrite_of_a_table_using_hive_keeps_other_partitions(folder):
+    """An overwrite of a `USING hive` table replaces only the partitions that it has rows for, or the table is refused."""
+    with local_cluster(folder) as cluster:
+        def nights(name, format):
+            return answer(cluster, f"""CREATE TABLE {name} (kg INT) {format} PARTITIONED BY (day STRING);
+                INSERT OVERWRITE TABLE {name} PARTITION (day) SELECT 1, 'mon'; INSERT OVERWRITE TABLE {name} PARTITION (day) SELECT 2, 'tue';
+                SELECT * FROM {name}""")
+
+        allowed = (None, [[1, "mon"], [2, "tue"]])
+        assert nights("a", "STORED AS PARQUET") in allowed, "the control differs"
+        expect((found := nights("b", "USING hive")) in allowed, f"expected both days, and got {found}")
+
+
+@case
+def a_dynamic_overwrite_that_leaves_out_a_partition_column_deletes_nothing(folder):
+    """A dynamic overwrite of a cluster's table is refused unless its PARTITION names every partition column."""
+    with local_cluster(folder) as cluster:
+        ok(spark(cluster, """CREATE TABLE totals (kg INT, year INT, month INT) USING parquet PARTITIONED BY (year, month);
+            INSERT INTO totals VALUES (5, 2026, 1)"""))
+        overwrite = "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE totals PARTITION ({}) SELECT 7, 2027, 1"
+        ok(spark(cluster, overwrite.format("year, month")))
+        control(rows(spark(cluster, "SELECT * FROM totals")), wanted := [[5, 2026, 1], [7, 2027, 1]])
+        done = spark(cluster, overwrite.format("month"))
+        expect((found := rows(spark(cluster, "SELECT * FROM totals"))) == wanted, f"exit {done.returncode}, and the table has only {found}")
+
+
+@case
+def a_statement_without_effect_is_parsed_to_its_end(folder):
+    """A missing semicolon after REFRESH, MSCK, ANALYZE or ADD PARTITION is a syntax error."""
+    with local_cluster(folder) as cluster:
+        ok(spark(cluster, "CREATE TABLE totals (kg INT) USING parquet; REFRESH TABLE totals;\nINSERT OVERWRITE totals VALUES (1)"))
+        control(rows(spark(cluster, "SELECT * FROM totals")), [[1]])
+        done = spark(cluster, "REFRESH TABLE totals\nINSERT OVERWRITE totals VALUES (2)")
+        found = rows(spark(cluster, "SELECT * FROM totals"))
+        expect(done.returncode != 0 or found == [[2]], f"exit 0, but the table still has {found}")
+
+
+@case
+def reset_returns_to_the_value_that_the_command_gave(folder):
+    """RESET gives a setting the value that it had when the script began."""
+    with local_cluster(folder) as cluster:
+        ok(spark(cluster, f"CREATE TABLE totals (kg INT, day INT) USING parquet PARTITIONED BY (day) LOCATION '{folder}/totals'"))
+
+        def after(settings):
+            ok(spark(cluster, "INSERT OVERWRITE totals VALUES (5, 1), (7, 2)"))
+            spark(cluster, f"{settings} INSERT OVERWRITE totals VALUES (7, 2)", f"--var={MODE}=dynamic")
+            return rows(spark(cluster, "SELECT * FROM totals"))
+
+        control(after(f"SET {MODE}=static; SET {MODE}=dynamic;"), wanted := [[5, 1], [7, 2]])
+        expect((found := after(f"SET {MODE}=static; RESET {MODE};")) == wanted, f"expected both days, and got {found}")
+
+
+@case
+def a_location_in_dbfs_or_hdfs_is_no_local_folder(folder):
+    """A location such as `dbfs:/mnt/scans` or `hdfs:/warehouse/scans` is refused, unless a variable replaces it."""
+    with local_cluster(folder) as cluster:
+        def total(name, location):
+            return answer(cluster, f"CREATE TABLE {name} (kg INT) USING parquet LOCATION '{location}'; SELECT count(*) FROM {name}", cwd=folder)
+
+        control(total("a", "hdfs://host/warehouse/scans"), None)
+        found = [total("b", "dbfs:/mnt/scans"), total("c", "hdfs:/warehouse/scans")]
+        expect(found == [None, None], f"the counts are {found}, and the working folder now has {sorted(it.name for it in folder.glob('*:'))}")
+
+
+@case
+def parameters_keep_their_order_in_an_insert_after_with(folder):
+    """In the Spark dialect, each `?` takes the value of its place in the statement as the client wrote it."""
+    found = {}
+    with local_cluster(folder) as cluster, gateway(folder, *cluster, "--dialect", "spark") as connection:
+        for first, second in ("$1", "$2"), ("?", "?"):
+            fetch(connection, "CREATE OR REPLACE TABLE t (source STRING, day STRING) USING delta PARTITIONED BY (day)")
+            fetch(connection, "INSERT INTO t VALUES ('old', '2027-01-01'), ('old', '2027-01-02')")
+            with connection.cursor() as cursor:
+                cursor.execute(f"WITH c AS (SELECT {first} AS source) INSERT OVERWRITE t PARTITION (day = {second}) SELECT source FROM c",
+                               ("2027-01-01", "2027-01-02"))
+            found[first] = rows(spark(cluster, "SELECT day, source FROM t"))
+    assert found["$1"] == [["2027-01-01", "old"], ["2027-01-02", "2027-01-01"]], found
+    expect(found["?"] == found["$1"], f"the overwrite of 2027-01-02 left {found['?']}")
+
+
+@case
+def a_partition_clause_must_fit_every_kind_of_table(folder):
+    """A cluster's table, a plain folder and a Delta table all refuse a PARTITION that Spark refuses, and keep their rows."""
+    overwrite = "INSERT OVERWRITE t PARTITION "
+    of_all = [overwrite + "(kg = 5) SELECT 2026, 1", overwrite + "(year, kg) SELECT 7, 2027, 1", overwrite + "(other) SELECT 7, 2027, 1",
+              overwrite + "(year = 2027-01-00, month) SELECT 7, 1", "TRUNCATE TABLE t PARTITION (kg = 5)"]
+    of_spark = [overwrite + "(month) SELECT 7, 2027, 1", overwrite + "(year = 2026) SELECT 7, 2", overwrite + "(year, month = 1) SELECT 7, 2027"]
+    kinds = [("parquet", of_spark), (f"parquet LOCATION '{folder}/plain'", of_spark), (f"delta LOCATION '{folder}/delta'", [])]
+    with local_cluster(folder) as cluster:
+        for kind, mistakes in kinds:
+            ok(spark(cluster, f"""DROP TABLE IF EXISTS t; CREATE TABLE t (kg INT, year INT, month INT) USING {kind} PARTITIONED BY (year, month);
+                INSERT OVERWRITE t VALUES (5, 2026, 1); {overwrite} (year = 2025, month) SELECT 3, 1"""))
+            for mode in "static", "dynamic":
+                for statement in of_all + mistakes:
+                    done = spark(cluster, statement, f"--var={MODE}={mode}")
+                    expect(done.returncode == 2, f"{kind}, {mode}: {statement} exited with {done.returncode}")
+            expect((found := rows(spark(cluster, "SELECT * FROM t"))) == [[3, 2025, 1], [5, 2026, 1]], f"{kind} has {found}")
+
+
+if __name__ == "__main__":
+    main()
