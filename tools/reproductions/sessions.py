@@ -148,5 +148,28 @@ def a_new_name_in_the_current_catalog_needs_no_catalog(folder):
         expect(done.stdout.split() == ["name", "d"], f"exit {done.returncode}: {done.stdout} {done.stderr[-200:]}")
 
 
+@case
+def a_user_of_the_default_schema_cannot_take_another_schema(folder):
+    """A user who may write only `lake.default` leaves every other schema as it is."""
+    catalog = attach(folder)
+    with local_cluster(folder) as cluster, gateway_of(folder, cluster, {"bob": 'write = ["lake.default"]'}, *catalog) as (_, connect):
+        lines(cluster, "CREATE SCHEMA lake.finance", *catalog)
+        bob = connect("bob")
+        assert "may not" in str(fetch(bob, "CREATE TABLE lake.finance.t (a INT)")) and "finance" in lines(cluster, "SHOW SCHEMAS IN lake", *catalog)
+        fetch(bob, "CREATE TABLE lake.default.finance (a INT)")
+        done = tidewater("run", "CREATE TABLE lake.finance.t (a INT)", *cluster, *catalog)
+    expect(done.returncode == 0, f"the schema can no longer be used: {done.stderr.strip()[-150:]}")
+
+
+@case
+def a_creation_that_failed_leaves_no_schema_in_the_way(folder):
+    """A table of a folder's default schema can be created after its first creation has failed."""
+    create = "CREATE TABLE lake.default.t AS SELECT CAST(concat('{}', id) AS INT) AS n FROM range(3)"
+    with local_cluster(folder) as cluster:
+        cluster = (*cluster, *attach(folder))
+        control(spark(cluster, create.format("x")).returncode, 1)
+        expect((done := spark(cluster, create.format("1"))).returncode == 0, done.stderr)
+
+
 if __name__ == "__main__":
     main()

@@ -115,7 +115,7 @@ impl LakeCatalog {
     }
 
     /// Refuses a namespace that is the folder of a table, whose VACUUM would delete whatever is put there.
-    pub fn check_namespace(&self, allowed: &AllowedPaths, namespace: &str) -> Result<(), Failure> {
+    fn check_namespace(&self, allowed: &AllowedPaths, namespace: &str) -> Result<(), Failure> {
         self.check_name(namespace)?;
         match self {
             Self::Folder(root)
@@ -124,6 +124,22 @@ impl LakeCatalog {
                 Err(Failure::invalid(format!(
                     "the schema {namespace} would be within a Delta table at {root}"
                 )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes a name such as `namespace.table`. The tables of the default schema lie beside the other schemas, and must not take the
+    /// folder of one.
+    pub fn check_new_table(&self, allowed: &AllowedPaths, name: &str) -> Result<(), Failure> {
+        let (namespace, table) = name.rsplit_once('.').unwrap_or((DEFAULT_NAMESPACE, name));
+        self.check_namespace(allowed, namespace)?;
+        let table = table.to_lowercase();
+        match self {
+            Self::Folder(root)
+                if folder_of(root, namespace) == *root && is_schema(allowed, root, &table)? =>
+            {
+                Err(Failure::invalid(format!("the table {name} would take the folder of the schema {table}")))
             }
             _ => Ok(()),
         }
@@ -168,6 +184,19 @@ impl LakeCatalog {
 fn folder_of(root: &str, namespace: &str) -> String {
     let namespace = namespace.to_lowercase();
     if namespace == DEFAULT_NAMESPACE { root.into() } else { format!("{root}/{namespace}") }
+}
+
+/// A folder that has only what an unfinished creation of a table leaves is no schema.
+fn is_schema(allowed: &AllowedPaths, root: &str, name: &str) -> Result<bool, Failure> {
+    let folder = format!("{root}/{name}");
+    if is_table(allowed, &folder)? || !storage::subfolders(allowed, root)?.iter().any(|it| it == name) {
+        return Ok(false);
+    }
+    let is_leftover = |it: &String| {
+        it == LOG_FOLDER || it.contains('=') || it.trim_start_matches('.').starts_with("tidewater-")
+    };
+    let within = storage::subfolders(allowed, &folder)?;
+    Ok(within.is_empty() || !within.iter().all(is_leftover))
 }
 
 fn is_table(allowed: &AllowedPaths, folder: &str) -> Result<bool, Failure> {

@@ -91,12 +91,9 @@ impl CheckedQuery {
                 Failure::invalid(format!("\"{name}\" can only be USING {format}, and not {stated}")).into()
             );
         }
-        if let Some((catalog, (namespace, _))) =
-            self.environment.catalog_of(&name).zip(name.name.rsplit_once('.'))
-        {
-            let (catalog, namespace, allowed) =
-                (catalog.clone(), namespace.to_owned(), self.environment.allowed.clone());
-            crate::run_blocking(move || Ok(catalog.check_namespace(&allowed, &namespace)?)).await?;
+        if let Some(catalog) = self.environment.catalog_of(&name).cloned() {
+            let (name, allowed) = (name.name.clone(), self.environment.allowed.clone());
+            crate::run_blocking(move || Ok(catalog.check_new_table(&allowed, &name)?)).await?;
         }
         if !self.remembers_path() {
             return Ok(true);
