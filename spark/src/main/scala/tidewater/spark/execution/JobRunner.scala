@@ -69,6 +69,7 @@ private final class JobRunner(session: SparkSession, sql: String, files: FileLis
       "--cancel-on-eof",
       "--temporary-output",
       "--time-zone=UTC",
+      "--dialect=tidewater",
       s"--leader-timeout=${settings.timeout.toSeconds}s",
       s"--file=$query",
       s"--table=t=@$fileList",
