@@ -72,6 +72,8 @@ fn execute(command: Command) -> Result<()> {
         Command::Job(command) => as_client(commands::job::execute(command)),
         Command::Scans(command) => as_client(commands::scans::execute(command)),
         Command::Serve(serve) => {
+            // A gateway has many users, so a panic ends only its own call or statement. This restores the default hook.
+            drop(std::panic::take_hook());
             // Downloads run on any of many threads, and by default each would keep an arena of freed batches.
             tidewater_sys::process::configure_allocator(CLIENT_THREADS as u32, GATEWAY_RETAINED_HEAP_BYTES);
             as_client(commands::serve::serve(serve))

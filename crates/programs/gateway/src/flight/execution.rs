@@ -18,6 +18,7 @@ use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDe
 use tokio::runtime::Handle;
 
 use super::caller::{Caller, StatementCall, only_reads};
+use super::status::catching_panics;
 use super::turns::Turn;
 use crate::Gateway;
 
@@ -116,13 +117,27 @@ fn set_destination(tracker: &StatementTracker, query: &CheckedQuery) {
 /// way, the cancellation could overtake it. It sets `tracked` if the cluster should hear of the statement's outcome.
 pub async fn execute(
     gateway: &Gateway,
-    mut call: StatementCall,
+    call: StatementCall,
     job: &mut JobGuard,
     turn: &mut Turn,
     tracked: &mut Option<StatementTracker>,
     abandoned: impl Future<Output = ()>,
 ) -> Result<QueryResult> {
     let record = PublicationRecord::default();
+    let outcome =
+        catching_panics(try_execute(gateway, call, job, turn, tracked, abandoned, record.clone())).await;
+    outcome.unwrap_or_else(|failure| Err(record.conclude(failure.into())))
+}
+
+async fn try_execute(
+    gateway: &Gateway,
+    mut call: StatementCall,
+    job: &mut JobGuard,
+    turn: &mut Turn,
+    tracked: &mut Option<StatementTracker>,
+    abandoned: impl Future<Output = ()>,
+    record: PublicationRecord,
+) -> Result<QueryResult> {
     let client = &gateway.client.clone().recording_to(record.clone());
     let abandoned = abandoned.shared();
     let final_job = JobIdentity::new(None);

@@ -78,6 +78,12 @@ pub fn router(gateway: Arc<Gateway>, queries: Arc<QueryRegistry>) -> Router {
     Routes::new(server.max_decoding_message_size(MAX_REQUEST_BYTES))
         .into_axum_router()
         .layer(middleware::from_fn_with_state(budget, budget::reserve))
+        .layer(middleware::from_fn(survive_panic))
+}
+
+async fn survive_panic(request: axum::extract::Request, next: middleware::Next) -> axum::response::Response {
+    let reply = status::catching_panics(next.run(request)).await;
+    reply.unwrap_or_else(|failure| status::status(failure).into_http())
 }
 
 /// The reply to a call without the token.

@@ -1,9 +1,11 @@
 //! Maps errors to gRPC status codes, from which drivers choose the exception to raise.
 
 use std::fmt::Display;
+use std::panic::AssertUnwindSafe;
 
+use futures::FutureExt;
 use tidewater_client::Error;
-use tidewater_types::FailureKind;
+use tidewater_types::{Failure, FailureKind};
 use tonic::{Code, Status};
 
 /// The message travels in a header, escaped to up to three times its size, and many clients drop the
@@ -32,6 +34,12 @@ pub fn status(error: impl Into<Error>) -> Status {
     truncated(code, error.to_string())
 }
 
+/// Makes a panic the failure of this work alone. The panic's own message has gone to the log.
+pub async fn catching_panics<T>(work: impl Future<Output = T>) -> Result<T, Failure> {
+    let failure = |_| Failure::internal("the gateway has met a bug, and its log says where");
+    AssertUnwindSafe(work).catch_unwind().await.map_err(failure)
+}
+
 pub fn malformed(error: impl Display) -> Status {
     truncated(Code::InvalidArgument, format!("this is not a Flight SQL request: {error}"))
 }
@@ -49,4 +57,10 @@ fn truncated(code: Code, mut message: String) -> Status {
         message.replace_range(message.floor_char_boundary(MAX_MESSAGE_BYTES).., "…");
     }
     Status::new(code, message)
+}
+
+#[tokio::test]
+async fn a_panic_is_an_internal_error() {
+    let failure = catching_panics(async { "x".parse::<u8>().unwrap() }).await.unwrap_err();
+    assert_eq!(status(failure).code(), Code::Internal);
 }

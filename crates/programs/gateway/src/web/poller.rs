@@ -35,7 +35,16 @@ impl ClusterPoller {
     pub fn start(client: Client) -> Arc<Self> {
         let poller = Arc::new(Self { client, view: Mutex::default(), counters: JobCounters::default() });
         let task = poller.clone();
-        tokio::spawn(async move { tokio::join!(task.poll_leader(), task.probe_workers_without_leader()) });
+        let polling =
+            tokio::spawn(
+                async move { tokio::join!(task.poll_leader(), task.probe_workers_without_leader()) },
+            );
+        // Without the poller, the page and the alerts would go on showing its last view.
+        tokio::spawn(async move {
+            if polling.await.is_err_and(|error| error.is_panic()) {
+                std::process::abort();
+            }
+        });
         poller
     }
 
