@@ -232,3 +232,11 @@ def test_a_delta_table_is_changed_without_a_cluster(trips, tmp_path):
     assert tw.sql("DELETE FROM lake WHERE city <> 'Nowhere'", tables=tables).report["output"]["rows"] == 2
     tw.sql("SELECT 'Oslo' AS city, 1 AS n", output=tmp_path / "lake", add_columns=True)
     assert tw.sql("SELECT * FROM lake", tables=tables).to_arrow().to_pydict() == {"city": ["Oslo"], "n": [1]}
+
+
+@pytest.mark.parametrize("value", [None, float("nan"), ["2027-01-01"], b"2027-01-01"])
+def test_a_variable_without_a_plain_value_is_refused(value):
+    given = {"day": datetime.date(2027, 1, 1), "n": 7}
+    assert tw.sql("SELECT '${day}/${n}' AS v", dialect="spark", variables=given).to_arrow()["v"].to_pylist() == ["2027-01-01/7"]
+    with pytest.raises(tw.InvalidQueryError):
+        tw.sql("SELECT '${day}' AS v", dialect="spark", variables={"day": value})

@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+import datetime
+import numbers
 import os
+import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Union
 
@@ -125,7 +128,7 @@ def _run(
     arguments += [f"--catalog={name}={_to_text(location)}" for name, location in (options.pop("catalogs", None) or {}).items()]
     for name, value in options.items():
         if name == "variables":
-            name, value = "var", [f"{variable}={text}" for variable, text in (value or {}).items()]
+            name, value = "var", [_to_variable(*item) for item in (value or {}).items() if item[1] is not None]
         arguments += _to_flags("--" + name.replace("_", "-"), value)
     # A result that is written somewhere may be far larger than this machine, so it is not fetched as well.
     wants_rows = not any(argument.startswith(("--output=", "--save=")) for argument in arguments)
@@ -139,6 +142,18 @@ def _to_text(location: object) -> str:
     if not isinstance(text, str):
         raise InvalidQueryError(f"expected a string or a path, not {location!r}")
     return text
+
+
+def _to_variable(name: str, value: object) -> str:
+    """The text of any other object, such as a list, is Python's own and would mean something else in SQL."""
+    if "=" in str(name):
+        raise InvalidQueryError(f"a variable's name cannot contain '=', as {name!r} does")
+    if isinstance(value, (numbers.Number, datetime.date, datetime.time, uuid.UUID)):
+        # NaN and NaT stand for a missing value, as None does.
+        if value != value:
+            raise InvalidQueryError(f"the variable {name} has no value, but {value!r}")
+        return f"{name}={value}"
+    return f"{name}={_to_text(value)}"
 
 
 def _to_table_flag(name: str, path: StrPath) -> str:
