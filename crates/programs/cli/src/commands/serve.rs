@@ -63,7 +63,7 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         users,
         environment: QueryEnvironment {
             allowed,
-            time_zone: spark.time_zone().map(String::from).or(args.planning.time_zone.clone()),
+            time_zone: args.planning.time_zone.clone(),
             path_access,
             catalogs: AttachedCatalog::parse_all(&args.catalogs)?,
             ..QueryEnvironment::unrestricted(args.tables)

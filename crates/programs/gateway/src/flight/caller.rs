@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{CheckedQuery, ExplainMode, SparkSession, StatementKind};
+use tidewater_client::{CheckedQuery, ExplainMode, QueryEnvironment, SparkSession, StatementKind};
 use tidewater_types::{Failure, Priority};
 use tonic::{Request, Status};
 
@@ -76,6 +76,14 @@ impl Caller {
             allows_times: is_set(ALLOW_TIMES_HEADER),
             ignores_counts: is_set(IGNORE_COUNTS_HEADER),
         })
+    }
+
+    /// A zone among Spark's settings is only for the callers in that dialect.
+    pub fn environment(&self, gateway: &Gateway) -> QueryEnvironment {
+        let mut environment = gateway.environment_of(&self.user);
+        let of_spark = self.spark.as_ref().and_then(|session| session.time_zone());
+        environment.time_zone = of_spark.map(String::from).or(environment.time_zone);
+        environment
     }
 }
 

@@ -11,6 +11,7 @@ use tidewater_sql::CATALOG;
 use tidewater_types::Definition;
 use tonic::Status;
 
+use super::caller::Caller;
 use super::sql_info;
 use super::status::{internal, status, unsupported};
 use crate::Gateway;
@@ -25,6 +26,8 @@ struct Contents {
     /// Each with its catalog.
     schemas: Vec<(String, String)>,
     tables: Vec<ListedTable>,
+    is_read_only: bool,
+    is_spark: bool,
 }
 
 struct ListedTable {
@@ -36,13 +39,18 @@ struct ListedTable {
 }
 
 pub fn schema(command: Command) -> Result<SchemaRef, Status> {
-    Ok(batch(command, &Contents::default(), false)?.schema())
+    Ok(batch(command, &Contents::default())?.schema())
 }
 
-pub async fn answer(gateway: &Gateway, user: &crate::User, command: Command) -> Result<RecordBatch, Status> {
-    let environment = &gateway.environment_of(user);
+pub async fn answer(gateway: &Gateway, caller: &Caller, command: Command) -> Result<RecordBatch, Status> {
+    let environment = &caller.environment(gateway);
     let catalogs = environment.catalogs.iter().map(|it| it.name.clone()).collect();
-    let mut contents = Contents { catalogs, ..Contents::default() };
+    let mut contents = Contents {
+        catalogs,
+        is_read_only: !caller.user.may_write,
+        is_spark: caller.spark.is_some(),
+        ..Contents::default()
+    };
     if let Command::CommandGetTables(CommandGetTables { catalog, .. })
     | Command::CommandGetDbSchemas(CommandGetDbSchemas { catalog, .. }) = &command
     {
@@ -56,7 +64,7 @@ pub async fn answer(gateway: &Gateway, user: &crate::User, command: Command) -> 
                 .extend(listing.schemas.into_iter().map(|schema| (listing.catalog.clone(), schema)));
         }
     }
-    batch(command, &contents, !user.may_write)
+    batch(command, &contents)
 }
 
 /// The tables whose names match, with their columns if those were asked for.
@@ -99,7 +107,7 @@ async fn tables(
     Ok(tables)
 }
 
-fn batch(command: Command, contents: &Contents, is_read_only: bool) -> Result<RecordBatch, Status> {
+fn batch(command: Command, contents: &Contents) -> Result<RecordBatch, Status> {
     let built = match command {
         Command::CommandGetCatalogs(request) => {
             let mut builder = request.into_builder();
@@ -120,7 +128,8 @@ fn batch(command: Command, contents: &Contents, is_read_only: bool) -> Result<Re
         }
         Command::CommandGetTables(request) => list(request, &contents.tables),
         Command::CommandGetSqlInfo(request) => {
-            sql_info::describe_server(is_read_only).and_then(|server| request.into_builder(&server).build())
+            sql_info::describe_server(contents.is_read_only, contents.is_spark)
+                .and_then(|server| request.into_builder(&server).build())
         }
         Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
         Command::CommandGetImportedKeys(_)

@@ -47,7 +47,7 @@ pub struct JobGuard {
 async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<CheckedQuery> {
     let planner = gateway.planners.planner();
     let sql = planner.translate(sql, caller.spark.as_deref()).await?;
-    let query = CheckedQuery::check(sql, gateway.environment_of(&caller.user), planner).await?;
+    let query = CheckedQuery::check(sql, caller.environment(gateway), planner).await?;
     if let StatementKind::SetTimeZone(_) = query.kind() {
         return Err(Failure::invalid("the gateway keeps no sessions: start it with --time-zone").into());
     }

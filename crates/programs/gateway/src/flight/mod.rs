@@ -155,7 +155,7 @@ impl FlightService for FlightSql {
             }
             command => {
                 let _turn = self.queries.admit(&caller).await;
-                let batch = catalog::answer(&self.gateway, &caller.user, command).await?;
+                let batch = catalog::answer(&self.gateway, &caller, command).await?;
                 flight_stream(batch.schema(), stream::iter([Ok(batch)]))
             }
         })

@@ -114,7 +114,7 @@ const SETS: [(SqlInfo, &[i32]); 15] = [
     (SqlSupportedConcurrenciesForResultSetScrollInsensitive, &[]),
 ];
 
-pub fn describe_server(is_read_only: bool) -> Result<SqlInfoData, FlightError> {
+pub fn describe_server(is_read_only: bool, is_spark: bool) -> Result<SqlInfoData, FlightError> {
     let mut info = SqlInfoDataBuilder::new();
     info.append(FlightSqlServerName, "Tidewater");
     info.append(FlightSqlServerReadOnly, is_read_only);
@@ -122,7 +122,7 @@ pub fn describe_server(is_read_only: bool) -> Result<SqlInfoData, FlightError> {
     info.append(FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
     info.append(FlightSqlServerTransaction, protocol::SqlSupportedTransaction::None as i32);
     info.append(SqlDdlTable, !is_read_only);
-    info.append(SqlIdentifierQuoteChar, "\"");
+    info.append(SqlIdentifierQuoteChar, if is_spark { "`" } else { "\"" });
     info.append(SqlSearchStringEscape, "\\");
     info.append(SqlExtraNameCharacters, "");
     info.append(SqlCatalogTerm, "catalog");
@@ -131,7 +131,8 @@ pub fn describe_server(is_read_only: bool) -> Result<SqlInfoData, FlightError> {
     for entry in [SqlIdentifierCase, SqlQuotedIdentifierCase] {
         info.append(entry, protocol::SqlSupportedCaseSensitivity::SqlCaseSensitivityCaseInsensitive as i32);
     }
-    info.append(SqlNullOrdering, protocol::SqlNullOrdering::SqlNullsSortedAtEnd as i32);
+    use protocol::SqlNullOrdering::{SqlNullsSortedAtEnd, SqlNullsSortedLow};
+    info.append(SqlNullOrdering, if is_spark { SqlNullsSortedLow } else { SqlNullsSortedAtEnd } as i32);
     info.append(SqlSupportsConvert, BTreeMap::<i32, Vec<i32>>::new());
     info.append(SqlMaxStatementLength, tidewater_sql::MAX_SQL_BYTES as i64);
     info.append(
