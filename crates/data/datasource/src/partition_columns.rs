@@ -102,6 +102,27 @@ pub(crate) fn add_value(file: &mut InputFile, column: &str, value: String) {
     file.partition_values = format::encode_oldest(&values).into();
 }
 
+/// Makes a file carry its folders' values, with the local times of these columns as instants.
+pub(crate) fn with_instants(
+    mut file: InputFile,
+    columns: &[String],
+    zone: &str,
+) -> Result<InputFile, Failure> {
+    let name = file.name();
+    let mut values = Vec::from_iter(partition_values(&name));
+    for (column, value) in &mut values {
+        if let Some(text) =
+            value.as_mut().filter(|_| columns.iter().any(|it| it.to_lowercase() == column.to_lowercase()))
+        {
+            let refusal =
+                || Failure::data(format!("{name}: its partition value {text:?} is not an instant in {zone}"));
+            *text = crate::text::instant_in(text, zone).ok_or_else(refusal)?;
+        }
+    }
+    file.partition_values = format::encode_oldest(&values).into();
+    Ok(file)
+}
+
 /// Returns, for each wanted column that is a partition column of this file, its value as text.
 pub(crate) fn texts(
     file: &InputFile,

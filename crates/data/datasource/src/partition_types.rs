@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType, Field};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType, Field, TimeUnit};
 use tidewater_types::Failure;
 
 use crate::partition_columns::{NULL_WORDS, parse_one, partition_values};
@@ -18,22 +18,45 @@ pub(crate) struct FolderColumn {
     /// Whether the listing has found such a folder. If not, they are all in the path that was given.
     pub is_discovered: bool,
     values: BTreeSet<String>,
+    follows_spark: bool,
 }
 
 /// `root` is the part of the paths that the user has spelled out.
 pub(crate) fn folder_columns<'a>(root: &str, paths: impl Iterator<Item = &'a str>) -> Vec<FolderColumn> {
-    let given_folders = partition_values(&format!("{root}/")).count();
+    gather(partition_values(&format!("{root}/")).count(), false, paths)
+}
+
+/// Spark makes columns only of the folders that it finds, below the first `given_folders`.
+pub(crate) fn folder_columns_of_spark<'a>(
+    given_folders: usize,
+    paths: impl Iterator<Item = &'a str>,
+) -> Vec<FolderColumn> {
+    gather(given_folders, true, paths)
+}
+
+fn gather<'a>(
+    given_folders: usize,
+    follows_spark: bool,
+    paths: impl Iterator<Item = &'a str>,
+) -> Vec<FolderColumn> {
     let mut columns: Vec<FolderColumn> = Vec::new();
     let mut last_folder = None;
     let is_new_folder = |path: &&'a str| {
         let folder = path.rsplit_once('/').map(|(folder, _)| folder);
         std::mem::replace(&mut last_folder, folder) != folder
     };
-    for (depth, (name, value)) in paths.filter(is_new_folder).flat_map(|it| partition_values(it).enumerate())
+    let skipped = if follows_spark { given_folders } else { 0 };
+    for (depth, (name, value)) in
+        paths.filter(is_new_folder).flat_map(|it| partition_values(it).enumerate().skip(skipped))
     {
         let column = match columns.iter().position(|known| known.name == name) {
             Some(position) => &mut columns[position],
-            None => columns.push_mut(FolderColumn { name, is_discovered: false, values: BTreeSet::new() }),
+            None => columns.push_mut(FolderColumn {
+                name,
+                is_discovered: false,
+                values: BTreeSet::new(),
+                follows_spark,
+            }),
         };
         column.is_discovered |= depth >= given_folders;
         column.values.extend(value);
@@ -44,6 +67,9 @@ pub(crate) fn folder_columns<'a>(root: &str, paths: impl Iterator<Item = &'a str
 impl FolderColumn {
     /// Fails if the values may be either numbers or labels.
     pub fn data_type(&self) -> Result<DataType, Failure> {
+        if self.follows_spark {
+            return self.type_in_spark();
+        }
         let values = || self.values.iter().map(String::as_str).filter(|value| !NULL_WORDS.contains(value));
         if values().next().is_none() && !self.values.is_empty() {
             return Ok(DataType::Utf8);
@@ -75,11 +101,62 @@ impl FolderColumn {
         }
     }
 
+    fn type_in_spark(&self) -> Result<DataType, Failure> {
+        use DataType::*;
+        let types = HashSet::<_>::from_iter(self.values.iter().map(|value| type_in_spark(value)));
+        let are_within =
+            |wider: &[DataType]| types.iter().all(|it| it.as_ref().is_some_and(|it| wider.contains(it)));
+        let instant = Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+        // Each type, after those that it takes in.
+        let widenings: [&[DataType]; 5] =
+            [&[Int32], &[Int32, Int64], &[Int32, Float64], &[Date32], &[Date32, instant]];
+        match widenings.into_iter().find(|wider| are_within(wider)) {
+            _ if types.is_empty() || types.contains(&Some(Utf8)) => Ok(Utf8),
+            Some(wider) => Ok(wider[wider.len() - 1].clone()),
+            None => Err(Failure::invalid(format!(
+                "the type that Spark would infer for the partition column \"{}\" is not known: declare the table's columns",
+                self.name
+            ))),
+        }
+    }
+
     /// Whether every folder has a value of this column of the files. A folder does not say its time zone.
     pub fn fits(&self, column: &Field) -> bool {
-        !matches!(column.data_type(), DataType::Null | DataType::Timestamp(_, Some(_)))
+        !self.follows_spark
+            && !matches!(column.data_type(), DataType::Null | DataType::Timestamp(_, Some(_)))
             && !column.data_type().is_nested()
             && self.values.iter().all(|value| parse_one(&Some(value.clone()), column).is_ok())
+    }
+}
+
+/// Returns `None` for a value that Spark might take for a number or a time, by rules of Java's that are not copied here.
+fn type_in_spark(value: &str) -> Option<DataType> {
+    let shape = value.replace(|it: char| it.is_ascii_digit(), "9");
+    let is_valid = |data_type: DataType| crate::text::parse_value(value, &data_type).map(|_| data_type);
+    let unsigned = shape.trim().trim_start_matches(['+', '-']);
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte == b'9');
+    let has_only = |characters: &str| unsigned.chars().all(|it| characters.contains(it) || it.is_numeric());
+    match value.parse::<i64>() {
+        Ok(number) if i32::try_from(number).is_ok() => Some(DataType::Int32),
+        Ok(_) => Some(DataType::Int64),
+        _ if shape == "9999-99-99" => is_valid(DataType::Date32),
+        _ if shape == "9999-99-99 99:99:99" || shape == "9999-99-99 99:99:99.9" => {
+            is_valid(DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())))
+        }
+        _ if unsigned.split_once('.').is_some_and(|it| is_digits(it.0) && is_digits(it.1)) => {
+            is_valid(DataType::Float64)
+        }
+        // A month, such as 2027-01, is text.
+        _ if shape == "9999-99" || shape == "9999-99-99-99" || shape.matches('.').count() > 1 => {
+            Some(DataType::Utf8)
+        }
+        _ if ["NaN", "Infinity"].contains(&unsigned)
+            || unsigned.starts_with("9x") && unsigned.contains(['p', 'P']) =>
+        {
+            None
+        }
+        _ if unsigned.starts_with(|it: char| it.is_numeric() || it == '.') && has_only("+-.: eEdDfF") => None,
+        _ => Some(DataType::Utf8),
     }
 }
 

@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::parts::{inner_parts, is_within, parts, replace_parts};
 use tidewater_parquet::{Annotations, DECLARED_TYPE_KEY, Footer, StoredAs, ambiguous_name, digits_of};
-use tidewater_types::{Failure, FailureKind, FileList, InputFile, InputFormat, ReadOptions};
+use tidewater_types::{Failure, FailureKind, FileList, InputFile, InputFormat, ReadOptions, ValueOptions};
 
 use crate::listing::{self, Listing, SCHEMA_PART};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger, name_matching};
@@ -49,6 +49,7 @@ pub fn open_files(
         are_values_listed,
         declared,
         declaration_digest,
+        follows_spark,
     } = listing::list(&mut spec, allowed)?;
     let mut finished = files.clone();
     if !unfinished.is_empty() {
@@ -83,11 +84,19 @@ pub fn open_files(
             spec.finish(&format!("{format} files"))?;
             let (mut fields, options, checks) = inference.infer(&sampled, &stated, open)?;
             if let Some(columns) = only_columns {
+                // Spark finds a struct's field only under its exact name.
+                let parts = inner_parts(&columns);
+                fields.retain(|field| !follows_spark || parts.iter().any(|it| it.name() == field.name()));
                 fields = in_order_of(columns, fields);
             }
             InferredSchema { fields, options, checks, ..InferredSchema::default() }
         }
     };
+    if follows_spark {
+        // What the sample suggests of the files' notation is no part of Spark's rules.
+        let null = inferred.options.values.null.take();
+        inferred.options.values = ValueOptions { null, follows_spark, ..ValueOptions::default() };
+    }
     inferred.options.statistics = statistics;
     inferred.checks.has_identical_files &= sampled.len() == files.len() && stated.is_empty();
     inferred.checks.may_lack_columns = may_lack_columns;

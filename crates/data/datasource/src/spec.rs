@@ -12,7 +12,7 @@ use tidewater_s3::without_passwords;
 use tidewater_types::{Failure, StatisticsPolicy};
 
 /// A `#` starts the options only if one of these follows it, so a file's name may contain the character.
-const OPTION_NAMES: [&str; 27] = [
+const OPTION_NAMES: [&str; 29] = [
     "catalog",
     "columns",
     "date_format",
@@ -22,11 +22,13 @@ const OPTION_NAMES: [&str; 27] = [
     "escape",
     "format",
     "header",
+    "lengths",
     "null",
     "overwrite",
     "partition_times",
     "partitions",
     "quote",
+    "rules",
     "sample_rows",
     "schema",
     "schema_files",

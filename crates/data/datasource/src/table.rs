@@ -162,8 +162,30 @@ impl InputTable {
 
     /// States the time zone of the statement that reads the table.
     pub fn set_time_zone(&mut self, zone: &str) {
-        if !is_utc(zone) {
-            self.options.values.time_zone = (self.format != InputFormat::Parquet).then(|| zone.into());
+        if is_utc(zone) {
+            return;
+        }
+        self.options.values.time_zone = (self.format != InputFormat::Parquet).then(|| zone.into());
+        let is_instant = |name: &&String| {
+            self.schema
+                .field_with_name(name)
+                .is_ok_and(|it| matches!(it.data_type(), DataType::Timestamp(_, Some(_))))
+        };
+        let instants = Vec::from_iter(self.partition_columns.names.iter().filter(is_instant).cloned());
+        if self.options.values.follows_spark && !instants.is_empty() {
+            // Spark names a partition by the time in its session's zone.
+            match self
+                .files
+                .iter()
+                .map(|file| partition_columns::with_instants(file, &instants, zone))
+                .collect()
+            {
+                Ok(files) => self.files = files,
+                Err(failure) => {
+                    let refusal = |name| (name, Failure::clone(&failure));
+                    Arc::make_mut(&mut self.checks).conflicts.extend(instants.into_iter().map(refusal))
+                }
+            }
         }
     }
 

@@ -41,7 +41,7 @@ pub const PERCENTILE_CONT: &str = "percentile_cont";
 pub const PADDED: &str = "padded_to";
 /// Like `if`, but a constant condition leaves only the branch that it picks.
 pub const CHOOSE: &str = "chosen_branch";
-const PERCENTILE_DISC: &str = "percentile_disc";
+pub const PERCENTILE_DISC: &str = "percentile_disc";
 pub const MODE: &str = "mode";
 /// The aggregates that depend on the order of their rows.
 pub const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "collect_list", "string_agg", "first", "last"];

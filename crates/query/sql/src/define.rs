@@ -169,6 +169,7 @@ impl Reader<'_, '_> {
     fn stored_view(&mut self, is_temporary: bool) -> Result<(String, ast::Query)> {
         let text = crate::spark::Dialect::of_statement(self.sql).marked(self.view()?);
         let mut query = parse_query(&text)?;
+        crate::spark::check_syntax(&query, crate::spark::Dialect::of_statement(self.sql))?;
         self.names.resolve(&mut query)?;
         if let Some(name) = self.names.misleading.take().filter(|_| !is_temporary) {
             return plan_err!(

@@ -213,7 +213,7 @@ pub fn null_if_empty(value: TypedExpr) -> Result<TypedExpr> {
 }
 
 /// As in Spark, a string may lose trailing spaces in order to fit, and nothing else.
-fn within_length(text: TypedExpr, length: usize, problem: String) -> Result<TypedExpr> {
+pub fn within_length(text: TypedExpr, length: usize, problem: String) -> Result<TypedExpr> {
     let length = TypedExpr::constant(i64::try_from(length).unwrap_or(i64::MAX))?;
     let needed = TypedExpr::call("character_length", vec![TypedExpr::call("rtrim", vec![text.clone()])?])?;
     let is_too_long = needed.cast(&DataType::Int64)?.binary(Operator::Gt, length.clone())?;

@@ -14,6 +14,7 @@ mod local;
 mod names;
 mod objects;
 mod replacements;
+mod spark;
 mod table_format;
 mod wildcards;
 
@@ -32,7 +33,7 @@ pub use self::objects::table_format_above;
 pub use self::replacements::{INTENT_RECORD, RECEIPT_PREFIX, finish_replacements_with, recorded_paths};
 pub use self::table_format::{is_catalog_data_file, is_table_format_folder, table_format_at};
 use crate::AllowedPaths;
-use crate::partition_types::{FolderColumn, folder_columns};
+use crate::partition_types::{FolderColumn, folder_columns, folder_columns_of_spark};
 use crate::spec::TableSpec;
 
 pub(crate) struct Listing {
@@ -48,6 +49,8 @@ pub(crate) struct Listing {
     /// The files' columns, if an explicit list has given them.
     pub declared: Option<Vec<Field>>,
     pub declaration_digest: u32,
+    /// See [`spark`].
+    pub follows_spark: bool,
 }
 
 /// Returns the files in the order of their names, or in the order of an explicit list.
@@ -64,16 +67,19 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
             are_values_listed: true,
             declared: columns,
             declaration_digest,
+            follows_spark: false,
         });
     }
     let columns = spec.take_fields("schema")?;
     if columns.is_empty() {
-        return list_found(spec, allowed, false);
+        return list_found(spec, allowed, None);
     }
     let partition_fields = spec.take_fields("partitions")?;
-    // Only writers read this.
+    // Only writers read these.
     spec.take("overwrite");
-    let listing = list_found(spec, allowed, true)?;
+    spec.take("lengths");
+    let listing =
+        list_found(spec, allowed, Some(partition_fields.iter().map(|it| it.name().clone()).collect()))?;
     let is_declared =
         |name: &str| partition_fields.iter().any(|it| it.name().to_lowercase() == name.to_lowercase());
     if let Some(other) = listing.folder_columns.iter().find(|it| it.is_discovered && !is_declared(&it.name)) {
@@ -86,8 +92,14 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
     Ok(Listing { declared: Some(columns), partition_fields, folder_columns: Vec::new(), ..listing })
 }
 
-/// A table that `is_declared` may have no files yet.
-fn list_found(spec: &mut TableSpec, allowed: &AllowedPaths, is_declared: bool) -> Result<Listing, Failure> {
+/// A table that has `declared` its columns gives those that partition it, and may have no files yet.
+fn list_found(
+    spec: &mut TableSpec,
+    allowed: &AllowedPaths,
+    declared: Option<Vec<String>>,
+) -> Result<Listing, Failure> {
+    let is_declared = declared.is_some();
+    let follows_spark = spec.take_parsed("rules", "spark", |it| (it == "spark").then_some(()))?.is_some();
     let stated = spec.take_parsed("format", "parquet, csv or json", names::parse_format)?;
     let mut found = match S3Url::parse(&spec.path)? {
         Some(url) => {
@@ -104,7 +116,12 @@ fn list_found(spec: &mut TableSpec, allowed: &AllowedPaths, is_declared: bool) -
     };
     databricks::retain_committed(&mut found, &spec.path, allowed)?;
     found.sort_by_name();
-    let all = found;
+    let is_literal = found.representatives().next().is_some_and(|found| found.path.starts_with(&spec.path));
+    let root = match spec.path.find(names::WILDCARDS).filter(|_| !is_literal) {
+        Some(wildcard) => spec.path[..wildcard].rsplit_once('/').map_or("", |(folder, _)| folder),
+        None => &spec.path,
+    };
+    let all = if follows_spark { spark::retain_read(found, spec, root, declared)? } else { found };
     let found = Vec::from_iter(all.representatives());
     let format = found.first().map_or(stated.unwrap_or(InputFormat::Parquet), |found| found.format);
     let other = found.iter().find(|other| other.format != format);
@@ -122,11 +139,6 @@ fn list_found(spec: &mut TableSpec, allowed: &AllowedPaths, is_declared: bool) -
             other.file.name()
         )));
     }
-    let is_literal = found.first().is_some_and(|found| found.path.starts_with(&spec.path));
-    let root = match spec.path.find(names::WILDCARDS).filter(|_| !is_literal) {
-        Some(wildcard) => spec.path[..wildcard].rsplit_once('/').map_or("", |(folder, _)| folder),
-        None => &spec.path,
-    };
     let mut unfinished = HashMap::new();
     for ListedFile { file, path, refusal, .. } in &found {
         let Some(refusal) = refusal.clone() else { continue };
@@ -136,7 +148,11 @@ fn list_found(spec: &mut TableSpec, allowed: &AllowedPaths, is_declared: bool) -
         }
         unfinished.insert(file.name(), refusal);
     }
-    let folder_columns = folder_columns(root, found.iter().map(|found| found.path.as_str()));
+    let paths = found.iter().map(|found| found.path.as_str());
+    let folder_columns = match found.first().filter(|_| follows_spark) {
+        Some(first) => folder_columns_of_spark(spark::given_levels(spec, root, &first.path), paths),
+        None => folder_columns(root, paths),
+    };
     let files = all.into_list();
     Ok(Listing {
         format,
@@ -147,5 +163,6 @@ fn list_found(spec: &mut TableSpec, allowed: &AllowedPaths, is_declared: bool) -
         are_values_listed: false,
         declared: None,
         declaration_digest: 0,
+        follows_spark,
     })
 }

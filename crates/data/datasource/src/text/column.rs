@@ -19,7 +19,7 @@ pub(super) struct ColumnParser {
     is_stated: bool,
     /// Whether it is the key of a map, which is never NULL.
     is_key: bool,
-    is_lenient: bool,
+    pub is_lenient: bool,
     /// JSON has a null of its own, so only the option `null` makes one of its strings NULL.
     is_json: bool,
     notation: Notation,
@@ -238,6 +238,15 @@ impl ColumnParser {
             let mut texts = BinaryBuilder::with_capacity(values.len(), 0);
             for (row, value) in values.iter().enumerate() {
                 let text = value.map_or(Ok(None), text_of).map_err(|_| Misfit(row))?;
+                if let Some((value, text)) = value.zip(text.as_deref()).filter(|_| options.follows_spark)
+                    && !super::spark::is_read_alike(
+                        text.as_bytes(),
+                        Some(super::json::syntax_of(value)),
+                        parser.field.data_type(),
+                    )
+                {
+                    return Err(Misfit(row));
+                }
                 texts.append_option(text.as_deref().filter(|text| null != Some(text)));
             }
             parser.parse(&texts.finish(), options).map_err(Misfit)
@@ -248,8 +257,13 @@ impl ColumnParser {
             .map(|field| field.filter(|it| !str::from_utf8(it).is_ok_and(means_null)))
             .enumerate()
             .map(|(row, field)| field.map(serde_json::from_slice).transpose().map_err(|_| row));
-        let reader =
-            JsonReader { leaf: &leaf, is_strict: true, means_null: &means_null, reserve: &|_| Ok(()) };
+        let reader = JsonReader {
+            leaf: &leaf,
+            is_strict: true,
+            ignores_case: !options.follows_spark,
+            means_null: &means_null,
+            reserve: &|_| Ok(()),
+        };
         reader.read(values.collect::<Result<_, _>>()?, self.field.data_type()).map_err(|Misfit(row)| row)
     }
 

@@ -14,6 +14,7 @@ mod notation;
 mod rows;
 mod shape;
 mod sniff;
+mod spark;
 mod spellings;
 mod stream;
 mod types;
@@ -26,8 +27,8 @@ use arrow::array::{ArrayRef, BinaryArray, BinaryBuilder, BooleanArray, Scalar};
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use tidewater_fileio::{
-    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanMemory, ScanOutput, ScanStats, SliceReader,
-    corrupt,
+    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanError, ScanMemory, ScanOutput, ScanStats,
+    SliceReader, corrupt,
 };
 use tidewater_types::{CsvOptions, InputFormat, ReadOptions, ValueOptions};
 
@@ -45,6 +46,13 @@ pub fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     parse_stated(BinaryArray::from_iter_values([text]), data_type)
         .ok()
         .filter(|it| it.data_type() == data_type)
+}
+
+/// Writes a time of this zone with an offset. Returns `None` if it is no time, or if the clocks skip it.
+pub(crate) fn instant_in(text: &str, zone: &str) -> Option<String> {
+    let microseconds =
+        values::timestamp(text, arrow::datatypes::TimeUnit::Microsecond, true, Some(zone.parse().ok()?))?;
+    Some(chrono::DateTime::from_timestamp_micros(microseconds)?.to_rfc3339())
 }
 
 /// Returns the offsets of rows that are about `spacing` bytes apart. A compressed file has none.
@@ -68,6 +76,7 @@ pub(crate) struct TextSlice {
     rows: Box<dyn TextRows>,
     parsers: Vec<ColumnParser>,
     options: ValueOptions,
+    format: InputFormat,
     /// For each wanted column, whether an empty field is NULL even if that is not the file's marker for NULL.
     is_empty_null: Vec<bool>,
     /// For each wanted column, its value in a row that lacks it, if a folder gives one.
@@ -100,6 +109,7 @@ impl TextSlice {
             rows: open_rows(file, slice.clone(), &names, format, options, budget)?,
             parsers,
             options: options.values.clone(),
+            format,
             is_empty_null: wanted.fields().iter().map(|field| is_empty_null(field)).collect(),
             defaults: vec![None; wanted.fields().len()],
             batch_bytes: budget.batch / 3,
@@ -133,6 +143,17 @@ impl TextSlice {
         })
     }
 
+    fn check_as_spark(&self, column: usize, field: &[u8]) -> Result<()> {
+        let parser = &self.parsers[column];
+        let syntax = (self.format == InputFormat::Json).then(|| self.rows.syntax(column));
+        if parser.is_lenient || spark::is_read_alike(field, syntax, parser.field.data_type()) {
+            return Ok(());
+        }
+        let problem = format!("{:.80?} {}", String::from_utf8_lossy(field), spark::READ_OTHERWISE);
+        let error = ScanError::InvalidData(problem).in_column(parser.field.name());
+        Err(self.rows.stream().with_line_number(self.rows.row_start(), error))
+    }
+
     fn read_batch(&mut self) -> Result<Option<DecodedColumns>> {
         let mut texts = Vec::from_iter(self.parsers.iter().map(|_| BinaryBuilder::with_capacity(0, 0)));
         let mut is_missing = vec![Vec::new(); texts.len()];
@@ -143,6 +164,9 @@ impl TextSlice {
             for (column, text) in texts.iter_mut().enumerate() {
                 let field =
                     self.rows.field(column).filter(|it| !(it.is_empty() && self.is_empty_null[column]));
+                if let Some(field) = field.filter(|_| self.options.follows_spark) {
+                    self.check_as_spark(column, field)?;
+                }
                 text.append_option(field);
                 bytes += self.parsers[column].parsed_bytes(field.unwrap_or_default());
                 if let Some(default) = &self.defaults[column] {

@@ -15,7 +15,7 @@ use tidewater_nested::json::{
 use tidewater_nested::list_of;
 
 use super::Kernel;
-use super::json_text::{Dialect, as_standard, canonical};
+use super::json_text::{Dialect, NON_FINITE, as_in_spark, as_standard, canonical, units_of, word_of};
 use super::operands::Texts;
 use crate::{Engine, budget, casts};
 
@@ -38,15 +38,58 @@ pub const EXTRACT: Kernel = Kernel::of_rows(
     |_| DataType::Utf8,
     |it, rows| extract(it, rows, Engine::DuckDb, |value, engine| Some(canonical(value.get(), engine))),
 );
-const ARRAY_LENGTH: Kernel = Kernel::of_rows("json_array_length", 1, |_| DataType::Int32, array_length);
-const OBJECT_KEYS: Kernel = Kernel::of_rows("json_object_keys", 1, |_| list_of(DataType::Utf8), object_keys);
+const ARRAY_LENGTH: Kernel = Kernel::of_rows(
+    "json_array_length",
+    1,
+    |_| DataType::Int32,
+    |it, rows| array_length(it, rows, Dialect::OtherSpark),
+);
+const OBJECT_KEYS: Kernel = Kernel::of_rows(
+    "json_object_keys",
+    1,
+    |_| list_of(DataType::Utf8),
+    |it, rows| object_keys(it, rows, Dialect::OtherSpark),
+);
 const VALID: Kernel = Kernel::of_rows("json_valid", 1, |_| DataType::Boolean, is_valid);
 /// It takes a text, and a NULL of the result's type.
-pub const FROM_JSON: Kernel = Kernel::of_rows("from_json", 2, |operands| operands[1].clone(), from_json);
+pub const FROM_JSON: Kernel = Kernel::of_rows(
+    "from_json",
+    2,
+    |operands| operands[1].clone(),
+    |it, rows| from_json(it, rows, Dialect::FromJson),
+);
 pub const TO_JSON: Kernel = Kernel::of_arrays("to_json", 1, |_| DataType::Utf8, to_json);
 
-pub(super) const ALL: &[Kernel] =
-    &[GET_OBJECT, EXTRACT_STRING, EXTRACT, ARRAY_LENGTH, OBJECT_KEYS, VALID, FROM_JSON, TO_JSON];
+/// Those of the Spark dialect, whose names start with `spark.`, also lose what Spark's parser loses: digits, and a document with NaN.
+pub(super) const ALL: &[Kernel] = &[
+    GET_OBJECT,
+    EXTRACT_STRING,
+    EXTRACT,
+    ARRAY_LENGTH,
+    OBJECT_KEYS,
+    VALID,
+    FROM_JSON,
+    TO_JSON,
+    Kernel::of_rows("spark.get_json_object", 2, |_| DataType::Utf8, extract_as_spark),
+    Kernel::of_rows(
+        "spark.json_array_length",
+        1,
+        |_| DataType::Int32,
+        |it, rows| array_length(it, rows, Dialect::SparkPath),
+    ),
+    Kernel::of_rows(
+        "spark.json_object_keys",
+        1,
+        |_| list_of(DataType::Utf8),
+        |it, rows| object_keys(it, rows, Dialect::SparkPath),
+    ),
+    Kernel::of_rows(
+        "spark.from_json",
+        2,
+        |operands| operands[1].clone(),
+        |it, rows| from_json(it, rows, Dialect::SparkFromJson),
+    ),
+];
 
 /// A path such as `$.stops[0]['zip code']`.
 pub struct Path<'a>(Vec<Step<'a>>);
@@ -111,6 +154,61 @@ impl<'a> Path<'a> {
     }
 }
 
+/// Spark tries each copy of a repeated key in turn, and passes over one that is null.
+fn follow_as_spark<'v>(value: &'v RawValue, steps: &[Step]) -> Option<&'v RawValue> {
+    match steps {
+        [] => Some(value),
+        [Step::Index(index), rest @ ..] => follow_as_spark(elements(value)?.get(*index)?, rest),
+        [Step::Key(key), rest @ ..] => follow_member(members(value)?, key, rest),
+    }
+}
+
+fn follow_member<'v>(
+    members: Vec<(&RawValue, &'v RawValue)>,
+    key: &str,
+    rest: &[Step],
+) -> Option<&'v RawValue> {
+    let is_it = |name| text_of(name).is_ok_and(|name| name.as_deref() == Some(key));
+    let mut copies = members.into_iter().filter(|(name, value)| is_it(name) && value.get() != "null");
+    copies.find_map(|(_, value)| follow_as_spark(value, rest))
+}
+
+/// A string without its quotes, in which half of a pair is `?`, or any other value as Spark writes it.
+fn content_in_spark(value: &RawValue) -> Cow<'_, str> {
+    match text_of(value) {
+        _ if !value.get().starts_with('"') => as_in_spark(value.get()).into(),
+        Ok(Some(text)) => text,
+        _ => char::decode_utf16(units_of(value.get())).map(|it| it.unwrap_or('?')).collect(),
+    }
+}
+
+fn extract_as_spark(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    let [documents, paths] = [Texts::of(&operands[0])?, Texts::of(&operands[1])?];
+    let mut results = StringBuilder::with_capacity(rows, 0);
+    let mut last = ("$", Path(Vec::new()));
+    for row in 0..rows {
+        let Some((document, path)) = documents.at(row).zip(paths.at(row)) else {
+            results.append_null();
+            continue;
+        };
+        if last.0 != path {
+            last = (path, Path::parse(path, Engine::Spark)?);
+        }
+        let standard;
+        let found = match &last.1.0[..] {
+            [Step::Key(key), rest @ ..] if let Some(members) = members_in(document) => {
+                follow_member(members, key, rest)
+            }
+            steps => {
+                standard = checked(document, Dialect::SparkPath);
+                standard.as_deref().and_then(parse).and_then(|value| follow_as_spark(value, steps))
+            }
+        };
+        results.append_option(found.map(content_in_spark));
+    }
+    Ok(Arc::new(results.finish()))
+}
+
 fn parse(text: &str) -> Option<&RawValue> {
     serde_json::from_str(text).ok()
 }
@@ -168,16 +266,16 @@ fn extract(
     Ok(Arc::new(results.finish()))
 }
 
-fn array_length(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+fn array_length(operands: &[ArrayRef], rows: usize, dialect: Dialect) -> Result<ArrayRef> {
     let texts = Texts::of(&operands[0])?;
-    let length = |row| Some(elements(parse(&checked(texts.at(row)?, Dialect::OtherSpark)?)?)?.len() as i32);
+    let length = |row| Some(elements(parse(&checked(texts.at(row)?, dialect)?)?)?.len() as i32);
     Ok(Arc::new(Int32Array::from_iter((0..rows).map(length))))
 }
 
-fn object_keys(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+fn object_keys(operands: &[ArrayRef], rows: usize, dialect: Dialect) -> Result<ArrayRef> {
     let texts = Texts::of(&operands[0])?;
     let keys = |row| {
-        let text = checked(texts.at(row)?, Dialect::OtherSpark)?;
+        let text = checked(texts.at(row)?, dialect)?;
         let keys = members(parse(&text)?)?
             .into_iter()
             .map(|(key, _)| content(key, Engine::Spark).map(Cow::into_owned));
@@ -196,12 +294,11 @@ fn is_valid(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
 }
 
 /// A part that does not fit its type is NULL, and so is an array or a map that has such a part.
-fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-    const NON_FINITE: [&str; 6] = ["NaN", "Infinity", "+Infinity", "-Infinity", "+INF", "-INF"];
+fn from_json(operands: &[ArrayRef], rows: usize, dialect: Dialect) -> Result<ArrayRef> {
+    let is_spark = dialect == Dialect::SparkFromJson;
     let texts = Texts::of(&operands[0])?;
     let texts = Vec::from_iter(
-        (0..rows)
-            .map(|row| texts.at(row).map(|text| checked(text, Dialect::FromJson).unwrap_or(text.into()))),
+        (0..rows).map(|row| texts.at(row).map(|text| checked(text, dialect).unwrap_or(text.into()))),
     );
     let data_type = operands[1].data_type();
     // As in Spark, one object is an array of one struct.
@@ -228,6 +325,11 @@ fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
             (DataType::Timestamp(_, Some(_)), Ok(seconds)) => {
                 Some(chrono::DateTime::from_timestamp(seconds, 0)?.to_rfc3339().into())
             }
+            (DataType::Utf8, _) if is_spark => Some(content_in_spark(value?)),
+            _ if is_spark && let Some(word) = word_of(value?.get()) => {
+                to.is_floating().then_some(word.into())
+            }
+            (DataType::Float32 | DataType::Float64, Ok(0)) if is_spark => Some("0".into()),
             (DataType::Utf8, _) => content(value?, Engine::Spark),
             (DataType::Decimal128(..), _) => {
                 Some(text_of(value.filter(fits)?).ok()??.replace(',', "").into())
@@ -250,7 +352,13 @@ fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
             Misfit(0)
         })
     };
-    let reader = JsonReader { leaf: &leaf, is_strict: false, means_null: &|_| true, reserve: &reserve };
+    let reader = JsonReader {
+        leaf: &leaf,
+        is_strict: false,
+        ignores_case: false,
+        means_null: &|_| true,
+        reserve: &reserve,
+    };
     let read = reader.read((0..rows).map(value).collect(), data_type);
     read.map_err(|_| {
         exhausted.take().unwrap_or_else(|| exec_datafusion_err!("JSON cannot be read as {data_type}"))

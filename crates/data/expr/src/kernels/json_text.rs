@@ -34,7 +34,13 @@ pub enum Dialect {
     FromJson,
     /// Like [`Self::FromJson`], and also control characters in strings.
     OtherSpark,
+    /// What Spark's own `from_json` takes. It is [`Self::FromJson`], with such a word told from a string.
+    SparkFromJson,
+    /// What Spark's other functions take: control characters in strings, and anything after the first value.
+    SparkPath,
 }
+
+pub const NON_FINITE: [&str; 6] = ["NaN", "Infinity", "+Infinity", "-Infinity", "+INF", "-INF"];
 
 /// A number with this exponent stands for a word such as `nan`, whose bytes are the digits of its fraction.
 const WORD_EXPONENT: &str = "e9999999";
@@ -49,18 +55,17 @@ pub fn as_standard(text: &str, dialect: Dialect) -> String {
         let follows_value = !written.ends_with(['[', '{', ',']);
         match (dialect, token) {
             (Dialect::DuckDb, ",") if follows_value && matches!(tokens.peek(), Some(&("]" | "}"))) => {}
-            (Dialect::DuckDb, _) if matches!(&*unsigned, "nan" | "inf" | "infinity") => {
+            _ if dialect == Dialect::DuckDb && matches!(&*unsigned, "nan" | "inf" | "infinity")
+                || dialect == Dialect::SparkFromJson && NON_FINITE.contains(&token) =>
+            {
                 written += " 0.";
                 written.extend(token.bytes().map(|byte| format!("{byte:03}")));
                 written += WORD_EXPONENT;
             }
-            (
-                Dialect::FromJson | Dialect::OtherSpark,
-                "NaN" | "Infinity" | "+Infinity" | "-Infinity" | "+INF" | "-INF",
-            ) => {
+            (Dialect::FromJson | Dialect::OtherSpark, _) if NON_FINITE.contains(&token) => {
                 written += &format!("\"{token}\"");
             }
-            (Dialect::OtherSpark, _) if token.starts_with('"') => {
+            (Dialect::OtherSpark | Dialect::SparkPath, _) if token.starts_with('"') => {
                 let escaped =
                     |it: char| if it < ' ' { format!("\\u{:04x}", u32::from(it)) } else { it.into() };
                 written.extend(token.chars().map(escaped));
@@ -77,7 +82,7 @@ pub fn as_standard(text: &str, dialect: Dialect) -> String {
 }
 
 /// The word that a number of [`as_standard`] stands for.
-fn word_of(number: &str) -> Option<String> {
+pub fn word_of(number: &str) -> Option<String> {
     let digits = number.strip_prefix("0.")?.strip_suffix(WORD_EXPONENT)?;
     let letter = |digits: &[u8]| str::from_utf8(digits).ok()?.parse::<u8>().ok().map(char::from);
     digits.as_bytes().chunks(3).map(letter).collect()
@@ -107,6 +112,56 @@ pub fn canonical(value: &str, engine: Engine) -> Cow<'_, str> {
         written += respelled.as_deref().unwrap_or(token);
     }
     written.into()
+}
+
+/// A valid value as Spark writes it again. It reads each fraction as a double.
+pub fn as_in_spark(value: &str) -> String {
+    let respelled = |token: &str| match token.as_bytes().first() {
+        Some(b'"') if token.contains('\\') || !token.is_ascii() => {
+            let escaped = |unit: u16| match char::from_u32(unit.into()) {
+                Some(plain @ ('"' | '\\' | '\u{8}' | '\u{c}' | '\n' | '\r' | '\t')) => {
+                    let quoted = serde_json::Value::from(String::from(plain)).to_string();
+                    quoted[1..quoted.len() - 1].into()
+                }
+                Some(plain @ ' '..) => plain.into(),
+                _ => format!("\\u{unit:04X}"),
+            };
+            format!("\"{}\"", String::from_iter(units_of(token).into_iter().map(escaped)))
+        }
+        Some(b'-' | b'0'..=b'9') if token.contains(['.', 'e', 'E']) => {
+            match (word_of(token), token.parse::<f64>()) {
+                (None, Ok(number)) if number.is_finite() => double(number, Engine::Spark),
+                (Some(word), _) if word == "NaN" => "\"NaN\"".into(),
+                (word, _) if word.as_deref().unwrap_or(token).starts_with('-') => "\"-Infinity\"".into(),
+                _ => "\"Infinity\"".into(),
+            }
+        }
+        _ if token == "-0" => "0".into(),
+        _ => token.into(),
+    };
+    tokens(value).map(str::trim_ascii).map(respelled).collect()
+}
+
+/// The UTF-16 of a valid string, which may have half of a pair.
+pub fn units_of(string: &str) -> Vec<u16> {
+    let mut units = Vec::with_capacity(string.len());
+    let mut rest = &string[1..string.len() - 1];
+    while let Some((plain, escape)) = rest.split_once('\\') {
+        units.extend(plain.encode_utf16());
+        let (unit, length) = match escape.as_bytes()[0] {
+            b'u' => (u16::from_str_radix(&escape[1..5], 16).expect("the string is valid"), 5),
+            b'b' => (8, 1),
+            b'f' => (12, 1),
+            b'n' => (10, 1),
+            b'r' => (13, 1),
+            b't' => (9, 1),
+            other => (other.into(), 1),
+        };
+        units.push(unit);
+        rest = &escape[length..];
+    }
+    units.extend(rest.encode_utf16());
+    units
 }
 
 fn significant_digits(number: &str) -> impl Iterator<Item = u8> {

@@ -19,9 +19,11 @@ type Values<'a> = [Option<&'a RawValue>];
 pub struct JsonReader<'a> {
     /// It also gets the keys of maps, which must not become NULL.
     pub leaf: &'a dyn Fn(&Values, &DataType) -> Result<ArrayRef, Misfit>,
-    /// Whether nothing may be lost. A key must then be a field of its struct, in any case, and a value must be of its type's kind.
+    /// Whether nothing may be lost. A key must then be a field of its struct, and a value must be of its type's kind.
     /// Otherwise such a key is ignored, and such a value is NULL, with the lists and maps that it is directly in.
     pub is_strict: bool,
+    /// Whether a key may have another case than its field.
+    pub ignores_case: bool,
     /// Whether a string in the place of an array or an object stands for NULL, so that nothing is lost.
     pub means_null: &'a dyn Fn(&str) -> bool,
     /// Is told of the bytes that absent fields will take, which the size of the text does not bound. It may refuse them.
@@ -53,7 +55,7 @@ impl JsonReader<'_> {
             for &(key, value) in &members {
                 let key = text_of(key).ok().flatten().unwrap_or_default();
                 let is_respelled =
-                    |name: &str| self.is_strict && name.eq_ignore_ascii_case(&key) && !has_key(name);
+                    |name: &str| self.ignores_case && name.eq_ignore_ascii_case(&key) && !has_key(name);
                 let in_any_case = || fields.iter().position(|it| is_respelled(it.name()));
                 match fields.iter().position(|field| *field.name() == key).or_else(in_any_case) {
                     Some(field) => parts[field].push((row, value)),

@@ -64,6 +64,27 @@ SELECT id, if(n IN (SELECT n FROM t WHERE b), 1, 0) AS a, CASE WHEN NOT (b OR n 
 SELECT id, n FROM t DISTRIBUTE BY k SORT BY n
 SELECT date_trunc('MONTH', ts) AS m, to_date(ts) AS day, max(datediff(d, ts)) AS gap FROM t GROUP BY 1, 2
 WITH `a b` AS (SELECT * EXCEPT (s) FROM t WHERE s LIKE '%\_%' OR s RLIKE '\\d') SELECT DISTINCT k, b FROM `a b`
+SELECT id, collect_list(upper(w)) AS l, first(w) AS f, last(w) AS z, listagg(w, '>') AS j
+  FROM t LATERAL VIEW explode(split(reverse(s), ' ')) e AS w GROUP BY id
+SELECT id, collect_list(e + other) AS l FROM (SELECT id, explode(array(n, 5, -id)) AS e FROM t) JOIN (SELECT 1 AS other) GROUP BY id
+SELECT k, collect_list(s) AS l, first(id) AS f FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY n DESC, id) AS place FROM t)
+  WHERE place <= 5 GROUP BY k
+SELECT collect_list(e) AS l FROM VALUES (1), (1), (1) AS v(n) LATERAL VIEW explode(array(n + 1, n)) x AS e
+SELECT k, min_by(id, b) + min_by(-id, b) + max_by(id, b) + max_by(-id, b) AS tied,
+  any_value(id) + any_value(-id) AS any, max_by(s, id) FILTER (WHERE b) AS s, min_by(n, (k, -id)) AS n FROM t GROUP BY k
+SELECT id, max_by(id, b) OVER w + max_by(-id, b) OVER w AS tied, any_value(id) OVER w + any_value(-id) OVER w AS any FROM t
+  WINDOW w AS (PARTITION BY k)
+SELECT string(min(z)) AS a, string(max(float(z))) AS b, string(first(z)) AS c, string(max_by(z, id)) AS d, string(median(z)) AS e,
+  string(min(-z)) AS f FROM (SELECT id, -0e0 * (id + 1) AS z FROM t)
+SELECT ID, t.Price, (SELECT max(N) FROM t) AS top FROM t
+SELECT * FROM (SELECT K, `Digits` FROM t)
+SELECT * FROM (SELECT b, n, id FROM t) PIVOT (sum(id) FOR n IN (7.5, 3))
+SELECT id, n::string AS c, b IS NOT TRUE AS t, b IS UNKNOWN AS u, n IS DISTINCT FROM id AS d, s ILIKE 'A%' AS i, position('a' IN s) AS p,
+  substring(s FROM 2 FOR 2) AS m, trim(LEADING 'a' FROM s) AS l, overlay(s PLACING '_' FROM 1) AS o, n & 3 | n << 2 AS bits FROM t
+SELECT id FROM t SEMI JOIN range(9) r USING (id) INTERSECT SELECT id FROM t ANTI JOIN range(3) r USING (id) ORDER BY id LIMIT 3 OFFSET 1
+SELECT get_json_object(c, '$.a') AS a, get_json_object(c, '$.a[0]') AS e, get_json_object(c, '$') AS w, json_object_keys(c) AS k,
+  from_json(c, 'a STRING').a AS s, string(from_json(c, 'a DOUBLE').a) AS d FROM explode(array('{"a":[null]}', '{"a":1,"k":NaN}', 'null',
+  '{"a":NaN}', '{"a":59.913868123456789012}', '{"a":[1e400,-0,1E2]}', '{"a":-0}', '{"a":null,"a":2}', '{"a":["😀é\\u001f"]}')) AS v(c)
 SET first = 3; SET last=${first} + 4; SELECT '${first}' AS v, count(*) FROM t WHERE n BETWEEN ${first} AND ${hivevar:last} -- ${none}
 SET TIME ZONE 'Asia/Kolkata'; SELECT string(ts) AS local, hour(ts), to_date(ts) AS day, make_timestamp(2024, 1, 2, 3, 4, 5) AS made FROM t
 SELECT input_file_name() AS file, count(*) FROM t GROUP BY 1
@@ -95,6 +116,9 @@ out: INSERT OVERWRITE DIRECTORY '${dir}/out' USING text OPTIONS (compression 'bz
 v: CREATE TEMPORARY VIEW v (id INT, s STRING, x DOUBLE) USING csv OPTIONS (path 'in.csv', header 'true'); CREATE TABLE v_rows AS SELECT * FROM v
 i: CREATE TEMPORARY VIEW i USING csv OPTIONS (path 'typed.csv', header true, inferSchema true); CREATE TABLE i_rows AS SELECT * FROM i
 c: CREATE TEMPORARY VIEW c USING csv OPTIONS (path 'typed.csv'); CREATE TABLE c_rows AS SELECT * FROM c
+p: CREATE TEMPORARY VIEW p USING parquet OPTIONS (path 'months'); CREATE TABLE p_rows AS SELECT * FROM p
+g: CREATE TEMPORARY VIEW g AS SELECT * FROM parquet.`months/month=01`; CREATE TABLE g_rows AS SELECT * FROM g
+b: CREATE TEMPORARY VIEW b (n INT, s STRING) USING csv OPTIONS (path 'blank.csv', header true, nullValue 'NA'); CREATE TABLE b_rows AS SELECT * FROM b
 j: CREATE TEMPORARY VIEW j (id INT, z STRUCT<l: ARRAY<STRING>>, none DATE) USING json OPTIONS (path 'in.json'); CREATE TABLE j_rows AS SELECT * FROM j
 """
 
@@ -188,7 +212,12 @@ def text_in(folder: str) -> str:
 def differences_of_writes(path: str) -> list[str]:
     Path("in.csv").write_text('other,names,here\n1,"a,\\"b",1e3\n2,,\n3,"",-0.5\n4,NULL,7\n5, pad ,1\n')
     Path("typed.csv").write_text("n,1.28,long,day,b,s,none\n007,1.50,1,2024-01-31,TRUE,1,\n-2,3,3000000000,,false,1st,\n")
-    Path("in.json").write_text('{"id": 1, "z": {"l": ["a", null]}, "extra": 2}\n{"z": null}\n')
+    Path("in.json").write_text('{"id": 1, "z": {"l": ["a", null]}, "extra": 2}\n{"z": null, "ID": 2}\n')
+    Path("blank.csv").write_text('\n \nn,s\n1,\n\n  \n,\n2,""\nNA,NA\n\n')
+    for month, flag, rate, day in [("01", "true", "1.5", "2027-01"), ("10", "false", "2", "2027-02")]:
+        (partition := Path(f"months/month={month}/flag={flag}/rate={rate}/day={day}")).mkdir(parents=True)
+        for file in partition / "a.parquet", partition / "b.parquet._COPYING_", "months/beside.parquet":
+            pq.write_table(pa.table({"kg": [int(month)]}), file)
     spark.conf.set("spark.sql.ansi.enabled", "true")
     spark.conf.set("dir", os.path.abspath("theirs"))
     differences = []

@@ -264,6 +264,17 @@ fn what_could_change_an_answer_is_refused_before_anything_runs() {
         ("SELECT grouping_id() FROM range(2) GROUP BY GROUPING SETS ((id), (ID))", "spelled alike"),
         ("CREATE TABLE d (v INT, a INT, b INT) USING delta PARTITIONED BY (a, b)", "no LOCATION or catalog"),
         ("ADD JAR x.jar", "ADD JAR is not supported"),
+        ("ALTER TABLE t ADD PARTITION FIELD n", "ADD PARTITION FIELD is not supported"),
+        ("CREATE DATABASE lake.eu LOCATION '/europe'", "attached catalog"),
+        ("SELECT * FROM t WITH ('versionAsOf' = '1')", "versionAsOf"),
+        ("DELETE FROM t WITH ('branch' = 'audit')", "branch"),
+        ("SELECT 1 FROM t JOIN t u ON (t.n IN (SELECT 2)) IS NULL", "as a value"),
+        ("UPDATE t SET n = int(n IN (SELECT 2))", "as a value"),
+        ("SELECT DISTINCT ON (n) n FROM t", "DISTINCT ON"),
+        ("SELECT n FROM t WHERE n = ANY (SELECT 1)", "ANY"),
+        ("SELECT 'a' COLLATE utf8_lcase", "COLLATE"),
+        ("SELECT 'a' RLIKE '(?=a)'", "look"),
+        ("CREATE VIEW v AS SELECT * FROM t TABLESAMPLE (1 PERCENT)", "TABLESAMPLE"),
     ] {
         let refusal =
             cluster.run(&["run", &format!("CREATE TABLE t AS SELECT 1 AS n; {sql}"), "--dialect=spark"]);
@@ -288,6 +299,7 @@ fn what_could_change_an_answer_is_refused_before_anything_runs() {
             "Cannot cast",
         ),
         ("SELECT try_to_timestamp(concat('10:00:0', id, 'Z')) FROM range(2)", "Cannot cast"),
+        ("SELECT regexp_replace(concat('😀', id), 'x*', '-') FROM range(2)", "divide an emoji"),
         ("SELECT try_cast(concat('0x1p', id) AS DOUBLE) FROM range(2)", "Cannot cast"),
         (r#"SELECT get_json_object(concat("{'a':", id, '}'), '$.a') FROM range(2)"#, "single quotes"),
         ("SELECT try_cast(array('10:00:00') AS ARRAY<TIMESTAMP>)", "for each element"),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use crate::environment::{QueryEnvironment, columns_of};
 use futures::{StreamExt, TryStreamExt};
 use tidewater_control::protocol::{CatalogEntry, CatalogVersion, is_same_name};
-use tidewater_sql::{PARTITION_COLUMN_KEY, StarredView, StatementKind, TableName, TableRef};
+use tidewater_sql::{PARTITION_COLUMN_KEY, SparkView, StatementKind, TableName, TableRef};
 use tidewater_types::{
     Alteration, Definition, Failure, NameAction, NameChange, NameScope, Namespace, ObjectKind, TableState,
 };
@@ -383,7 +383,7 @@ impl CheckedQuery {
         let is_temporary = self.summary.is_temporary;
         let mut change = change.clone();
         if let NameAction::Define { definition: Definition::View(text), .. } = &mut change.action
-            && let Some(view) = StarredView::of(text)
+            && let Some(view) = SparkView::of(text, !is_temporary)
             && let Some(listed) = self.with_columns_listed(&view, client).await?
         {
             *text = listed;
@@ -394,7 +394,7 @@ impl CheckedQuery {
     }
 
     /// Returns `None` if two of the columns have one name, which Spark does not allow in a view.
-    async fn with_columns_listed(&self, view: &StarredView<'_>, client: &Client) -> Result<Option<String>> {
+    async fn with_columns_listed(&self, view: &SparkView<'_>, client: &Client) -> Result<Option<String>> {
         let environment = QueryEnvironment { only_describes: true, save: None, ..self.environment.clone() };
         let describe = |sql| columns_of(sql, environment.clone(), client, self.planner.renewed());
         let columns = match view.renamed_query() {
@@ -402,7 +402,7 @@ impl CheckedQuery {
             None => self.result_schema()?,
         };
         let names = || columns.fields().iter().map(|it| it.name());
-        let listed = view.selecting(names());
+        let listed = view.selecting(columns.fields());
         // A result numbers a name that is repeated.
         let may_repeat = |name: &String| {
             let numbered = name.rsplit_once('_').filter(|(_, number)| number.parse::<u32>().is_ok());

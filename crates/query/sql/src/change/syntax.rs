@@ -100,8 +100,21 @@ impl Change {
     fn of_target(target: &TableFactor) -> Result<(String, Self)> {
         match target {
             TableFactor::Table {
-                name, alias, args: None, version: None, sample: None, partitions, ..
-            } if partitions.is_empty() && alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) => {
+                name,
+                alias,
+                args: None,
+                version: None,
+                sample: None,
+                with_ordinality: false,
+                json_path: None,
+                partitions,
+                with_hints,
+                index_hints,
+            } if partitions.is_empty()
+                && with_hints.is_empty()
+                && index_hints.is_empty()
+                && alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) =>
+            {
                 Self::of_table(name, RelationName::of(target)?)
             }
             other => not_impl_err!("a change to {other}; name a table"),

@@ -36,6 +36,9 @@ pub(super) fn choose(call: Call) -> Result<TypedExpr> {
 /// Takes a value that PIVOT lists, and its key. A float or a string is matched in its own type, and not in a wider one.
 pub(super) fn listed_value(call: Call) -> Result<TypedExpr> {
     let [value, key] = &call.args[..] else { return call.mismatch() };
+    if crate::spark::rules::is_spark() && key.nominal.is_numeric() {
+        return coerce::cast(value.clone(), &key.nominal, coerce::OnFailure::Error);
+    }
     match key.storage.is_floating() || key.storage.is_string() {
         true => coerce::cast(value.clone(), &key.storage, coerce::OnFailure::Error),
         false => Ok(value.clone()),

@@ -6,7 +6,7 @@ use datafusion_expr::Operator::StringConcat;
 use datafusion_sql::sqlparser::parser::Parser;
 use datafusion_sql::sqlparser::tokenizer::Token;
 use tidewater_expr::Engine;
-use tidewater_expr::kernels::json::{EXTRACT, FROM_JSON, GET_OBJECT, Path, TO_JSON};
+use tidewater_expr::kernels::json::{EXTRACT, GET_OBJECT, Path, TO_JSON};
 use tidewater_nested::children;
 
 use super::Call;
@@ -16,6 +16,12 @@ use crate::dialect::SqlDialect;
 use crate::names::sql_type_name;
 use crate::rules::Parameter;
 use crate::typed::TypedExpr;
+
+/// The Spark dialect has kernels of its own.
+fn kernel_of(call: &Call) -> String {
+    let prefix = if crate::spark::rules::is_spark() { super::spark::PREFIX } else { "" };
+    format!("{prefix}{}", call.name)
+}
 
 fn text(value: &TypedExpr) -> Result<TypedExpr> {
     if !value.storage.is_nested() {
@@ -39,7 +45,7 @@ fn check_parts(data_type: &DataType, is_read: bool) -> Result<()> {
 
 pub(super) fn of_text(call: Call) -> Result<TypedExpr> {
     let [document] = &call.args[..] else { return call.mismatch() };
-    TypedExpr::call(call.name, vec![text(document)?])
+    TypedExpr::call(&kernel_of(&call), vec![text(document)?])
 }
 
 /// A bad constant is refused before anything runs. A number stands for the path to that element.
@@ -60,7 +66,7 @@ pub(super) fn extract(call: Call) -> Result<TypedExpr> {
     }
     Ok(TypedExpr {
         is_json: call.name == EXTRACT.name(),
-        ..TypedExpr::call(call.name, vec![text(document)?, path])?
+        ..TypedExpr::call(&kernel_of(&call), vec![text(document)?, path])?
     })
 }
 
@@ -86,5 +92,5 @@ pub(super) fn from_json(call: Call) -> Result<TypedExpr> {
         );
     };
     check_parts(&data_type, true)?;
-    TypedExpr::call(FROM_JSON.name(), vec![text(document)?, TypedExpr::null(&data_type)?])
+    TypedExpr::call(&kernel_of(&call), vec![text(document)?, TypedExpr::null(&data_type)?])
 }

@@ -32,6 +32,8 @@ pub const PIVOTED: &str = "of_spark.pivoted";
 pub const STRICTLY: &str = "in_ansi_mode";
 /// Gives NULL for an empty string, as a partition's folder does.
 pub const PARTITION_VALUE: &str = "as_partition_value";
+/// Takes a string to store in a `VARCHAR`, the length of that, and its name.
+pub const WITHIN_LENGTH: &str = "as_varchar";
 
 /// The operators `value[key]` and `~value`.
 pub const SUBSCRIPT: &str = "of_spark.subscript";
@@ -52,6 +54,7 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&[WITH_HOURS]).lowered(with_hours),
     unlisted(&[STRICTLY]).lowered(|call| call.mismatch()),
     unlisted(&[PARTITION_VALUE]).lowered(partition_value),
+    unlisted(&[WITHIN_LENGTH]).lowered(within_length),
     unlisted(&[PIVOTED]).lowered(pivoted),
     unlisted(&[AVERAGE]).lowered(average),
     unlisted(&["spark.boolean"]).written(&[(1, "CAST($1 AS BOOLEAN)")]),
@@ -122,6 +125,8 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
 /// With ANSI mode off, these give NULL for the arguments that they would otherwise fail on.
 const LENIENT: [&str; 5] = ["make_date", "make_timestamp", "next_day", "to_date", "to_timestamp"];
 const OF_JSON: [&str; 4] = ["get_json_object", "from_json", "json_array_length", "json_object_keys"];
+/// These find every match of their second argument, even an empty one.
+const SPLITTING: [&str; 4] = ["regexp_count", "regexp_extract_all", "split", "regexp_replace"];
 /// These give an INT in Spark.
 const OF_INT: [&str; 5] = ["size", "regexp_count", "regexp_instr", "json_array_length", "date_part"];
 
@@ -137,6 +142,9 @@ pub(super) fn integer(function: &str, value: TypedExpr) -> Result<TypedExpr> {
 pub(super) fn finish(name: &str, arguments: &[TypedExpr], mut result: TypedExpr) -> Result<TypedExpr> {
     if OF_JSON.contains(&name) && arguments[0].storage == Utf8 {
         result = unless_single_quoted(&arguments[0], result)?;
+    }
+    if SPLITTING.contains(&name) {
+        result = unless_pair_is_split(name, arguments, result)?;
     }
     match name {
         _ if is_lenient() && LENIENT.contains(&name) && (arguments.len() > 1) => or_null(arguments, result),
@@ -188,6 +196,15 @@ fn partition_value(call: Call) -> Result<TypedExpr> {
     crate::insert::null_if_empty(value.clone())
 }
 
+fn within_length(call: Call) -> Result<TypedExpr> {
+    let [text, length, name] = &call.args[..] else { return call.mismatch() };
+    let (Some(length), Some(name)) = (crate::lower::whole_number(length.clone())?, name.text()) else {
+        return call.mismatch();
+    };
+    let problem = format!(" is too long for {name}, which is VARCHAR({length})");
+    crate::insert::within_length(text.clone().cast(&Utf8)?, length.unsigned_abs() as usize, problem)
+}
+
 fn number_or_time(call: Call) -> Result<TypedExpr> {
     let [value] = &call.args[..] else { return call.mismatch() };
     if value.storage == Utf8 { value.clone().cast(&Float64) } else { Ok(value.clone()) }
@@ -204,6 +221,35 @@ fn unless_single_quoted(document: &TypedExpr, result: TypedExpr) -> Result<Typed
     let has_quote = TypedExpr::call("contains", vec![document.clone(), TypedExpr::constant("'")?])?;
     let is_quoted = TypedExpr::case(vec![has_quote, is_match(document.clone(), SINGLE_QUOTED)?])?;
     check(is_quoted.negated_if(true)?, "JSON with strings in single quotes is not supported", result)
+}
+
+/// Java finds an empty match between the two halves of a character such as an emoji, and no text in UTF-8 can be divided there.
+fn unless_pair_is_split(name: &str, arguments: &[TypedExpr], result: TypedExpr) -> Result<TypedExpr> {
+    const HALF: &str = "\u{fffd}";
+    let [text, pattern, rest @ ..] = arguments else { return Ok(result) };
+    let changes_nothing = match name {
+        "split" => pattern.text().is_some_and(|it| it.is_empty()),
+        "regexp_replace" => rest.first().and_then(TypedExpr::text).is_some_and(|it| it.is_empty()),
+        _ => false,
+    };
+    if changes_nothing || text.storage != Utf8 || pattern.text().is_none() {
+        return Ok(result);
+    }
+    let [pair, engine, options, marked] =
+        [&HALF.repeat(2), Engine::Spark.name(), "g", "<$0>"].map(TypedExpr::constant);
+    let matches = TypedExpr::call(
+        kernels::REGEXP_REPLACE.name(),
+        vec![pair?, pattern.clone(), engine?, options?, marked?],
+    )?;
+    if !matches.text().is_some_and(|it| it.contains(&format!("{HALF}<>{HALF}"))) {
+        return Ok(result);
+    }
+    let has_pair = is_match(text.clone(), r"[\x{10000}-\x{10FFFF}]")?;
+    check(
+        has_pair.negated_if(true)?,
+        "a pattern that matches an empty text would divide an emoji in Spark",
+        result,
+    )
 }
 
 /// The average of decimals is a decimal with four more places.

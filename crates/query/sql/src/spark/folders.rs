@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 use super::PartitionClause;
 use super::lexer::{quoted, string_literal};
 use super::statements::{Outcome, unsupported};
-use crate::functions::spark::STRICTLY;
+use crate::functions::spark::{STRICTLY, WITHIN_LENGTH};
 
 /// The name and the type of a column. The type is spelled so that both a path's options and SQL can have it.
 pub type Column = (String, String);
+
+/// The options of a folder of Parquet files that does not declare its columns.
+pub const UNDECLARED_PARQUET: &str = "#format=parquet&rules=spark";
 
 #[derive(Default)]
 pub struct FolderTable {
@@ -19,6 +22,8 @@ pub struct FolderTable {
     pub options: Vec<(String, String)>,
     pub columns: Vec<Column>,
     pub partition_columns: Vec<Column>,
+    /// The name and the length of each column that is a VARCHAR. Its type is STRING, since only writers apply a length.
+    pub lengths: Vec<(String, String)>,
     /// Whether it is `STORED AS` a format, so that an overwrite keeps the partitions for which it has no rows.
     pub is_of_hive: bool,
 }
@@ -138,12 +143,20 @@ impl FolderTable {
     pub fn path(&self) -> Outcome<String> {
         let mut options =
             Vec::from_iter(self.options.iter().map(|(name, value)| format!("{name}={}", escaped(value))));
+        options.push("rules=spark".into());
         options.push(format!("schema={}", listed(&self.columns)?));
+        if !self.lengths.is_empty() {
+            options.push(format!("lengths={}", listed(&self.lengths)?));
+        }
         if !self.partition_columns.is_empty() {
             options.push(format!("partitions={}", listed(&self.partition_columns)?));
             options.extend(self.is_of_hive.then(|| "overwrite=dynamic".into()));
         }
         Ok(format!("{}#{}", self.location, options.join("&")))
+    }
+
+    fn length_of(&self, column: &str) -> Option<usize> {
+        self.lengths.iter().find(|it| it.0 == column)?.1.parse().ok()
     }
 
     /// Returns `None` for a path that declares no columns.
@@ -155,6 +168,7 @@ impl FolderTable {
             match name {
                 "schema" => table.columns = columns_in(&value),
                 "partitions" => table.partition_columns = columns_in(&value),
+                "lengths" => table.lengths = columns_in(&value),
                 "overwrite" => table.is_of_hive = value == "dynamic",
                 _ => table.options.push((name.into(), value)),
             }
@@ -194,11 +208,18 @@ impl Insert {
             true if !dynamic.is_empty() && (self.is_dynamic || table.is_of_hive) => Replaced::OwnPartitions,
             true => Replaced::Everything,
         };
-        let mut items = self.items(&table.columns, dynamic)?;
+        let mut items = self.items(&table, dynamic)?;
         let mut export = Export { location: table.location.clone(), replaces, ..Export::default() };
         export.partition_by = dynamic.iter().map(|it| it.0.clone()).collect();
         for (position, ((name, data_type), sql)) in fixed.into_iter().enumerate() {
             let value = partition_value(sql, data_type)?;
+            if let (Some(PartitionValue::Text(text)), Some(length)) = (&value, table.length_of(name))
+                && text.chars().count() > length
+            {
+                return Err(tidewater_types::Failure::invalid(format!(
+                    "{text} is too long for {name}, which is VARCHAR({length})"
+                )));
+            }
             // A replacement of partitions holds the lock of the whole table, which its readers wait for.
             if replaces == Replaced::OwnPartitions {
                 items.push(format!(
@@ -221,7 +242,8 @@ impl Insert {
     }
 
     /// The select list that gives the query's values the names and the types of these columns.
-    fn items(&self, columns: &[Column], partition_columns: &[Column]) -> Outcome<Vec<String>> {
+    fn items(&self, table: &FolderTable, partition_columns: &[Column]) -> Outcome<Vec<String>> {
+        let columns = &table.columns;
         let mut items = Vec::new();
         let mut unused = self.columns.len();
         for (position, (name, data_type)) in columns.iter().chain(partition_columns).enumerate() {
@@ -232,6 +254,9 @@ impl Insert {
                 "{STRICTLY}(CAST({} AS {data_type}))",
                 source.map_or("NULL".into(), |it| format!("`value {it}`"))
             );
+            if let Some(length) = table.length_of(name) {
+                value = format!("{WITHIN_LENGTH}({value}, {length}, {})", string_literal(name));
+            }
             // Spark has one folder for NULL and for the empty string.
             if position >= columns.len() && data_type == "STRING" {
                 value = format!("nullif({value}, '')");

@@ -1,7 +1,7 @@
 //! The functions of the Spark dialect. Each is compared with Spark by a test, and any other is refused.
 
 use crate::functions::ScalarFunction;
-use crate::functions::spark::{PARTITION_VALUE, PREFIX, STRICTLY};
+use crate::functions::spark::{PARTITION_VALUE, PREFIX, STRICTLY, WITHIN_LENGTH};
 
 /// These mean the same in both dialects.
 const SHARED: &str = "\
@@ -46,8 +46,15 @@ pub fn own_name(name: &str) -> Option<String> {
     let own = format!("{PREFIX}{name}");
     let synonym = SYNONYMS.iter().find(|it| it.0 == name).map(|it| it.1);
     // The parser writes these itself, or takes them for calls.
-    let syntax =
-        ["not", "rollup", "cube", crate::precedence::BOUND_BEFORE_COMPARISON, STRICTLY, PARTITION_VALUE];
+    let syntax = [
+        "not",
+        "rollup",
+        "cube",
+        crate::precedence::BOUND_BEFORE_COMPARISON,
+        STRICTLY,
+        PARTITION_VALUE,
+        WITHIN_LENGTH,
+    ];
     let shared = SHARED.split_whitespace().chain(syntax).find(|it| *it == name);
     ScalarFunction::named(&own).map(|_| own).or(synonym.or(shared).map(String::from))
 }

@@ -41,6 +41,9 @@ impl Reader<'_> {
             }
             self.takes("DISTRIBUTED BY PARTITION");
         } else if self.takes_any(&["ADD IF NOT EXISTS", "ADD"]) && self.starts_with("partition") {
+            if self.takes("PARTITION FIELD") {
+                return unsupported("ADD PARTITION FIELD");
+            }
             // A folder's partitions are found whenever it is read.
             while !self.partition_entries()?.is_empty() {
                 if self.takes("LOCATION") {

@@ -335,7 +335,9 @@ fn respell_first(
                 && path.kind == Kind::Quoted
                 && path.text.contains('/') =>
         {
-            (string_literal(&session.path_of(&path.value())?), 3)
+            let options =
+                if format.is("delta") { "#format=delta" } else { super::folders::UNDECLARED_PARQUET };
+            (string_literal(&(session.path_of(&path.value())? + options)), 3)
         }
         // The parser would take the comma for one that ends a list.
         [first, ..] if before.is_some_and(|it| it.is(",")) && first.is_any(UNRESERVED) => {

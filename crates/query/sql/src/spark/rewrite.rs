@@ -1,6 +1,5 @@
 //! Rewrites the parts of a syntax tree that are in the Spark dialect, so that they say what Spark leaves to its defaults.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
@@ -10,8 +9,8 @@ use datafusion_sql::sqlparser::ast::{
     SelectItem, SetExpr, Subscript, UnaryOperator, VisitorMut,
 };
 
-use super::{Dialect, column_names, functions};
-use crate::bind::{call_of, find_node, number, plain_arguments, string, unnamed};
+use super::{Dialect, column_names, functions, picks};
+use crate::bind::{call_of, number, plain_arguments, string, unnamed};
 use crate::functions::spark::{
     AVERAGE, FILE_NAME_COLUMN, INVERTED, NUMBER, NUMBER_OR_TIME, PREFIX, SUBSCRIPT, WITH_HOURS,
 };
@@ -79,8 +78,8 @@ impl VisitorMut for Rewriter {
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Self::Break> {
         self.apply(select, |select| {
-            refuse_in_subquery_as_value(select)?;
             name_columns(select);
+            picks::share_ties_in_windows(select);
             select.distribute_by.clear();
             grouping_sets(select)
         })
@@ -141,39 +140,6 @@ fn minus_as_except(body: &mut SetExpr) {
         }
         minus_as_except(left);
         minus_as_except(right);
-    }
-}
-
-/// In a select list, Spark's `x IN (subquery)` is false where it should be NULL. Only a condition treats both alike.
-fn refuse_in_subquery_as_value(select: &ast::Select) -> Result<()> {
-    let unguarded = Cell::new(0);
-    find_node(&select.projection, |node| {
-        let guarded = match node {
-            Expr::Case { operand: None, conditions, .. } => {
-                conditions.iter().map(|it| in_subqueries(&it.condition)).sum()
-            }
-            Expr::Function(call @ ast::Function { args: FunctionArguments::List(list), .. })
-                if matches!(&*name_of(call), "if" | "count_if") =>
-            {
-                plain_arguments(list).unwrap_or_default().first().map_or(0, in_subqueries)
-            }
-            _ => 0,
-        };
-        unguarded.set(unguarded.get() + i32::from(matches!(node, Expr::InSubquery { .. })) - guarded);
-        None::<()>
-    });
-    refuse(&[(unguarded.get() > 0, "IN (subquery) as a value; put it in the condition of CASE or if")])
-}
-
-/// Counts those that a condition combines with AND, OR and NOT.
-fn in_subqueries(condition: &Expr) -> i32 {
-    match condition {
-        Expr::InSubquery { .. } => 1,
-        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Not, expr: inner } => in_subqueries(inner),
-        Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
-            in_subqueries(left) + in_subqueries(right)
-        }
-        _ => 0,
     }
 }
 
@@ -275,7 +241,7 @@ fn grouping_sets(select: &mut ast::Select) -> Result<()> {
     Ok(())
 }
 
-fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+pub(super) fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::BinaryOp { left: left.into(), op, right: right.into() }
 }
 
@@ -292,7 +258,6 @@ fn table_function(table: &mut ast::TableFactor) -> Result<()> {
             }
             Ok(())
         }
-        ast::TableFactor::UNNEST { .. } => not_impl_err!("UNNEST, which Spark lacks,"),
         _ => Ok(()),
     }
 }
@@ -353,7 +318,7 @@ fn row_as_struct(expr: &mut Expr) {
     }
 }
 
-fn name_of(call: &ast::Function) -> String {
+pub(super) fn name_of(call: &ast::Function) -> String {
     call.name.to_string().to_lowercase().replace('`', "")
 }
 
@@ -370,7 +335,6 @@ fn call(expr: &mut Expr) -> Result<()> {
         ("first_value" | "last_value", _) if call.over.is_none() || arguments.len() == 2 => {
             name = name.replace("_value", "");
         }
-        ("any_value", [value, _]) => list.args = vec![unnamed(value.clone())],
         ("unix_timestamp", []) => list.args.push(unnamed(call_of("now", &arguments))),
         ("unix_timestamp" | "to_unix_timestamp", [_]) => {
             list.args.push(unnamed(string("yyyy-MM-dd HH:mm:ss")))
@@ -392,6 +356,7 @@ fn call(expr: &mut Expr) -> Result<()> {
         }
         _ => {}
     }
+    picks::follow_input(call, &mut name);
     let named =
         |name: &str| Expr::Function(ast::Function { name: vec![Ident::new(name)].into(), ..call.clone() });
     *expr = match &*name {

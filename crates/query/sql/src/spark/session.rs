@@ -106,7 +106,12 @@ impl SparkSession {
         let [statement] = statements[..] else {
             return Err(Failure::invalid(format!("expected one statement, but found {}", statements.len())));
         };
-        match <[Step; 1]>::try_from(self.translate(statement)?) {
+        let mut steps = self.translate(statement)?;
+        if steps.is_empty() && !tokenize(statement)[0].is_any("set reset") {
+            // It has no effect, but its client expects a result.
+            steps.push(self.step("SELECT 1 AS done LIMIT 0".into(), Target::None));
+        }
+        match <[Step; 1]>::try_from(steps) {
             Ok([Step { target: Target::Folder(_) | Target::Csv(_), .. }]) => {
                 statements::unsupported("through the gateway, writing a directory or inferring columns")
             }

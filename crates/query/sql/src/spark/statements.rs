@@ -6,6 +6,7 @@ use tidewater_types::Failure;
 use super::lexer::{Kind, Token, as_written, check_closed, quoted, respell};
 use super::{Dialect, SparkSession, Target, settings};
 use crate::resolve::{GLOBAL_PREFIX, NameResolver};
+use crate::statement_plan::planning_failure;
 
 /// The first words of statements, apart from those of queries.
 const STATEMENT_WORDS: &str = "add alter analyze cache create delete describe drop explain insert merge msck optimize refresh \
@@ -96,8 +97,11 @@ impl<'a> Reader<'a> {
     /// Whether the next name is neither that of a `--table` nor in an attached catalog.
     fn names_cluster_table(mut self) -> Outcome<bool> {
         let name = Vec::from_iter(self.dotted_name()?.into_iter().map(Ident::new)).into();
-        let resolved = NameResolver::new(&self.session.names, Dialect::Spark).is_of_cluster(name);
-        resolved.map_err(|error| crate::statement_plan::planning_failure(&error))
+        self.resolver().is_of_cluster(name).map_err(|error| planning_failure(&error))
+    }
+
+    fn resolver(&self) -> NameResolver<'a> {
+        NameResolver::new(&self.session.names, Dialect::Spark)
     }
 
     pub fn respelled(&self) -> Outcome<String> {
@@ -237,7 +241,14 @@ impl<'a> Reader<'a> {
             return self.view(replaces, is_temporary.then_some(prefix));
         } else if self.takes("DATABASE") || self.takes("SCHEMA") {
             let if_absent = self.optional("IF NOT EXISTS");
-            let name = dotted(&self.dotted_name()?);
+            let parts = self.dotted_name()?;
+            let schema = self.resolver().schema(&parts).map_err(|error| planning_failure(&error))?;
+            if schema.catalog.is_some() && !self.rest.is_empty() {
+                return unsupported(
+                    "a COMMENT, a LOCATION or properties for a schema of an attached catalog",
+                );
+            }
+            let name = dotted(&parts);
             // Only the tables that have no LOCATION of their own would be there, and the cluster stores those.
             while self.takes("COMMENT") || self.takes("LOCATION") {
                 self.string()?;

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use super::Target;
-use super::folders::{Column, CsvSource, FolderTable, unknown_columns};
+use super::folders::{Column, CsvSource, FolderTable, UNDECLARED_PARQUET, unknown_columns};
 use super::lexer::{Kind, as_written, quoted, string_literal};
 use super::statements::{Outcome, Reader, Statement, unsupported};
 use crate::functions::spark::PARTITION_VALUE;
@@ -348,7 +348,7 @@ impl Table {
                 _ if !self.partition_by.is_empty() => {
                     unsupported("a table with partitions that does not declare its columns")
                 }
-                (None | Some("parquet"), _) => Ok((location, None)),
+                (None | Some("parquet"), _) => Ok((location + UNDECLARED_PARQUET, None)),
                 (_, Some(csv)) => Ok((
                     FolderTable { location, options, columns: unknown_columns(), ..Default::default() }
                         .path()?,
@@ -359,13 +359,22 @@ impl Table {
                 }
             };
         }
-        let without_length = |(name, data_type): Column| match data_type.starts_with("VARCHAR(") {
-            true => (name, "STRING".into()),
-            false => (name, data_type),
+        let mut columns = Vec::from_iter(self.columns.into_iter().map(|it| it.column));
+        let mut lengths = Vec::new();
+        for (name, data_type) in &mut columns {
+            if let Some(length) = data_type.strip_prefix("VARCHAR(").and_then(|it| it.strip_suffix(')')) {
+                lengths.push((name.clone(), length.into()));
+                *data_type = "STRING".into();
+            }
+        }
+        let mut table = FolderTable {
+            location,
+            options,
+            columns,
+            lengths,
+            is_of_hive: self.is_of_hive,
+            ..Default::default()
         };
-        let columns = self.columns.into_iter().map(|it| without_length(it.column)).collect();
-        let mut table =
-            FolderTable { location, options, columns, is_of_hive: self.is_of_hive, ..Default::default() };
         for name in &self.partition_by {
             let Some(position) = table.columns.iter().position(|it| quoted(&it.0).eq_ignore_ascii_case(name))
             else {

@@ -39,7 +39,8 @@ pub(super) struct TypedCall {
 
 impl Translator<'_> {
     pub(super) fn aggregate(&mut self, aggregate: &datafusion_expr::Aggregate) -> Result<Rows> {
-        let (Rows { mut rel, order, .. }, scope) = self.input(&aggregate.input)?;
+        let (mut input, scope) = self.input(&aggregate.input)?;
+        let mut rel = std::mem::take(&mut input.rel);
         // DataFusion adds a column for its own use if there are grouping sets. No expression reads it.
         let (written_sets, has_grouping_id) = match &aggregate.group_expr[..] {
             [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => (&sets[..], true),
@@ -63,7 +64,7 @@ impl Translator<'_> {
         }
         let mut calls = Vec::new();
         let mut modes = Vec::new();
-        let row_order = self.row_order(&mut rel, &scope, &order, &aggregate.aggr_expr)?;
+        let row_order = self.row_order(&mut rel, &scope, &input, &aggregate.aggr_expr)?;
         for expr in &aggregate.aggr_expr {
             // The binder has moved such a call to its own query, unless it has a subquery.
             if expr.contains_outer() && !expr.any_column_refs() {
@@ -74,30 +75,28 @@ impl Translator<'_> {
             let Expr::AggregateFunction(AggregateFunction { func, params }) = expr.clone().unalias() else {
                 return internal_err!("{expr} is not an aggregate");
             };
-            let call = if func.name() == GROUPING {
-                grouping(&params, &written_keys, &values)?
-            } else {
-                let AggregateFunctionParams { args, distinct, filter, .. } = &params;
-                let call = WrittenCall {
-                    name: func.name(),
-                    arguments: args,
-                    is_distinct: *distinct,
-                    filter: filter.as_deref(),
-                };
-                if call.name == MODE {
-                    values.push(self.mode(&mut rel, &scope, &call, &mut modes)?);
-                    continue;
-                } else if ORDERED_AGGREGATES.contains(&call.name) {
-                    values.push(self.ordered_call(&mut rel, &scope, &call, &row_order, &mut calls)?);
-                    continue;
-                }
-                if let Some(value) = self.call_of_durations(&mut rel, &scope, &call, &mut calls)? {
-                    values.push(value);
-                    continue;
-                }
-                self.aggregate_call(&mut rel, &scope, &call)?
+            if func.name() == GROUPING {
+                values.push(self.add_call(&mut calls, grouping(&params, &written_keys, &values)?)?);
+                continue;
+            }
+            let AggregateFunctionParams { args, distinct, filter, .. } = &params;
+            let call = WrittenCall {
+                name: func.name(),
+                arguments: args,
+                is_distinct: *distinct,
+                filter: filter.as_deref(),
             };
-            values.push(self.add_call(&mut calls, call)?);
+            let value = if call.name == MODE {
+                self.mode(&mut rel, &scope, &call, &mut modes)?
+            } else if ORDERED_AGGREGATES.contains(&call.name) {
+                self.ordered_call(&mut rel, &scope, &call, &row_order, &mut calls)?
+            } else if let Some(value) = self.call_of_durations(&mut rel, &scope, &call, &mut calls)? {
+                value
+            } else {
+                let typed = self.aggregate_call(&mut rel, &scope, &call)?;
+                self.add_call(&mut calls, typed)?
+            };
+            values.push(self.with_sign_of_zero(&mut rel, &scope, &call, value, &mut calls)?);
         }
         if values.len() != aggregate.schema.fields().len() {
             return internal_err!("two keys of GROUP BY are spelled differently, but are the same");

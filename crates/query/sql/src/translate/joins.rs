@@ -53,6 +53,10 @@ impl Translator<'_> {
         let both = [&left.values[..], &right.values].concat();
         let scope =
             Scope { schema: join.left.schema().join(join.right.schema())?.into(), values: both.clone() };
+        // In Spark, the side that is streamed past a hash table keeps its order.
+        let keeps_right = matches!(written, Written::Right | Written::RightSemi | Written::RightAnti)
+            || written == Written::Inner && left.sequence.is_empty();
+        let sequence = if keeps_right { right.sequence } else { left.sequence };
         let (kind, sides, values) = match written {
             Written::Inner => (JoinType::Inner, [left.rel, right.rel], both),
             Written::Left => (JoinType::Left, [left.rel, right.rel], both),
@@ -64,7 +68,10 @@ impl Translator<'_> {
             Written::RightAnti => (JoinType::Anti, [right.rel, left.rel], right.values),
             other => return not_impl_err!("a {other} join"),
         };
-        Ok(Rows::unordered(self.join_on(kind, sides, &scope, join.filter.as_ref())?, values))
+        Ok(Rows {
+            sequence,
+            ..Rows::unordered(self.join_on(kind, sides, &scope, join.filter.as_ref())?, values)
+        })
     }
 
     fn join_on(

@@ -18,6 +18,7 @@ mod stored;
 mod subqueries;
 mod ties;
 mod windows;
+mod zeros;
 
 use std::collections::HashMap;
 
@@ -58,6 +59,8 @@ pub struct Translator<'a> {
     repeated: HashMap<String, Option<Rows>>,
     /// The number of nodes in the expressions of the current operator.
     lowered_nodes: usize,
+    /// Whether an aggregate of the statement makes a list in [`Rows::sequence`].
+    collects_in_sequence: bool,
 }
 
 /// What a statement's rows are for, which decides their types.
@@ -89,6 +92,8 @@ struct Rows {
     /// One for each column of the untyped operator.
     values: Vec<Value>,
     order: Vec<SortColumn>,
+    /// The order that a generator or a window has left, in one of Spark's tasks. Only Spark's aggregates follow it.
+    sequence: Vec<SortColumn>,
 }
 
 /// An expression over the columns of a relation. It is mostly a bare column. But a constant or an interval is written out
@@ -115,7 +120,11 @@ impl Scope {
 
 impl Rows {
     fn unordered(rel: Rel, values: Vec<Value>) -> Self {
-        Self { rel, values, order: Vec::new() }
+        Self { rel, values, order: Vec::new(), sequence: Vec::new() }
+    }
+
+    fn order_in_spark(&self) -> &[SortColumn] {
+        if self.sequence.is_empty() { &self.order } else { &self.sequence }
     }
 }
 
@@ -160,13 +169,15 @@ impl<'a> Translator<'a> {
             outer_aggregates: HashMap::new(),
             repeated: HashMap::new(),
             lowered_nodes: 0,
+            collects_in_sequence: false,
         }
     }
 
     pub fn statement(&mut self, plan: &LogicalPlan, purpose: Purpose) -> Result<Output> {
         self.is_prerequisite = matches!(purpose, Purpose::Prerequisite);
         self.repeated = repeated_aliases(plan)?.map(|alias| (alias, None)).collect();
-        let Rows { rel, values, order } = self.rows(plan)?;
+        self.collects_in_sequence = ordered::collects_in_sequence(plan)?;
+        let Rows { rel, values, order, .. } = self.rows(plan)?;
         let mut definitions = Vec::new();
         let mut declared_types = Vec::new();
         for (position, value) in values.iter().enumerate() {
@@ -291,9 +302,14 @@ impl<'a> Translator<'a> {
 
     fn duplicate(&mut self, rows: &mut Rows) -> Rows {
         let (rel, renaming) = self.plan.duplicate(&mut rows.rel);
-        let mut copy = Rows { rel, values: rows.values.clone(), order: rows.order.clone() };
+        let mut copy = Rows {
+            rel,
+            values: rows.values.clone(),
+            order: rows.order.clone(),
+            sequence: rows.sequence.clone(),
+        };
         copy.values.iter_mut().for_each(|value| value.rename(&renaming));
-        copy.order.iter_mut().for_each(|key| key.column = renaming.of(key.column));
+        copy.order.iter_mut().chain(&mut copy.sequence).for_each(|key| key.column = renaming.of(key.column));
         copy
     }
 
@@ -331,6 +347,7 @@ impl<'a> Translator<'a> {
         };
         let scope = Scope { schema: sort.input.schema().clone(), values: rows.values.clone() };
         rows.order = self.sort_keys(&mut rows.rel, &scope, &sort.expr)?;
+        rows.sequence.clear();
         self.outer.truncate(enclosing);
         Ok(rows)
     }

@@ -4,8 +4,9 @@
 //! such calls of the aggregation. Two calls with the same order therefore agree on it, as if they had read the same rows in turn.
 
 use arrow::datatypes::DataType;
+use datafusion_common::tree_node::TreeNodeRecursion;
 use datafusion_common::{Result, ScalarValue, internal_err, plan_err};
-use datafusion_expr::{Expr, lit, when};
+use datafusion_expr::{Expr, LogicalPlan, lit, when};
 use tidewater_aggregate::AggregateFunctionRef;
 use tidewater_expr::Operation;
 use tidewater_expr::kernels::nested::{JOINED, SORT_KEY, direction};
@@ -13,7 +14,7 @@ use tidewater_expr::relation::SortColumn;
 
 use super::aggregates::{TypedCall, WrittenCall};
 use super::expressions::{by_length, storable};
-use super::{Scope, Translator, Value};
+use super::{Rows, Scope, Translator, Value, zeros};
 use crate::algebra::{Call, Function, Rel};
 use crate::coerce::{self, OnFailure};
 use crate::column_uses::notes::Note;
@@ -21,6 +22,7 @@ use crate::context::ORDERED_AGGREGATES;
 use crate::functions::{arrays, lambdas, structs};
 use crate::lower::to_supported_type;
 use crate::parts::with_durations_of;
+use crate::spark::ORDER_OF_INPUT;
 use crate::typed::TypedExpr;
 
 /// A value to sort by, and its [`direction`].
@@ -29,6 +31,7 @@ type Key = (TypedExpr, char);
 /// The order that the calls of one aggregation share.
 pub(super) struct RowOrder {
     of_input: Vec<Key>,
+    in_spark: Vec<Key>,
     ties: Vec<Key>,
 }
 
@@ -37,7 +40,7 @@ impl Translator<'_> {
         &mut self,
         rel: &mut Rel,
         scope: &Scope,
-        input: &[SortColumn],
+        input: &Rows,
         calls: &[Expr],
     ) -> Result<RowOrder> {
         let key = |it: &SortColumn| {
@@ -46,7 +49,11 @@ impl Translator<'_> {
                 direction(it.descending, it.nulls_first),
             )
         };
-        let mut order = RowOrder { of_input: input.iter().map(key).collect(), ties: Vec::new() };
+        let mut order = RowOrder {
+            of_input: input.order.iter().map(key).collect(),
+            in_spark: input.order_in_spark().iter().map(key).collect(),
+            ties: Vec::new(),
+        };
         for call in calls {
             if let Expr::AggregateFunction(call) = call.clone().unalias()
                 && ORDERED_AGGREGATES.contains(&call.func.name())
@@ -94,7 +101,10 @@ impl Translator<'_> {
         }
         let mut keys = Vec::new();
         for [key, descending, nulls_first] in order.as_chunks().0 {
-            if call.is_distinct && key != written {
+            if *key == lit(ORDER_OF_INPUT) {
+                keys.extend(shared.in_spark.iter().cloned());
+                continue;
+            } else if call.is_distinct && key != written {
                 return plan_err!("with DISTINCT, {} can be ordered only by its value", call.name);
             }
             let key = by_length(self.filtered(rel, scope, key, call.filter)?.typed)?;
@@ -149,6 +159,11 @@ impl Translator<'_> {
             _ => TypedExpr { clock: collected.clock, ..with_durations_of(&[collected], typed) },
         };
         let arguments = vec![value, Value { typed: key, name: format!("the order of {name}") }];
+        let mut is_negative = None;
+        if matches!(call.name, "first" | "last") && zeros::has_signed_zero(&typed) {
+            let signs = vec![arguments[0].map(|it| zeros::is_negative_zero(&it))?, arguments[1].clone()];
+            is_negative = Some(self.add_sign_call(calls, function, signs)?);
+        }
         let typed = TypedCall {
             function: Function::Plain(function),
             is_distinct: false,
@@ -172,9 +187,23 @@ impl Translator<'_> {
                     result,
                 ])
             }
+            _ if let Some(is_negative) = is_negative => zeros::signed(result, is_negative),
             _ => Ok(result),
         })
     }
+}
+
+/// Whether a list or a text is collected in Spark's order of the rows, and in none of its own.
+pub(super) fn collects_in_sequence(plan: &LogicalPlan) -> Result<bool> {
+    let collects = |call: &Expr| {
+        matches!(call.clone().unalias(), Expr::AggregateFunction(call)
+            if !matches!(call.func.name(), "first" | "last") && call.params.args.get(2) == Some(&lit(ORDER_OF_INPUT)))
+    };
+    let search = |node: &LogicalPlan| match node {
+        LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(collects) => Ok(TreeNodeRecursion::Stop),
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    Ok(plan.apply_with_subqueries(search)? == TreeNodeRecursion::Stop)
 }
 
 /// A key that sorts as this value would if its NULL parts came last.
@@ -191,7 +220,7 @@ pub(super) fn with_null_parts_last(value: TypedExpr) -> Result<TypedExpr> {
     }
 }
 
-fn sort_key(keys: Vec<Key>) -> Result<TypedExpr> {
+pub(super) fn sort_key(keys: Vec<Key>) -> Result<TypedExpr> {
     if keys.is_empty() {
         return TypedExpr::constant(ScalarValue::Binary(Some(Vec::new())));
     }

@@ -13,6 +13,7 @@ use tidewater_expr::{Literal, Percentile};
 
 use super::aggregates::{TypedCall, WrittenCall, normalized};
 use super::expressions::{storable, tagged};
+use super::generators::ascending;
 use super::ties::tells_peers_apart;
 use super::{Rows, Scope, Translator, Value};
 use crate::algebra::{ColumnId, Function, Rel, Window, scalars};
@@ -45,7 +46,7 @@ impl Translator<'_> {
         };
         let mut rel = Rel::Window(Window { input: rel, spec, columns: Vec::new(), ties }.into());
         let values = distinct.select_expr.iter().map(|expr| self.selected(&mut rel, &scope, expr));
-        Ok(Rows { values: values.collect::<Result<_>>()?, rel, order })
+        Ok(Rows { values: values.collect::<Result<_>>()?, rel, order, sequence: Vec::new() })
     }
 
     pub(super) fn window(&mut self, window: &datafusion_expr::Window) -> Result<Rows> {
@@ -93,6 +94,15 @@ impl Translator<'_> {
                 true => self.tie_columns(&window.input, &mut rows)?,
                 false => Vec::new(),
             };
+            // Spark sorts the rows for each window. A row's number shows how the ties were broken.
+            let is_number =
+                |it: &(&WindowCall, _)| it.0.function == WindowFunction::Ranking(Ranking::RowNumber);
+            let number =
+                spec.calls.iter().zip(&columns).find(is_number).map(|(_, &column)| ascending(column));
+            let partition =
+                spec.partition.iter().map(|&column| SortColumn { nulls_first: true, ..ascending(column) });
+            let keys = partition.chain(spec.order.iter().copied()).chain(number);
+            rows.sequence = keys.chain(rows.order_in_spark().iter().copied()).collect();
             rows.rel = Rel::Window(Window { input: rows.rel, spec, columns, ties }.into());
         }
         Ok(rows)

@@ -16,7 +16,7 @@ mod totals;
 use std::collections::HashSet;
 use std::ops::Range;
 
-use tidewater_fileio::{OpenFile, Result, ScanError, ScanMemory};
+use tidewater_fileio::{ByteStream, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_types::{CsvOptions, ReadOptions, RowPolicy, ValueOptions};
 
 pub(super) use self::header::FirstLine;
@@ -82,6 +82,8 @@ pub(super) struct CsvRows {
     is_spaced: bool,
     empty_rows: RowPolicy,
     totals: RowPolicy,
+    /// The files' options, if they are a table of Spark's.
+    of_spark: Option<CsvOptions>,
     /// Whether a row has been read, here or by an earlier slice.
     has_rows: bool,
     /// It is set if these rows end their file, and its last row must be checked.
@@ -102,7 +104,12 @@ impl CsvRows {
         budget: &ScanMemory,
     ) -> Result<Self> {
         let csv = &options.csv;
-        let stream = TextStream::open(file, slice.clone(), budget)?;
+        let mut stream = TextStream::open(file, slice.clone(), budget)?;
+        // Spark's header, which is skipped, is the first line that is not blank.
+        let skips_header = options.values.follows_spark && slice.start == 0 && csv.skipped_lines > 0;
+        while skips_header && stream.fill(1)?.first().is_some_and(u8::is_ascii_whitespace) {
+            stream.consume(1);
+        }
         let (mut records, mut first_records) = match slice.start {
             0 => (RecordReader::at_start(stream, csv, budget)?, None),
             _ => {
@@ -140,7 +147,7 @@ impl CsvRows {
         options: &CsvOptions,
         values: &ValueOptions,
     ) -> Self {
-        records.keeps_empty_lines = width == 1;
+        records.keeps_empty_lines = width == 1 || values.follows_spark && options.quote.is_none();
         let null = values.null.clone().map(String::into_bytes);
         let CsvOptions { empty_rows, totals, .. } = *options;
         let is_spaced = header.len() > 1 && header[1..].iter().all(|name| name.starts_with(b" "));
@@ -153,6 +160,7 @@ impl CsvRows {
             is_spaced,
             empty_rows,
             totals,
+            of_spark: values.follows_spark.then(|| CsvOptions { column_names: Vec::new(), ..*options }),
             has_rows: false,
             whole_file: None,
             last_row_check: None,
@@ -165,7 +173,15 @@ impl CsvRows {
     fn is_row(&self) -> Result<bool> {
         let ambiguous = |message: &str| Err(ScanError::Ambiguous(message.into()));
         let fields = self.records.fields;
-        if self.records.is_blank() {
+        if let Some(options) = &self.of_spark {
+            // Only Hive's files have no quotes, and each of their lines is a row.
+            let has_text =
+                fields > 1 && !options.delimiter.is_ascii_whitespace() || self.records.quotes.opening > 0;
+            if options.quote.is_some() && self.records.is_blank() && !has_text {
+                return Ok(false);
+            }
+            self.check_quotes_as_spark()?;
+        } else if self.records.is_blank() {
             return match self.empty_rows {
                 _ if fields != self.width => Ok(false),
                 RowPolicy::Keep => Ok(true),
@@ -205,6 +221,25 @@ impl CsvRows {
             );
         }
         Ok(!self.is_header_again())
+    }
+
+    fn check_quotes_as_spark(&self) -> Result<()> {
+        let quotes = &self.records.quotes;
+        let empty_fields =
+            || (0..self.records.fields).filter(|&index| self.records.field(index).is_empty()).count();
+        let problem = if quotes.doubled > 0 {
+            "it has a doubled quote, but Spark's escape is \\\""
+        } else if quotes.opening > 0 && memchr::memchr2(b'\n', b'\r', self.records.content()).is_some() {
+            "it has a line end in quotes, at which Spark would end the row"
+        } else if quotes.empty > 0
+            && self.null.as_ref().is_some_and(|it| !it.is_empty())
+            && quotes.empty < empty_fields()
+        {
+            "it has empty fields both with and without quotes, which is not supported with nullValue"
+        } else {
+            return Ok(());
+        };
+        Err(ScanError::InvalidData(problem.into()))
     }
 
     /// Files that were joined with `cat` repeat their header, each with its byte order mark if it had one.
@@ -281,6 +316,13 @@ impl TextRows for CsvRows {
             field => field,
         };
         Some(field).filter(|field| match &self.null {
+            // Whatever else stands for NULL in Spark's CSV, so does an empty field without quotes.
+            _ if field.is_empty()
+                && self.records.quotes.empty == 0
+                && self.of_spark.as_ref().is_some_and(|it| it.quote.is_some()) =>
+            {
+                false
+            }
             Some(null) => field != null,
             None => !field.is_empty() && *field != ESCAPED_NULL,
         })

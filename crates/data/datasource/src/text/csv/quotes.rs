@@ -12,6 +12,8 @@ pub(super) enum QuoteState {
     FieldStart,
     /// Inside a field that did not start with a quote. A quote here is an ordinary character.
     Unquoted,
+    /// After the quote that opens a field.
+    Opened,
     Quoted,
     /// After the escape character in a quoted field.
     Escaped,
@@ -19,13 +21,33 @@ pub(super) enum QuoteState {
     Closed,
 }
 
+/// What a record has that its parsed fields do not show.
+#[derive(Default)]
+pub(super) struct QuoteCounts {
+    pub opening: usize,
+    /// The opening quotes that another follows.
+    pub empty: usize,
+    pub doubled: usize,
+}
+
 impl QuoteState {
     /// The state after the next bytes of a record.
-    pub fn after(mut self, mut bytes: &[u8], options: &CsvOptions) -> Result<Self> {
+    pub fn after(mut self, mut bytes: &[u8], options: &CsvOptions, counts: &mut QuoteCounts) -> Result<Self> {
         let Some(quote) = options.quote else { return Ok(self) };
         while let Some(&first) = bytes.first() {
             let (next, used) = match (self, first) {
-                (Self::FieldStart | Self::Closed, _) if first == quote => (Self::Quoted, 1),
+                (Self::FieldStart, _) if first == quote => {
+                    counts.opening += 1;
+                    (Self::Opened, 1)
+                }
+                (Self::Opened, _) => {
+                    counts.empty += usize::from(first == quote);
+                    (Self::Quoted, 0)
+                }
+                (Self::Closed, _) if first == quote => {
+                    counts.doubled += 1;
+                    (Self::Quoted, 1)
+                }
                 (Self::Escaped, _) => (Self::Quoted, 1),
                 (Self::Closed, _) if [options.delimiter, b'\r', b'\n'].contains(&first) => {
                     (Self::FieldStart, 1)

@@ -5,7 +5,7 @@ use tidewater_fileio::{ByteStream, Result, ScanError, ScanMemory};
 use tidewater_memory::MemoryReservation;
 use tidewater_types::CsvOptions;
 
-use super::quotes::QuoteState;
+use super::quotes::{QuoteCounts, QuoteState};
 use crate::text::stream::TextStream;
 
 /// Reads the records in a byte range that starts at a record boundary.
@@ -22,6 +22,7 @@ pub(super) struct RecordReader {
     bytes: Vec<u8>,
     ends: Vec<usize>,
     pub fields: usize,
+    pub quotes: QuoteCounts,
     budget: ScanMemory,
     reserved: Option<MemoryReservation>,
 }
@@ -64,6 +65,7 @@ impl RecordReader {
             bytes: vec![0; 4096],
             ends: vec![0; 64],
             fields: 0,
+            quotes: QuoteCounts::default(),
             budget: budget.clone(),
             reserved: None,
         }
@@ -81,7 +83,7 @@ impl RecordReader {
         &self.bytes[index.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[index]]
     }
 
-    fn content(&self) -> &[u8] {
+    pub fn content(&self) -> &[u8] {
         &self.bytes[..self.ends[self.fields - 1]]
     }
 
@@ -136,7 +138,7 @@ impl RecordReader {
             let is_empty_line = !(self.after_return && byte == b'\n');
             self.after_return = byte == b'\r';
             if is_empty_line && self.keeps_empty_lines {
-                (self.fields, self.ends[0]) = (1, 0);
+                (self.fields, self.ends[0], self.quotes) = (1, 0, QuoteCounts::default());
                 return Ok(true);
             }
         }
@@ -146,6 +148,7 @@ impl RecordReader {
         let mut filled = 0;
         let mut quotes = QuoteState::FieldStart;
         self.fields = 0;
+        self.quotes = QuoteCounts::default();
         loop {
             // The last line may lack its ending.
             let buffered = self.reader.fill(1)?;
@@ -157,7 +160,7 @@ impl RecordReader {
             let input = if is_literal { escape.as_slice() } else { through_next_escape(input, escape) };
             let (result, used, written, ended) =
                 self.parser.read_record(input, &mut self.bytes[filled..], &mut self.ends[self.fields..]);
-            quotes = quotes.after(&input[..used], &self.options)?;
+            quotes = quotes.after(&input[..used], &self.options, &mut self.quotes)?;
             self.after_return = input[..used].last() == Some(&b'\r');
             self.reader.consume(if is_end || is_literal { 0 } else { used });
             (filled, self.fields) = (filled + written, self.fields + ended);

@@ -160,8 +160,8 @@ impl JsonRows {
     ) -> Result<Self> {
         let mut keys: HashMap<String, Key> = HashMap::new();
         for (position, name) in columns.iter().enumerate() {
-            let column =
-                WantedColumn { position, name: name.clone(), ignores_case: options.ignores_case_of(name) };
+            let ignores_case = options.ignores_case_of(name) && !options.values.follows_spark;
+            let column = WantedColumn { position, name: name.clone(), ignores_case };
             let name = fold_case(name);
             for (dot, _) in name.match_indices('.') {
                 keys.entry(name[..dot].into()).or_default().has_wanted_fields = true;
@@ -173,8 +173,10 @@ impl JsonRows {
         let table_columns = options.csv.column_names.iter().chain(&options.stated_columns);
         let unmet_columns =
             table_columns.filter(|_| slice == (0..file.size)).map(|it| it.to_lowercase()).collect();
+        let mut objects = ObjectReader::new(TextStream::open(file, slice, budget)?, budget);
+        objects.needs_own_lines = options.values.follows_spark;
         Ok(Self {
-            objects: ObjectReader::new(TextStream::open(file, slice, budget)?, budget),
+            objects,
             positions,
             keys,
             expected: Vec::new(),
@@ -345,7 +347,7 @@ fn hides_objects(value: &RawValue) -> bool {
         && text_of(value).ok().flatten().is_some_and(is_json)
 }
 
-fn syntax_of(value: &RawValue) -> Syntax {
+pub(super) fn syntax_of(value: &RawValue) -> Syntax {
     match value.get().as_bytes()[0] {
         b'"' => Syntax::JsonString,
         b'[' | b'{' => Syntax::JsonContainer,

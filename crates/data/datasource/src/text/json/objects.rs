@@ -23,6 +23,9 @@ pub(super) struct ObjectReader {
     /// The line that was not one object, and how much of it has been read again.
     returned: (Vec<u8>, usize),
     is_in_array: bool,
+    /// Spark reads one object, or one array of them, from each line.
+    pub needs_own_lines: bool,
+    is_line_used: bool,
     copies: usize,
     budget: ScanMemory,
     reserved: Option<MemoryReservation>,
@@ -37,6 +40,8 @@ impl ObjectReader {
             matches_braces: false,
             returned: (Vec::new(), 0),
             is_in_array: false,
+            needs_own_lines: false,
+            is_line_used: false,
             copies: COPIES_IN_A_SCAN,
             budget: budget.clone(),
             reserved: None,
@@ -119,7 +124,9 @@ impl ObjectReader {
         self.text.clear();
         loop {
             self.start = self.stream.position() - (self.returned.0.len() - self.returned.1) as u64;
-            match (unread(&self.returned, &mut self.stream)?.first(), self.is_in_array) {
+            let next = unread(&self.returned, &mut self.stream)?.first().copied();
+            self.check_line(next)?;
+            match (next, self.is_in_array) {
                 (None, false) => return Ok(false),
                 (None, true) => {
                     return Err(ScanError::InvalidData(
@@ -143,9 +150,23 @@ impl ObjectReader {
             match stop {
                 Some(Stop::AfterWord) => self.quote_last_word(),
                 None if !is_end => {}
+                _ if self.needs_own_lines && self.text.contains(&b'\n') => return Err(not_on_its_own_line()),
                 _ => return Ok(true),
             }
         }
+    }
+
+    /// Takes each byte between objects, and the first of each.
+    fn check_line(&mut self, next: Option<u8>) -> Result<()> {
+        let is_shared = match next {
+            None | Some(b' ' | b'\t') => false,
+            Some(b'\r' | b'\n') => {
+                self.is_line_used = false;
+                self.is_in_array
+            }
+            Some(_) => std::mem::replace(&mut self.is_line_used, true) && !self.is_in_array,
+        };
+        if self.needs_own_lines && is_shared { Err(not_on_its_own_line()) } else { Ok(()) }
     }
 
     /// Python writes `NaN` and `Infinity`, which JSON lacks. In quotes, they are read as the same numbers.
@@ -176,6 +197,12 @@ impl ObjectReader {
         }
         Ok(())
     }
+}
+
+fn not_on_its_own_line() -> ScanError {
+    ScanError::InvalidData(
+        "Spark reads one JSON value from each line, and this one shares its line or has several".into(),
+    )
 }
 
 fn unread<'a>((line, read): &'a (Vec<u8>, usize), stream: &'a mut TextStream) -> Result<&'a [u8]> {

@@ -1,29 +1,37 @@
-//! In Spark, a view keeps the columns that its `*` stood for when it was made. So those are written into its text.
+//! In Spark, a view keeps the columns that its `*` stood for when it was made, and a lasting one keeps their types. So those are written into its text.
 
+use arrow::datatypes::{DataType, Field};
 use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::tokenizer::Token;
 
 use super::Dialect;
 use super::lexer::quoted;
+use crate::functions::spark::STRICTLY;
 
 /// The query of a view that lists its columns is stored between these two and that list.
 const BEFORE_RENAMED: &str = "SELECT * FROM (";
 const AFTER_RENAMED: &str = ") AS renamed(";
 
 /// A view of the Spark dialect whose columns may follow those of its tables.
-pub struct StarredView<'a> {
+pub struct SparkView<'a> {
     dialect: Dialect,
+    is_lasting: bool,
     query: &'a str,
     /// What follows [`AFTER_RENAMED`].
     aliases: Option<&'a str>,
 }
 
-impl<'a> StarredView<'a> {
-    pub fn of(definition: &'a str) -> Option<Self> {
+impl<'a> SparkView<'a> {
+    pub fn of(definition: &'a str, is_lasting: bool) -> Option<Self> {
         let (dialect, whole) = Dialect::unmarked(definition)?;
         let renamed = whole.strip_prefix(BEFORE_RENAMED).and_then(|it| it.rsplit_once(AFTER_RENAMED));
         let query = renamed.map_or(whole, |(query, _)| query);
-        has_star(query).then_some(Self { dialect, query, aliases: renamed.map(|(_, aliases)| aliases) })
+        (is_lasting || has_star(query)).then_some(Self {
+            dialect,
+            is_lasting,
+            query,
+            aliases: renamed.map(|(_, aliases)| aliases),
+        })
     }
 
     /// The query whose columns are needed, unless they are the view's own.
@@ -32,13 +40,39 @@ impl<'a> StarredView<'a> {
     }
 
     /// The definition that selects these columns of the query by their names.
-    pub fn selecting<'n>(&self, columns: impl Iterator<Item = &'n String>) -> String {
-        let columns = Vec::from_iter(columns.map(|it| quoted(it))).join(", ");
+    pub fn selecting(&self, columns: &[arrow::datatypes::FieldRef]) -> String {
+        let columns = Vec::from_iter(columns.iter().map(|it| self.item(it))).join(", ");
         let query = format!("SELECT {columns} FROM ({})", self.query);
         self.dialect.marked(match self.aliases {
             Some(aliases) => format!("{BEFORE_RENAMED}{query}{AFTER_RENAMED}{aliases}"),
             None => query,
         })
+    }
+
+    /// A cast to the type that a column still has costs nothing.
+    fn item(&self, column: &Field) -> String {
+        let name = quoted(column.name());
+        if !self.is_lasting || !has_plain_type(column.data_type()) || crate::char_length(column).is_some() {
+            return name;
+        }
+        let cast = format!("CAST({name} AS {})", crate::sql_type_name(column.data_type()));
+        match self.dialect {
+            Dialect::SparkWithoutAnsi => format!("{STRICTLY}({cast}) AS {name}"),
+            _ => format!("{cast} AS {name}"),
+        }
+    }
+}
+
+/// Whether a cast to its own type leaves a column as it is. One to a timestamp depends on the zone, and one to a struct would make
+/// a query of one field read all the others.
+fn has_plain_type(data_type: &DataType) -> bool {
+    use DataType::*;
+    match data_type {
+        List(_) | Map(..) => {
+            tidewater_nested::children(data_type).iter().all(|it| has_plain_type(it.data_type()))
+        }
+        Boolean | Utf8 | Binary | Date32 | Float32 | Float64 | Decimal128(..) => true,
+        other => other.is_signed_integer(),
     }
 }
 

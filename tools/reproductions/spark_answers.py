@@ -1,0 +1,237 @@
+"""The Spark dialect gives Spark's answer or an error. What the cases say of Spark was seen in Spark 4.1."""
+
+from fixtures.dialects import answer, control, rows, spark
+from fixtures.services import fetch, gateway, parquet
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
+
+
+@case
+def a_list_that_is_exploded_and_collected_keeps_its_order(folder):
+    """`collect_list`, `first` and `last` see the elements of one row in the order in which `explode` gave them."""
+    parquet(folder / "t.parquet", id=[1, 2], route=["oslo>bergen>narvik>alta", "voss>hamar"])
+    wanted = [[1, "OSLO>BERGEN>NARVIK>ALTA", "oslo", "alta"], [2, "VOSS>HAMAR", "voss", "hamar"]]
+    select = "SELECT id, concat_ws('>', collect_list(upper(stop))) AS route, first(stop) AS origin, last(stop) AS goal FROM {} GROUP BY id"
+    with local_cluster(folder) as cluster:
+        ordered = "(SELECT * FROM t LATERAL VIEW posexplode(split(route, '>')) s AS at, stop ORDER BY at)"
+        control(rows(spark(cluster, select.format(ordered), f"--table=t={folder}/t.parquet")), wanted)
+        found = answer(cluster, select.format("t LATERAL VIEW explode(split(route, '>')) s AS stop"), f"--table=t={folder}/t.parquet")
+        expect(found == wanted, f"expected {wanted}, and got {found}")
+
+
+@case
+def two_calls_of_max_by_pick_the_same_row(folder):
+    """Calls of `max_by` with one key take their values from one row, and so do calls of `any_value`."""
+    scans = [["Oslo", "arrived"], ["Alta", "loaded"]]
+    with local_cluster(folder) as cluster:
+        def picked(times, call):
+            parquet(folder / "t.parquet", parcel=[1, 1], at=times, depot=["Oslo", "Alta"], status=["arrived", "loaded"])
+            sql = f"SELECT {call.format('depot')} AS depot, {call.format('status')} AS status FROM t GROUP BY parcel"
+            return (answer(cluster, sql, f"--table=t={folder}/t.parquet") or [None])[0]
+
+        control(picked([5, 6], "max_by({}, at)"), scans[1])
+        found = {call: picked([5, 5], call) for call in ("max_by({}, at)", "min_by({}, at)", "any_value({})")}
+        expect(all(it in scans for it in found.values()), f"the scans are {scans}, but the results are {found}")
+
+
+@case
+def a_folder_without_declared_columns_has_sparks_partition_columns(folder):
+    """A Parquet folder that is read without declared columns has the partition columns and the types that Spark infers."""
+    for name, months in [("plain", ["1", "9", "10"]), ("padded", ["01", "09", "10"])]:
+        for month in months:
+            parquet(folder / f"{name}/month={month}/a.parquet", kg=[int(month)])
+    with local_cluster(folder) as cluster:
+        def totals(name):
+            return answer(cluster, f"SELECT sum(if(month = '1', kg, 0)) AS a, sum(if(month >= '9', kg, 0)) AS b FROM parquet.`{folder}/{name}`")
+
+        assert totals("plain") in (None, [[1, 19]]), "the control differs"
+        expect((found := totals("padded")) == [[1, 19]], f"expected the totals 1 and 19, and got {found}")
+
+
+@case
+def a_table_has_only_the_files_that_spark_reads(folder):
+    """A plain folder's table does not count files in a subfolder that is no partition."""
+    parquet(folder / "scans/day=1/a.parquet", kg=[10])
+    with local_cluster(folder) as cluster:
+        ok(spark(cluster, f"CREATE TABLE scans (kg BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '{folder}/scans'"))
+        control(rows(spark(cluster, "SELECT sum(kg) FROM scans")), [[10]])
+        parquet(folder / "scans/day=1/backup/a.parquet", kg=[10])
+        expect((found := answer(cluster, "SELECT sum(kg) FROM scans")) == [[10]], f"expected 10, and got {found}")
+
+
+@case
+def a_timestamp_partition_is_in_the_sessions_zone(folder):
+    """The name of a TIMESTAMP partition that Spark wrote is a time in the session's zone."""
+    parquet(folder / "scans/hour=2027-01-01 20%3A00%3A00/a.parquet", kg=[10])
+    wanted = [["2027-01-01 20:00:00", "2027-01-01"]]
+    with local_cluster(folder) as cluster:
+        def hours(zone):
+            return answer(cluster, f"""SET TIME ZONE '{zone}'; DROP TABLE IF EXISTS scans;
+                CREATE TABLE scans (kg BIGINT, hour TIMESTAMP) USING parquet PARTITIONED BY (hour) LOCATION '{folder}/scans';
+                SELECT string(hour) AS hour, to_date(hour) AS day FROM scans""")
+
+        control(hours("UTC"), wanted)
+        expect((found := hours("Asia/Tokyo")) == wanted, f"expected {wanted}, and got {found}")
+
+
+@case
+def a_blank_line_of_a_csv_table_is_skipped(folder):
+    """A blank line in a CSV table is no row, and is not taken for the header."""
+    with local_cluster(folder) as cluster:
+        def open_depots(text):
+            (folder / "closed.csv").write_text(text)
+            return answer(cluster, f"""CREATE TEMPORARY VIEW closed (depot STRING) USING csv OPTIONS (path '{folder}/closed.csv', header true);
+                SELECT depot FROM VALUES ('Oslo'), ('Alta') AS d(depot) WHERE depot NOT IN (SELECT depot FROM closed)""")
+
+        control(open_depots("depot\nAlta\nVoss\n"), [["Oslo"]])
+        expect((found := open_depots("depot\nAlta\n\nVoss\n\n")) == [["Oslo"]], f"expected Oslo, and got {found}")
+
+
+@case
+def an_in_subquery_that_is_a_value_in_where_has_sparks_value(folder):
+    """`x IN (subquery)` inside `coalesce` or `IS NULL` has Spark's value in WHERE too, or is refused as in a select list."""
+    parquet(folder / "t.parquet", n=[1, 2, None])
+    with local_cluster(folder) as cluster:
+        def found(condition):
+            return answer(cluster, f"SELECT n FROM t WHERE {condition.format('n IN (SELECT n FROM t WHERE n < 2)')}", f"--table=t={folder}/t.parquet")
+
+        control(found("{}"), [[1]])
+        expect((kept := found("coalesce({}, true)")) in (None, [[1]]), f"expected one row, and got {kept}")
+
+
+@case
+def a_view_keeps_the_types_of_its_columns(folder):
+    """A lasting view gives the types that it was made with, after its table has been made again with others."""
+    with local_cluster(folder) as cluster:
+        remake = "DROP TABLE IF EXISTS scans; CREATE TABLE scans USING parquet AS SELECT CAST(id AS {}) AS depot FROM range(9, 11);"
+        ok(spark(cluster, remake.format("INT") + "CREATE VIEW depots AS SELECT depot FROM scans"))
+        control(rows(spark(cluster, remake.format("INT") + "SELECT max(depot) FROM depots")), [[10]])
+        found = answer(cluster, remake.format("STRING") + "SELECT max(depot) FROM depots")
+        expect(found == [[10]], f"expected 10, and got {found}")
+
+
+@case
+def a_replaced_location_applies_to_a_path_in_a_query(folder):
+    """`--var tidewater.location.PREFIX=PATH` replaces the start of parquet.`path` too."""
+    parquet(folder / "old/scans/a.parquet", kg=[1])
+    parquet(folder / "new/scans/a.parquet", kg=[2])
+    moved = f"--var=tidewater.location.{folder}/old={folder}/new"
+    with local_cluster(folder) as cluster:
+        control(answer(cluster, f"CREATE TABLE scans USING parquet LOCATION '{folder}/old/scans'; SELECT kg FROM scans", moved), [[2]])
+        found = answer(cluster, f"SELECT kg FROM parquet.`{folder}/old/scans`", moved)
+        expect(found == [[2]], f"expected the new place's 2, and got {found}")
+
+
+@case
+def check_lists_the_clauses_that_would_be_refused(folder):
+    """`tidewater check` refuses a file whose clauses are refused whatever its tables hold."""
+    queries = ["SELECT * FROM t UNPIVOT (v FOR c IN (a, b))", "SELECT * FROM t TABLESAMPLE (10 PERCENT)", "SELECT * FROM t WHERE k LIKE ANY ('a%')",
+               "SELECT k FROM t INTERSECT ALL SELECT k FROM t", "SELECT collect_list(a) OVER (PARTITION BY k) FROM t"]
+    parquet(folder / "t.parquet", k=["a"], a=[1], b=[2])
+    with local_cluster(folder) as cluster:
+        def agree(query):
+            (folder / "job.sql").write_text(query)
+            return tidewater("check", folder / "job.sql").returncode == spark(cluster, query, f"--table=t={folder}/t.parquet").returncode
+
+        control([agree("SELECT k FROM t"), agree("SELECT no_such_function(k) FROM t")], [True, True])
+        expect(not (missed := [it for it in queries if not agree(it)]), f"accepted by the check, and refused by the run: {missed}")
+
+
+@case
+def a_column_is_named_as_the_query_spells_it(folder):
+    """A column without an alias has the case that the query gives it, as in Spark."""
+    parquet(folder / "t.parquet", depotid=[1])
+    with local_cluster(folder) as cluster:
+        def header(item):
+            sql = f"INSERT OVERWRITE DIRECTORY '{folder}/out' USING csv OPTIONS (header true) SELECT {item} FROM t"
+            ok(spark(cluster, sql, f"--table=t={folder}/t.parquet"))
+            return next((folder / "out").glob("part-*")).read_text().splitlines()[0]
+
+        control(header("depotid AS DepotId"), "DepotId")
+        expect((found := header("DepotId")) == "DepotId", f"expected the header DepotId, and got {found}")
+
+
+@case
+def a_timestamp_partition_is_read_as_it_was_written(folder):
+    """Outside UTC, a plain folder gives back the instant that an INSERT has partitioned it by, or refuses the INSERT."""
+    with local_cluster(folder) as cluster:
+        found = answer(cluster, f"""SET TIME ZONE 'Asia/Tokyo';
+            CREATE TABLE t (kg INT, hour TIMESTAMP) USING parquet PARTITIONED BY (hour) LOCATION '{folder}/t';
+            INSERT OVERWRITE t SELECT 1, TIMESTAMP '2027-01-01 20:00:00'; SELECT string(hour) FROM t""")
+        expect(found in (None, [["2027-01-01 20:00:00"]]), f"the hour is {found}")
+
+
+@case
+def a_field_that_spark_cannot_read_is_an_error(folder):
+    """A CSV or JSON table gives no value for a field that Spark makes NULL or drops."""
+    samples = [("csv", "BOOLEAN", "true", "1"), ("csv", "DATE", "2024-01-02", "01/02/2024"), ("csv", "INT", "+07", " 7"),
+               ("csv", "DOUBLE", "1e3", '"1,200.5"'), ("csv", "STRING", r'"a\"b"', '"a""b"'), ("csv", "STRING", '"a,b"', '"a\nb"'),
+               ("json", "INT", '{"v": 1}', '{"v": "1"}'), ("json", "BOOLEAN", '{"v": true}', '{"v": 1}'),
+               ("json", "ARRAY<INT>", '{"v": [1]}', '{"v": ["1"]}'), ("json", "STRUCT<a: INT>", '{"v": {"a": 1}}', '{"v": {"A": 1}}'),
+               ("json", "INT", '[{"v": 1}, {"v": 2}]', '{"v": 1} {"v": 2}'), ("json", "DOUBLE", '{"v": NaN}', '{"v":\n1}')]
+    with local_cluster(folder) as cluster:
+        for kind, data_type, read, unread in samples:
+            exits = []
+            for text in read, unread:
+                (folder / "t").write_text(text + "\n")
+                exits.append(spark(cluster, f"CREATE TEMP VIEW t (v {data_type}) USING {kind} OPTIONS (path '{folder}/t'); SELECT v FROM t").returncode)
+            expect(exits[0] == 0 and exits[1] in (1, 2), f"{read!r} and {unread!r} as {data_type} exit with {exits}")
+
+
+@case
+def a_plain_folder_keeps_a_varchar_within_its_length(folder):
+    """An INSERT of a text that is too long for a folder's VARCHAR fails, in a partition column too."""
+    with local_cluster(folder) as cluster:
+        ok(spark(cluster, f"""CREATE TABLE t (s VARCHAR(3), p VARCHAR(2)) USING parquet PARTITIONED BY (p) LOCATION '{folder}/t';
+            INSERT OVERWRITE t VALUES ('abc  ', 'xy')"""))
+        for rest in "VALUES ('abcd', 'xy')", "VALUES ('a', 'xyz')", "PARTITION (p = 'xyz') VALUES ('a')":
+            expect("too long" in spark(cluster, f"INSERT OVERWRITE t {rest}").stderr, f"{rest} was stored")
+        expect((found := rows(spark(cluster, "SELECT * FROM t"))) == [["abc", "xy"]], f"the table has {found}")
+
+
+@case
+def a_view_and_a_collected_list_still_prune_partitions(folder):
+    """Neither the casts of a lasting view nor the numbering of exploded rows keeps a filter from its scan."""
+    parquet(folder / "t/day=1/a.parquet", s=["b a"])
+    with local_cluster(folder) as cluster:
+        ok(spark(cluster, f"""CREATE TABLE t (s STRING, day INT) USING parquet PARTITIONED BY (day) LOCATION '{folder}/t';
+            CREATE VIEW v AS SELECT s, day FROM t"""))
+        parquet(folder / "t/day=2/a.parquet").write_text("This is not Parquet.")
+        done = spark(cluster, "SELECT collect_list(w) FROM v LATERAL VIEW explode(split(s, ' ')) e AS w WHERE day = 1")
+        expect(done.returncode == 0 and rows(done) == [[["b", "a"]]], done.stdout + done.stderr)
+
+
+@case
+def a_gateway_keeps_the_dialects_of_its_callers_apart(folder):
+    """Spark's time zone is only for callers in that dialect. They are told of its quote, and may send its statements without effect."""
+    from pyarrow import flight
+
+    day = "SELECT CAST(CAST(TIMESTAMPTZ '2027-01-01 20:00:00Z' AS DATE) AS STRING)"
+    # A CommandGetSqlInfo that asks for the quote of names, whose number is 504.
+    kind = b"type.googleapis.com/arrow.flight.protocol.sql.CommandGetSqlInfo"
+    ticket = flight.Ticket(b"\x0a" + bytes([len(kind)]) + kind + b"\x12\x03\x08\xf8\x03")
+    with local_cluster(folder) as cluster:
+        for dialect, wanted in ("tidewater", ["2027-01-01", '"']), ("spark", ["2027-01-02", "`"]):
+            with gateway(folder, *cluster, "--dialect", dialect, "--var", "spark.sql.session.timeZone=Asia/Tokyo") as connection:
+                token = flight.FlightCallOptions(headers=[(b"authorization", b"Bearer " + (folder / "token").read_bytes())])
+                quote = flight.connect(f"grpc://{connection.address}").do_get(ticket, token).read_all()["value"][0].as_py()
+                expect((found := [fetch(connection, day)[0][0], quote]) == wanted, f"a caller in {dialect} gets {found}")
+                if dialect == "spark":
+                    expect((found := fetch(connection, "REFRESH TABLE t")) == [], f"REFRESH gives {found}")
+
+
+@open_bug
+def a_negative_zero_keeps_its_sign_in_a_set_a_key_and_a_window(folder):
+    """`collect_set`, a map's key, a window's `min` and the `min` of a nested value give -0 for -0, as in Spark.
+
+    Promise: 31.1
+    Cause: Each compares values by their bytes, so it first makes both zeros one.
+    Fix: Keep the value beside the form by which it is compared.
+    """
+    with local_cluster(folder) as cluster:
+        for value in "collect_set(z)", "map(z, 1)", "min(z) OVER ()", "min(array(z))":
+            found = answer(cluster, f"SELECT string({value}) FROM (SELECT -0e0 * id AS z FROM range(1, 2))")
+            expect(found is None or "-0.0" in found[0][0], f"{value} is {found}")
+
+
+if __name__ == "__main__":
+    main()
