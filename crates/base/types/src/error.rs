@@ -40,6 +40,21 @@ impl Failure {
         Self { cause, ..self }
     }
 
+    /// Marks a refusal as one for the present state of an input or a destination, unless it has a closer cause.
+    pub fn for_now(self) -> Self {
+        let is_plain_refusal = self.kind == FailureKind::Invalid && self.cause == Cause::Other;
+        if is_plain_refusal { self.because(Cause::Circumstance) } else { self }
+    }
+
+    /// Whether this is a refusal whose cause can go away, so that the same request may then run.
+    pub fn may_pass(&self) -> bool {
+        self.kind == FailureKind::Invalid
+            && matches!(
+                self.cause,
+                Cause::Circumstance | Cause::Exists | Cause::Missing | Cause::VersionPurged
+            )
+    }
+
     /// The same failure with another message, which usually quotes this one.
     pub fn reworded(&self, message: impl Into<String>) -> Self {
         Self { message: message.into(), ..*self }

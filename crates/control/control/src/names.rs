@@ -116,7 +116,8 @@ impl CatalogExcerpt {
                  session for 10 minutes: start the script or the shell again",
             ))
         } else {
-            Err(Failure::invalid(format!("there is no schema \"{schema}\": run CREATE SCHEMA first")))
+            Err(Failure::invalid(format!("there is no schema \"{schema}\": run CREATE SCHEMA first"))
+                .for_now())
         }
     }
 

@@ -51,6 +51,14 @@ impl Error {
         Failure::new(FailureKind::Faults, format!("{}: {error}", path.display())).into()
     }
 
+    /// See [`Failure::for_now`].
+    pub(crate) fn for_now(self) -> Self {
+        match self {
+            Self::Failed(failure) => failure.for_now().into(),
+            unknown => unknown,
+        }
+    }
+
     /// Wraps an I/O error that came after an output folder may have changed.
     pub(crate) fn unknown(path: &Path, error: io::Error) -> Self {
         Self::OutputUnknown(format!("{}: {error}", path.display()))

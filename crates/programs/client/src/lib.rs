@@ -66,8 +66,8 @@ pub use statement::{CheckedQuery, Frontend, LastStep, LocalResult, PlanningTarge
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     ClusterStatus, IntendedExport, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,
-    RequestFingerprint, RequestPhase, RequestRecord, TableSummary, WorkerLiveness, WorkerStatus, listed,
-    lost_query,
+    RequestFingerprint, RequestPhase, RequestRecord, TableSummary, WorkerLiveness, WorkerStatus,
+    closed_request, listed, lost_query,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides, Prices};
 pub use tidewater_sql::{

@@ -44,7 +44,7 @@ impl TargetTable {
             (StatementKind::CreateTable { if_exists: IfExists::Fail, .. }, Some(_)) => {
                 let message =
                     format!("the table \"{name}\" exists already: use CREATE OR REPLACE TABLE to replace it");
-                return Err(Failure::invalid(message).into());
+                return Err(Failure::invalid(message).for_now().into());
             }
             _ => return Ok(None),
         };

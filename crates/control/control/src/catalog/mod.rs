@@ -384,8 +384,9 @@ impl Catalog {
             };
         }
         self.check_plan(&job.plan)?;
-        self.check_table_name(job.destination.table.as_deref(), job.destination.scope)?;
-        self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
+        let table = job.destination.table.as_deref();
+        self.check_table_name(table, job.destination.scope).map_err(Failure::for_now)?;
+        self.tables.check_save(table, job.destination.mode).map_err(Failure::for_now)?;
         self.check_only_swap(&job.destination)?;
         let id = job.id;
         let statement = job.metadata.statement.take();

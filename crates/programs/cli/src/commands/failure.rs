@@ -3,12 +3,15 @@
 //! Exit code 1 lets a script use a new request id, so no attempt with the old one may publish afterwards. The command
 //! therefore has the cluster close the id first. If that is refused, or if a retry could get past the failure, the id stays
 //! open and the command exits with 4. Success is left to a retry, which compares the whole request.
+//!
+//! Exit code 2 closes nothing, so it is only for what every attempt would meet: bad SQL, a bad argument, or an id that is
+//! another request's. A refusal whose cause can go away, such as late input, exits with 4.
 
 use std::time::Duration;
 
 use tidewater_client::{
     Client, OutputLocation, OutputRequest, PublicationRecord, PublicationState, RequestFingerprint,
-    StatementTracker,
+    StatementTracker, closed_request,
 };
 use tidewater_types::{Cause, Failure, FailureKind, JobId, JobState, Statement, StatementOutcome};
 use tokio::time::timeout;
@@ -41,6 +44,8 @@ enum Doubt {
     OtherAttempt(String),
     /// No retry can export the result, and another attempt may have.
     Spent,
+    /// The request had failed before this attempt met its refusal.
+    Closed,
 }
 
 /// The error of an attempt that has published nothing, and whose request id stays open.
@@ -54,6 +59,7 @@ pub fn left_open(error: Error) -> Error {
 /// deliver it.
 fn is_final(failure: &Failure, has_result: bool) -> bool {
     match failure.kind {
+        _ if failure.may_pass() => false,
         FailureKind::Faults | FailureKind::Refused => false,
         FailureKind::Cancelled => true,
         FailureKind::Invalid | FailureKind::Data | FailureKind::Internal => {
@@ -86,6 +92,10 @@ impl FailedAttempt<'_> {
         match interrupts.until_second(self.settle(&failure)).await {
             Ok(None) => error,
             Ok(Some(Doubt::StaysOpen)) => left_open(self.described(error)),
+            Ok(Some(Doubt::Closed)) => {
+                let closed = closed_request();
+                closed.reworded(format!("{error}.\nAlso, {closed}")).into()
+            }
             Ok(Some(Doubt::CannotClose(reason))) => Error::Unknown(format!(
                 "{error}.\nThis attempt published nothing, but another still could, since {reason}. End any other attempt \
                  before you use a new request id"
@@ -115,7 +125,7 @@ impl FailedAttempt<'_> {
     async fn settle(&self, failure: &Failure) -> Result<Option<Doubt>> {
         let report = self.monitor.report();
         let has_result = report.state == JobState::Succeeded;
-        let is_refusal = failure.kind == FailureKind::Invalid && !has_result;
+        let is_refusal = failure.kind == FailureKind::Invalid && !has_result && !failure.may_pass();
         // A bad argument, or an id that belongs to another request, makes this command no attempt at all.
         let has_begun = self.new_request.is_some() || self.tracker.has_claimed();
         if failure.cause == Cause::SavedLongAgo || is_refusal && !has_begun {
@@ -146,6 +156,7 @@ impl FailedAttempt<'_> {
             return match (is_written, is_refusal) {
                 (true, _) => Ok(Some(Doubt::OtherAttempt(WRITTEN.into()))),
                 (_, true) => self.find_other_attempt(client).await,
+                _ if failure.may_pass() && client.is_closed(self.id).await? => Ok(Some(Doubt::Closed)),
                 _ => Ok(Some(Doubt::StaysOpen)),
             };
         }

@@ -499,7 +499,7 @@ pub fn describe_path(path: &str, allowed: AllowedPaths) -> Result<Bytes, Failure
 pub(super) fn open_path(path: &str, allowed: AllowedPaths) -> Result<BoundTable, Failure> {
     let allowed = allowed.for_table(path)?;
     let opener = allowed.clone().wrap(Arc::new(PathOpener));
-    let table = open_table(path, &allowed, &opener)?;
+    let table = open_table(path, &allowed, &opener).map_err(Failure::for_now)?;
     // A lake table's metadata may name any file, and the workers may be allowed more than this process.
     if table.lake.is_some() {
         allowed.check_files(&table.files.to_vec())?;

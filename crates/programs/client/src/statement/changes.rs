@@ -15,6 +15,7 @@ use tidewater_types::{Alteration, Cause, Failure, FailureKind, FilePositions, Ta
 
 use super::CheckedQuery;
 use super::lake_actions::LakeAction;
+use super::lake_requests::unnamed;
 use crate::output::{LakeTarget, open_lake_table};
 use crate::written_types::as_in_lake;
 use crate::{Client, Error, JobIdentity, Result, StatementTracker, TableSnapshot, run_blocking};
@@ -75,11 +76,17 @@ impl CheckedQuery {
         };
         match recorded {
             Ok(None) => Ok(false),
-            Ok(Some(digest)) => self.check_recorded_request(digest, client).await.map(|()| true),
+            Ok(Some(digest)) => {
+                self.check_recorded_request(digest, client).await?;
+                match client {
+                    Some(client) => self.finish_naming(client).await.map(|()| true),
+                    None => Ok(true),
+                }
+            }
             Err(Error::Failed(failure)) if failure.kind == FailureKind::Faults => {
                 Err(Error::CommitUnknown(format!("an earlier attempt may have made it, and {failure}")))
             }
-            Err(error) => Err(error),
+            Err(error) => Err(error.for_now()),
         }
     }
 
@@ -98,13 +105,14 @@ impl CheckedQuery {
         let name = self.kind().target().expect("it changes a table").to_owned();
         let refusal = |why: &str| {
             Failure::invalid(format!("\"{name}\" is the files at {}, {why}", without_passwords(path)))
+                .for_now()
         };
         self.needs_job = true;
         if let Some(action) = self.lake_action(&name, path).await? {
             self.lake = LakeProgress::Action(action);
             return self.bind_tables(client).await;
         }
-        let writer = open_lake_table(path, &self.environment.allowed).await?.ok_or_else(|| {
+        let writer = open_lake_table(path, &self.environment.allowed).await.map_err(Error::for_now)?.ok_or_else(|| {
             refusal("and SQL can change only a cluster's own tables, and those of Delta and Iceberg. To create a Delta table, add #format=delta")
         })?;
         let may_be_idle = self.accepts_existing_table() && writer.exists()
@@ -157,11 +165,15 @@ impl CheckedQuery {
             }
             StatementKind::CreateTable { .. } if writer.exists() => {
                 let advice = "use CREATE OR REPLACE TABLE to replace it";
-                return Err(Failure::invalid(format!("the table \"{name}\" exists already: {advice}")).into());
+                return Err(Failure::invalid(format!("the table \"{name}\" exists already: {advice}"))
+                    .for_now()
+                    .into());
             }
             StatementKind::CreateTable { .. } => (TableOperation::Create, None),
             _ if !writer.exists() && !can_be_restored => {
-                return Err(Failure::invalid(format!("the table \"{name}\" does not exist")).into());
+                return Err(Failure::invalid(format!("the table \"{name}\" does not exist"))
+                    .for_now()
+                    .into());
             }
             StatementKind::Insert { ref columns, .. } => (TableOperation::Insert, columns.count()),
             StatementKind::Change { operation, listed_columns, .. } => (operation, listed_columns),
@@ -211,7 +223,8 @@ impl CheckedQuery {
                 LakeProgress::Done { text: run_blocking(move || action(&record)).await?, has_changed: true }
             }
             LakeProgress::Adopting => {
-                self.remember_path(client).await?;
+                self.ask_to_adopt().await?;
+                client.record.begin()?.end(self.remember_path(client).await)?;
                 LakeProgress::Done {
                     text: "The table at that LOCATION exists, and now has this name.".into(),
                     has_changed: true,
@@ -238,7 +251,6 @@ impl CheckedQuery {
         let digest = self.digest();
         let accepts_existing = self.accepts_existing_table();
         let replaces_own_input = self.replaces_own_input();
-        self.remember_path(client).await?;
         let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &mut self.lake else {
             unreachable!("the statement has a lake table")
         };
@@ -246,7 +258,10 @@ impl CheckedQuery {
             // It was opened before any input, so the commit fails after any change that the rows may lack.
             self.effect.read = target.version();
         }
-        let written = target.write(rows, self.effect.clone(), self.identity.id, digest).await?;
+        let written = target
+            .write(rows, self.effect.clone(), self.identity.id, digest)
+            .await
+            .map_err(Error::for_now)?;
         target.discard_staging().await;
         let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &self.lake else {
             unreachable!("the statement has a lake table")
@@ -258,10 +273,18 @@ impl CheckedQuery {
         let [removed, added] = [written.swap.removed.len(), written.swap.added.len()];
         let rows = self.effect.rows.unwrap_or(written.swap.added.iter().map(|file| file.rows).sum());
         let has_changed = written.changes_table();
-        let mut text = match target.commit(&written, &self.planner, &client.record, accepts_existing).await? {
+        // A cancellation must not come between the commit and the table's name.
+        let pending = client.record.begin()?;
+        let outcome = target.commit(&written, &self.planner, &client.record, accepts_existing).await;
+        let is_own = outcome.as_ref().is_ok_and(|twin| twin.is_none());
+        let named = if is_own { self.remember_path(client).await } else { Ok(()) };
+        pending.settle(false);
+        named.map_err(|error| unnamed(&target.name, &error))?;
+        let mut text = match outcome.map_err(Error::for_now)? {
             Some(digest) => {
                 self.check_same_request(digest, self.bound.as_ref())?;
                 client.record.record_published();
+                self.finish_naming(client).await?;
                 "Another attempt at this request has changed the table.".into()
             }
             None if matches!(target.intent.alteration, Some(Alteration::Drop { .. })) => {

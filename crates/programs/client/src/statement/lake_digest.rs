@@ -1,16 +1,18 @@
 //! A request's fingerprint, cut to the one number that a lake table records with its id.
 
+use arrow::datatypes::Schema;
 use tidewater_control::protocol::InputFingerprint;
+use tidewater_datasource::encode_schema;
 use tidewater_planner::PlanOverrides;
 use tidewater_sql::StatementKind;
 use tidewater_types::format::encode_oldest;
-use tidewater_types::{Failure, FailureKind, OutputDestination};
+use tidewater_types::{Failure, OutputDestination};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::CheckedQuery;
 use crate::fingerprint::FoundInput;
 use crate::fingerprint::old::{fingerprint_statement, input_digests, with_declarations, with_definitions};
-use crate::planner::{BindRequest, BoundStatement};
+use crate::planner::{BindRequest, BoundStatement, StoredTable, TableSource};
 use crate::{Client, Error, JobOptions, Result};
 
 /// A digest has its layout, and then this many bits each for the request's text, for the files of its other tables, and
@@ -77,20 +79,24 @@ impl CheckedQuery {
         if self.unplanned_inputs().await?.iter().any(is_gone) {
             return Ok(());
         }
-        let doubt = format!(
+        Err(Error::CommitUnknown(format!(
             "the table was changed under this request id, and the input cannot be compared with that request's: {cause}"
-        );
-        Err(match cause.kind {
-            FailureKind::Faults | FailureKind::Refused => Error::CommitUnknown(doubt),
-            _ => Failure::invalid(doubt).into(),
-        })
+        )))
     }
 
-    /// Lists the files of all tables, by binding a query that uses none of them.
+    /// Lists the files of its other tables, by binding a query that uses none of them. The table to change may be gone.
     async fn list_inputs(&self) -> Option<BoundStatement> {
-        let request =
+        let mut request =
             BindRequest { sql: "SELECT 1".into(), kind: StatementKind::Query, ..self.bind_request()? };
-        self.planner.bind(request).await.ok()
+        for (_, source) in &mut request.tables {
+            if matches!(source, TableSource::Path(path) if Some(path.as_str()) == self.changed_path()) {
+                *source = TableSource::Stored(StoredTable {
+                    files: Vec::new(),
+                    schema: encode_schema(&Schema::empty()),
+                });
+            }
+        }
+        self.planner.renewed().bind(request).await.ok()
     }
 
     /// As on a cluster, a retry may list more files or read fewer, and its input may be gone. Without `bound`, only the

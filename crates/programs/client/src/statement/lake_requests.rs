@@ -3,14 +3,14 @@
 //! The table's own receipt keeps two attempts from both committing to it. The record adds what a table cannot know: that an
 //! attempt was allowed to commit to an earlier table of that name, or has succeeded without a commit.
 
-use tidewater_control::protocol::{ClaimState, PublicationStep, RequestRecord, RequestState};
+use tidewater_control::protocol::{CatalogEntry, ClaimState, PublicationStep, RequestRecord, RequestState};
 use tidewater_datasource::LakeVersion;
 use tidewater_sql::StatementKind;
-use tidewater_types::{Cause, Failure, TableOperation};
+use tidewater_types::{Cause, Definition, Failure, TableOperation};
 
 use super::CheckedQuery;
 use crate::output::{commit_id, open_lake_table};
-use crate::{Client, Permission, Result, run_blocking};
+use crate::{Client, Error, Permission, Result, run_blocking};
 
 /// The first byte of the name of a write. A digest of the table's UUID follows it.
 const COMMIT: u8 = b'C';
@@ -21,6 +21,13 @@ const NOTHING_TO_DO: u8 = b'N';
 fn digest_without_commit(record: &RequestRecord) -> Option<i64> {
     let digest = record.staged.as_ref()?.strip_prefix(&[NOTHING_TO_DO])?;
     digest.try_into().ok().map(i64::from_le_bytes)
+}
+
+/// The error of a statement whose table is at its LOCATION, but may lack its name.
+pub(super) fn unnamed(name: &str, cause: &Error) -> Error {
+    Error::CommitUnknown(format!(
+        "the table has been written at its LOCATION, but may not be named \"{name}\": {cause}"
+    ))
 }
 
 impl CheckedQuery {
@@ -62,7 +69,56 @@ impl CheckedQuery {
     /// Comes before a commit to `table`, which is absent if the commit creates it.
     pub(super) async fn ask_to_commit(&self, table: Option<LakeVersion>) -> Result<()> {
         let uuid = table.map(|it| crate::fingerprint::digest(&it.uuid).to_le_bytes());
+        self.note_name().await?;
         self.ask_for(COMMIT, uuid.unwrap_or_default()).await
+    }
+
+    /// Comes before a table that exists is given its name, which takes no commit.
+    pub(super) async fn ask_to_adopt(&self) -> Result<()> {
+        self.note_name().await?;
+        self.ask_for(NOTHING_TO_DO, self.digest().to_le_bytes()).await
+    }
+
+    fn digest_name(&self) -> Result<[u8; 8]> {
+        let definition = match self.named_before()? {
+            Some(CatalogEntry::Defined(definition)) => Some(definition),
+            _ => None,
+        };
+        Ok(crate::fingerprint::digest(&definition).to_le_bytes())
+    }
+
+    /// Records what the name led to, if the statement is about to change that.
+    async fn note_name(&self) -> Result<()> {
+        let Some(claim) = self.claim.as_ref().filter(|_| self.remembers_path()) else { return Ok(()) };
+        claim.ask(PublicationStep::See(self.digest_name()?.to_vec().into())).await.map(drop)
+    }
+
+    /// Gives its name to a table that an earlier attempt has written, unless that name has been put to another use since.
+    pub(super) async fn finish_naming(&mut self, client: &Client) -> Result<()> {
+        if !self.remembers_path() {
+            return Ok(());
+        }
+        let name = self.kind().target().unwrap_or_default().to_owned();
+        self.name_unless_taken(client).await.map_err(|error| unnamed(&name, &error))
+    }
+
+    async fn name_unless_taken(&mut self, client: &Client) -> Result<()> {
+        let RequestState { claim, record, .. } = client.request_state(self.identity.id).await?;
+        self.resolve_names(Some(client)).await?;
+        let is_unchanged = record.and_then(|it| it.first_seen).as_deref() == Some(&self.digest_name()?);
+        match self.named_before()? {
+            _ if claim == Some(ClaimState::Committed) => Ok(()),
+            Some(CatalogEntry::Defined(Definition::Location(path)))
+                if Some(path) == self.lake_path.as_ref() =>
+            {
+                Ok(())
+            }
+            Some(_) if self.accepts_existing_table() => Ok(()),
+            Some(_) if !is_unchanged => {
+                Err(Failure::data("that name has been given to another table since").into())
+            }
+            _ => self.remember_path(client).await,
+        }
     }
 
     /// Comes before a request succeeds without a commit, since a retry might otherwise find something to do. Returns false

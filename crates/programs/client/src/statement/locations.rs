@@ -69,7 +69,7 @@ impl CheckedQuery {
     }
 
     /// Whether the cluster is to remember the path of the table that it creates.
-    fn remembers_path(&self) -> bool {
+    pub(super) fn remembers_path(&self) -> bool {
         self.summary.location.is_some()
             && self.target_name().is_some_and(|name| self.environment.catalog_of(&name).is_none())
     }
@@ -108,14 +108,14 @@ impl CheckedQuery {
             (None, _) | (Some((_, CatalogEntry::Defined(Definition::Location(_)))), IfExists::Replace) => {
                 Ok(true)
             }
-            // An earlier try may have been killed between the name and the commit.
+            // The name may lead to a folder that was emptied, or that an earlier release named before it failed to commit.
             (Some((_, CatalogEntry::Defined(Definition::Location(own)))), _)
                 if folder(own) == folder(path) && !writer.exists() =>
             {
                 Ok(true)
             }
             (_, IfExists::DoNothing) => Ok(false),
-            _ => Err(Failure::invalid(format!("\"{name}\" exists already: drop it first")).into()),
+            _ => Err(Failure::invalid(format!("\"{name}\" exists already: drop it first")).for_now().into()),
         }
     }
 
@@ -139,14 +139,20 @@ impl CheckedQuery {
         }
     }
 
-    /// Gives the table at its LOCATION its name. That is not the statement's change, so the client's record does not have it.
+    /// What the name of the table to create led to when it was resolved.
+    pub(super) fn named_before(&self) -> Result<Option<CatalogEntry<'_>>, Failure> {
+        let Some(name) = self.target_name() else { return Ok(None) };
+        Ok(self.names.find(&name.joined())?.map(|(_, entry)| entry))
+    }
+
+    /// Gives the table at its LOCATION its name. The caller keeps that in the client's record.
     pub(super) async fn remember_path(&self, client: &Client) -> Result<()> {
         let (Some(name), Some(path), true) =
             (self.kind().target(), self.lake_path.clone(), self.remembers_path())
         else {
             return Ok(());
         };
-        let replaces = self.names.find(&TableName::from_key(name).joined())?.is_some();
+        let replaces = self.named_before()?.is_some();
         let change = NameChange {
             name: name.into(),
             action: NameAction::Define { definition: Definition::Location(path), replaces },

@@ -221,7 +221,7 @@ impl CheckedQuery {
             StatementKind::Alter { name, .. } | StatementKind::Vacuum { name, .. }
                 if self.target.as_ref().is_some_and(|it| it.version.is_none()) =>
             {
-                return Err(Failure::invalid(format!("there is no table \"{name}\"")));
+                return Err(Failure::invalid(format!("there is no table \"{name}\"")).for_now());
             }
             StatementKind::Alter { alteration: Alteration::Restore(_), .. } => ("RESTORE", ""),
             StatementKind::Alter { .. } => {

@@ -282,7 +282,7 @@ impl CheckedQuery {
             _ if self.lake_path.is_some() => return Ok(()),
             (Some((_, CatalogEntry::Defined(Definition::View(_)))), _) => {
                 let advice = "change it with CREATE OR REPLACE VIEW, or DROP VIEW";
-                return Err(Failure::invalid(format!("\"{given}\" is a view: {advice}")).into());
+                return Err(Failure::invalid(format!("\"{given}\" is a view: {advice}")).for_now().into());
             }
             (Some((_, CatalogEntry::Defined(_))), StatementKind::DropTable { name, must_exist }) => {
                 let action = NameAction::Drop { kind: ObjectKind::Table, cascades: false };

@@ -1,0 +1,222 @@
+"""What the cluster's record of a request id adds to the receipts in its destination, and which exit codes leave the id open."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from fixtures.changing import Catalog, Database, database, parquet, said
+from fixtures.racing import started
+from harness import case, expect, main, ok, tidewater, wait
+
+
+def attached(db, **catalogs):
+    return Database(db.folder, [*db.flags, *(word for it in catalogs.items() for word in ("--catalog", "%s=%s" % it))])
+
+
+def job(db, *words):
+    return tidewater("job", *words, *db.flags[:2])
+
+
+@contextlib.contextmanager
+def held_after_commit(db, commit, sql, *flags):
+    """Runs a statement until this file of a Delta log exists, and kills its client at the end."""
+    calls = "link,linkat,rename,renameat,renameat2"
+    holding = "strace", "-f", "-o", "/dev/null", "-P", commit, "-e", f"trace={calls}", "-e", f"inject={calls}:delay_exit=600s"
+    with started(db.flags, sql, *flags, prefix=holding) as client:
+        wait(lambda: commit.exists() or client.poll() is not None, "the commit")
+        assert client.poll() is None, client.stderr.read()
+        yield
+
+
+def commit_of(table, version):
+    return table / f"_delta_log/{version:020}.json"
+
+
+@case
+def a_request_that_found_nothing_to_do_never_does_anything(folder):
+    """Its retry succeeds and leaves the table alone, although there would now be something to do.
+
+    Bug: 2040
+    """
+    with database(folder) as plain:
+        db = attached(plain, lake=folder / "lake")
+        parquet(source := folder / "source.parquet", n=[8])
+        drop = "DROP TABLE IF EXISTS lake.night.t", "--request-id", "drop"
+        create = f"CREATE TABLE IF NOT EXISTS lake.night.t AS SELECT * FROM '{source}'", "--request-id", "create"
+        db.run(*drop)
+        db.run("CREATE TABLE lake.night.t AS SELECT 7 AS n")
+        db.run(*create)
+        db.run(*drop)
+        expect((done := db.attempt("SELECT n FROM lake.night.t")).returncode == 0, f"the retry has dropped the table: {said(done)}")
+        db.run("DROP TABLE lake.night.t")
+        db.run(*create)
+        source.unlink()
+        db.run(*create)
+        expect(db.attempt("SELECT n FROM lake.night.t").returncode == 2, "the retry has created the table")
+        other = db.attempt("DROP TABLE IF EXISTS lake.night.other", *drop[1:])
+        expect(other.returncode == 2, f"another request with the id gave {said(other)}")
+
+
+@case
+def a_retry_leaves_a_table_alone_that_was_made_again(folder):
+    """That holds for every kind of change, and also if the client died between its commit and its report.
+
+    Bug: 2041, 1901
+    """
+    statements = "ALTER TABLE t ADD COLUMN more INT", "DELETE FROM t", "CREATE OR REPLACE TABLE t AS SELECT 3 AS n"
+    with database(folder) as plain:
+        for number, (sql, is_killed) in enumerate((sql, it) for sql in statements for it in (False, True)):
+            db, request = plain.having(t=f"{folder}/t{number}#format=delta"), (sql, "--request-id", number)
+            create = "CREATE TABLE t AS SELECT {} AS n, 'a' AS note"
+            db.run(create.format(1))
+            with held_after_commit(db, commit_of(folder / f"t{number}", 1), *request) if is_killed else contextlib.nullcontext():
+                is_killed or db.run(*request)
+            shutil.rmtree(folder / f"t{number}")
+            db.run(create.format(2))
+            retry, rows = db.attempt(*request), db.rows("SELECT * FROM t")
+            expect(rows == ["2,a"] and retry.returncode == (4 if is_killed else 2), f"{sql} gave {said(retry)}, and left {rows}")
+
+
+@case
+def a_retry_of_an_alteration_leaves_a_recreated_iceberg_table_alone(folder):
+    """Bug: 2041"""
+    with database(folder) as plain, Catalog(folder) as catalog:
+        catalog.proxy.RequestHandlerClass.do_DELETE = catalog.proxy.RequestHandlerClass.forward
+        db, request = attached(plain, ice=catalog.url), ("ALTER TABLE ice.db.t DROP COLUMN note", "--request-id", "night")
+        db.run("CREATE TABLE ice.db.t AS SELECT 1 AS n, 'old' AS note")
+        db.run(*request)
+        db.run("DROP TABLE ice.db.t; CREATE TABLE ice.db.t AS SELECT 2 AS n, 'new' AS note")
+        retry, rows = db.attempt(*request), db.rows("SELECT * FROM ice.db.t")
+        expect(rows == ["2,new"], f"the retry gave {said(retry)}, and left {rows}")
+
+
+@case
+def a_table_gets_its_name_only_after_its_commit(folder):
+    """A failed replacement leaves the name as it was. A retry names what a killed one has written, unless the name has moved on.
+
+    Bug: 2042
+    """
+    def replace(location, day="'monday'"):
+        return f"CREATE OR REPLACE TABLE t USING delta PARTITIONED BY (day) LOCATION '{folder / location}' AS SELECT '{location}' AS at, {day} AS day"
+
+    with database(folder) as db:
+        db.run(replace("old"))
+        failed = db.attempt(replace("bad", "''"))
+        expect(failed.returncode == 2 and db.attempt("SELECT * FROM t").returncode == 0, f"after {said(failed)}, the name leads nowhere")
+        for name, meanwhile, outcome in ("first", None, (0, ["first"])), ("second", "later", (4, ["later"])):
+            before = db.rows("SELECT at FROM t")
+            with held_after_commit(db, commit_of(folder / name, 0), replace(name), "--request-id", name):
+                expect(db.rows("SELECT at FROM t") == before, "the name came before the commit")
+            if meanwhile:
+                db.run(replace(meanwhile))
+            retry = db.attempt(replace(name), "--request-id", name)
+            expect((found := (retry.returncode, db.rows("SELECT at FROM t"))) == outcome, f"the retry gave {found}: {said(retry)}")
+
+        adopt = f"CREATE TABLE u (at STRING, day STRING) USING delta LOCATION '{folder}/old'", "--request-id", "adopt"
+        for sql in adopt, adopt, ["DROP TABLE u"], adopt:
+            db.run(*sql)
+        expect(db.attempt("SELECT * FROM u").returncode == 2, "a retry has given the name again")
+
+
+@case
+def a_retry_succeeds_although_its_table_was_dropped_since(folder):
+    """It is still compared with the first try by its other input.
+
+    Bug: 2048
+    """
+    with database(folder) as plain:
+        db = attached(plain, lake=folder / "lake")
+        parquet(source := folder / "source.parquet", n=[8])
+        request = f"INSERT INTO lake.night.t SELECT n FROM '{source}'", "--request-id", "night"
+        db.run("CREATE TABLE lake.night.t (n BIGINT)")
+        db.run(*request)
+        db.run("DROP TABLE lake.night.t")
+        expect((retry := db.attempt(*request)).returncode == 0, f"the retry gave {said(retry)}")
+        parquet(source, n=[8, 9])
+        expect((other := db.attempt(*request)).returncode == 2, f"a request for other rows gave {said(other)}")
+
+
+@case
+def a_twin_that_began_before_a_replacement_gets_its_requests_outcome(folder):
+    """Bug: 2058"""
+    with database(folder) as db:
+        parquet(numbers := folder / "numbers.parquet", i=range(3_000_000))
+        delete = f"DELETE FROM t WHERE n < (SELECT count(DISTINCT md5(CAST(i AS STRING))) FROM '{numbers}')", "--request-id", "night"
+        db.run("CREATE TABLE t AS SELECT 1 AS n")
+        with started(db.flags, *delete) as slow:
+            while not any(it["sql"].startswith("DELETE") for it in json.loads(ok(job(db, "list", "--json")).stdout)):
+                assert slow.poll() is None, slow.stderr.read()
+            os.killpg(slow.pid, signal.SIGSTOP)
+            db.run("COMMENT ON TABLE t IS 'checked'")
+            db.run(*delete)
+            os.killpg(slow.pid, signal.SIGCONT)
+            message = slow.communicate()[1]
+        expect(slow.returncode == 0, f"the twin exited with 0, and the first attempt with {slow.returncode}: {message}")
+
+
+@case
+def a_creation_that_found_its_table_keeps_its_outcome_beside_job_cancel(folder):
+    """Whether `job cancel` comes in time or not, every later attempt ends as the first has.
+
+    Bug: 2532
+    """
+    with database(folder) as plain, ThreadPoolExecutor() as pool:
+        db = attached(plain, lake=folder / "lake")
+        for table in "t", "lake.night.t":
+            db.run(f"CREATE TABLE {table} AS SELECT 1 AS n")
+            for number in range(25):
+                request = f"CREATE TABLE IF NOT EXISTS {table} AS SELECT 2 AS n", "--request-id", f"{table}-{number}"
+                first = pool.submit(db.attempt, *request)
+
+                def cancel(first=first, request=request):
+                    while not first.done():
+                        job(db, "cancel", *request[1:])
+
+                for canceller in [pool.submit(cancel) for _ in range(3)]:
+                    canceller.result()
+                codes = first.result().returncode, db.attempt(*request).returncode
+                expect(codes[0] == 4 or codes[0] == codes[1], f"two attempts exited with {codes}")
+
+
+@case
+def a_refusal_whose_cause_can_go_away_leaves_its_id_open_and_says_so(folder):
+    """Only bad SQL and a reused id exit with 2, since no other attempt could publish after those.
+
+    Bug: 1919
+    """
+    with database(folder) as plain:
+        db = attached(plain, lake=folder / "lake")
+        db.run("CREATE TABLE taken AS SELECT 1 AS n; CREATE TABLE lake.night.taken AS SELECT 1 AS n; CREATE VIEW seen AS SELECT 1 AS n")
+        parquet(folder / "full/other.parquet", n=[1])
+        cases = [
+            (["SELECT * FROM 'late.parquet'", "--save", "a"], lambda: parquet(folder / "late.parquet", n=[1])),
+            (["SELECT * FROM 'later/*.parquet'", "--output", "b"], lambda: parquet(folder / "later/1.parquet", n=[1])),
+            (["SELECT 1 AS n", "--output", "full"], lambda: shutil.rmtree(folder / "full")),
+            (["INSERT INTO missing SELECT 1"], "CREATE TABLE missing (n INT)"),
+            (["INSERT INTO lake.night.missing SELECT 1"], "CREATE TABLE lake.night.missing (n INT)"),
+            (["CREATE TABLE taken AS SELECT 2 AS n"], "DROP TABLE taken"),
+            (["CREATE TABLE lake.night.taken AS SELECT 2 AS n"], "DROP TABLE lake.night.taken"),
+            (["CREATE TABLE seen AS SELECT 2 AS n"], "DROP VIEW seen"),
+            (["CREATE TABLE s.t AS SELECT 2 AS n"], "CREATE SCHEMA s"),
+        ]
+        for number, (words, remedy) in enumerate(cases):
+            assert db.attempt(*words).returncode == 2
+            request = *words, "--request-id", number
+            expect((done := db.attempt(*request)).returncode == 4 and "stays open" in done.stderr, f"{words} gave {said(done)}")
+            remedy() if callable(remedy) else db.run(remedy)
+            db.run(*request)
+
+        for sql in "SELEC 1", "SELECT nothing FROM taken", "SELECT no_such_function(1)":
+            expect((done := db.attempt(sql, "--save", "c", "--request-id", "sql")).returncode == 2, f"{sql} gave {said(done)}")
+        db.run("SELECT 1 AS n", "--save", "c", "--request-id", "sql")
+        reused = db.attempt("SELECT * FROM 'never.parquet'", "--save", "c", "--request-id", "sql")
+        expect(reused.returncode == 2, f"another request with a used id gave {said(reused)}")
+        alone = tidewater("run", "SELECT * FROM 'never.parquet'", "--output", "d", "--request-id", "alone", cwd=folder)
+        expect(alone.returncode == 4, f"without a cluster, late input gave {said(alone)}")
+
+
+if __name__ == "__main__":
+    main()
