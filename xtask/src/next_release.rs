@@ -42,7 +42,7 @@ const EDITS: [(&str, &str); 18] = [
         "WorkerEvent::Greeting(id) => _ = cx.propose(&crate::catalog::CatalogCommand::Greet(id)),",
     ),
     (
-        "    DismissAlertsOf(JobId),",
+        "    ForgetSplitDomains(u64),\n    #[serde(serialize_with = \"Since::<15>::variant\")]\n    Publication(Box<PublicationRequest>),",
         r#"#[serde(serialize_with = "@::Since::<$N>::variant")] Greet(WorkerId),"#,
     ),
     ("let applied = match command {", "CatalogCommand::Greet(id) => { self.greeted.insert(id); Ok(()) }"),

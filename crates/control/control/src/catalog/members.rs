@@ -23,6 +23,7 @@ pub(crate) struct Members {
 }
 
 /// The failure domains that held a majority when they were split. The other members' logs may still show each as one.
+/// A domain that has removed all other members is here too, since their logs still show it as unable to confirm anything.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SplitDomains {
     pub former_members: BTreeSet<BTreeSet<WorkerId>>,
@@ -111,6 +112,14 @@ impl Members {
     /// Refuses a save if several workers all share one failure domain. Only a cluster of one may keep a
     /// single replica.
     pub fn check_failure_domains(&self) -> Result<(), Failure> {
+        if let Some(membership) = &self.membership
+            && !self.split_domains.former_members.iter().all(|former| has_outsider(membership, former))
+        {
+            return Err(refusal(
+                "a saved table needs replicas in two failure domains, and the last worker outside the others' has been \
+                 removed: add a worker on another machine. Until then, a new --failure-domain does not count",
+            ));
+        }
         let Some(domain) = only_domain(self.active()) else { return Ok(()) };
         Err(refusal(format!(
             "a saved table needs replicas in two failure domains, and all the workers are in \
@@ -139,17 +148,22 @@ impl Members {
         if membership.cluster_version() > FormatVersion::V11 && membership.has_fixed_size() {
             self.draining.clear();
         }
-        if let Some(before) = &self.membership
+        let keeps_unseen_splits = membership.cluster_version() >= FormatVersion::V15;
+        if let Some(before) = self.membership.clone()
             && membership.cluster_version() >= FormatVersion::V13
-            && let Some(split) = split_majority(before, &membership)
         {
-            self.split_domains.former_members.insert(split);
-            self.split_domains.count += 1;
+            // With no member outside a domain, no log can be unaware of its split.
+            let split = split_majority(&before, &membership)
+                .filter(|former| !keeps_unseen_splits || has_outsider(&before, former));
+            let left_alone = left_alone(&before, &membership).filter(|_| keeps_unseen_splits);
+            for former in split.into_iter().chain(left_alone) {
+                self.split_domains.former_members.insert(former);
+                self.split_domains.count += 1;
+            }
         }
-        // With no member left outside a former domain, no log can be unaware of its split.
-        let has_outsider =
-            |former: &BTreeSet<_>| membership.members().any(|member| !former.contains(&member.id));
-        self.split_domains.former_members.retain(has_outsider);
+        if !keeps_unseen_splits {
+            self.split_domains.former_members.retain(|former| has_outsider(&membership, former));
+        }
         self.membership = Some(membership);
     }
 
@@ -190,6 +204,17 @@ fn split_majority(before: &Membership, after: &Membership) -> Option<BTreeSet<Wo
         before.is_majority(|id| ids.contains(&id))
             && domains(ids.iter().filter_map(|&id| after.member(id))) > 1
     })
+}
+
+/// Returns the members of the one failure domain that is left, if the last member outside it has just been removed.
+fn left_alone(before: &Membership, after: &Membership) -> Option<BTreeSet<WorkerId>> {
+    let staying = || before.members().filter(|member| after.member(member.id).is_some());
+    let is_alone = only_domain(staying()).is_some() && domains(before.members()) > 1 && !after.is_temporary();
+    is_alone.then(|| staying().map(|member| member.id).collect())
+}
+
+fn has_outsider(membership: &Membership, former: &BTreeSet<WorkerId>) -> bool {
+    membership.members().any(|member| !former.contains(&member.id))
 }
 
 fn domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {

@@ -11,7 +11,8 @@
 //! the commit.
 //!
 //! `recover` relies on one failure domain being unable to confirm a save, and takes the domains from the logs that it has.
-//! So a domain that is split counts as one until a member outside it has that change on disk.
+//! So a domain that is split counts as one until a member outside it has that change on disk. Likewise, a domain that
+//! has removed all other members confirms nothing until a new one has joined.
 
 use std::collections::BTreeSet;
 

@@ -721,3 +721,36 @@ fn a_majority_that_an_absent_log_shows_in_one_failure_domain_confirms_no_save() 
     cluster.crash(2);
     assert!(confirms(&mut cluster));
 }
+
+#[test]
+fn a_failure_domain_that_has_removed_all_others_confirms_nothing_until_a_worker_joins() {
+    for is_relabelled in [false, true] {
+        let mut cluster = TestCluster::with_containers(4, Some(3));
+        let confirms = |cluster: &mut TestCluster| {
+            cluster.run_for(10 * SECOND);
+            let call = cluster.send_request(cluster.leader().unwrap(), ClientRequest::ConfirmSave);
+            cluster.run_for(5 * SECOND);
+            matches!(cluster.replies.remove(&call), Some(ClientReply::SaveConfirmed(_)))
+        };
+        let outsider = cluster.id(3);
+        cluster.crash(3);
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.request(ClientRequest::Remove(outsider)), ClientReply::Done);
+        for index in (0..3).filter(|_| is_relabelled) {
+            cluster.machines[index].disk.failure_domain = Some(format!("own-{index}"));
+            cluster.restart(index);
+            cluster.run_for(5 * SECOND);
+            cluster.wait_until_up(3);
+        }
+        assert!(!confirms(&mut cluster));
+        let save = ClientRequest::Submit(cluster.submission(plan(1, 1, Some("t"))));
+        assert!(
+            matches!(cluster.request(save), ClientReply::Refused(it) if it.message.contains("add a worker"))
+        );
+
+        cluster.add();
+        cluster.wait_until_up(4);
+        assert!(confirms(&mut cluster));
+        cluster.put("t", 1);
+    }
+}
