@@ -8,6 +8,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from fixtures.changing import Catalog, Database, database, parquet, said
+from fixtures.operating import gateway, unwritten
 from fixtures.racing import started
 from harness import case, expect, main, ok, tidewater, wait
 
@@ -216,6 +217,78 @@ def a_refusal_whose_cause_can_go_away_leaves_its_id_open_and_says_so(folder):
         expect(reused.returncode == 2, f"another request with a used id gave {said(reused)}")
         alone = tidewater("run", "SELECT * FROM 'never.parquet'", "--output", "d", "--request-id", "alone", cwd=folder)
         expect(alone.returncode == 4, f"without a cluster, late input gave {said(alone)}")
+
+
+def listed(db, job_state):
+    return [it for it in json.loads(ok(job(db, "list", "--json")).stdout) if it["job_state"] == job_state and "numbers" in it["sql"]]
+
+
+def with_numbers(db, rows):
+    parquet(path := db.folder / "numbers.parquet", i=range(rows))
+    return db.having(numbers=path)
+
+
+@case
+def a_request_whose_id_is_open_is_not_shown_as_failed(folder):
+    """The failure of a job that is only a step does not settle its request, whose retry then succeeds.
+
+    Bug: 2666
+    """
+    failing = "SELECT count(DISTINCT md5(repeat(CAST(i AS STRING), 300))) FROM numbers"
+    with database(folder) as plain:
+        db = with_numbers(plain, 6_000_000)
+        db.run("CREATE TABLE t AS SELECT 0 AS n")
+        with started(db.flags, f"UPDATE t SET n = ({failing})", "--request-id", "night", "--time-limit", "2s") as client:
+            wait(lambda: listed(db, "running") or client.poll() is not None, "a job")
+            assert client.poll() is None, client.stderr.read()
+        [step] = wait(lambda: listed(db, "failed"), "its time limit")
+        states = step["state"], json.loads(job(db, "show", step["id"], "--json").stdout)["state"]
+        expect("failed" not in states, f"`job list` and `job show` gave {states}")
+
+
+@case
+def job_cancel_stops_a_change_between_its_jobs(folder):
+    """That needs no request id, for a cluster's table or a lake's.
+
+    Bug: 2667
+    """
+    source = "SELECT count(DISTINCT md5(CAST(i AS STRING))) AS n, 0 AS k FROM numbers"
+    with database(folder) as plain:
+        db = attached(with_numbers(plain, 3_000_000), lake=folder / "lake")
+        changes = {"t": f"MERGE INTO t USING ({source}) x ON t.k = x.k WHEN MATCHED THEN UPDATE SET n = x.n", "lake.night.t": f"INSERT INTO lake.night.t {source}"}
+        for table, sql in changes.items():
+            db.run(f"CREATE TABLE {table} AS SELECT CAST(0 AS BIGINT) AS n, 0 AS k")
+            with started(db.flags, sql) as client:
+                while not (running := listed(db, "running")):
+                    assert client.poll() is None, client.stderr.read()
+                os.killpg(client.pid, signal.SIGSTOP)
+                wait(lambda: not listed(db, "running"), "the job's end")
+                shown = json.loads(ok(job(db, "cancel", running[0]["id"], "--json")).stdout)["state"]
+                os.killpg(client.pid, signal.SIGCONT)
+                client.communicate()
+            found = shown, client.returncode, db.rows(f"SELECT n FROM {table}")
+            expect(found == ("failed", 1, ["0"]), f"the state, the exit code and the rows of {table} are {found}")
+
+
+@case
+def only_a_change_of_rows_ends_the_alert_of_a_failed_write(folder):
+    """A `table put` that fails raises that alert too.
+
+    Bug: 2203, 2208, 2669
+    """
+    (folder / "bad.csv").write_text("n\n1\nx\n")
+    with database(folder) as plain, gateway(folder, plain.flags) as fetch:
+        db = attached(plain, lake=folder / "lake").having(bad=f"{folder}/bad.csv#types=n:INT")
+        db.run("CREATE TABLE put AS SELECT 1 AS n; CREATE TABLE lake.night.t AS SELECT 1 AS n; INSERT INTO lake.night.t SELECT 2")
+        assert tidewater("table", "put", "put", f"{folder}/bad.csv#types=n:INT", *plain.flags).returncode
+        assert db.attempt("INSERT INTO lake.night.t SELECT n FROM bad").returncode
+        expect(sorted(found := unwritten(fetch)) == ["put", "t"], f"the alerts are {found}")
+        for table, more in ("put", []), ("lake.night.t", ["OPTIMIZE {}", "VACUUM {}"]):
+            for sql in "COMMENT ON TABLE {} IS 'checked'", "ALTER TABLE {} ADD COLUMN note STRING", *more:
+                db.run(sql.format(table))
+                expect(len(found := unwritten(fetch)) == 2, f"after {sql.format(table)}, the alerts are {found}")
+        db.run("INSERT INTO put (n) SELECT 3; INSERT INTO lake.night.t (n) SELECT 3")
+        assert unwritten(fetch) == []
 
 
 if __name__ == "__main__":

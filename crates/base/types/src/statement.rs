@@ -112,12 +112,13 @@ pub enum DisplayedState {
 
 impl DisplayedState {
     pub fn of(job: JobState, statement: Option<&Statement>) -> Self {
-        match (job, statement.map_or(Some(StatementOutcome::Applied), Statement::outcome)) {
+        // The failure of a job that is only a step does not settle its statement.
+        match (job, statement.map(Statement::outcome)) {
             (JobState::Queued, _) => Self::Queued,
-            (JobState::Running, _) | (JobState::Succeeded, None) => Self::Running,
-            (_, Some(StatementOutcome::Unknown(_))) => Self::Unknown,
-            (JobState::Failed, _) | (_, Some(StatementOutcome::NotApplied(_))) => Self::Failed,
-            (JobState::Succeeded, Some(StatementOutcome::Applied)) => Self::Succeeded,
+            (JobState::Running, _) | (_, Some(None)) => Self::Running,
+            (_, Some(Some(StatementOutcome::Unknown(_)))) => Self::Unknown,
+            (JobState::Failed, None) | (_, Some(Some(StatementOutcome::NotApplied(_)))) => Self::Failed,
+            (JobState::Succeeded, None) | (_, Some(Some(StatementOutcome::Applied))) => Self::Succeeded,
         }
     }
 
@@ -149,6 +150,9 @@ pub struct Alert {
     /// The request whose retry ends the alert even if it finds its work done.
     #[serde(with = "OptionalSince::<13>")]
     pub request: Option<String>,
+    /// Whether that request may have written, or may yet. No other statement then ends the alert, or takes its place.
+    #[serde(with = "OptionalSince::<15>")]
+    pub is_unsettled: bool,
 }
 
 impl Destination {

@@ -90,7 +90,7 @@ impl Client {
     /// job. Returns `None` if there is no such request, if its last job is running, or if it has begun to publish.
     pub async fn cancel_claim(&self, id: JobId) -> Result<Option<StatementReport>> {
         let record = self.statement(id).await?;
-        let claim = record.as_ref().and_then(|it| it.claim).unwrap_or(id);
+        let claim = record.map_or(id, |it| it.claim.unwrap_or(it.listed_id()));
         match self.decide(claim, 0, Decision::Cancel).await {
             Err(Error::Failed(_)) => return Ok(None),
             revoked => revoked?,
@@ -105,6 +105,12 @@ impl Client {
             self.leader.call(&ClientRequest::Cancel(job.id)).await?;
         }
         self.statement_report(id).await.map(Some)
+    }
+
+    /// Returns the job that the statement of this one has come to, or to which its request id has passed.
+    pub async fn latest_job(&self, id: JobId) -> Result<JobId> {
+        let statement = self.statement(id).await?.filter(|it| !it.has_ended());
+        self.latest_id(statement.map_or(id, |it| it.listed_id())).await
     }
 
     /// Returns the id that stands for the request now. See [`RequestState::successor`].

@@ -108,6 +108,7 @@ impl Catalog {
 
     fn note_cluster_version(&mut self) {
         self.statements.has_format_13 = self.members.cluster_version() >= FormatVersion::V13;
+        self.statements.has_format_15 = self.members.cluster_version() >= FormatVersion::V15;
         if !self.statements.has_format_14 && self.members.cluster_version() >= FormatVersion::V14 {
             self.statements.has_format_14 = true;
             self.keep_earlier_exports_open();
@@ -392,6 +393,7 @@ impl Catalog {
         let statement = job.metadata.statement.take();
         if self.has_records() {
             self.jobs.check_may_get_job(id)?;
+            statement.as_deref().map_or(Ok(()), |it| self.check_not_cancelled(it))?;
         } else if let Some(statement) = statement.as_ref().filter(|it| it.id == id) {
             self.check_old_claim(statement)?;
         }
@@ -518,13 +520,17 @@ impl Catalog {
         }
     }
 
-    /// Whether the commit of these packed files is that of an insert or a change that has found nothing to do.
+    /// Whether the commit of these packed files is that of an alteration, or of an insert or a change that has found nothing to do.
     fn changes_no_row(&self, writer: JobId, mode: SaveMode, removed: &FilePositions, files: &[u8]) -> bool {
         let is_empty =
             || *removed == FilePositions::default() && listing::unpack(files).all(|file| file.rows == 0);
-        self.members.cluster_version() >= FormatVersion::V14
-            && matches!(mode, SaveMode::Append { .. } | SaveMode::Swap(_))
-            && (is_empty() || self.statements.find(writer).is_some_and(|it| it.affected_rows == Some(0)))
+        let affects_none = self.statements.find(writer).is_some_and(|it| it.affected_rows == Some(0));
+        match mode {
+            SaveMode::Append { .. } | SaveMode::Swap(_) => {
+                self.members.cluster_version() >= FormatVersion::V14 && (is_empty() || affects_none)
+            }
+            _ => self.has_records() && affects_none,
+        }
     }
 
     /// A filter of old request ids grows only while half of the catalog's budget stays free. That is part of format version 13.

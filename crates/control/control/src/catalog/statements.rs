@@ -41,6 +41,8 @@ pub(crate) struct Statements {
     /// The ended statements that an operator has dismissed. The page raises some alerts from their records alone.
     #[serde(with = "OptionalSince::<14>")]
     dismissed: VecDeque<JobId>,
+    #[serde(with = "OptionalSince::<15>")]
+    pub(super) has_format_15: bool,
 }
 
 impl Statements {
@@ -71,6 +73,7 @@ impl Statements {
         for record in self.records.iter_mut().filter(|record| record.id == id || record.claim == Some(id)) {
             if matches!(record.state, StatementState::InClient | StatementState::Unknown(_)) {
                 record.state = StatementState::Failed(failure.clone());
+                settle_alerts(&mut self.alerts, record);
             }
         }
     }
@@ -101,7 +104,7 @@ impl Statements {
         if let Some(merged) = self.merged(&told, jobs) {
             self.store(merged, jobs);
         } else if told.state == StatementState::Succeeded || self.is_failed_second_export(&told) {
-            self.update_alerts(&Statement { table: None, ..told });
+            self.update_alerts(&Statement { table: None, ..told }, jobs);
         }
     }
 
@@ -205,14 +208,15 @@ impl Statements {
             .for_each(|record| record.was_done_before = true);
     }
 
-    /// `writer` is the job or the upload. One that changes no row ends only the alert of its own request.
+    /// `writer` is the job or the upload. One that changes no row ends only the alert of its own request, and so does any
+    /// other if that alert is unsettled.
     pub(super) fn table_written(&mut self, table: &str, writer: JobId, is_idle: bool) {
         let own = self.find(writer).map(request_of);
         let is_same =
             |name: &str| name == table || self.has_format_13 && name.to_lowercase() == table.to_lowercase();
         self.alerts.retain(|alert| {
             !matches!(&alert.destination, Destination::Table(name) if is_same(name))
-                || is_idle && alert.request != own
+                || (is_idle || alert.is_unsettled) && alert.request != own
         });
     }
 
@@ -228,7 +232,7 @@ impl Statements {
     }
 
     fn store(&mut self, record: Statement, jobs: &mut Jobs) {
-        self.update_alerts(&record);
+        self.update_alerts(&record, jobs);
         self.records.retain(|known| known.id != record.id);
         self.records.push_back(record);
         while let Some(evicted) = self.next_to_evict().and_then(|position| self.records.remove(position)) {
@@ -255,18 +259,29 @@ impl Statements {
     }
 
     /// A cancelled statement neither raises an alert nor ends one.
-    fn update_alerts(&mut self, statement: &Statement) {
+    fn update_alerts(&mut self, statement: &Statement, jobs: &Jobs) {
         let output = statement.output.clone().map(Destination::Output);
         self.alerts.retain(|alert| !ends_alert(statement, alert));
+        let has_failed = matches!(statement.state, StatementState::Failed(_));
+        if has_failed && jobs.is_publishing(statement.claim.unwrap_or(statement.id)) {
+            // Only this attempt has failed.
+            return;
+        } else if has_failed {
+            settle_alerts(&mut self.alerts, statement);
+        }
         let Some(error) = statement.error().filter(|error| error.kind != FailureKind::Cancelled) else {
             return;
         };
         let table = statement.table.clone().filter(|_| !statement.is_saved).map(Destination::Table);
         for destination in table.into_iter().chain(output) {
-            let position = self.alerts.iter().position(|alert| alert.destination == destination);
-            let request = match position.and_then(|position| self.alerts.remove(position)) {
+            let is_replaced = |alert: &Alert| {
+                alert.destination == destination && (!alert.is_unsettled || is_own(statement, alert))
+            };
+            let earlier = self.alerts.iter().find(|alert| is_replaced(alert)).cloned();
+            self.alerts.retain(|alert| !is_replaced(alert));
+            let request = match earlier {
                 // This one has written nothing, so the earlier request's rows are still missing.
-                Some(earlier) if matches!(statement.state, StatementState::Failed(_)) => earlier.request,
+                Some(earlier) if has_failed => earlier.request,
                 _ => self.has_format_13.then(|| request_of(statement)),
             };
             if self.alerts.len() >= MAX_ALERTS {
@@ -278,6 +293,7 @@ impl Statements {
                 at_ms: statement.updated_ms,
                 cause: error.message.clone(),
                 request,
+                is_unsettled: self.has_format_15 && !has_failed,
             });
         }
     }
@@ -311,11 +327,26 @@ fn request_of(statement: &Statement) -> String {
     statement.request_id.clone().unwrap_or_else(|| statement.id.to_string())
 }
 
+fn is_own(statement: &Statement, alert: &Alert) -> bool {
+    alert.job == statement.id || alert.request == Some(request_of(statement))
+}
+
+/// The statement has failed for certain, so the next write to its destination ends its alert.
+fn settle_alerts(alerts: &mut VecDeque<Alert>, statement: &Statement) {
+    alerts.iter_mut().filter(|alert| is_own(statement, alert)).for_each(|alert| alert.is_unsettled = false);
+}
+
 /// Whether a statement has written the alert's output, or has found that the alert's own request did.
 fn ends_alert(statement: &Statement, alert: &Alert) -> bool {
-    statement.state == StatementState::Succeeded
-        && matches!(&alert.destination, Destination::Output(output) if statement.output.as_ref() == Some(output))
-        && (!statement.was_done_before || alert.request == Some(request_of(statement)))
+    let is_named = match &alert.destination {
+        Destination::Output(output) => statement.output.as_ref() == Some(output),
+        Destination::Table(table) => alert.is_unsettled && statement.table.as_ref() == Some(table),
+    };
+    let is_made_good = match alert.is_unsettled {
+        true => is_own(statement, alert),
+        false => !statement.was_done_before || alert.request == Some(request_of(statement)),
+    };
+    statement.state == StatementState::Succeeded && is_named && is_made_good
 }
 
 /// Returns a client's statement with its texts cut to the lengths that the catalog keeps, and without any jobs.

@@ -114,3 +114,23 @@ fn a_tables_alert_ends_when_anything_writes_that_table() {
     cluster.put("daily", 1);
     assert_eq!(alerts(&mut cluster), []);
 }
+
+#[test]
+fn the_alert_of_an_unconfirmed_write_stays_until_its_own_request_is_settled() {
+    for is_published in [false, true] {
+        let mut cluster = TestCluster::new(3);
+        let of_daily =
+            |id, state| Statement { table: Some("daily".into()), ..Statement::new(JobId(id), state) };
+        let unconfirmed = of_daily(1 << 60, StatementState::Unknown("its client has died".into()));
+        tell(&mut cluster, &unconfirmed, unconfirmed.state.clone());
+        tell(&mut cluster, &of_daily(2 << 60, failed()), failed());
+        assert_eq!(alerts(&mut cluster).len(), 2);
+        cluster.put("daily", 1);
+        assert_eq!(alerts(&mut cluster).len(), 1);
+
+        tell(&mut cluster, &unconfirmed, if is_published { StatementState::Succeeded } else { failed() });
+        assert_eq!(alerts(&mut cluster).len(), usize::from(!is_published));
+        cluster.put("daily", 1);
+        assert_eq!(alerts(&mut cluster), []);
+    }
+}

@@ -41,7 +41,7 @@ pub async fn execute(command: JobCommand) -> Result<()> {
 async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
     let client = connect(target)?;
     let cancelled = client.cancel_claim(id).await?;
-    let id = client.latest_id(id).await?;
+    let id = if cancelled.is_some() { client.latest_id(id).await? } else { client.latest_job(id).await? };
     let shown = match cancelled {
         Some(cancelled) => cancelled,
         None => match client.cancel(id).await {
@@ -51,6 +51,7 @@ async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
             // The job may have ended since the first try, and left its export to a client.
             Ok(_) | Err(tidewater_client::Error::Failed(_)) => match client.cancel_claim(id).await? {
                 Some(cancelled) => cancelled,
+                None if client.latest_job(id).await? != id => return Box::pin(cancel(id, target)).await,
                 None => client.statement_report(id).await?,
             },
             Err(unknown) => return Err(unknown.into()),
@@ -63,7 +64,7 @@ async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
         (Some(error), _) => format!("Job {id} has ended: {error}."),
         (None, JobState::Succeeded) => format!("Job {id} had already succeeded."),
         (None, _) => format!(
-            "Job {id} has no work left on the workers. To cancel the rest of its statement, stop its client."
+            "Job {id} has no work left on the workers. Its statement only reads, or has begun to publish, so it was not cancelled. To end it, stop its client."
         ),
     });
     print_if(target.json, &shown)

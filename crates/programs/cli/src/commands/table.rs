@@ -1,12 +1,15 @@
 //! `tidewater table`.
 
 use serde_json::json;
-use tidewater_client::{Client, OutputLocation, ReadTarget, TableSnapshot, TableSummary, upload_files};
+use tidewater_client::{
+    Client, JobIdentity, OutputLocation, ReadTarget, StatementTracker, TableSnapshot, TableSummary,
+    upload_files,
+};
 use tidewater_types::{ByteCount, NameScope, TableManifest};
 
-use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
+use super::{connect, export, outcome, print_rows, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{ClusterArgs, TableCommand};
-use crate::error::{PUBLICATION, Result};
+use crate::error::{Error, PUBLICATION, Result};
 use crate::interrupt::Interrupts;
 use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print, print_json, progress, table};
@@ -30,8 +33,16 @@ pub async fn execute(command: TableCommand) -> Result<()> {
                     "warning: not all recovered request ids were loaded, so a retry may write again: {error}"
                 ));
             }
-            let (manifest, risk) = upload_files(&client, destination, &path, stored).await?;
+            let tracker = StatementTracker::new(JobIdentity::new(None), None, None, None);
+            tracker.set_sql(&format!("table put {name}"));
+            tracker.set_table(destination.table.as_deref());
+            tracker.start(&client);
+            let uploaded = upload_files(&client, destination, &path, stored).await.map_err(Error::from);
             drop(bar);
+            uploaded.iter().for_each(|_| tracker.set_saved());
+            let state = outcome::state_after(uploaded.as_ref().map(|_| &()));
+            outcome::record(&tracker, &client, state, &Interrupts::listen()?).await;
+            let (manifest, risk) = uploaded?;
             warn_of_quorum_risk(risk);
             warn_of_single_replica(manifest.files.iter().map(|file| file.holders.len()).min().unwrap_or(0));
             report(&format!("Stored {name}"), &name, &manifest, &target)

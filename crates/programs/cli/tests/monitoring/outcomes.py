@@ -136,6 +136,24 @@ def the_page_says_only_what_is_known_of_a_statement(page):
     assert "Writing late was not confirmed" in titles and "slow may miss its deadline" in titles, titles
 
 
+def the_page_speaks_of_the_whole_statement(page):
+    """It draws a real job as the last step of a MERGE that has failed, and as the first of one that has a deadline."""
+    drawn, titles = page.execute_script("""
+        const [{ jobPage }, { alerts }, { patch }] = await Promise.all(['/job.js', '/alerts.js', '/dom.js'].map(path => import(path)));
+        const get = async path => (await fetch(`/api/${path}`)).json();
+        const real = await get('overview');
+        const job = { ...real.ended.find(job => job.table === 'late'), state: 'failed', due_ms: null };
+        const earlier = { ...job, id: 'earlier', is_last_job: false, lost_workers: 2 };
+        const report = await get(`jobs/${job.id}`);
+        const drawn = document.createElement('div');
+        patch(drawn, jobPage({ ...real, ended: [job, earlier] }, job, { ...report, state: 'failed', redone: { ...report.redone, tasks: 1 } }, {}));
+        const step = { ...job, state: 'running', step: 1, progress: 0.9, seconds: 60, seconds_left: 5, due_ms: real.now_ms + 500e3 };
+        return [drawn.textContent, alerts({ ...real, open: [step], ended: [] }).map(alert => alert.title).join('; ')];""")
+    assert "not confirmed" not in drawn and "nothing was published" in drawn, drawn
+    assert "in all jobs of this statement" in drawn and "The stages lack 1 of the redone tasks" in drawn, drawn
+    assert titles == "It is not known whether late will meet its deadline", titles
+
+
 def the_gateway_reports_its_own_part():
     tidewater("table", "put", "trips", "trips.csv")
     bearer = {"adbc.flight.sql.authorization_header": f"Bearer {TOKEN}"}
@@ -158,5 +176,6 @@ with Browser() as page:
     a_statement_without_a_job_has_a_row(page)
     a_missed_deadline_is_shown(page)
     the_page_says_only_what_is_known_of_a_statement(page)
+    the_page_speaks_of_the_whole_statement(page)
     assert all("status of 401" in line for line in page.console_messages())
 the_gateway_reports_its_own_part()

@@ -33,10 +33,10 @@ pub(super) enum LakeProgress {
     Adopting,
     /// The job that computes its rows has been handed out.
     Rewriting(Box<LakeTarget>),
-    /// The text says what happened.
+    /// The text says what happened. Only a statement that has changed rows makes up for the failure of another.
     Done {
         text: String,
-        has_changed: bool,
+        has_new_rows: bool,
     },
 }
 
@@ -129,7 +129,7 @@ impl CheckedQuery {
         if self.bound.is_none() {
             return Ok(());
         }
-        let unchanged = |text| LakeProgress::Done { text, has_changed: false };
+        let unchanged = |text| LakeProgress::Done { text, has_new_rows: false };
         self.lake = match self.kind() {
             _ if is_name_free && writer.exists() && self.adopts_table(path).await? => LakeProgress::Adopting,
             _ if self.accepts_existing_table() && (writer.exists() || !is_name_free) => {
@@ -220,14 +220,14 @@ impl CheckedQuery {
         self.lake = match std::mem::take(&mut self.lake) {
             LakeProgress::Action(action) => {
                 let record = client.record.clone();
-                LakeProgress::Done { text: run_blocking(move || action(&record)).await?, has_changed: true }
+                LakeProgress::Done { text: run_blocking(move || action(&record)).await?, has_new_rows: false }
             }
             LakeProgress::Adopting => {
                 self.ask_to_adopt().await?;
                 client.record.begin()?.end(self.remember_path(client).await)?;
                 LakeProgress::Done {
                     text: "The table at that LOCATION exists, and now has this name.".into(),
-                    has_changed: true,
+                    has_new_rows: true,
                 }
             }
             other => other,
@@ -239,8 +239,8 @@ impl CheckedQuery {
         if let LakeProgress::Done { text, .. } = &self.lake { Some(text.clone()) } else { None }
     }
 
-    pub(super) fn has_left_lake_unchanged(&self) -> bool {
-        matches!(self.lake, LakeProgress::Done { has_changed: false, .. })
+    pub(super) fn has_left_lake_rows(&self) -> bool {
+        matches!(self.lake, LakeProgress::Done { has_new_rows: false, .. })
     }
 
     pub(super) async fn commit_to_lake(
@@ -272,7 +272,11 @@ impl CheckedQuery {
         }
         let [removed, added] = [written.swap.removed.len(), written.swap.added.len()];
         let rows = self.effect.rows.unwrap_or(written.swap.added.iter().map(|file| file.rows).sum());
-        let has_changed = written.changes_table();
+        let keeps_rows = match &target.intent.alteration {
+            Some(alteration) => !matches!(alteration, Alteration::Restore(_)),
+            None => target.intent.operation == TableOperation::Optimize,
+        };
+        let has_new_rows = written.changes_table() && !keeps_rows;
         // A cancellation must not come between the commit and the table's name.
         let pending = client.record.begin()?;
         let outcome = target.commit(&written, &self.planner, &client.record, accepts_existing).await;
@@ -304,7 +308,7 @@ impl CheckedQuery {
         if let Some(note) = written.export.and_then(|it| it.warning()) {
             text.extend(["\n", &note]);
         }
-        self.lake = LakeProgress::Done { text, has_changed };
+        self.lake = LakeProgress::Done { text, has_new_rows };
         self.effect.rows = Some(rows);
         Ok(())
     }

@@ -111,6 +111,10 @@ impl CheckedQuery {
             };
             self.claim_request_id(client, options, frontend).await?;
             let id = frontend.run_intermediate_job(self, job).await?;
+            if !self.identity.repeatable && self.lake_path.is_some() {
+                // Without a request id, it is this job's record that orders the commit against a cancellation.
+                self.claim = Some(client.claim_of(id, frontend.tracker()));
+            }
             frontend.interruptible(self.add_result(client, id)).await?;
             // A cancellation must not come between a commit and its report.
             if let Some(text) = self.outcome_in_lake() {
@@ -130,12 +134,15 @@ impl CheckedQuery {
         let has_sent_nothing =
             matches!(last, LastStep::Done(_)) && client.record.state() == PublicationState::NothingSent;
         let has_found_table = has_sent_nothing && self.accepts_existing_table();
-        frontend.tracker().set_affected_rows(self.changed_rows());
-        if has_found_table || self.has_left_lake_unchanged() {
+        frontend
+            .tracker()
+            .set_affected_rows(self.changed_rows().or(self.is_restated_alteration().then_some(0)));
+        if has_found_table || self.has_left_lake_rows() {
             frontend.tracker().set_done_before();
         }
         let is_recorded = has_sent_nothing
             && self.lake_path.is_some()
+            && self.identity.repeatable
             && frontend.interruptible(self.record_nothing_to_do()).await?;
         if has_found_table && self.identity.repeatable && !is_recorded {
             frontend.interruptible(self.submit_empty_job(client, options, frontend.tracker())).await?;

@@ -89,7 +89,10 @@ impl CheckedQuery {
 
     /// Records what the name led to, if the statement is about to change that.
     async fn note_name(&self) -> Result<()> {
-        let Some(claim) = self.claim.as_ref().filter(|_| self.remembers_path()) else { return Ok(()) };
+        let Some(claim) = self.claim.as_ref().filter(|_| self.identity.repeatable && self.remembers_path())
+        else {
+            return Ok(());
+        };
         claim.ask(PublicationStep::See(self.digest_name()?.to_vec().into())).await.map(drop)
     }
 

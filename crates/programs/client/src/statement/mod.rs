@@ -247,8 +247,8 @@ impl CheckedQuery {
         }
         self.check_added_columns()?;
         self.check_partition_clause()?;
-        // Only as jobs do swaps take turns.
-        self.needs_job |= self.swapped_snapshot().is_some();
+        // Only as jobs do swaps take turns, and only a job tells the cluster that an alteration writes no new rows.
+        self.needs_job |= self.swapped_snapshot().is_some() || self.is_restated_alteration();
         self.bind_opened().await
     }
 

@@ -146,8 +146,8 @@ fn job_summary(job: &JobView) -> Value {
     })
 }
 
-fn alert(Alert { destination, job, at_ms, cause, .. }: &Alert) -> Value {
-    json!({"destination": destination.name(), "job": job.to_string(), "at_ms": at_ms, "cause": cause})
+fn alert(Alert { destination, job, at_ms, cause, is_unsettled, .. }: &Alert) -> Value {
+    json!({"destination": destination.name(), "job": job.to_string(), "at_ms": at_ms, "cause": cause, "is_unsettled": is_unsettled})
 }
 
 fn worker(worker: &WorkerStatus, view: &ClusterView) -> Value {

@@ -160,7 +160,9 @@ fn register_view(registry: &mut Registry, view: &ClusterView) {
     let open = [JobState::Queued, JobState::Running].map(|it| (vec![("state", variant_name(it))], jobs(it)));
     gauge(registry, "jobs", "Open jobs by state", open);
     let help = "Tables and outputs that a statement failed to write, and that nothing has written since";
-    gauge(registry, "unwritten_destinations", help, [(vec![], view.alerts.len() as f64)]);
+    let destinations =
+        std::collections::BTreeSet::from_iter(view.alerts.iter().map(|it| it.destination.name()));
+    gauge(registry, "unwritten_destinations", help, [(vec![], destinations.len() as f64)]);
 
     gauges(registry, &WORKER_METRICS, view.workers(), worker_labels);
     let slow = view.workers().iter().filter_map(|it| {

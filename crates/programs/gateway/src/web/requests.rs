@@ -59,6 +59,9 @@ pub async fn cancel(
     tracing::info!(job = %job.id, user = user.name, "cancelling a job from the page");
     // A statement may be between two of its jobs, or have gone on to the next.
     for _ in 0..CANCEL_TRIES {
+        if gateway.client.cancel_claim(job.id).await.map_err(refusal)?.is_some() {
+            return Ok(());
+        }
         let statement = gateway.client.statement(job.id).await.map_err(refusal)?;
         let latest = statement.as_ref().map_or(job.id, |it| it.listed_id());
         if gateway.client.cancel(latest).await.map_err(refusal)?.state != JobState::Succeeded {

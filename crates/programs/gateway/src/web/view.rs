@@ -152,10 +152,11 @@ impl JobView {
         self.summary.table.as_ref().or_else(|| self.statement()?.table.as_ref())
     }
 
-    /// That table, if it has been written. Its export may still have failed.
+    /// That table, if its rows have been written. Its export may still have failed.
     pub fn saved_table(&self) -> Option<&String> {
         let is_saved = self.statement().map_or(self.summary.state == JobState::Succeeded, |it| it.is_saved);
-        self.table().filter(|_| is_saved)
+        let has_kept_rows = self.statement().is_some_and(|it| it.affected_rows == Some(0));
+        self.table().filter(|_| is_saved && !has_kept_rows)
     }
 
     pub fn output(&self) -> Option<&String> {

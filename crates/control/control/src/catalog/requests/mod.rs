@@ -12,7 +12,7 @@
 //! A job's outcome never changes. So if the last job loses a race at its commit, or an input file is touched, the id
 //! passes to a *successor*, under which the request starts again. The record and the outputs know it by its first id.
 //!
-//! A job without a request id gets a record if it is exported, which is forgotten with the job's outcome.
+//! A job without a request id gets a record if its result is published or its statement is cancelled. That is forgotten with the job's outcome.
 
 mod migration;
 mod record;

@@ -6,6 +6,7 @@
 //! | [`PublicationStep::Confirm`] | Saying that a request has succeeded without one | The id is closed |
 //! | [`Decision::Close`], [`Decision::Cancel`] | Saying that the request has failed | It is publishing or published |
 
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{Failure, FailureKind, JobId, Statement, StatementState};
 
 use super::MAX_PUBLISHING;
@@ -51,6 +52,10 @@ impl Jobs {
             record.jobs.reserve_exact(1);
             record.jobs.push(job);
         });
+    }
+
+    pub(in crate::catalog) fn is_publishing(&self, id: JobId) -> bool {
+        self.record(id).is_some_and(|record| record.phase == RequestPhase::Publishing)
     }
 
     /// Whether an attempt is left that would start the request again.
@@ -266,6 +271,15 @@ impl Catalog {
         self.jobs.change_record(id, Record::close)
     }
 
+    /// A statement without a request id is cancelled through the record of its latest job, and then gets no further one.
+    pub(in crate::catalog) fn check_not_cancelled(&self, told: &Statement) -> Result<(), Failure> {
+        let latest = self.statements.find(told.id).filter(|it| it.claim.is_none()).map(Statement::listed_id);
+        match latest.and_then(|job| self.jobs.record(job)) {
+            Some(record) if record.phase == RequestPhase::Closed => Err(cancelled()),
+            _ => Ok(()),
+        }
+    }
+
     /// Leaves the id as it is if there is nothing to stop, as after a delivery.
     fn cancel(&mut self, id: JobId) -> Result<(), Failure> {
         let record = self.jobs.record(id);
@@ -278,11 +292,15 @@ impl Catalog {
         }
         let has_work_left = match self.jobs.outcome(id) {
             Some(Ok(())) => match self.statements.find(id) {
+                Some(it) if it.id == id => {
+                    it.table.is_none() && it.output.is_some() && it.state != StatementState::Succeeded
+                }
                 Some(it) => {
-                    it.id == id
-                        && it.table.is_none()
-                        && it.output.is_some()
-                        && it.state != StatementState::Succeeded
+                    it.claim.is_none()
+                        && it.listed_id() == id
+                        && (it.table.is_some() || it.output.is_some())
+                        && it.client_format >= FormatVersion::V15
+                        && matches!(it.state, StatementState::InClient | StatementState::Unknown(_))
                 }
                 None => self.jobs.awaits_export(id),
             },
@@ -296,9 +314,13 @@ impl Catalog {
         };
         if has_work_left {
             self.jobs.change_record(id, Record::close)?;
-            let cancelled = Failure::new(FailureKind::Cancelled, "the statement was cancelled");
-            self.statements.fail_request(id, &cancelled);
+            let statement = self.statements.find(id).filter(|it| it.claim.is_none()).map_or(id, |it| it.id);
+            self.statements.fail_request(statement, &cancelled());
         }
         Ok(())
     }
+}
+
+fn cancelled() -> Failure {
+    Failure::new(FailureKind::Cancelled, "the statement was cancelled")
 }

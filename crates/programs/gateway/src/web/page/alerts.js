@@ -94,7 +94,7 @@ function stalledJobs({ open, now_ms }) {
 /** Whether the statement of an alert is known to have written nothing. Its outcome may be unknown, or forgotten. */
 export const hasFailed = ({ ended }, id) => ended.some(job => job.id === id && job.state === 'failed');
 
-/** The cluster keeps these until their destinations have been written. */
+/** The cluster keeps these until their own requests are settled, and their destinations have been written. */
 function unwritten(cluster) {
   return cluster.unwritten.map(({ destination, job, at_ms, cause }) => ({
     level: 'bad',
@@ -171,8 +171,10 @@ function workers({ workers, open }) {
 
 function allClear({ workers, open, now_ms }) {
   const up = workers.filter(worker => worker.health === 'up').length;
-  const due = open.find(job => job.due_ms);
+  const unestimated = open.find(job => job.due_ms && outlook(job, now_ms).endMs == null);
+  const due = unestimated ?? open.find(job => job.due_ms);
   const jobs = due ? `${jobName(due)} is ${done(due)}, ${outlook(due, now_ms).margin}.`
     : open.length ? `${count(open.length, 'job')} under way.` : 'No job is running.';
-  return { level: 'good', title: 'All is well', detail: `${number(up)} of ${count(workers.length, 'worker')} up. ${jobs}` };
+  const title = unestimated ? `It is not known whether ${jobName(due)} will meet its deadline` : 'All is well';
+  return { level: unestimated?.seconds > MIN_STALL_S ? 'warn' : 'good', title, detail: `${number(up)} of ${count(workers.length, 'worker')} up. ${jobs}` };
 }

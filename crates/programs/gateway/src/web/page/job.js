@@ -25,7 +25,8 @@ function alertAdvice(cluster, id, requestId) {
     !isKnown && h('p', requestId
       ? ['It may have been written. Repeat its command with the same request id, ', h('code', requestId), ', which never writes twice.']
       : 'It may have been written, or may yet be. Make sure that its client has ended, and look at the rows before you run it again.'),
-    h('p', `The alert stays until something writes ${own.map(alert => alert.destination).join(' and ')}. If nothing should, run `,
+    h('p', own.some(alert => alert.is_unsettled) ? 'The alert stays until this very statement is settled. If it never will be, run '
+      : `The alert stays until something writes ${own.map(alert => alert.destination).join(' and ')}. If nothing should, run `,
       h('code', `tidewater job dismiss ${own[0].job}`), '.'));
 }
 
@@ -113,18 +114,20 @@ function figures({ affected_rows: affected, step }, { state, job_state: jobState
     ['Spilled', bytes(spilled), 'to the workers’ disks'],
     state === 'succeeded' && affected != null ? ['Affected', count(affected, 'row'), 'by the whole statement']
       : state === 'succeeded' ? [step ? 'Passed on' : 'Result', `${roughly(output.rows)} ${output.rows === 1 ? 'row' : 'rows'}`, `${bytes(output.bytes)}, ${count(output.copies, 'copy', 'copies')}`]
-      : jobState === 'succeeded' ? ['Result', '–', 'computed, but not confirmed as delivered']
+      : jobState === 'succeeded' && state !== 'failed' && !step ? ['Result', '–', 'computed, but not confirmed as delivered']
       : ['Result', '–', state === 'failed' ? 'nothing was published' : state === 'unknown' ? 'not confirmed' : 'appears whole, at the end'],
   ]);
 }
 
-function losses({ redone, input, job_state: state, taken_over_at_s: takenOver }, others) {
+function losses({ redone, input, stages, job_state: state, taken_over_at_s: takenOver }, others) {
   const { lost_workers: lost, lost_at_s: times, tasks, speculative_attempts: backups, input_bytes: again } = redone;
   const hit = others.filter(other => other.lost_workers || other.redone_tasks);
   const elsewhere = hit.length > 0 && h('p', h('b', 'Other jobs of this statement lost workers or redid tasks:'), links(hit));
   if (!lost.length && !tasks && !backups) {
     return card('losses', 'Lost and redone', null, elsewhere || h('small', 'This job lost nothing, and ran no task twice.'));
   }
+  const lostElsewhere = others.reduce((sum, other) => sum + other.lost_workers, 0);
+  const unplaced = tasks - stages.reduce((sum, stage) => sum + stage.redone, 0);
   const moments = new Map();
   for (const id of lost) {
     const when = id in times ? `after ${duration(Math.round(times[id]))}` : 'at the end';
@@ -132,13 +135,14 @@ function losses({ redone, input, job_state: state, taken_over_at_s: takenOver },
   }
   return card('losses', 'Lost and redone', null,
     facts('figures', [
-      ['Workers lost', number(lost.length), lost.length > 0 && 'died, restarted or fell silent'],
+      ['Workers lost', number(lost.length + lostElsewhere), lostElsewhere > 0 ? 'in all jobs of this statement' : lost.length > 0 && 'died, restarted or fell silent'],
       ['Tasks redone', number(tasks), backups > 0 && `and ${count(backups, 'backup attempt')}`],
       ['Read again', bytes(again), `${+((100 * again) / (input.bytes || 1)).toFixed(1)}% of the input`],
     ]),
     h('ul', [...moments].slice(0, MAX_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids.sort((a, b) => a.slice(1) - b.slice(1)), 12)))),
       moments.size > MAX_LOSSES && h('li', h('small', 'and more later'))),
     elsewhere,
+    unplaced > 0 && h('p', h('small', `The stages lack ${number(unplaced)} of the redone tasks, which were lost with a leader or counted by one.`)),
     takenOver != null && state !== 'succeeded'
       && h('p', h('small', 'Work that was lost together with a leader is not counted until the job has succeeded.')));
 }

@@ -35,9 +35,15 @@ function findJob({ open, ended }) {
   return matches.length === 1 ? matches[0] : undefined;
 }
 
-/** A statement of several jobs is listed once, under its last. */
-const statements = cluster =>
-  ({ ...cluster, open: cluster.open.filter(job => job.is_last_job), ended: cluster.ended.filter(job => job.is_last_job) });
+/** A statement of several jobs is listed once, under its last, with the losses of them all. */
+function statements(cluster) {
+  const hit = [...cluster.open, ...cluster.ended].filter(job => job.lost_workers && !job.is_last_job);
+  const whole = job => ({
+    ...job, lost_workers: hit.filter(step => step.statement === job.statement).reduce((sum, step) => sum + step.lost_workers, job.lost_workers),
+  });
+  const listed = jobs => jobs.filter(job => job.is_last_job).map(whole);
+  return { ...cluster, open: listed(cluster.open), ended: listed(cluster.ended) };
+}
 
 async function get(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
