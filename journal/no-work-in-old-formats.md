@@ -47,3 +47,9 @@ Whatever decides the effect of an old log entry stays, since a folder is replaye
 
 A wrong guess: that only stored failures still carry their cause in their words. A worker's export outcome was sent in the oldest version that could hold it,
 and a cause is optional, so it went out in version 10 without one. An error now takes the oldest version that decodes to the same value.
+
+## The same for format 13
+
+[Four more bugs](bugs/1908-clients-of-0.3.1-on-newer-workers.md) needed a client or a worker of 0.3.1, so `OLDEST` rose to 14, by the same migration. That deleted the client's failures that could not close
+an id, its revocations, the leader's clock in claims, the planner's knowledge of the cluster's version, and the checks before a spill store or a pass was used. The catalog keeps
+what old entries do, and the old fingerprints stay for stored requests and receipts.

@@ -1,5 +1,7 @@
 # One outcome for each request id
 
+The queues described here have since become [one record for each id](one-record.md).
+
 ## The problem
 
 Exit code 1 tells a script to use a new request id. If an attempt with the old id then publishes, the rows count twice. Release 0.3.1 had three

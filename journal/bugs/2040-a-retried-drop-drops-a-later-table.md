@@ -1,0 +1,13 @@
+# The retry of a DROP that had found no table dropped a later one
+
+Bug 2040, found by an independent model tester of request ids.
+
+**How it showed.** `DROP TABLE IF EXISTS` of a Delta table succeeded on a first night, when there was no table. The next step created it, and the scheduler's retry dropped it.
+
+**Cause.** Only a commit recorded a lake request, and this one had none. `CREATE TABLE IF NOT EXISTS` had a special case, an empty job.
+
+**Fix.** Before any lake request succeeds without a commit, it leaves its digest in [its record](../one-record.md). A retry compares that exactly as it would a table's receipt, before it is planned. This covers DROP, CREATE, OPTIMIZE and the naming of an existing table.
+
+**Test.** `a_request_that_found_nothing_to_do_never_does_anything` in `tools/reproductions/records.py`.
+
+**Cost.** Two log entries for such a request, and one read of the leader for each lake change that has an id. Without a cluster, or before `cluster finalize`, nothing can record it.
