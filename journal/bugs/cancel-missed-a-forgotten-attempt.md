@@ -10,6 +10,6 @@ Bug 1114, found by an independent model tester of the fixes to request ids.
 
 **What failed.** Checking every job against the claim refused each UPDATE at its first job, which has another id.
 
-**Test.** `a_cancel_stops_more_than_16_attempts` in `tools/reproductions/timed.py`, and `crates/control/control/tests/scenarios/claims.rs`.
+**Test.** `a_cancel_stops_more_than_16_attempts` in `tools/reproductions/timed.py`, and `crates/control/control/tests/scenarios/old_claims.rs`.
 
 **Cost.** The oldest of over 16 live attempts is refused. A swap of one job with a request id takes one more log entry.

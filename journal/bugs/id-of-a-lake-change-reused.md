@@ -8,6 +8,6 @@ Bug 727, found by an independent model tester of recorded histories.
 
 **Fix.** Every request claims its id in the catalog before its first job, unless that job has the id itself. See [one outcome for each write](../commit-driver.md).
 
-**Test.** `the_id_of_a_lake_change_is_refused_for_another_request` in `tools/reproductions/outcomes.py`, and `claims.rs` in the `scenarios` suite.
+**Test.** `the_id_of_a_lake_change_is_refused_for_another_request` in `tools/reproductions/outcomes.py`, and `records.rs` in the `scenarios` suite.
 
 **Cost.** A new command in format 13, so the check begins when the upgrade is finalized. One more log entry for a change with a request id, and two for a lake table's.

@@ -296,7 +296,7 @@ def a_request_id_dismisses_the_alert_of_an_attempt_without_a_job(folder):
     Bug: 1027
     """
     with local_cluster(folder) as cluster, gateway(folder, cluster) as fetch:
-        assert tidewater("run", "SELECT * FROM nothing", "--save", "totals", "--request-id", "night", *cluster).returncode == 2
+        assert tidewater("run", "SELECT nothing", "--save", "totals", "--request-id", "night", *cluster).returncode == 2
         assert unwritten(fetch) == ["totals"]
         ok(tidewater("job", "dismiss", "--request-id", "night", *cluster))
         expect((found := unwritten(fetch)) == [], f"the alerts {found} are left")

@@ -79,12 +79,14 @@ impl Statements {
     }
 
     /// Whether an older statement on the same table has had to start again. Quicker changes would beat it every time, so they give way.
+    /// A statement names neither a temporary table nor a lake table as its table, and so has no rival here.
     pub fn has_older_rival(&self, own: &Statement) -> bool {
         const MAX_JOBS_BEFORE_A_SWAP: usize = 3;
         self.records.iter().any(|it| {
             it.state == StatementState::InClient
                 && it.jobs.len() > MAX_JOBS_BEFORE_A_SWAP
                 && !it.is_saved
+                && own.table.is_some()
                 && it.table == own.table
                 && it.id != own.id
                 && it.started_ms < own.started_ms

@@ -187,3 +187,19 @@ fn readers_keep_only_their_own_files_whatever_is_swapped_between_them() {
         assert_eq!(cluster.files(), 3 * needed.len(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_statement_without_a_lasting_table_gives_way_to_nobody() {
+    let mut cluster = TestCluster::new(3);
+    cluster.put("t", 1);
+    let older = Statement::new(JobId(1 << 60), StatementState::InClient);
+    for _ in 0..4 {
+        let mut step = cluster.submission(plan(1, 1, None));
+        step.metadata.statement = Some(older.clone().into());
+        run(&mut cluster, step);
+    }
+    let mut change = swap(&mut cluster, 1, &[0]);
+    change.metadata.statement =
+        Some(Statement { started_ms: 1, ..Statement::new(change.id, StatementState::InJob) }.into());
+    run(&mut cluster, change);
+}
