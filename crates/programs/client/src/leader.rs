@@ -489,6 +489,7 @@ impl LeaderClient {
         let seeds = state.seeds;
         state.addresses.truncate(seeds);
         state.members_listed_at = Some(Instant::now());
+        state.as_of = cluster.as_of;
         let old: HashSet<_> = state.addresses.iter().cloned().collect();
         state.last_error = None;
         self.dialer.retire_elastic_workers_except(&cluster.workers.iter().map(|it| it.member.id).collect());
@@ -502,4 +503,13 @@ impl LeaderClient {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_client_notes_how_long_the_log_is() {
+    let client = LeaderClient::new(Vec::new(), None, Duration::ZERO, None);
+    let as_of = CatalogVersion(10 * MAX_OTHER_OUTCOMES as u64);
+    let (leader, cluster_version) = (NO_WORKER, Default::default());
+    client.update_members(&ClusterStatus { leader, term: 1, as_of, cluster_version, workers: Vec::new() });
+    assert!(!may_have_forgotten(client.state.lock().as_of, as_of));
 }
