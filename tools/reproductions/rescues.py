@@ -8,7 +8,7 @@ import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import case, expect, local_cluster, main, ok, open_bug, sh, tidewater
+from harness import case, expect, local_cluster, main, ok, sh, tidewater
 from steps import machines, start, wait_until_down
 
 
@@ -105,7 +105,7 @@ def a_recovered_table_that_is_loaded_by_a_glob_keeps_its_request_ids_and_columns
     expect(found[1] == found[0], f"(the retries' exit codes, t, u) is {found[1]} with a glob, and {found[0]} with the folder")
 
 
-@open_bug
+@case
 def recover_does_not_vouch_for_the_log_of_a_removed_failure_domain(folder):
     """`recover` exits with 0 only if it has every confirmed save, also from the folder of a member that was removed.
 
