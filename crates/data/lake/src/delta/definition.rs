@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use delta_kernel::Snapshot;
+use delta_kernel::schema::StructType;
 use delta_kernel::table_features::TableFeature;
 use serde_json::{Value, json};
 use tidewater_types::{Alteration, TableDescription};
@@ -10,6 +11,7 @@ use tidewater_types::{Alteration, TableDescription};
 use super::checkpoint::interval_seconds;
 use super::dropped::DROPPED;
 use super::layout::kernel_schema;
+use crate::kept_definition::keep_fields;
 use crate::schema_edits::{
     check_keys, check_not_reserved, check_widening, drop_fields, find_field, has_name, name_of, rename_field,
 };
@@ -68,6 +70,29 @@ impl Definition {
         new.set_comments(description)?;
         check_not_reserved(description.properties.keys())?;
         new.set_properties(&description.properties).map(|()| new)
+    }
+
+    /// Changes only its columns. See [`crate::kept_definition`].
+    pub fn with_columns(mut self, layout: &LakeLayout) -> Result<Self, String> {
+        let mut fields = Self::new(layout, &TableDescription::default(), None)?.fields;
+        keep_fields(&self.fields, &mut fields, &["/nullable", "/metadata/comment"]);
+        for dropped in self.fields.iter().filter(|old| !fields.iter().any(|it| name_of(it) == name_of(old))) {
+            let name = name_of(dropped).to_lowercase();
+            let is_dropped = |path: &str| {
+                path.split('.').next().is_some_and(|it| it.trim().trim_matches('`').to_lowercase() == name)
+            };
+            if self.is_partitioned_by(dropped) {
+                return Err(format!("is partitioned by \"{name}\", which cannot be dropped"));
+            } else if self.properties.get(INDEXED_COLUMNS).is_some_and(|it| it.split(',').any(is_dropped)) {
+                return Err(format!("names \"{name}\" in {INDEXED_COLUMNS}, so Tidewater cannot drop it"));
+            }
+        }
+        self.fields = fields;
+        Ok(self)
+    }
+
+    pub fn schema(&self) -> serde_json::Result<StructType> {
+        serde_json::from_value(json!({"type": "struct", "fields": self.fields}))
     }
 
     /// Takes the identity and the settings of another version of the table.

@@ -17,11 +17,18 @@ impl DeltaWriter {
     /// Matches a result with the table's columns by name. `partition_by` may be empty if the table exists.
     pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<LakeLayout, Failure> {
         let Some(snapshot) = &self.snapshot else { return self.layout_of_new_table(result, partition_by) };
-        let table: Schema = snapshot
-            .schema()
-            .as_ref()
-            .try_into_arrow()
-            .map_err(|error| self.refuse(&format!("cannot be read: {error}")))?;
+        self.layout_in(&snapshot.schema(), result, partition_by)
+    }
+
+    /// `table` has the columns that the existing table has, or is to get.
+    pub(super) fn layout_in(
+        &self,
+        table: &StructType,
+        result: &Schema,
+        partition_by: &[String],
+    ) -> Result<LakeLayout, Failure> {
+        let table: Schema =
+            table.try_into_arrow().map_err(|error| self.refuse(&format!("cannot be read: {error}")))?;
         let mut fields = Vec::new();
         for field in result.fields() {
             let Some(column) = find_column(&table, field.name()) else {

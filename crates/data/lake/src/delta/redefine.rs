@@ -33,12 +33,20 @@ impl DeltaWriter {
         self.snapshot.as_ref().map(|it| Definition::of(it).description()).unwrap_or_default()
     }
 
+    /// The version whose definition a replacement keeps, if it does.
+    pub(super) fn kept_snapshot(&self, intent: &ChangeIntent) -> Option<&SnapshotRef> {
+        self.snapshot.as_ref().filter(|_| intent.keeps_definition() && !self.is_dropped())
+    }
+
     /// Returns what the table is to be, or why it cannot.
     pub(super) fn definition_after(
         &self,
         intent: &ChangeIntent,
         layout: &LakeLayout,
     ) -> Result<Definition, Failure> {
+        if let Some(snapshot) = self.kept_snapshot(intent) {
+            return Definition::of(snapshot).with_columns(layout).map_err(|why| self.refuse(&why));
+        }
         let (Some(snapshot), Some(alteration)) = (&self.snapshot, &intent.alteration) else {
             return Definition::new(layout, &intent.description, self.snapshot.as_deref())
                 .map_err(|why| self.refuse(&why));

@@ -63,7 +63,13 @@ impl SwapTarget for DeltaWriter {
         let layout =
             Self { snapshot: None, ..self.clone() }.layout_of_new_table(&intent.columns, &partition_by)?;
         self.check_local_time_feature(&intent.columns)?;
-        self.definition_after(intent, &layout).map(|_| layout)
+        let definition = self.definition_after(intent, &layout)?;
+        if self.kept_snapshot(intent).is_none() {
+            return Ok(layout);
+        }
+        let kept =
+            definition.schema().map_err(|error| self.refuse(&format!("would not be valid: {error}")))?;
+        self.layout_in(&kept, &intent.columns, &[])
     }
 
     fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> Result<bool, Failure> {

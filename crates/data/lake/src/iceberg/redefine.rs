@@ -11,6 +11,7 @@ use tidewater_types::{Alteration, TableDescription};
 use super::schema::NAME_MAPPING;
 use super::written_schema::{self, FIRST_PARTITION_FIELD_ID};
 use crate::description::OWN_PROPERTIES;
+use crate::kept_definition::keep_fields;
 use crate::schema_edits::{
     check_keys, check_not_reserved, check_widening, drop_fields, find_field, has_name, name_of, rename_field,
 };
@@ -78,6 +79,9 @@ impl Redefinition {
             kept.map_or(last_id, |it| it.id)
         };
         let fields = written_schema::described_fields(intent, &mut id_of)?;
+        if intent.keeps_definition() {
+            return self.set_columns(table, fields);
+        }
         let mut last_id = table.last_partition_id().max(FIRST_PARTITION_FIELD_ID - 1);
         let mut partitions = written_schema::partition_fields(intent, &fields)?;
         for field in &mut partitions {
@@ -98,6 +102,31 @@ impl Redefinition {
         self.remove_properties(table.properties().keys().filter(is_stale).cloned().collect());
         self.set_properties(properties);
         Ok(())
+    }
+
+    /// Changes only its columns. See [`crate::kept_definition`].
+    fn set_columns(&mut self, table: &TableMetadata, mut fields: Vec<Value>) -> Result<(), String> {
+        let mut schema = json!(**table.current_schema());
+        let old: Vec<Value> = serde_json::from_value(schema["fields"].take()).expect("a schema has fields");
+        let comment_of = |field: &Value| {
+            let (text, _) = sum_type::in_comment(field["doc"].as_str()?);
+            text.map(String::from)
+        };
+        for field in &mut fields {
+            let text = old.iter().find(|it| name_of(it) == name_of(field)).and_then(comment_of);
+            let (_, declared) = sum_type::in_comment(field["doc"].as_str().unwrap_or_default());
+            field["doc"] = json!(sum_type::as_comment(text.as_deref(), declared));
+        }
+        keep_fields(&old, &mut fields, &["/required"]);
+        // A column whose type is not just widened has got a new id.
+        for lost in old.iter().filter(|old| !fields.iter().any(|it| it["id"] == old["id"])) {
+            self.ids_to_drop(table, lost)?;
+            if !fields.iter().any(|it| name_of(it) == name_of(lost)) {
+                self.move_column_properties(table, name_of(lost), None);
+            }
+        }
+        schema["fields"] = fields.into();
+        self.set_schema(table, schema)
     }
 
     /// Goes back to the columns that a snapshot has. `spec_id` is the partitioning of its latest files.
