@@ -3,7 +3,9 @@
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use tidewater_control::protocol::CatalogEntry;
 use tidewater_datasource::decode_schema;
-use tidewater_sql::{PARTITION_PROPERTY, STAYS_LAST, StatementKind, StatementSummary, declare_like};
+use tidewater_sql::{
+    DeclaredType, PARTITION_PROPERTY, STAYS_LAST, StatementKind, StatementSummary, declare_like,
+};
 use tidewater_types::{Alteration, Failure, TableDescription};
 
 use super::CheckedQuery;
@@ -36,6 +38,9 @@ impl CheckedQuery {
     /// Returns the schema to store with a new cluster table, if that is more than the `result` has.
     pub(super) fn described(&self, result: &Schema) -> Result<Option<SchemaRef>, Failure> {
         let StatementSummary { kind, description: given, declared_types, .. } = &self.given_summary;
+        if tidewater_lake::keeps_definition(given) {
+            return self.with_kept_definition(result).map(Some);
+        }
         let (StatementKind::Alter { alteration, .. }, Some(table)) =
             (kind, self.tables.first().and_then(|it| it.snapshot()))
         else {
@@ -58,6 +63,33 @@ impl CheckedQuery {
             with_description(&Schema::new_with_metadata(fields, result.metadata().clone()), &description)
                 .into(),
         ))
+    }
+
+    /// For a replacement that reads its own table, and changes only its columns and rows.
+    fn with_kept_definition(&self, result: &Schema) -> Result<SchemaRef, Failure> {
+        let name = self.target.as_ref().map(|it| &it.name);
+        let mut tables = self.tables.iter().filter_map(|it| it.snapshot());
+        let table = tables.find(|it| name.is_some() && it.name.as_ref() == name).ok_or_else(|| {
+            Failure::invalid("only a replacement that reads its own table can keep its definition")
+        })?;
+        let old = decode_schema(&table.manifest().schema)?;
+        for field in result.fields() {
+            let declared = old.field_with_name(field.name()).ok().and_then(DeclaredType::of);
+            if let Some(length @ (DeclaredType::Char(_) | DeclaredType::Varchar(_))) = declared
+                && field.data_type().is_string()
+                && DeclaredType::of(field) != declared
+            {
+                return Err(Failure::invalid(format!(
+                    "a query cannot be held to the {length} of \"{}\": use ALTER TABLE, or replace the table",
+                    field.name()
+                )));
+            }
+        }
+        let has_column = |name: &str| result.fields().iter().any(|it| it.name().to_lowercase() == name);
+        let mut description = description_in(&old);
+        description.column_comments.retain(|name, _| has_column(name));
+        description.properties.retain(|key, _| key.strip_prefix(PARTITION_PROPERTY).is_none_or(has_column));
+        Ok(with_description(result, &description).into())
     }
 
     /// A query would give a second column of one name another name, and put a new one after the partition columns.
