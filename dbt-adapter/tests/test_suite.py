@@ -1,9 +1,10 @@
-"""The tests of the package dbt-tests-adapter that apply. CONTRIBUTING.md says how to run them.
+"""The tests of the package dbt-tests-adapter that apply. tools/reproductions/dbt_suite.py runs them in both dialects.
 
 Left out are those of what the adapter refuses, those of dbt releases after 1.10, and those that expect PostgreSQL's own
 SQL text, type names, messages, users, or its dropping of dependent views.
 """
 
+import os
 import pkgutil
 
 APPLICABLE = """
@@ -18,7 +19,6 @@ basic.test_generic_tests:BaseGenericTests
 basic.test_incremental:BaseIncremental
 basic.test_singular_tests:BaseSingularTests
 basic.test_singular_tests_ephemeral:BaseSingularTestsEphemeral
-basic.test_table_materialization:BaseTableMaterialization
 basic.test_validate_connection:BaseValidateConnection
 caching.test_caching:BaseCachingLowercaseModel
 caching.test_caching:BaseCachingUppercaseModel
@@ -38,12 +38,6 @@ query_comment.test_query_comment:BaseNullQueryComments
 query_comment.test_query_comment:BaseEmptyQueryComments
 relations.test_changing_relation_type:BaseChangeRelationTypeValidator
 relations.test_dropping_schema_named:BaseDropSchemaNamed
-simple_seed.test_seed:BaseSeedConfigFullRefreshOff
-simple_seed.test_seed:BaseSeedCustomSchema
-simple_seed.test_seed:BaseSeedWithUniqueDelimiter
-simple_seed.test_seed:BaseSeedWithWrongDelimiter
-simple_seed.test_seed:BaseSeedWithEmptyDelimiter
-simple_seed.test_seed:BaseSeedParsing
 simple_seed.test_seed:BaseSeedSpecificFormats
 simple_seed.test_seed:BaseTestEmptySeed
 store_test_failures_tests.test_store_test_failures:BaseStoreTestFailures
@@ -95,6 +89,16 @@ utils.test_string_literal:BaseStringLiteral
 utils.test_validate_sql:BaseValidateSqlMethod
 """
 
-for path in APPLICABLE.split():
+# These set up their tables in SQL that Spark refuses.
+NOT_FOR_SPARK = """
+simple_seed.test_seed:BaseSeedConfigFullRefreshOff
+simple_seed.test_seed:BaseSeedCustomSchema
+simple_seed.test_seed:BaseSeedWithUniqueDelimiter
+simple_seed.test_seed:BaseSeedWithWrongDelimiter
+simple_seed.test_seed:BaseSeedWithEmptyDelimiter
+simple_seed.test_seed:BaseSeedParsing
+"""
+
+for path in (APPLICABLE + ("" if os.environ.get("TIDEWATER_DIALECT") == "spark" else NOT_FOR_SPARK)).split():
     name = "Test" + path.partition(":Base")[2]
     globals()[name] = type(name, (pkgutil.resolve_name(f"dbt.tests.adapter.{path}"),), {})

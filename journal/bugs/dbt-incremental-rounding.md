@@ -10,7 +10,7 @@ Bug 1281, found by an independent model tester of the clients.
 
 **What was rejected.** Refusing only a bare NULL would miss the other first values. Comparing values would run the model twice.
 
-**What remains.** The type of an integer says too little, because a later NULL has it too, so [its values are checked](increment-rounded-from-an-integer.md). The check is a statement of its own, so it misses a source whose type changes just after it.
+**What remains.** The type of an integer says too little, because a later NULL has it too, so [its values are checked](increment-rounded-from-an-integer.md). The check was a statement of its own, so it [missed a source whose type changed just after it](1918-dbt-source-changed-after-the-check.md).
 
 **Test.** `an_incremental_model_is_not_rounded_to_the_types_of_its_first_run` in `tools/reproductions/connectors.py`.
 

@@ -12,10 +12,10 @@ import time
 
 import duckdb
 from fixtures import connecting, services
-from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, dbt, jobs, package_variables, pause_during_the_first_job, rows, terminal
+from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, dbt, in_both_dialects, jobs, package_variables, pause_during_the_first_job, rows, terminal
 from fixtures.retrying import run
 from fixtures.services import TOKEN, gateway, parquet
-from harness import case, expect, local_cluster, main, ok, options, racy_bug, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
 
 ALLOW_TIMES = "&tidewater-allow-times=true"
 
@@ -55,6 +55,7 @@ def the_shell_keeps_the_lines_that_are_typed_while_a_statement_runs(folder):
         expect(left in (["9"], ["10"]), f"`DELETE FROM scans / WHERE x = 1;` must leave 9 of 10 rows (or not run), and left {left}")
 
 
+@in_both_dialects
 @case
 def a_dbt_model_that_fails_keeps_its_old_table(folder):
     """A dbt run that fails must leave the model's existing table, also if the model's materialization has changed.
@@ -73,6 +74,7 @@ def a_dbt_model_that_fails_keeps_its_old_table(folder):
         expect(done.stdout.split()[1:] == ["1", "2"], f"after the failed run, expected the days 1 and 2, and got {done.stdout + done.stderr!r}")
 
 
+@in_both_dialects
 @case
 def a_dbt_seed_that_fails_leaves_no_part_of_its_rows(folder):
     """A seed must be replaced as a whole, so one that fails must keep its old rows.
@@ -89,6 +91,7 @@ def a_dbt_seed_that_fails_leaves_no_part_of_its_rows(folder):
         expect(left == ["1000"], f"dbt exited with {done.returncode}: expected the 1000 old or the 1000 new rows, and found {left}")
 
 
+@in_both_dialects
 @case
 def a_dbt_seed_that_is_edited_keeps_its_digits(folder):
     """After `dbt seed` succeeds, the table must have the numbers that the file has.
@@ -106,6 +109,7 @@ def a_dbt_seed_that_is_edited_keeps_its_digits(folder):
         expect(found in ([1.25, 0.04], None), f"expected the rates [1.25, 0.04] or a refusal, and dbt succeeded with {found}")
 
 
+@in_both_dialects
 @case
 def dbt_applies_or_refuses_a_models_predicates(folder):
     """`predicates`, which is dbt's other name for `incremental_predicates`, must be applied or refused.
@@ -126,6 +130,7 @@ def dbt_applies_or_refuses_a_models_predicates(folder):
         expect(found in right, f"expected a refusal, or the days 1 and 9, and got (succeeded, days) = {found}")
 
 
+@in_both_dialects
 @case
 def a_dbt_seed_keeps_its_local_times_in_any_zone(folder):
     """A seed's time without a zone, in a column without a zone, must be stored as it is written.
@@ -144,6 +149,7 @@ def a_dbt_seed_keeps_its_local_times_in_any_zone(folder):
         expect(found == ["2", "3"], f"the file has the hours 2 and 3, and the table has {found}")
 
 
+@in_both_dialects
 @case
 def dbts_datediff_counts_the_boundaries_that_are_crossed(folder):
     """`dbt.datediff` must give what it gives on dbt's other adapters, or be refused.
@@ -389,6 +395,7 @@ def ctrl_c_stops_the_shells_later_statements(folder):
         expect(not codes, f"`run -f -` always stops. In {len(codes)} of 10 tries the shell went on, dropped the table, and exited with {set(codes)}")
 
 
+@in_both_dialects
 @case
 def a_new_dbt_seed_keeps_its_digits(folder):
     """The first `dbt seed` of a file stores its numbers, or fails, although the column has both large and small ones.
@@ -441,6 +448,7 @@ def python_does_not_call_a_statement_retryable_that_has_saved_its_table(folder):
             expect(found != ["2"], f"one increment of 0 left {found}, after {error}")
 
 
+@in_both_dialects
 @case
 def a_dbt_seed_runs_a_hook_outside_the_transaction(folder):
     """A seed's `after_commit` hook runs, as a model's does.
@@ -479,6 +487,7 @@ def the_shell_keeps_a_long_paste_and_drops_pending_lines_at_ctrl_c(folder):
         expect(rows(cluster, f"SELECT s = '{text}' FROM pasted") == ["true"], "the pasted text was changed")
 
 
+@in_both_dialects
 @case
 def a_dbt_model_changes_between_a_table_and_a_view(folder):
     """A change of materialization leaves just the new relation, or just the old one if the new one cannot be read.
@@ -494,6 +503,7 @@ def a_dbt_model_changes_between_a_table_and_a_view(folder):
             expect(found == (code, [left], ["m"]), f"the {kind} `{sql}` gave {found}: {done.stdout}")
 
 
+@in_both_dialects
 @case
 def a_dbt_seed_is_stored_exactly_or_not_at_all(folder):
     """A seed keeps values of every type, and one that cannot be stored leaves the old rows.
@@ -574,6 +584,7 @@ def to_pandas_leaves_the_result_usable_with_any_option(folder):
     expect(done.stdout == "9007199254740993 9007199254740993 2\n" * 3, f"Python exited with {done.returncode}: {done.stdout + done.stderr}")
 
 
+@in_both_dialects
 @case
 def dbts_datediff_counts_weeks_under_any_spelling(folder):
     """From a Sunday to the next day, `dbt.datediff` counts one week, however the unit is spelled.
@@ -587,6 +598,7 @@ def dbts_datediff_counts_weeks_under_any_spelling(folder):
         expect((found := rows(cluster, "SELECT * FROM m")) == ["1,1,1,1"], f"expected one week each time, and got {found}")
 
 
+@in_both_dialects
 @case
 def a_dbt_seed_replaces_the_rows_of_a_remembered_delta_table(folder):
     """A seed is written to the Delta table that has its name, unless that table's types would round it.
@@ -602,6 +614,7 @@ def a_dbt_seed_replaces_the_rows_of_a_remembered_delta_table(folder):
             expect(found == (code, [left]), f"the seed {row} gave {found}: {done.stdout}")
 
 
+@in_both_dialects
 @case
 def a_dbt_seed_may_have_long_rows_and_a_dot_in_its_alias(folder):
     """A seed loads although 500 of its rows are longer than a statement may be, or its alias has a dot.
@@ -642,6 +655,7 @@ def jdbc_is_told_a_decimals_precision_and_scale(folder):
         expect(found == ["9,2"] * 3, f"expected 9,2 each time, and got {found}")
 
 
+@in_both_dialects
 @case
 def dbts_cross_database_macros_work(folder):
     """dbt's own macros give what they give on other adapters, and a model's name may change its case.
@@ -649,7 +663,7 @@ def dbts_cross_database_macros_work(folder):
     Bug: 1022, 1023
     """
     model = """select cast('16777217' as {{ dbt.type_float() }}) = 16777217 as a, {{ dbt.date(2027, 1, 2) }} as b,
-        {{ dbt.listagg('s', "'-'", 'order by s desc', 2) }} as c, size({{ dbt.array_concat('[1]', '[2]') }}) as d,
+        {{ dbt.listagg('s', "'-'", 'order by s desc', 2) }} as c, size({{ dbt.array_concat('array(1)', 'array(2)') }}) as d,
         {{ adapter.get_columns_in_relation(this.incorporate(path={'identifier': 'absent'})) | length if execute }} as e
         from {{ ref('letters') }} as own_alias"""
     files = {"models/m.sql": model, "models/letters.sql": "select * from (values ('x'), ('y'), ('z')) v(s)"}
@@ -661,6 +675,7 @@ def dbts_cross_database_macros_work(folder):
         expect((found := rows(cluster, "SELECT * FROM m")) == ["true,2027-01-02,z-y,2,0"], f"the macros gave {found}")
 
 
+@in_both_dialects
 @case
 def dbt_restores_the_backup_of_a_killed_run(folder):
     """An incremental model keeps its history although a killed run has left it under the backup's name.
@@ -674,7 +689,7 @@ def dbt_restores_the_backup_of_a_killed_run(folder):
         expect((found := rows(cluster, "SELECT day FROM m ORDER BY 1")) == ["1", "2"], f"expected the days 1 and 2, and found {found}")
 
 
-@racy_bug
+@open_bug
 def a_killed_dbt_run_leaves_a_model_under_its_name(folder):
     """A model that changes from a table to a view can be read, old or new, whenever dbt is killed.
 
@@ -689,14 +704,13 @@ def a_killed_dbt_run_leaves_a_model_under_its_name(folder):
     (wrapper := folder / "bin/tidewater").unlink()
     wrapper.write_text(f"""#!{sys.executable}
 import os, subprocess, sys
-with subprocess.Popen(["{options.binary}", *sys.argv[1:]], stderr=subprocess.PIPE, close_fds=False) as child:
-    for line in child.stderr:
-        if b"Renamed" in line:
-            child.kill()
-            os.kill(os.getppid(), 9)
-            break
-        sys.stderr.buffer.write(line)
-sys.exit(child.returncode)
+words = ["{options.binary}", *sys.argv[1:]]
+[script] = [open(word.removeprefix("--file=")).read() for word in words if word.startswith("--file=")]
+if "RENAME TO" not in script:
+    os.execv(words[0], words)
+# A kill after the script's first statement has the same effect.
+subprocess.run([words[0], "run", "--cluster={folder}/cluster", script.partition(";")[0]], check=True)
+os.kill(os.getppid(), 9)
 """)
     wrapper.chmod(0o700)
     with local_cluster(folder) as cluster:
@@ -740,6 +754,7 @@ def seed_into_lake(folder, cluster, name, column_type, value, declared=None):
     return dbt(folder, cluster, files, "seed", "-s", name).returncode, rows(cluster, f"SELECT v FROM {name}")
 
 
+@in_both_dialects
 @case
 def a_seed_with_column_types_is_not_rounded_by_a_lake_table(folder):
     """A seed fails if its lake table would round a value, with `column_types` too.
@@ -756,6 +771,7 @@ def a_seed_with_column_types_is_not_rounded_by_a_lake_table(folder):
             expect((found := seed_into_lake(folder, cluster, name, *seed)) == expected, f"expected {expected} for {seed}, and got {found}")
 
 
+@in_both_dialects
 @case
 def a_seed_keeps_its_text_in_a_string_column_of_a_lake_table(folder):
     """A postcode that is seeded into a STRING column keeps its zeros.
@@ -769,6 +785,7 @@ def a_seed_keeps_its_text_in_a_string_column_of_a_lake_table(folder):
     expect(found in (control, (1, [])), f"expected 02134 or a refusal, and got {found}")
 
 
+@in_both_dialects
 @case
 def dbts_macros_handle_nulls_bad_values_and_floats(folder):
     """`listagg` skips NULLs before its limit, `safe_cast` gives NULL for a bad value, and the type 'float' has 64 bits.
@@ -811,6 +828,7 @@ def jdbc_gives_right_times_in_the_ways_that_the_guide_names(folder):
             expect(found[:count] == right[:count], f"a JVM in {jvm_zone} got {found}")
 
 
+@in_both_dialects
 @case
 def a_seed_drops_no_character_to_make_a_number(folder):
     """A seed fails if dbt takes `1,5` for 15, and keeps that text with `column_types`.
@@ -829,6 +847,7 @@ def a_seed_drops_no_character_to_make_a_number(folder):
         expect((found := seed_into_lake(folder, cluster, "lake", "DOUBLE", '"1,5"')) == (1, []), f"a lake table got {found}")
 
 
+@in_both_dialects
 @case
 def a_seed_keeps_the_line_ends_in_its_text(folder):
     """A quoted carriage return is stored, whatever ends the file's rows.
@@ -869,6 +888,7 @@ def an_incremental_model_is_not_rounded_to_the_types_of_its_first_run(folder):
         assert rows(cluster, "SELECT v FROM m0") == ["1.5"]
 
 
+@in_both_dialects
 @case
 def a_seed_does_not_lose_nanoseconds(folder):
     """A seed fails if the inferred type would cut its times.
@@ -1067,6 +1087,7 @@ def an_increment_is_not_rounded_from_an_integer_or_a_string(folder):
         assert rows(cluster, "SELECT id FROM m1 ORDER BY id") == ["1", "3"]
 
 
+@in_both_dialects
 @case
 def a_blank_line_in_a_seed_is_no_row(folder):
     """A seed skips blank lines, unless it has only one column. A line of empty fields is a row.
@@ -1102,6 +1123,7 @@ def dbt_finds_the_columns_of_whatever_a_model_can_read(folder):
         expect((found := rows(cluster, "SELECT * FROM m")) == ["true,false,true,false"], f"the model has {found}")
 
 
+@in_both_dialects
 @case
 def a_day_with_an_empty_column_can_be_added_by_dbt(folder):
     """An incremental model takes a CSV file in which a column of integers has no values.
@@ -1134,6 +1156,7 @@ def the_shell_goes_on_after_any_end_of_a_refused_transaction(folder):
         expect((found := rows(cluster, "SELECT x FROM t ORDER BY x")) == ["0", "1", "2", "9"], f"the table has {found}")
 
 
+@in_both_dialects
 @case
 def a_whole_decimal_beyond_bigint_fits_a_double(folder):
     """An increment of 10^20, which a DOUBLE holds exactly, is stored.
@@ -1186,6 +1209,7 @@ def a_gateway_joins_two_of_its_tables(folder):
             expect(found == [(3,)], f"{source} gave {found}")
 
 
+@in_both_dialects
 @case
 def dbt_refuses_a_setting_that_it_would_ignore(folder):
     """A model or a seed with another adapter's setting fails, and makes no table.
@@ -1203,6 +1227,7 @@ def dbt_refuses_a_setting_that_it_would_ignore(folder):
         expect((found := rows(cluster, "SHOW TABLES")) == ["plain"], f"the tables are {found}")
 
 
+@in_both_dialects
 @case
 def dbt_builds_into_an_attached_catalog(folder):
     """Seeds, tables, incremental models and snapshots are in the lake, with their comments, and follow a second night's rows and columns."""
@@ -1236,6 +1261,7 @@ def dbt_builds_into_an_attached_catalog(folder):
             expect(found == wanted, f"{sql} gives {found}")
 
 
+@in_both_dialects
 @case
 def dbt_utils_deduplicate_keeps_rows_that_have_a_null(folder):
     """The adapter's macro replaces the package's default, with no `dispatch` in the project. The package here is a stand-in.

@@ -1,6 +1,7 @@
-"""The types of a seed's columns, the steps that publish a relation, and what an incremental model can do."""
+"""What the macros ask of the cluster: its relations and their columns, and the steps that publish one."""
 
 import decimal
+import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from multiprocessing.context import SpawnContext
 from typing import Any, ClassVar
 
 import agate
+import pyarrow as pa
 from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.contracts.relation import ComponentName
 from dbt.adapters.sql import SQLAdapter
@@ -15,7 +17,12 @@ from dbt_common.exceptions import DbtDatabaseError, DbtRuntimeError
 
 from . import seeds, settings
 from .connections import TidewaterConnections
-from .rounding import loss_condition, may_round
+from .dialect import DEFAULT_DIALECT, Dialect
+from .increments import Increment, plan_columns
+from .requests import Request, Requests
+
+CLUSTER_CATALOG = "tidewater"
+DEFAULT_SCHEMA = "public"
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -28,7 +35,7 @@ class TidewaterRelation(BaseRelation):
 
 
 class TidewaterColumn(Column):
-    TYPE_LABELS: ClassVar[dict[str, str]] = Column.TYPE_LABELS | {"FLOAT": "DOUBLE"}
+    TYPE_LABELS: ClassVar[dict[str, str]] = Column.TYPE_LABELS | {"FLOAT": "DOUBLE", "STRING": "STRING"}
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -41,7 +48,7 @@ class SparkRelation(TidewaterRelation):
 class SparkColumn(TidewaterColumn):
     @property
     def quoted(self) -> str:
-        return f"`{self.column}`"
+        return Dialect("spark").quote(self.column)
 
 
 class TidewaterAdapter(SQLAdapter):
@@ -50,25 +57,36 @@ class TidewaterAdapter(SQLAdapter):
     ConnectionManager = TidewaterConnections
 
     def __init__(self, config: Any, mp_context: SpawnContext) -> None:
-        self.is_spark = config.credentials.dialect == "spark"
-        if self.is_spark:
+        self.dialect = Dialect(config.credentials.dialect)
+        self.requests = Requests(config)
+        if self.dialect.is_spark:
             self.Column, self.Relation = SparkColumn, SparkRelation
         super().__init__(config, mp_context)
         settings.prefer_adapter_macros(config.dispatch, config.project_name, "dbt_utils")
 
     @available
     def quote(self, identifier: str) -> str:
-        return f"`{identifier}`" if self.is_spark else f'"{identifier}"'
+        return self.dialect.quote(identifier)
+
+    @available
+    def literal(self, text: object) -> str:
+        return self.dialect.literal(str(text))
 
     @contextmanager
-    def own_dialect(self) -> Iterator[None]:
-        """Runs SQL that the adapter has written in the default dialect, whichever the profile has."""
+    def options(self, **changed: object) -> Iterator[None]:
+        """Gives this thread's statements other options than the profile has."""
         cursor = self.connections.get_thread_connection().handle
-        options, cursor.options = cursor.options, cursor.options | {"dialect": "tidewater"}
+        options, cursor.options = cursor.options, cursor.options | changed
         try:
             yield
         finally:
             cursor.options = options
+
+    def rows_of(self, sql: str) -> list[tuple[Any, ...]]:
+        return self.add_query(sql)[1].fetchall()
+
+    def schema_of(self, query: str) -> pa.Schema:
+        return self.add_query(f"SELECT * FROM (\n{query}\n) LIMIT 0")[1].table.schema
 
     @classmethod
     def date_function(cls) -> str:
@@ -92,12 +110,44 @@ class TidewaterAdapter(SQLAdapter):
 
     @available
     def is_in_lake(self, database: str | None) -> bool:
-        return (database or "").strip('"`').lower() in map(str.lower, self.config.credentials.catalogs)
+        """A catalog may be attached outside the profile, and the cluster refuses a name that none has."""
+        name = unquoted(database or CLUSTER_CATALOG).lower()
+        is_alias = self.dialect.is_spark and name == "spark_catalog" and name not in map(str.lower, self.config.credentials.catalogs)
+        return name != CLUSTER_CATALOG and not is_alias
 
-    @available
-    def has_path(self, relation: BaseRelation) -> bool:
-        """Whether an existing table is in an attached catalog, or is a remembered one."""
-        return self.is_in_lake(relation.database) or any(path for (path,) in self.execute_macro("tidewater_location", kwargs={"relation": relation}))
+    def cluster_schema(self, relation: BaseRelation) -> str:
+        """The name by which the default dialect and `information_schema` know the schema of one of the cluster's relations."""
+        name = unquoted(relation.schema or DEFAULT_SCHEMA).lower()
+        return DEFAULT_SCHEMA if self.dialect.is_spark and name == "default" else name
+
+    def in_default_dialect(self, relation: BaseRelation) -> BaseRelation:
+        return relation if self.is_in_lake(relation.database) else relation.replace_path(database=CLUSTER_CATALOG, schema=self.cluster_schema(relation))
+
+    def list_schemas(self, database: str) -> list[str]:
+        return [name for (name,) in self.rows_of(f"SHOW SCHEMAS IN {database if self.is_in_lake(database) else CLUSTER_CATALOG}")]
+
+    def list_relations_without_caching(self, schema_relation: BaseRelation) -> list[BaseRelation]:
+        return [
+            self.Relation.create(schema_relation.database, schema_relation.schema, name, self.Relation.get_relation_type(kind))
+            for name, kind, _ in self.listing(schema_relation)
+        ]
+
+    def listing(self, relation: BaseRelation) -> list[tuple[str, str, bool]]:
+        """Each name in a relation's schema, whether it is a table or a view, and whether its rows are in a lake or in other files."""
+        if not self.is_in_lake(relation.database):
+            return self.rows_of(
+                "SELECT table_name, if(table_type = 'VIEW', 'view', 'table'), location IS NOT NULL FROM information_schema.tables"
+                f" WHERE table_catalog = '{CLUSTER_CATALOG}' AND lower(table_schema) = {self.literal(self.cluster_schema(relation))}"
+            )
+        # The catalog decides whether case matters, when it is asked for the tables.
+        if unquoted(relation.schema).lower() not in map(str.lower, self.list_schemas(relation.include(schema=False, identifier=False).render())):
+            return []
+        return [(name, "table", True) for (name,) in self.rows_of(f"SHOW TABLES IN {relation.without_identifier()}")]
+
+    def look_up(self, relation: BaseRelation) -> tuple[str | None, bool]:
+        """Returns the last two items of its `listing` as they are now. dbt's own cache has them as they were when it began."""
+        wanted = unquoted(relation.identifier).lower()
+        return next(((kind, has_path) for name, kind, has_path in self.listing(relation) if name.lower() == wanted), (None, False))
 
     @available
     def check_settings(self, config: Mapping[str, Any], database: str | None) -> None:
@@ -108,16 +158,16 @@ class TidewaterAdapter(SQLAdapter):
 
     @available
     def is_missing(self, relation: BaseRelation) -> bool:
-        """The catalog's listing cannot tell alone: it lacks its own tables, and an identifier may come with its quotes."""
-        if self.is_in_lake(relation.database):
-            return relation.identifier.strip('"`') not in [table.identifier for table in self.list_relations_without_caching(relation)]
-        if self.execute_macro("tidewater_location", kwargs={"relation": relation}):
+        """The cluster's listing cannot tell alone, since it lacks the tables of `information_schema`."""
+        if self.look_up(relation)[0]:
             return False
+        if self.is_in_lake(relation.database):
+            return True
         try:
             self.execute(f"DESCRIBE {relation}")
         except DbtDatabaseError as error:
             # A view's error may be about a table that it reads.
-            name = relation.identifier.strip('"`').lower()
+            name = unquoted(relation.identifier).lower()
             return "has no table" in error.msg and any(f'{start}{name}"' in error.msg.lower() for start in '".')
         return False
 
@@ -128,16 +178,18 @@ class TidewaterAdapter(SQLAdapter):
             return load()
 
     @available
-    def publish_seed(self, target: BaseRelation, table: agate.Table, config: Mapping[str, Any], clauses: str) -> int:
-        """Returns the number of rows."""
+    def publish_seed(self, target: BaseRelation, table: agate.Table, config: Mapping[str, Any]) -> int:
+        """Returns the number of rows. Its script is in the default dialect, whose strings have no escapes."""
         declared = config.get("column_types", {})
         names = [self.quote_seed_column(name, config.get("quote_columns")) for name in table.column_names]
-        publication = f"CREATE OR REPLACE TABLE {target} {clauses} AS"
+        is_in_lake = self.is_in_lake(target.database)
+        table_name = self.in_default_dialect(target)
+        publication = f"CREATE OR REPLACE TABLE {table_name} {settings.table_clauses(config, DEFAULT_DIALECT) if is_in_lake else ''} AS"
         stored: dict[str, str] = {}
-        if not self.is_in_lake(target.database) and self.has_path(target):
+        if not is_in_lake and self.look_up(target)[1]:
             # A remembered table was defined elsewhere, so it keeps its types.
             stored = {column.name.lower(): column.dtype for column in self.get_columns_in_relation(target)}
-            publication = f"INSERT OVERWRITE {target} ({', '.join(names)})"
+            publication = f"INSERT OVERWRITE {table_name} ({', '.join(names)})"
         texts, blank_lines = seeds.read_texts(table.original_abspath, table.column_names, config.get("delimiter", ","))
         definitions, columns = [], []
         for position, name in enumerate(table.column_names):
@@ -150,61 +202,100 @@ class TidewaterAdapter(SQLAdapter):
             is_text = isinstance(table.column_types[position], agate.Text)
             columns.append(written if is_text or data_type.startswith(("STRING", "VARCHAR", "CHAR", "BINARY")) else inferred)
         rows = [row for position, row in enumerate(zip(*columns, strict=True)) if position not in blank_lines]
-        with self.own_dialect():
+        with self.options(dialect=DEFAULT_DIALECT.name):
             self.add_query(seeds.load_script(definitions, rows, publication), abridge_sql_log=True)
         return len(rows)
 
     @available
-    def check_increment(self, target: BaseRelation, source: str, columns: Sequence[TidewaterColumn], others: Sequence[str] = ()) -> str:
-        """Refuses an incremental model whose types do not fit its table's.
-
-        Returns a source that fails at a value which does not. It has these columns, and the `others`.
-        """
-        selection = f"SELECT {', '.join(self.quote(column.name) for column in columns)} FROM"
-        given, stored = (self.add_query(f"{selection} {rows} LIMIT 0")[1].table.schema.types for rows in (source, target))
-        assertions = []
-        for column, own, other in zip(columns, given, stored, strict=True):
-            problem = (
-                f"The column {column.name} of {target} has the type {column.dtype}, which may not hold what the model now gives."
-                " Cast it to that type in the model, or cast it to another and run with --full-refresh."
-            )
-            if may_round(own, other):
-                raise DbtRuntimeError(problem)
-            if loss := loss_condition(self.quote(column.name), own, other):
-                message = problem.replace("'", "''")
-                assertion = f"assert_true(({loss}) IS NOT TRUE, '{message}') IS NULL"
-                assertions.append(assertion.replace("\\", "\\\\") if self.is_spark else assertion)
-        selected = ", ".join([*(self.quote(column.name) for column in columns), *others])
-        return f"(SELECT {selected} FROM {source} WHERE {' AND '.join(assertions)})" if assertions else source
+    def table_clauses(self, config: Mapping[str, Any]) -> str:
+        return settings.table_clauses(config, self.dialect)
 
     @available
-    def as_stored(self, target: BaseRelation, given: Sequence[TidewaterColumn], stored: Sequence[TidewaterColumn]) -> list[TidewaterColumn]:
-        """Gives a model's column its table's type, if a lake would store its own as that one."""
-        types = {column.name.lower(): column.dtype for column in stored}
-        alike = {("TINYINT", "INT"), ("SMALLINT", "INT"), ("TIMESTAMP", "TIMESTAMPTZ")} if self.has_path(target) else set()
-        return [self.Column(it.name, types[it.name.lower()]) if (it.dtype, types.get(it.name.lower())) in alike else it for it in given]
+    def overwritten_columns(self, config: Mapping[str, Any]) -> list[str]:
+        return settings.overwritten_columns(config)
 
     @available
-    def check_retyping(self, target: BaseRelation, source: str, names: Sequence[str]) -> None:
-        """Refuses to give columns of a table the model's types, if a value that it has would change."""
-        for name in map(self.quote, names):
-            stored, given = (self.add_query(f"SELECT {name} FROM {rows} LIMIT 0")[1].table.schema.types[0] for rows in (target, source))
-            loss = loss_condition(name, stored, given)
-            if may_round(stored, given) or loss and self.add_query(f"SELECT 1 FROM {target} WHERE {loss} LIMIT 1")[1].fetchall():
-                raise DbtRuntimeError(f"The model's new type for {name} may not hold what {target} has. Run with --full-refresh.")
+    def plan_increment(self, target: BaseRelation, query: str, policy: str, others: Sequence[str] = (), unused: str = "") -> Increment:
+        """The table gets neither the query's `others`, nor its columns that match the pattern `unused`."""
+        stored = self.schema_of(f"SELECT * FROM {target}")
+        items = ", ".join(map(self.quote, stored.names)) if policy == "ignore" else "*"
+        fields = self.schema_of(f"SELECT {items} FROM (\n{query}\n)")
+        given = pa.schema(field for field in fields if field.name not in others and not re.fullmatch(unused, field.name))
+        has_path = self.is_in_lake(target.database) or policy != "ignore" and self.look_up(target)[1]
+        return Increment(self.dialect, str(target), stored.names, query, plan_columns(str(target), stored, given, policy, has_path), others)
+
+    @available
+    def spelled_like(self, target: BaseRelation, query: str) -> str:
+        """Gives a query's columns the case that they have in a table."""
+        stored = {name.lower(): name for name in self.schema_of(f"SELECT * FROM {target}").names}
+        given = self.schema_of(query).names
+        names = [stored.get(name.lower(), name) for name in given]
+        items = (f"{self.quote(old)} AS {self.quote(new)}" for old, new in zip(given, names, strict=True))
+        return query if names == given else f"SELECT {', '.join(items)} FROM (\n{query}\n)"
+
+    @available
+    def type_of(self, expression: str, query: str) -> str | None:
+        return self.dialect.type_name(self.schema_of(f"SELECT {expression} FROM (\n{query}\n)").types[0])
+
+    @available
+    def resume_request(self, node: str, target: BaseRelation) -> Request:
+        return self.requests.resume(node, lambda: self.look_up(target)[0] == "table")
+
+    @available
+    def send_request(self, request: Request, sql: str, replaces_partitions: bool) -> None:
+        # Unless it is told otherwise, an overwrite in the Spark dialect replaces all partitions.
+        variables = {"spark.sql.sources.partitionOverwriteMode": "dynamic"} if replaces_partitions and self.dialect.is_spark else None
+
+        def execute() -> None:
+            with self.options(request_id=request.id, variables=variables):
+                self.execute(sql)
+
+        self.requests.send(request, execute)
+
+    @available
+    def finish_request(self, request: Request) -> None:
+        self.requests.finish(request)
+
+    @available
+    def is_mentioned(self, relation: BaseRelation, sql: str) -> bool:
+        """Whether some SQL has a relation's full name, with or without quotes."""
+        name = re.escape(re.sub('["`]', "", str(relation)))
+        return bool(re.search(rf"\b{name}\b", re.sub('["`]', "", sql), re.IGNORECASE))
+
+    @available
+    def view_definition(self, view: BaseRelation) -> str | None:
+        rows = self.rows_of(
+            f"SELECT view_definition FROM information_schema.views WHERE lower(table_schema) = {self.literal(self.cluster_schema(view))}"
+            f" AND lower(table_name) = {self.literal(unquoted(view.identifier).lower())}"
+        )
+        return rows[0][0] if rows else None
+
+    def alter(self, script: str) -> None:
+        """The Spark dialect has no ALTER VIEW."""
+        with self.options(dialect=DEFAULT_DIALECT.name):
+            self.execute(script)
+
+    def rename_relation(self, from_relation: BaseRelation, to_relation: BaseRelation) -> None:
+        self.alter(f"ALTER {from_relation.type or 'TABLE'} {self.in_default_dialect(from_relation)} RENAME TO {self.in_default_dialect(to_relation)}")
+        self.cache_renamed(from_relation, to_relation)
 
     @available
     def swap_relation(self, old: BaseRelation, new: BaseRelation, backup: BaseRelation) -> None:
         """Gives a table's name to a view, or the reverse. The old one is dropped last, once the new one can be read."""
+        name, built, spare = map(self.in_default_dialect, (old, new, backup))
         try:
-            self.execute(
-                f"ALTER {old.type} {old} RENAME TO {backup}; ALTER {new.type} {new} RENAME TO {old};"
-                f"SELECT * FROM {old} LIMIT 0; DROP {old.type} {backup}"
+            self.alter(
+                f"ALTER {old.type} {name} RENAME TO {spare}; ALTER {new.type} {built} RENAME TO {name};"
+                f"SELECT * FROM {name} LIMIT 0; DROP {old.type} {spare}"
             )
         except DbtDatabaseError:
-            names = [relation.identifier.lower() for relation in self.list_relations_without_caching(old)]
-            if backup.identifier.lower() in names:
-                self.execute(f"DROP {new.type} IF EXISTS {old}; ALTER {old.type} {backup} RENAME TO {old}")
-            self.execute(f"DROP {new.type} IF EXISTS {new}")
+            if self.look_up(backup)[0]:
+                self.alter(f"DROP {new.type} IF EXISTS {name}; ALTER {old.type} {spare} RENAME TO {name}")
+            self.alter(f"DROP {new.type} IF EXISTS {built}")
             raise
         self.cache_dropped(old)
+
+
+def unquoted(name: str) -> str:
+    """A source may give a name with its quotes."""
+    return name.strip('"`')

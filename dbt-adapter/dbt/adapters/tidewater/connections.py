@@ -48,10 +48,11 @@ class Cursor:
     def execute(self, sql: str, values: Sequence[object] | None = None) -> None:
         if values:
             raise DbtDatabaseError("Tidewater does not support bindings")
+        self.check_cancelled()
         self.table = self.cluster.sql(sql, progress=self.check_cancelled, **self.options).to_arrow()
         self.description = [(column.name, column.type) for column in self.table.schema] or None
 
-    def check_cancelled(self, _: tw.Progress) -> None:
+    def check_cancelled(self, _: tw.Progress | None = None) -> None:
         if self.is_cancelled:
             raise DbtDatabaseError("the statement was cancelled")
 

@@ -9,6 +9,8 @@ import agate
 from dbt_common.clients import agate_helper
 from dbt_common.exceptions import DbtRuntimeError
 
+from .dialect import DEFAULT_DIALECT
+
 MAX_DECIMAL_DIGITS = 38
 BIGINT_BOUND = 2**63
 MAX_ROWS_PER_INSERT = 500
@@ -110,7 +112,7 @@ def _literal(value: object) -> str:
     if value is None:
         return "NULL"
     text = _number_text(value) if isinstance(value, Decimal) else str(value)
-    return "'" + text.replace("'", "''") + "'"
+    return DEFAULT_DIALECT.literal(text)
 
 
 def _number_text(number: Decimal) -> str:

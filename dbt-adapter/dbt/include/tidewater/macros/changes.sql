@@ -1,47 +1,86 @@
-{# Snapshots, and changes to the columns of a table that keeps its rows. #}
+{# Incremental models and snapshots, whose tables keep their rows. #}
 
-{% macro tidewater_columns_of(query) %}
-  {{ return(sql_convert_columns_in_relation(run_query("DESCRIBE SELECT * FROM (" ~ query ~ "\n)"))) }}
+{# Replaces the model's table by a query of it, which has other columns. The property keeps the rest of the table's definition. #}
+{% macro tidewater_rewrite(query) %}
+  CREATE OR REPLACE TABLE {{ this }} TBLPROPERTIES ('tidewater.keepDefinition' = 'true') AS {{ query }}
 {% endmacro %}
 
-{# Gives the model's table these columns, in one commit. A lake table that only gains some is not rewritten. #}
-{% macro tidewater_set_columns(old, new) %}
-  {% set types, added, items = {}, [], [] %}
-  {% for column in old %} {% do types.update({column.name | lower: column.dtype}) %} {% endfor %}
-  {% set unchanged = [] %}
-  {% for column in new %}
-    {% set name, stored = adapter.quote(column.name), types.get(column.name | lower) %}
-    {% do (unchanged if stored == column.dtype else [] if stored else added).append(name ~ " " ~ column.dtype) %}
-    {% do items.append(name if stored == column.dtype else "CAST(" ~ (name if stored else "NULL") ~ " AS " ~ column.dtype ~ ") AS " ~ name) %}
+{% macro tidewater_merge(increment, key) %}
+  {% set columns, matches = [], [] %}
+  {% for name in increment.written_names %} {% do columns.append(api.Column(name, '')) %} {% endfor %}
+  {% if not increment.changes_columns %}
+    {{ return(get_merge_sql(this, increment.source(), key, columns)) }}
+  {% endif %}
+  {% for name in ([key] if key is string else key) %}
+    {% set new, old = 'DBT_INTERNAL_SOURCE.' ~ name, 'DBT_INTERNAL_DEST.' ~ name %}
+    {% do matches.append('(' ~ (equals(new, old) if key is string else new ~ ' = ' ~ old) ~ ')') %}
   {% endfor %}
-  {% set only_adds = unchanged | length == old | length %}
-  {% if only_adds and added and adapter.has_path(this) %}
-    {% do run_query("ALTER TABLE " ~ this ~ " ADD COLUMNS (" ~ added | join(', ') ~ ")") %}
-  {% elif added or not only_adds %}
-    {% do run_query(create_table_as(false, this, "SELECT " ~ items | join(', ') ~ " FROM " ~ this)) %}
-  {% endif %}
+  {% set updated = get_merge_update_columns(config.get('merge_update_columns'), config.get('merge_exclude_columns'), columns) %}
+  {{ return(tidewater_rewrite(increment.merged(matches | join(' AND '), updated))) }}
 {% endmacro %}
 
-{# Applies `on_schema_change`, and returns the columns that get the model's values. #}
-{% macro tidewater_follow_model(policy) %}
-  {% set stored = adapter.get_columns_in_relation(this) %}
-  {% if policy == 'ignore' %}
-    {{ return(stored) }}
+{% materialization incremental, adapter='tidewater' %}
+  {% set existing, key = tidewater_existing(), config.get('unique_key') %}
+  {% set strategy = config.get('incremental_strategy') or 'merge' %}
+  {% set policy = config.get('on_schema_change') or 'ignore' %}
+  {% if strategy not in ['append', 'merge', 'insert_overwrite'] %}
+    {% do exceptions.raise_compiler_error("Tidewater supports the strategies append, merge and insert_overwrite") %}
+  {% elif policy not in ['ignore', 'fail', 'append_new_columns', 'sync_all_columns'] %}
+    {% do exceptions.raise_compiler_error("on_schema_change cannot be " ~ policy) %}
   {% endif %}
-  {% set given = adapter.as_stored(this, tidewater_columns_of(sql), stored) %}
-  {% set added, removed, retyped = diff_columns(given, stored), diff_columns(stored, given), diff_column_data_types(given, stored) %}
-  {% if policy == 'fail' and (added or removed or retyped) %}
-    {% do exceptions.raise_compiler_error(
-      "The columns of " ~ this ~ " differ from the model's, and on_schema_change is 'fail'. New: " ~ added | map(attribute='name') | list
-      ~ ", missing: " ~ removed | map(attribute='name') | list ~ ", of another type: " ~ retyped | map(attribute='column_name') | list) %}
-  {% elif policy == 'append_new_columns' %}
-    {% do tidewater_set_columns(stored, stored + added) %}
-    {{ return(diff_columns(stored, removed) + added) }}
-  {% elif policy == 'sync_all_columns' %}
-    {% do adapter.check_retyping(this, "(" ~ sql ~ "\n)", retyped | map(attribute='column_name') | list) %}
-    {% do tidewater_set_columns(stored, given) %}
+  {% set partition_by = adapter.overwritten_columns(model['config']) if strategy == 'insert_overwrite' else [] %}
+  {% if should_full_refresh() %}
+    {{ return(tidewater_replace('table')) }}
   {% endif %}
-  {{ return(given) }}
+  {% set request = adapter.resume_request(model.unique_id, this) %}
+  {{ tidewater_begin(request) }}
+  {% if not existing or not existing.is_table %}
+    {{ tidewater_build('table', sql, false, request) }}
+    {{ return(tidewater_end('table', request)) }}
+  {% endif %}
+  {% call tidewater_write(request, replaces_partitions=partition_by | length > 0) %}
+    {% set increment = adapter.plan_increment(this, sql, policy) %}
+    {% set names = increment.quoted_names | join(', ') %}
+    {% if key and strategy == 'merge' %}
+      {{ tidewater_merge(increment, key) }}
+    {% elif increment.changes_columns %}
+      {{ tidewater_rewrite(increment.overwritten(partition_by) if strategy == 'insert_overwrite' else increment.appended()) }}
+    {% elif strategy == 'insert_overwrite' %}
+      INSERT OVERWRITE {{ this }} {{ 'PARTITION (' ~ partition_by | join(', ') ~ ')' if partition_by }} ({{ names }})
+      SELECT {{ names }} FROM {{ increment.source() }}
+    {% else %}
+      INSERT INTO {{ this }} ({{ names }}) SELECT {{ names }} FROM {{ increment.source() }}
+    {% endif %}
+  {% endcall %}
+  {{ return(tidewater_end('table', request)) }}
+{% endmaterialization %}
+
+{% macro tidewater__snapshot_check_column_exists(column_name, existing_columns) %}
+  {{ return(column_name | lower in existing_columns | map('lower')) }}
+{% endmacro %}
+
+{# dbt's own casts to VARCHAR, which in Spark needs a length. #}
+{% macro tidewater__snapshot_hash_arguments(args) -%}
+  md5({% for arg in args %} coalesce(CAST({{ arg }} AS STRING), '') {{ "|| '|' ||" if not loop.last }} {% endfor %})
+{%- endmacro %}
+
+{# The comment tells it from any `now()` of the snapshot's own query. #}
+{% macro tidewater__snapshot_get_time() %}{{ return('now() /* of the snapshot */') }}{% endmacro %}
+
+{# Returns the rows that a snapshot inserts, updates and deletes. #}
+{% macro tidewater_snapshot_changes(strategy) %}
+  {% set time_type = adapter.type_of(strategy.updated_at, sql) %}
+  {# A version's id is a hash of its local time, which two instants share when the clocks go back. #}
+  {% if time_type.startswith('TIMESTAMPTZ') %}
+    {% set earliest = 'CAST(CAST(' ~ strategy.updated_at ~ ' AS ' ~ time_type.replace('TZ', '_NTZ') ~ ') AS ' ~ time_type ~ ')' %}
+    {% do strategy.update({'scd_id': 'if(' ~ earliest ~ ' < ' ~ strategy.updated_at ~ ', md5(' ~ strategy.scd_id ~ '), ' ~ strategy.scd_id ~ ')'}) %}
+  {% endif %}
+  {% set changes = snapshot_staging_table(strategy, adapter.spelled_like(this, sql), this) %}
+  {% if strategy.hard_deletes not in ['invalidate', 'new_record'] %}
+    {{ return(changes) }}
+  {% endif %}
+  {# In a union with the time of the deletions, dates and local times would become instants. #}
+  {{ return(changes.replace(snapshot_get_time(), 'CAST(now() AS ' ~ time_type ~ ')')) }}
 {% endmacro %}
 
 {# dbt's own goes through a temporary table, which would not outlast its statement. A MERGE computes its source once. #}
@@ -50,22 +89,27 @@
   {% if existing and not existing.is_table %}
     {% do exceptions.relation_wrong_type(existing, 'table') %}
   {% endif %}
-  {{ tidewater_begin() }}
+  {% set request = adapter.resume_request(model.unique_id, this) %}
+  {{ tidewater_begin(request) }}
   {% set strategy = strategy_dispatch(config.get('strategy'))(model, "snapshotted_data", "source_data", model['config'], existing is not none) %}
-  {% if existing %}
-    {% set names = config.get('snapshot_table_column_names') or get_snapshot_table_column_names() %}
-    {% do adapter.assert_valid_snapshot_target_given_strategy(existing, names, strategy) %}
-    {% set changes, stored, given = snapshot_staging_table(strategy, sql, existing), adapter.get_columns_in_relation(existing), [] %}
-    {% for column in tidewater_columns_of(changes) if not modules.re.fullmatch('dbt_(change_type|unique_key(_[0-9]+)?)', column.name | lower) %}
-      {% do given.append(column) %}
-    {% endfor %}
-    {% do tidewater_set_columns(stored, stored + diff_columns(given, stored)) %}
-    {% set quoted = [] %}
-    {% for column in given %} {% do quoted.append(adapter.quote(column.name)) %} {% endfor %}
-    {% set source = adapter.check_increment(existing, "(" ~ changes ~ "\n)", given, others=['dbt_change_type']) %}
+  {% if not existing %}
+    {{ tidewater_build('table', build_snapshot_table(strategy, sql), false, request) }}
+    {{ return(tidewater_end('table', request)) }}
   {% endif %}
-  {% call statement('main') %}
-    {{ snapshot_merge_sql(existing, source, quoted) if existing else create_table_as(false, this, build_snapshot_table(strategy, sql)) }}
+  {% call tidewater_write(request) %}
+    {% set names = config.get('snapshot_table_column_names') or get_snapshot_table_column_names() %}
+    {% do adapter.assert_valid_snapshot_target_given_strategy(this, names, strategy) %}
+    {% set increment = adapter.plan_increment(this, tidewater_snapshot_changes(strategy), 'append_new_columns', ['dbt_change_type'], 'dbt_unique_key(_[0-9]+)?') %}
+    {% if increment.changes_columns %}
+      {% set valid_to, current = 'DBT_INTERNAL_DEST.' ~ names.dbt_valid_to, config.get('dbt_valid_to_current') %}
+      {{ tidewater_rewrite(increment.merged(
+        'DBT_INTERNAL_SOURCE.' ~ names.dbt_scd_id ~ ' = DBT_INTERNAL_DEST.' ~ names.dbt_scd_id,
+        [names.dbt_valid_to],
+        '(' ~ valid_to ~ ' IS NULL' ~ (' OR ' ~ equals(valid_to, current) if current else '') ~ ") AND DBT_INTERNAL_SOURCE.dbt_change_type IN ('update', 'delete')",
+        "DBT_INTERNAL_SOURCE.dbt_change_type = 'insert'")) }}
+    {% else %}
+      {{ snapshot_merge_sql(this, increment.source(), increment.quoted_names) }}
+    {% endif %}
   {% endcall %}
-  {{ return(tidewater_end('table')) }}
+  {{ return(tidewater_end('table', request)) }}
 {% endmaterialization %}

@@ -15,7 +15,8 @@
   {% endfor %}
 {% endmacro %}
 
-{% macro tidewater_begin() %}
+{# A write that must not happen twice has a `request`. #}
+{% macro tidewater_begin(request=none) %}
   {% for option in ['grants', 'incremental_predicates', 'predicates', 'sql_header'] if config.get(option) %}
     {% do exceptions.raise_compiler_error("Tidewater does not support " ~ option) %}
   {% endfor %}
@@ -26,12 +27,37 @@
     {% do exceptions.raise_compiler_error("Tidewater does not support contracts") %}
   {% endif %}
   {% do adapter.check_settings(model['config'], this.database) %}
-  {{ tidewater_run_hooks(pre_hooks) }}
+  {# They may delete rows that the write then replaces, so they never follow it. #}
+  {% if not request or request.is_new %}
+    {{ tidewater_run_hooks(pre_hooks) }}
+  {% endif %}
 {% endmacro %}
 
-{% macro tidewater_end(kind) %}
+{# Runs the statement that its caller gives, which is not even planned if an earlier run has written it. #}
+{% macro tidewater_write(request, replaces_partitions=false) %}
+  {% if not request %}
+    {% set code = caller() %}
+    {% call statement('main') %} {{ code }} {% endcall %}
+  {% elif request.is_written %}
+    {% do store_raw_result('main', 'ALREADY WRITTEN', none, none) %}
+  {% else %}
+    {% set code = caller() %}
+    {% do write(code) %}
+    {% do adapter.send_request(request, code, replaces_partitions) %}
+    {% do store_raw_result('main', 'OK', none, none) %}
+  {% endif %}
+{% endmacro %}
+
+{% macro tidewater_end(kind, request=none) %}
+  {% set view = kind == 'table' and tidewater_leftover(kind) %}
+  {% if view %}
+    {% do adapter.drop_relation(view.incorporate(type='view')) %}
+  {% endif %}
   {{ tidewater_persist_docs(kind) }}
   {{ tidewater_run_hooks(post_hooks, is_after=true) }}
+  {% if request %}
+    {% do adapter.finish_request(request) %}
+  {% endif %}
   {{ return({'relations': [this.incorporate(type=kind)]}) }}
 {% endmacro %}
 
@@ -39,8 +65,7 @@
 {% macro tidewater_existing() %}
   {% set backup = load_cached_relation(make_backup_relation(this, 'table')) %}
   {% if backup and not load_cached_relation(this) %}
-    {% do run_query("ALTER " ~ backup.type ~ " " ~ backup ~ " RENAME TO " ~ this) %}
-    {% do adapter.cache_renamed(backup, this.incorporate(type=backup.type)) %}
+    {% do adapter.rename_relation(backup, this.incorporate(type=backup.type)) %}
     {# The model's SQL was compiled while `is_incremental()` was false. #}
     {% if config.get('materialized') == 'incremental' and backup.is_table and not should_full_refresh() %}
       {% do exceptions.raise_compiler_error("Restored " ~ this ~ " from a killed run's backup. Run dbt again") %}
@@ -49,22 +74,32 @@
   {{ return(load_cached_relation(this)) }}
 {% endmacro %}
 
-{% macro tidewater_replace(kind) %}
-  {% set existing, target = tidewater_existing(), this.incorporate(type=kind) %}
-  {{ tidewater_begin() }}
-  {% set changes_kind = existing and existing.type != kind %}
+{# Unless it `replaces`, it fails at a table that dbt's listing lacks, which may have another run's rows. #}
+{% macro tidewater_build(kind, query, replaces, request=none) %}
+  {% set existing, target = load_cached_relation(this), this.incorporate(type=kind) %}
+  {% set changes_kind = existing and existing.type != kind and not (request and request.is_written) %}
   {% if changes_kind %}
     {% set target, backup = make_intermediate_relation(target), make_backup_relation(target, existing.type) %}
     {% do drop_relation_if_exists(load_cached_relation(target)) %}
     {% do drop_relation_if_exists(load_cached_relation(backup)) %}
   {% endif %}
-  {% call statement('main') %}
-    {{ create_view_as(target, sql) if kind == 'view' else create_table_as(false, target, sql) }}
+  {% call tidewater_write(request) %}
+    {% if kind == 'view' %} {{ create_view_as(target, query) }}
+    {% elif replaces %} {{ create_table_as(false, target, query) }}
+    {% else %} CREATE TABLE {{ target }} {{ tidewater_table_clauses(target) }} AS {{ query }}
+    {% endif %}
   {% endcall %}
   {% if changes_kind %}
     {% do adapter.swap_relation(existing, target, backup) %}
   {% endif %}
-  {{ return(tidewater_end(kind)) }}
+{% endmacro %}
+
+{% macro tidewater_replace(kind) %}
+  {% do tidewater_existing() %}
+  {% set request = adapter.resume_request(model.unique_id, this) if kind == 'table' and adapter.is_mentioned(this, sql) else none %}
+  {{ tidewater_begin(request) }}
+  {{ tidewater_build(kind, sql, true, request) }}
+  {{ return(tidewater_end(kind, request)) }}
 {% endmacro %}
 
 {% materialization table, adapter='tidewater' %}
@@ -72,6 +107,11 @@
 {% endmaterialization %}
 
 {% materialization view, adapter='tidewater' %}
+  {% set table = tidewater_leftover('view') %}
+  {% if table %}
+    {% do exceptions.raise_compiler_error(
+      "The view " ~ this ~ " would not replace the table " ~ table ~ ", whose readers would keep its old rows. Drop that table, or declare it as a source") %}
+  {% endif %}
   {{ return(tidewater_replace('view')) }}
 {% endmaterialization %}
 
@@ -82,37 +122,9 @@
   {% endif %}
   {% do store_result('agate_table', response='OK', agate_table=rows) %}
   {{ tidewater_begin() }}
-  {% set count = adapter.publish_seed(this, rows, model['config'], tidewater_table_clauses(this)) %}
+  {% set count = adapter.publish_seed(this, rows, model['config']) %}
   {% set code = 'CREATE' if should_full_refresh() else 'INSERT' %}
   {% do store_raw_result('main', code ~ ' ' ~ count, code, count) %}
-  {{ return(tidewater_end('table')) }}
-{% endmaterialization %}
-
-{% materialization incremental, adapter='tidewater' %}
-  {% set existing, key = tidewater_existing(), config.get('unique_key') %}
-  {% set strategy = config.get('incremental_strategy') or 'merge' %}
-  {% set policy = config.get('on_schema_change') or 'ignore' %}
-  {% if strategy not in ['append', 'merge', 'insert_overwrite'] %}
-    {% do exceptions.raise_compiler_error("Tidewater supports the strategies append, merge and insert_overwrite") %}
-  {% elif policy not in ['ignore', 'fail', 'append_new_columns', 'sync_all_columns'] %}
-    {% do exceptions.raise_compiler_error("on_schema_change cannot be " ~ policy) %}
-  {% endif %}
-  {% if not existing or not existing.is_table or should_full_refresh() %}
-    {{ return(tidewater_replace('table')) }}
-  {% endif %}
-  {{ tidewater_begin() }}
-  {% set columns = tidewater_follow_model(policy) %}
-  {% set names, source = get_quoted_csv(columns | map(attribute='name')), adapter.check_increment(this, "(" ~ sql ~ "\n)", columns) %}
-  {% call statement('main') %}
-    {% if key and strategy == 'merge' %}
-      {{ get_merge_sql(this, source, key, columns) }}
-    {% elif strategy == 'insert_overwrite' %}
-      INSERT OVERWRITE {{ this }} {{ 'PARTITION (' ~ tidewater_partition_by() ~ ')' if tidewater_partition_by() }} ({{ names }})
-      SELECT {{ names }} FROM {{ source }}
-    {% else %}
-      INSERT INTO {{ this }} ({{ names }}) SELECT {{ names }} FROM {{ source }}
-    {% endif %}
-  {% endcall %}
   {{ return(tidewater_end('table')) }}
 {% endmaterialization %}
 

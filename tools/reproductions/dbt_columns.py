@@ -1,0 +1,207 @@
+"""dbt's incremental models and snapshots, when their columns and types change."""
+
+import sys
+
+import deltalake
+import pyarrow as pa
+import pyarrow.parquet as pq
+from fixtures.connecting import in_both_dialects, package_variables
+from fixtures.projects import incremental, projects, snapshot, values
+from harness import case, expect, main, options
+
+SYNC, APPEND = "on_schema_change='sync_all_columns'", "on_schema_change='append_new_columns'"
+STRATEGIES = {"append": "incremental_strategy='append'", "merge": "unique_key='id'", "keys": "unique_key=['id', 'day'], merge_update_columns=['n']",
+              "parts": "incremental_strategy='insert_overwrite', partition_by='day'", "whole": "incremental_strategy='insert_overwrite'"}
+
+
+def every_strategy(sql):
+    models = {f"{name}_{kind}": incremental(sql, f"{settings}, {policy}") for name, settings in STRATEGIES.items() for kind, policy in (("add", APPEND), ("sync", SYNC))}
+    return models | {"past": snapshot("past", sql, "strategy='check', check_cols=['n'], hard_deletes='invalidate'")}
+
+
+def changes_columns_only_with_its_rows(project):
+    project.build(every_strategy(values("(1, 1, 10, 'a'), (2, 2, 20, 'b')", "id, day, n, old")))
+    # The division fails only when the rows are computed.
+    failing = every_strategy("SELECT id, day, n, CAST(1 / (id - 3) AS STRING) AS new FROM (VALUES (2, 2, 21), (3, 2, 30)) AS v(id, day, n)")
+    project.build(failing, failing)
+    repeated = {name: sql for name, sql in every_strategy(values("(2, 2, 21, 'x'), (2, 2, 22, 'y')", "id, day, n, new")).items() if name[:4] in ("merg", "keys", "past")}
+    said = project.build(repeated, repeated)
+    assert all("Several rows" in message for message in said.values()), said
+    for name in failing:
+        project.expect_rows(f"SELECT * {'EXCEPT (dbt_scd_id, dbt_updated_at, dbt_valid_from, dbt_valid_to)' * (name == 'past')} FROM {name}", "1,1,10,a", "2,2,20,b")
+    project.build(every_strategy(values("(2, 2, 21, 'x'), (3, 2, 30, 'y')", "id, day, n, new")))
+    for name, wanted in {"append": ["1,1,10,a,", "2,2,20,b,", "2,2,21,,x"], "merge": ["1,1,10,a,", "2,2,21,b,x"], "keys": ["1,1,10,a,", "2,2,21,b,"],
+                         "parts": ["1,1,10,a,", "2,2,21,,x"], "whole": ["2,2,21,,x"]}.items():
+        project.expect_rows(f"SELECT * FROM {name}_add", *wanted, "3,2,30,,y")
+        project.expect_rows(f"SELECT * FROM {name}_sync", *(row.replace(",a,", ",").replace(",b,", ",").replace(",,", ",") for row in wanted), "3,2,30,y")
+    project.expect_rows("SELECT id, n, old, new, dbt_valid_to IS NULL FROM past", "1,10,a,,false", "2,20,b,,false", "2,21,,x,true", "3,30,,y,true")
+    for name in failing if project.lake else []:
+        expect(len(commits := project.rows(f"DESCRIBE HISTORY {name}")) == 2, f"{name} has the commits {commits}")
+
+
+@in_both_dialects
+@case
+def dbt_changes_a_cluster_tables_columns_only_with_its_rows(folder):
+    """With every strategy, a model that fails leaves its table as it was, and one that succeeds has the old rows and the new.
+
+    Bug: 2242
+    """
+    with projects(folder, "cluster") as [project]:
+        changes_columns_only_with_its_rows(project)
+
+
+@in_both_dialects
+@case
+def dbt_changes_a_lake_tables_columns_only_with_its_rows(folder):
+    """The same holds in Delta and Iceberg, where it takes one commit.
+
+    Bug: 2242
+    """
+    with projects(folder, "delta", "iceberg") as places:
+        for project in places:
+            changes_columns_only_with_its_rows(project)
+
+
+@in_both_dialects
+@case
+def a_change_of_columns_keeps_the_rest_of_a_tables_definition(folder):
+    """A table that was defined elsewhere keeps its partitions, comments, properties, lengths and NOT NULL.
+
+    Bug: 2254
+    """
+    with projects(folder, "cluster", "delta", "iceberg") as places:
+        for project in places:
+            project.build({"other": "SELECT 1 AS n"})
+            partitions, has_length = "PARTITIONED BY (day)" if project.lake else "", project is places[1]
+            project.rows(f"CREATE TABLE m (day BIGINT COMMENT 'The day', code {'VARCHAR(2)' if has_length else 'STRING'}, n INT COMMENT 'Scans', old INT)"
+                         f" {partitions} COMMENT 'Totals' TBLPROPERTIES ('team' = 'night'); INSERT INTO m VALUES (1, 'a', 1, 1), (2, 'b', 1, 1)")
+            for code in "long", "c", "long", "d":
+                model = incremental(f"SELECT CAST(2 AS BIGINT) AS day, '{code}' AS code, CAST(5 AS BIGINT) AS n, true AS new", f"{STRATEGIES['parts']}, {SYNC}")
+                project.build({"m": model}, failing=["m"] if code == "long" and has_length else [])
+            project.expect_rows("SELECT day, n FROM m", "1,1", "2,5")
+            project.expect_rows("DESCRIBE EXTENDED m", "day,BIGINT,The day", "code,STRING,", "n,BIGINT,Scans", "new,BOOLEAN,")
+            project.expect_rows("SHOW TBLPROPERTIES m ('comment', 'team', 'tidewater.keepDefinition')", "comment,Totals", "team,night")
+        places[0].rows("CREATE TABLE short (code VARCHAR(2))")
+        assert "VARCHAR(2)" in places[0].build({"short": incremental("SELECT 'long' AS code, 1 AS n", APPEND)}, failing=["short"])["short"]
+        schema = pa.schema([pa.field("id", pa.int64(), nullable=False), ("day", pa.int64()), ("old", pa.int64())])
+        deltalake.write_deltalake(folder / "foreign", pa.table([[1], [1], [1]], schema=schema), partition_by=["day"], name="Scans", description="All")
+        places[0].rows(f"CREATE TABLE remembered LOCATION '{folder}/foreign'")
+        for id, failing in ("NULL", ["remembered"]), (2, []):
+            places[0].build({"remembered": incremental(f"SELECT CAST({id} AS BIGINT) AS id, CAST(2 AS BIGINT) AS day", SYNC)}, failing)
+        table = deltalake.DeltaTable(folder / "foreign")
+        found = table.metadata().partition_columns, table.metadata().name, table.metadata().description, [(it.name, it.nullable) for it in table.schema().fields]
+        expect(found == (["day"], "Scans", "All", [("id", False), ("day", True)]), f"the remembered table has {found}")
+
+
+@in_both_dialects
+@case
+def dbt_makes_only_the_casts_that_keep_a_value(folder):
+    """A stored value never changes with its column's type, nor a new one on its way into the old type.
+
+    Bug: 2245, 2246
+    """
+    def typed(text, kind):
+        return f"CAST('{text}' AS {kind})"
+
+    local, instant, day = typed("2027-01-01 10:00:00", "TIMESTAMP_NTZ"), typed("2027-10-31 01:30:00Z", "TIMESTAMP"), typed("2027-01-01", "DATE")
+    # Each pair is a value and another of the type that it is to get.
+    refused = [("'2027-01-01 10:30:00'", day), ("'2027-01-01 10:00:00.123456789'", local), ("'2027-01-01 10:00:00+05:00'", local), ("'2027-01-01T10:00:00Z'", local),
+               ("named_struct('count', 1, 'weight', 7)", "named_struct('count', 2, 'price', 9)"), ("named_struct('a', 1, 'b', 2)", "named_struct('b', 1, 'a', 2)"),
+               ("array(named_struct('a b', '2027-01-01 10:30:00'))", f"array(named_struct('a b', {day}))"), ("map('a', 16777217)", f"map('a', {typed(1, 'FLOAT')})"),
+               ("1.5", "2"), ("'007'", "2"), ("'yes'", "true"), ("true", "2"), ("1700000000", instant), (instant, local), (instant, "'a'"), (local, day),
+               (typed("2027-03-28 02:30:00", "TIMESTAMP_NTZ"), instant), ("array(1)", "'a'")]
+    accepted = [("'2027-01-01'", day), ("'2027-01-01 10:00:00.5'", local), ("'2027-01-01 10:00:00+05:00'", instant), ("2", "12345678901234567890.5"), ("'true'", "false"),
+                ("1.5", "'a'"), (day, local), (local, instant), ("NULL", "array(1)"), ("NULL", day), ("named_struct('A b', 1)", f"named_struct('a b', {typed(1, 'DOUBLE')})")]
+    pairs = {f"m{n}": pair for n, pair in enumerate(refused + accepted)}
+    with projects(folder, "cluster", profile=", time_zone: Europe/Oslo") as [project]:
+        for run in 0, 1:
+            models = {f"{name}_{kind}": incremental(f"SELECT {run} AS id, {pair[run if kind == 'stored' else 1 - run]} AS v", settings)
+                      for name, pair in pairs.items() for kind, settings in (("stored", SYNC), ("new", "unique_key='id'"))}
+            failing = [name for name in models if run and pairs[name.split("_")[0]] in refused]
+            said = project.build(models, failing)
+        expect(not (others := {name: said[name] for name in failing if "may not hold" not in said[name]}), f"these failed for another reason: {others}")
+
+
+@in_both_dialects
+@case
+def dbt_takes_a_column_in_another_case_for_the_same_column(folder):
+    """No model or snapshot gains a column, fails or finds a change because of its case.
+
+    Bug: 2247
+    """
+    with projects(folder, "cluster") as [project]:
+        for name, scans in ("Amount", "(1, 5), (2, 6)"), ("amount", "(1, 5), (2, 6)"), ("amount", "(1, 5)"):
+            sql = values(scans, f"id, {name}")
+            models = {f"m_{policy}": incremental(sql, f"unique_key='id', on_schema_change='{policy}'") for policy in ("fail", "append_new_columns", "sync_all_columns")}
+            project.build(models | {"past": snapshot("past", sql, "strategy='check', check_cols='all', hard_deletes='new_record'")})
+        for name in models:
+            project.expect_rows(f"SELECT * FROM {name}", "1,5", "2,6")
+        project.expect_rows("SELECT * EXCEPT (dbt_scd_id, dbt_updated_at, dbt_valid_from, dbt_valid_to) FROM past", "1,5,False", "2,6,False", "2,6,True")
+
+
+@in_both_dialects
+@case
+def dbt_finds_no_change_in_an_unchanged_model(folder):
+    """With `on_schema_change='fail'`, a model runs again whichever types its table stores it in, and however wide it is.
+
+    Bug: 2259
+    """
+    items = ["CAST(1 AS SMALLINT)", "array(CAST(1 AS SMALLINT))", "named_struct('a', map('k', CAST(1 AS TINYINT)))", "NULL", "now()", "sum(1)", "sum(1.5)",
+             "CAST('2027-01-01' AS TIMESTAMP)", "array(CAST('2027-01-01' AS TIMESTAMP))", "CAST('2027-01-01' AS TIMESTAMP_NTZ)", "CAST('NaN' AS DOUBLE)",
+             "CAST(0.1 AS FLOAT)", "CAST(1e300 AS DOUBLE)", "true", "X'FF'"]
+    models = {f"m{n}": incremental(f"SELECT {item} AS v", "on_schema_change='fail'") for n, item in enumerate(items)}
+    models["wide"] = incremental("SELECT " + ", ".join(f"CAST({n} AS {'DOUBLE' if n % 2 else 'INT'}) AS column_{n}" for n in range(1000)))
+    with projects(folder, "cluster", "delta", "iceberg") as places:
+        for project in places:
+            project.build(models)
+            project.build(models)
+
+
+@in_both_dialects
+@case
+def dbt_adds_a_column_of_any_type_that_a_first_run_takes(folder):
+    """A new column has the model's own type.
+
+    Bug: 2262
+    """
+    pq.write_table(pa.table({"exact": pa.array([1805005800123456789], pa.timestamp("ns")), "fields": [{"zip code": 1}]}), folder / "source.parquet")
+    with projects(folder, "cluster") as [project]:
+        project.build({"m": incremental("SELECT 1 AS id", APPEND)})
+        project.rows(f"CREATE TABLE source LOCATION '{folder}/source.parquet'")
+        for id in 2, 3:
+            project.build({"m": incremental(f"SELECT {id} AS id, * FROM db.source", APPEND)})
+        project.expect_rows('SELECT id, m.exact = source.exact, m.fields."zip code" FROM m, source', "1,,", "2,true,1", "3,true,1")
+
+
+@in_both_dialects
+@case
+def dbt_loses_nothing_to_a_change_just_before_its_write(folder):
+    """A source whose type changes after dbt has looked is not rounded, and a column that the table gains then is not dropped.
+
+    Bug: 1918
+    """
+    with projects(folder, "cluster") as [project]:
+        package_variables(project.folder)
+        (wrapper := project.folder / "bin/tidewater").unlink()
+        wrapper.write_text(f"""#!{sys.executable}
+import os, subprocess, sys
+if any(word.startswith("--request-id") for word in sys.argv) and os.path.exists("{folder}/rival.sql"):
+    subprocess.run(["{options.binary}", "run", "--cluster={project.cluster[1]}", "--file={folder}/rival.sql"], capture_output=True, check=True)
+    os.remove("{folder}/rival.sql")
+os.execv("{options.binary}", ["tidewater", *sys.argv[1:]])
+""")
+        wrapper.chmod(0o700)
+        project.build({"other": "SELECT 1 AS n"})
+        for n, (first, later) in enumerate([("1", "1.5"), ("1.5", "1.25"), ("1e0", "9007199254740993"), ("[1]", "[1.5]"), ("DATE '2027-01-01'", "now()")]):
+            project.rows(f"CREATE OR REPLACE TABLE source AS SELECT {first} AS v")
+            project.build(model := {f"m{n}": incremental("SELECT * FROM db.source")})
+            (folder / "rival.sql").write_text(f"CREATE OR REPLACE TABLE db.source AS SELECT {later} AS v")
+            assert "changed while it ran" in project.build(model, failing=model)[f"m{n}"]
+        (folder / "rival.sql").write_text("CREATE OR REPLACE TABLE db.m0 AS SELECT *, 'kept' AS rivals FROM db.m0")
+        project.build({"m0": incremental("SELECT 2 AS v, 3 AS new", APPEND)}, failing=["m0"])
+        project.retry()
+        project.expect_rows("SELECT * FROM m0", "1,kept,", "2,,3")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,229 @@
+"""The rows of dbt's incremental models and snapshots, across runs that fail, overlap and are retried."""
+
+import os
+import sys
+
+from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, in_both_dialects, package_variables, pause_during_the_first_job, rows
+from fixtures.projects import Project, incremental, projects, snapshot, values
+from harness import case, expect, local_cluster, main, options
+
+OVERWRITE = "incremental_strategy='insert_overwrite', partition_by='day'"
+
+
+def days(day):
+    return {"Days": incremental(f"SELECT {day} AS day"), "history": snapshot("history", f"SELECT 1 AS id, {day} AS day")}
+
+
+@in_both_dialects
+@case
+def dbt_keeps_earlier_rows_however_its_names_are_spelled(folder):
+    """A second run adds to its tables, with capitals in their names, and in a catalog that only the environment attaches.
+
+    Bug: 2240, 2248, 2253
+    """
+    with projects(folder, "cluster", "delta", "iceberg", schema="Analytics") as places:
+        inherited = Project(folder / "inherited", places[0].cluster, folder / "lake", "inherited")
+        inherited.profile = ", database: lake"
+        for project in *places, inherited:
+            if project is inherited:
+                os.environ["TIDEWATER_CATALOG"] = f"lake={folder}/lake"
+            for day in 1, 2:
+                project.build(days(day))
+            os.environ.pop("TIDEWATER_CATALOG", None)
+            project.expect_rows("SELECT day FROM Days UNION ALL SELECT day FROM history", "1", "1", "2", "2")
+
+
+@in_both_dialects
+@case
+def a_first_run_replaces_no_table_that_dbt_has_not_listed(folder):
+    """A table that appears after dbt's listing, as another run's does, fails the model. The retry adds to it.
+
+    Bug: 2250, 2260
+    """
+    def rival(table):
+        return f"pre_hook='CREATE TABLE IF NOT EXISTS {{{{ this }}}} AS SELECT * FROM {{{{ this.database }}}}.db.{table}'"
+
+    with projects(folder, "cluster", "delta", "iceberg") as places:
+        for project in places:
+            project.build(days(1))
+            models = {"more": incremental("SELECT 2 AS day", rival("Days")),
+                      "past": snapshot("past", "SELECT 1 AS id, 2 AS day", f"strategy='check', check_cols='all', {rival('history')}")}
+            project.build(models, failing=models)
+            project.expect_rows("SELECT day FROM more UNION ALL SELECT day FROM past", "1", "1")
+            project.retry()
+            project.expect_rows("SELECT day FROM more UNION ALL SELECT day FROM past", "1", "1", "2", "2")
+
+
+@in_both_dialects
+@case
+def dbt_overwrites_only_the_models_partitions(folder):
+    """`insert_overwrite` keeps the partitions that the model has no rows for. One by a transform fails before it has a table.
+
+    Bug: 2241, 2249
+    """
+    with projects(folder, "cluster", "delta", "iceberg") as places:
+        for project in places:
+            for sql in values("(1, 10), (2, 10)", "day, n"), values("(2, 20)", "day, n"), values("(1, 30)", "day, n") + " WHERE false":
+                project.build({"parts": incremental(sql, OVERWRITE), "whole": incremental(sql, "incremental_strategy='insert_overwrite'")})
+            project.expect_rows("SELECT * FROM parts UNION ALL SELECT * FROM whole", "1,10", "2,20")
+        model = incremental("SELECT now() AS seen, 1 AS n", OVERWRITE.replace("'day'", "'day(seen)'"))
+        assert "plain columns" in project.build({"hours": model}, failing=["hours"])["hours"]
+        project.expect_rows("SHOW TABLES", "parts", "whole")
+
+
+@in_both_dialects
+@case
+def dbt_retry_does_not_repeat_a_write_whose_hook_failed(folder):
+    """However often it is retried, a model's rows are written once, and its pre-hook does not delete them. A new run writes again.
+
+    Bug: 2251, 2261
+    """
+    def models(day):
+        gate = "post_hook='SELECT * FROM gate'"
+        clearing = f"pre_hook='{{% if is_incremental() %}} DELETE FROM {{{{ this }}}} WHERE day = {day} {{% endif %}}'"
+        growing = "SELECT * FROM {{ this }} UNION ALL " if day > 1 else ""
+        return {"appended": incremental(f"SELECT {day} AS day", gate), "cleared": incremental(f"SELECT {day} AS day", f"{gate}, {clearing}"),
+                "grown": f"{{{{ config(materialized='table', {gate}) }}}} {growing} SELECT {day} AS day"}
+
+    with projects(folder, "cluster", "delta") as places:
+        for project in places:
+            for day in 1, 2:
+                rows(project.cluster, "DROP TABLE IF EXISTS gate")
+                project.build(models(day), failing=models(day))
+                project.retry(failing=models(day))
+                rows(project.cluster, "CREATE TABLE gate (a INT)")
+                project.retry()
+            for name in models(2):
+                project.expect_rows(f"SELECT day FROM {name}", "1", "2")
+            project.build(models(2))
+            project.expect_rows("SELECT day FROM appended", "1", "2", "2")
+
+
+@in_both_dialects
+@case
+def dbt_writes_once_although_the_cluster_stops_answering(folder):
+    """A write whose outcome is unknown is followed to its end, in its run or in the retry.
+
+    Bug: 2261
+    """
+    model = {"t": incremental(SLOW_COUNT.replace("count(*)", "count(*) AS pairs"))}
+    with local_cluster(folder, memory="256MiB") as cluster:
+        rows(cluster, SLOW_TABLES)
+        project = Project(folder, cluster, schema="public")
+        with pause_during_the_first_job(cluster):
+            os.environ["TIDEWATER_LEADER_TIMEOUT"] = "2s"
+            project.build(model, failing=None)
+            del os.environ["TIDEWATER_LEADER_TIMEOUT"]
+        project.retry()
+        project.expect_rows("SELECT * FROM t", "9")
+
+
+@in_both_dialects
+@case
+def dbt_retry_writes_once_wherever_the_first_run_lost_contact(folder):
+    """The command is killed before a write, at its first job or after its commit, and no later one of that run gets an answer.
+
+    Bug: 2261
+    """
+    with projects(folder, "cluster", "delta") as places:
+        for project in places:
+            package_variables(project.folder)
+            (wrapper := project.folder / "bin/tidewater").unlink()
+            wrapper.write_text(f"""#!{sys.executable}
+import os, subprocess, sys
+words, moment = ["{options.binary}", *sys.argv[1:]], os.environ.get("KILLED_AT")
+if moment is None or not any(word.startswith("--request-id") for word in words):
+    os.execv(words[0], words)
+if moment and not os.path.exists("{folder}/cut"):
+    open("{folder}/cut", "w").close()
+    with subprocess.Popen(words, stderr=subprocess.PIPE, close_fds=False) as child:
+        any(moment.encode() in line for line in child.stderr)
+        child.kill()
+os.kill(os.getpid(), 9)
+""")
+            wrapper.chmod(0o700)
+            for day, moment in enumerate(["succeeded", "", "Job ", "progress", "succeeded"]):
+                (folder / "cut").unlink(missing_ok=True)
+                os.environ["KILLED_AT"] = moment
+                said = project.build({"m": incremental(f"SELECT {day} AS day")}, failing=["m"])["m"]
+                del os.environ["KILLED_AT"]
+                expect("may have been written" in said, said)
+                project.retry()
+                project.expect_rows("SELECT day FROM m", *map(str, range(day + 1)))
+
+
+@in_both_dialects
+@case
+def a_snapshot_keeps_its_dates_and_its_times_when_the_clocks_change(folder):
+    """No version is lost if `updated_at` is a date, a local time that the clocks skip, or an instant whose local time they repeat."""
+    def models(scans):
+        def model(name, kind, times, deletes):
+            source = values(", ".join(f"({id}, CAST('{times[time]}' AS {kind}))" for id, time in scans), "id, seen")
+            return snapshot(name, source, f"strategy='timestamp', updated_at='seen', hard_deletes='{deletes}'")
+
+        local = ["2020-03-29 01:00:00", "2020-03-29 02:30:00", "2020-03-29 03:10:00"]
+        dates = ["2020-01-01", "2020-01-02", "2020-01-03"]
+        instants = ["2020-10-25 00:30:00Z", "2020-10-25 01:30:00Z", "2020-10-25 02:30:00Z"]
+        return {name: model(name, *rest) for name, *rest in [("dates", "DATE", dates, "invalidate"), ("times", "TIMESTAMP_NTZ", local, "invalidate"),
+                                                             ("records", "DATE", dates, "new_record"), ("instants", "TIMESTAMP", instants, "invalidate")]}
+
+    with projects(folder, "cluster", profile=", time_zone: Europe/Oslo") as [project]:
+        for scans in [(1, 0), (2, 0)], [(1, 1), (2, 0)], [(1, 2)]:
+            project.build(models(scans))
+        for name, more in ("dates", []), ("times", []), ("instants", []), ("records", ["2,false,true"]):
+            project.expect_rows(f"SELECT id, seen = dbt_valid_from, dbt_valid_to IS NULL FROM {name}", "1,true,false", "1,true,false", "1,true,true", "2,true,false", *more)
+
+
+@in_both_dialects
+@case
+def a_model_leaves_no_stale_relation_between_a_view_and_a_lake_table(folder):
+    """A table drops its model's view. A view is refused while its model's table is there, unless it reads that table."""
+    table = "{{ config(materialized='table') }} SELECT 2 AS n"
+    with projects(folder, "delta") as [project]:
+        project.build({"m": "SELECT 1 AS n"})
+        project.build({"m": table})
+        project.expect_rows("SHOW TABLES IN tidewater.db")
+        assert "Drop that table" in project.build({"m": "SELECT 3 AS n"}, failing=["m"])["m"]
+        project.build({"m": "SELECT n + 1 AS n FROM lake.db.m"})
+        project.build({"m": table})
+        project.expect_rows("SELECT n FROM m UNION ALL SELECT n FROM tidewater.db.m", "2", "3")
+
+
+@in_both_dialects
+@case
+def dbt_stores_descriptions_and_properties_as_written(folder):
+    """Backslashes, quotes and `${…}` are text.
+
+    Bug: 2251
+    """
+    text = r"It's \d+ \n in ${currency}"
+    config = f"  description: &text {text}\n  columns: [{{name: n, description: *text}}]\n" \
+             "  config: {persist_docs: {relation: true, columns: true}, tblproperties: {note: *text}}\n"
+    with projects(folder, "delta") as [project]:
+        files = {"models/m.yml": f"models:\n- name: m\n{config}", "seeds/s.csv": "n\n1\n", "seeds/s.yml": f"seeds:\n- name: s\n{config}"}
+        project.build({"m": incremental("SELECT CAST(1 AS BIGINT) AS n")}, files=files)
+        for name in "m", "s":
+            project.expect_rows(f"SHOW TBLPROPERTIES {name}", f"comment,{text}", f"note,{text}")
+            project.expect_rows(f"DESCRIBE EXTENDED {name}", f"n,BIGINT,{text}")
+
+
+@in_both_dialects
+@case
+def dbts_datediff_counts_the_time_that_has_passed(folder):
+    """Instants are apart by elapsed time, and local times and dates by their difference, when the clocks change.
+
+    Bug: 2258
+    """
+    spans = [("TIMESTAMP", "2027-03-14 06:30:00Z", "2027-03-14 07:30:00Z", "minute", 60), ("TIMESTAMP", "2027-11-07 05:30:00Z", "2027-11-07 06:30:00Z", "minute", 60),
+             ("TIMESTAMP", "2027-11-07 06:10:00Z", "2027-11-07 05:50:00Z", "hour", -1), ("TIMESTAMP", "2027-11-07 06:10:00Z", "2027-11-07 06:50:00Z", "hours", 0),
+             ("TIMESTAMP", "1969-12-31 23:59:59.9Z", "1970-01-01 00:00:00.1Z", "second", 1), ("TIMESTAMP", "2027-03-14 05:00:00Z", "2027-03-15 04:00:00Z", "day", 1),
+             ("TIMESTAMP_NTZ", "2027-03-14 01:30:00", "2027-03-14 03:30:00", "minute", 120), ("TIMESTAMP_NTZ", "2027-03-14 02:59:59", "2027-03-14 03:00:00", "millisecond", 1000),
+             ("DATE", "2027-03-14", "2027-03-15", "hour", 24)]
+    items = (f"""{{{{ dbt.datediff("CAST('{start}' AS {kind})", "CAST('{end}' AS {kind})", '{unit}') }}}} AS c{n}""" for n, (kind, start, end, unit, _) in enumerate(spans))
+    with projects(folder, "cluster", profile=", time_zone: America/New_York") as [project]:
+        project.build({"m": "{{ config(materialized='table') }} SELECT " + ", ".join(items)})
+        project.expect_rows("SELECT * FROM m", ",".join(str(span[-1]) for span in spans))
+
+
+if __name__ == "__main__":
+    main()
