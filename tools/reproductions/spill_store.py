@@ -4,7 +4,6 @@ The store is the mock S3, or SeaweedFS if the variable WEED has the path of its 
 """
 
 import contextlib
-import json
 import os
 import re
 import signal
@@ -17,7 +16,8 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
-from fixtures.services import Proxy, free_port, s3
+from fixtures.services import free_port, s3
+from fixtures.stores import Store, seaweed
 from harness import case, expect, main, ok, options, tidewater, wait
 from loopback import MEMBERS, Fleet
 from pyarrow import fs
@@ -27,64 +27,6 @@ NO_DISK, SMALL_DISK = "2m", "90m"
 # With this the distinct stage takes several seconds, so that a fault can be placed in it.
 SLOW_LINKS = "--network-rate=3MiB"
 LOG_ATTEMPTS = "--log-level=info,tidewater_worker::threads=debug,tidewater_control::leader::jobs::attempts=debug"
-
-
-class Store:
-    """The objects below `prefix`, as another program sees them."""
-
-    def __init__(self, files: fs.FileSystem, prefix: str, proxy: Proxy | None = None) -> None:
-        self.files, self.prefix, self.proxy = files, prefix, proxy
-        self.flag = f"--spill-store={'s3://' if proxy else ''}{prefix}"
-
-    def names(self) -> list[str]:
-        found = self.files.get_file_info(fs.FileSelector(self.prefix, allow_not_found=True, recursive=True))
-        return sorted(it.path for it in found if it.is_file)
-
-    def manifests(self) -> list[str]:
-        return [name for name in self.names() if "/run-" in name]
-
-    def read(self, name: str) -> bytes:
-        with self.files.open_input_file(name) as file:
-            return file.read()
-
-    def write(self, name: str, content: bytes) -> None:
-        with self.files.open_output_stream(name) as file:
-            file.write(content)
-
-    def set_down(self, is_down: bool) -> None:
-        def refuse(*_: object) -> None:
-            raise ConnectionError
-
-        self.proxy.before = refuse if is_down else lambda *_: None
-
-
-def takes_writes(files: fs.FileSystem) -> bool:
-    with contextlib.suppress(OSError):
-        files.create_dir("lake")
-        Store(files, "lake").write("lake/ready", b"ready")
-        return True
-    return False
-
-
-@contextlib.contextmanager
-def seaweed(folder: Path) -> Iterator[tuple[Proxy, fs.FileSystem]]:
-    keys = {"name": "test", "credentials": [{"accessKey": "key", "secretKey": "secret"}], "actions": ["Admin"]}
-    (folder / "weed").mkdir()
-    (folder / "weed/s3.json").write_text(json.dumps({"identities": [keys]}))
-    words = ["server", "-s3", "-ip=127.0.0.1", "-dir=.", "-s3.config=s3.json", "-master.telemetry=false", "-master.volumeSizeLimitMB=256"]
-    # It names sockets in /tmp after its ports, so those must differ between cases that run at once.
-    port = 10_000 + os.getpid() % 2000 * 4
-    words += [f"-{part}.port={port + n}" for n, part in enumerate(["s3", "master", "volume", "filer"])]
-    with subprocess.Popen([os.environ["WEED"], *words, "-volume.max=20"], cwd=folder / "weed", stderr=subprocess.DEVNULL) as server:
-        try:
-            with Proxy(port) as proxy:
-                os.environ.update(AWS_ENDPOINT_URL=proxy.url, AWS_ACCESS_KEY_ID="key", AWS_SECRET_ACCESS_KEY="secret")
-                access = {"access_key": "key", "secret_key": "secret", "region": "us-east-1", "allow_bucket_creation": True}
-                files = fs.S3FileSystem(endpoint_override=f"http://127.0.0.1:{port}", **access)
-                wait(lambda: takes_writes(files), "SeaweedFS", 180)
-                yield proxy, files
-        finally:
-            server.kill()
 
 
 @contextlib.contextmanager

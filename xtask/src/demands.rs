@@ -56,6 +56,7 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("reproductions spill_store a_job_that_writes_", Demand::Own(3)),
     ("reproductions spill_store ", Demand::Shared(3)),
     ("reproductions full_stores ", Demand::Shared(2)),
+    ("reproductions seaweed ", Demand::Shared(4)),
     ("reproductions racks ", Demand::Shared(2)),
     ("reproductions clients ", Demand::Shared(2)),
 ];

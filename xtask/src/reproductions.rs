@@ -4,7 +4,7 @@ use std::path::Path;
 
 use crate::demands::job;
 use crate::pool::Job;
-use crate::{TaskResult, apt_install, build, host, output, released, run, spark, succeeds};
+use crate::{TaskResult, apt_install, build, host, output, released, run, setup, spark, succeeds};
 
 const PYTHON: &str = "target/venv/bin/python";
 const RUNNER: &str = "tools/reproductions/run.py";
@@ -45,6 +45,10 @@ pub fn jobs() -> Result<Vec<Job>, String> {
     let cases = output(PYTHON, &["-B", RUNNER, "--list"])?;
     let job_of = |case| job(format!("reproductions {case}"), ".", &[PYTHON, "-B", RUNNER, "--case", case]);
     let mut jobs = Vec::from_iter(cases.lines().map(job_of));
+    if !setup::has_seaweedfs() {
+        eprintln!("SKIPPED tools/reproductions/seaweed.py: installing SeaweedFS needs micromamba");
+        jobs.retain(|job| !job.name.starts_with("reproductions seaweed "));
+    }
     if host::allows_process_namespace() {
         jobs.push(job("history short".into(), ".", &[PYTHON, "-B", "tools/history/history.py", "--short"]));
     } else {

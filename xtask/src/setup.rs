@@ -9,9 +9,12 @@ use crate::{TaskResult, cache, in_parallel, reproductions, run, spark, succeeds}
 const SETUP_NOTICE: &str = "\
 The full tests need other software, and whatever is missing is installed now.
   Under target/: Python environments from xtask/*requirements.txt, jars for Spark, JDBC and an Iceberg catalog, an S3 server and Prometheus.
+  There too, if micromamba is installed: SeaweedFS from conda-forge.
   On the system, with apt-get, which needs root: python3-venv, Java, Maven, systemd, QEMU, Chromium,
   nftables, iproute2, strace, bindfs and e2fsprogs.
 `cargo xtask quick` runs the tests that need none of these.";
+
+const SEAWEEDFS: &str = "target/tools/seaweedfs";
 
 /// apt-get fails if another is running.
 static APT: Mutex<()> = Mutex::new(());
@@ -31,8 +34,25 @@ pub fn setup() -> TaskResult {
                 .and_then(|()| install_rest_catalog())
                 .and_then(|()| install_jdbc_drivers())
         }),
+        Box::new(install_seaweedfs),
         Box::new(|| reproductions::install().and_then(|()| install_for_monitoring())),
     ])
+}
+
+/// Debian has no package of SeaweedFS. Without micromamba, the cases that need it are skipped.
+fn install_seaweedfs() -> TaskResult {
+    if has_seaweedfs() || !succeeds("micromamba", &["--version"]) {
+        return Ok(());
+    }
+    let prefix = std::path::absolute(SEAWEEDFS).map_err(|error| error.to_string())?.display().to_string();
+    run(
+        "micromamba",
+        &["create", "--yes", "--quiet", "--prefix", &prefix, "--channel", "conda-forge", "seaweedfs"],
+    )
+}
+
+pub fn has_seaweedfs() -> bool {
+    Path::new(SEAWEEDFS).join("bin/weed").exists()
 }
 
 /// Installs the libraries with which Spark writes Delta and Iceberg tables. Spark itself has their other dependencies.
