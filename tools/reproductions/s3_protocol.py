@@ -319,5 +319,34 @@ def an_export_goes_on_if_the_keys_expire_as_it_lists_uploads(folder):
     expect(done.returncode == 0, f"expected the export to succeed with the new keys, got {said(done)}")
 
 
+@case
+def a_bucket_is_not_taken_for_one_whose_name_begins_with_it(folder):
+    """A location in the bucket `scans` never gives the objects of the bucket `scans.archive`, which the endpoint names.
+
+    Bug: 2701
+    """
+    buckets = {"scans.archive": Bucket(["t/a.csv"], "year,n\n2019,1\n"), "scans": Bucket(["t/a.csv"], "year,n\n2027,7\n")}
+
+    def by_host(request):
+        name = request.headers["Host"].partition(".store.test")[0]
+        status, headers, body = buckets[name](request, "")
+        return status, headers, body.replace("<ListBucketResult>", f"<ListBucketResult><Name>{name}</Name>") if isinstance(body, str) else body
+
+    (hosts := folder / "hosts").write_text("127.0.0.1 localhost scans.store.test scans.archive.store.test\n")
+    assert "BUGS_OWN_NETWORK" in os.environ, "this case needs root, for a mount of its own"
+    sh(f"mount --bind {hosts} /etc/hosts")
+    try:
+        with served(by_host) as url:
+            def year(bucket):
+                endpoint = url.replace("127.0.0.1", "scans.archive.store.test")
+                return query(endpoint, "SELECT year FROM t", f"s3://{bucket}/t", AWS_VIRTUAL_HOSTED_STYLE_REQUEST="true")
+
+            assert year("scans.archive") == ["2019"] and year("other")[:6] == "exit 2", "the control"
+            got = year("scans")
+    finally:
+        sh("umount /etc/hosts")
+    expect(got == ["2027"] or got[:6] == "exit 2", f"expected the year 2027 or a refusal, got {got}")
+
+
 if __name__ == "__main__":
     main()

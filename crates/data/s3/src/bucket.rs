@@ -15,7 +15,7 @@ use crate::http::Connector;
 use crate::region::{Signing, learnt_region};
 use crate::retry::REQUEST_RETRIES;
 use crate::role::Role;
-use crate::settings::{builder_from_env, endpoint_of, is_on, names_bucket};
+use crate::settings::{builder_from_env, endpoint_of, has_one_bucket, is_on, names_bucket};
 use crate::url::S3Url;
 
 /// The library's own default.
@@ -143,10 +143,7 @@ fn connect(
         let source = "the endpoint must start with https:// or http://".into();
         return Err(object_store::Error::Generic { store: "S3", source });
     }
-    // With this setting, nothing but the endpoint tells the store which bucket is meant.
-    if is_on(&builder, AmazonS3ConfigKey::VirtualHostedStyleRequest)
-        && endpoint.as_ref().is_some_and(|it| !names_bucket(it, bucket))
-    {
+    if has_one_bucket() && endpoint.as_ref().is_some_and(|it| !names_bucket(it, bucket)) {
         let source = format!(
             "with AWS_VIRTUAL_HOSTED_STYLE_REQUEST, only the bucket that the endpoint names can be used, which is not {bucket}"
         );

@@ -20,6 +20,8 @@ pub(crate) struct PageNotes {
     pub lacks_token: bool,
     /// Whether the page says that none follows. Some stores send a token even then.
     pub is_last: bool,
+    /// The bucket that the store says it has listed.
+    pub bucket: Option<String>,
     /// The keys of the objects with content that were left out because no request can name them.
     pub unreadable_keys: Vec<String>,
 }
@@ -41,7 +43,12 @@ pub(crate) fn check(page: &str, notes: Option<Arc<Mutex<PageNotes>>>) -> Result<
     });
     match notes {
         Some(notes) => {
-            *notes.lock() = PageNotes { lacks_token, is_last: is_truncated == Some(false), unreadable_keys }
+            *notes.lock() = PageNotes {
+                lacks_token,
+                is_last: is_truncated == Some(false),
+                bucket: text_of(&page, "Name").map(String::from),
+                unreadable_keys,
+            }
         }
         None if lacks_token => return fail(HttpErrorKind::Decode, LACKS_TOKEN),
         None => {}

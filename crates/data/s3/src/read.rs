@@ -15,6 +15,7 @@ use crate::hedge::hedged;
 use crate::listing::Cursor;
 use crate::listing_page::PageNotes;
 use crate::retry::{RETRY_WINDOW, retry_unavailable};
+use crate::settings::has_one_bucket;
 use crate::url::S3Url;
 
 /// The limit on a listing that is not packed, which bounds the client's memory.
@@ -109,6 +110,14 @@ impl S3Url {
             })
         })?;
         let mut notes = std::mem::take(&mut *notes.lock());
+        // A host such as `scans.archive.example` seems to name two buckets, and only the store knows which it does.
+        if let Some(other) = notes.bucket.as_ref().filter(|&it| *it != self.bucket && has_one_bucket()) {
+            return Err(S3Error::new(
+                S3ErrorKind::Rejected,
+                self,
+                &format!("the endpoint is that of the bucket {other}"),
+            ));
+        }
         page.page_token.take_if(|_| notes.is_last);
         if page.page_token.is_some() && page.page_token == options.page_token {
             return Err(S3Error::new(S3ErrorKind::Unavailable, self, "its listing does not end"));

@@ -44,6 +44,12 @@ pub(crate) fn is_amazon() -> bool {
     })
 }
 
+/// Whether nothing but the endpoint tells the store which bucket is meant.
+pub(crate) fn has_one_bucket() -> bool {
+    let builder = builder_from_env();
+    is_on(&builder, AmazonS3ConfigKey::VirtualHostedStyleRequest) && endpoint_of(&builder).is_some()
+}
+
 /// Whether an endpoint is that of this one bucket.
 pub(crate) fn names_bucket(endpoint: &str, bucket: &str) -> bool {
     endpoint.parse::<Uri>().is_ok_and(|uri| match uri.path().trim_matches('/') {
