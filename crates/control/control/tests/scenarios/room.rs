@@ -112,3 +112,20 @@ fn a_holder_that_returns_gets_its_place_back() {
         assert!(holders(&cluster.open("scans").unwrap().1) == holders(&table));
     }
 }
+
+#[test]
+fn a_holder_that_returns_with_a_failing_disk_can_be_drained() {
+    for is_drained_at_once in [false, true] {
+        let (mut cluster, table) = with_a_table();
+        let lost = cluster.follower();
+        cluster.crash(lost);
+        cluster.run_for(20 * SECOND);
+        cluster.machines[lost].fails_fetches = true;
+        cluster.fetch_delay = SECOND / 5;
+        cluster.restart(lost);
+        cluster.run_for(if is_drained_at_once { 2 * SECOND } else { 60 * SECOND });
+        crate::repair::drain(&mut cluster, lost);
+        cluster.run_until(120 * SECOND, |cluster| cluster.machines[lost].removed == Some(true));
+        assert!(cluster.is_fully_replicated(&table));
+    }
+}

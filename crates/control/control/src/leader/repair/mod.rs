@@ -274,6 +274,13 @@ impl Repair {
                         let planned = CatalogVersion::default();
                         moves.push(ReplicaMove { file: at, from: Some(from), to: health.intact[0], planned });
                     }
+                } else if let Some(planned) = tables.move_of(file.id).filter(|it| !file.is_held_by(it.to))
+                    && moves.len() < MAX_MOVES_IN_ENTRY
+                    && (members.is_draining(planned.to) || self.stand_ins.give_up(sessions, file.id, planned))
+                {
+                    // Its target would go on fetching for ever, and so never be drained.
+                    self.has_changed = true;
+                    moves.push(ReplicaMove { from: None, to: health.intact[0], ..*planned });
                 } else if let Some(undoing) = self.stand_ins.undo(cx, sessions, at, file, is_back)
                     && file.holders().all(is_back)
                 {

@@ -33,6 +33,15 @@ impl StandIns {
         self.0.is_empty()
     }
 
+    /// Gives up the return of a file to a holder that could neither read nor fetch it. Returns whether its move was one.
+    pub fn give_up(&mut self, sessions: &Sessions, file: FileId, planned: &ReplicaMove) -> bool {
+        let has_failed = sessions.get(planned.to).is_some_and(|it| it.is_missing(file));
+        let key = planned.from.map(|stand_in| (file, stand_in));
+        key.filter(|key| has_failed && self.0.get(key) == Some(&planned.to))
+            .and_then(|key| self.0.remove(&key))
+            .is_some()
+    }
+
     /// Forgets those that are gone or are needed for good, and returns the bytes that each worker has taken for the rest.
     pub fn review(
         &mut self,
