@@ -298,6 +298,8 @@ def vacuum_repeats_a_deletion_that_one_key_has_failed(folder):
         ok(vacuum(lambda _: error(503, "SlowDown")))
         assert not faults, "the control"
         done = vacuum(lambda request: failed_deletions(request, "SlowDown"))
+        after_cut = vacuum(lambda request: setattr(request, "close_connection", True) or (200, {"content-length": 99}, "<DeleteResult>"))
+    expect(after_cut.returncode == 0, f"expected VACUUM to repeat a deletion whose reply is cut, got {said(after_cut)}")
     expect(done.returncode == 0, f"expected VACUUM to repeat the deletion, got {said(done)}")
 
 

@@ -42,7 +42,7 @@ def the_rollup_is_exact_in_each_dialect_although_its_client_is_killed(folder):
     own = ok(tidewater("scans", "sql")).stdout
     sparks = own.replace("GROUPING(route_id, depot, customer_id)", "4 * grouping(route_id) + 2 * grouping(depot) + grouping(customer_id)")
     assert sparks != own
-    with seaweed(folder) as (_, files), local_cluster(folder, memory="256MiB") as cluster:
+    with seaweed(folder, is_direct=True) as (_, files), local_cluster(folder, memory="256MiB") as cluster:
         upload_scans(folder, files)
         database = duckdb.connect(config={"threads": 2})
         expected = database.sql(f"WITH scans AS (FROM '{folder}/scans/*.parquet') SELECT {COLUMNS} FROM ({own}) ORDER BY ALL").fetchall()

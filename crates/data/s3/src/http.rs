@@ -123,8 +123,11 @@ impl Client {
             let page = body.bytes().await.map_err(interrupted)?;
             body = listing_page::check(&String::from_utf8_lossy(&page), notes)?.into();
         } else if is_deletion {
-            let reply = body.bytes().await.map_err(interrupted)?;
-            let (status, reply) = deletion_reply::check(String::from_utf8_lossy(&reply).into());
+            // The library repeats a POST after a server's error, but not after a broken connection.
+            let (status, reply) = match body.bytes().await {
+                Ok(reply) => deletion_reply::check(String::from_utf8_lossy(&reply).into()),
+                Err(_) => (StatusCode::BAD_GATEWAY, "<Error><Code>IncompleteReply</Code></Error>".into()),
+            };
             (head.status, body) = (status, reply.into());
         }
         Ok(HttpResponse::from_parts(head, body))
