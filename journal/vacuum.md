@@ -1,5 +1,7 @@
 # VACUUM
 
+[A later design](vacuum-by-proof.md) has replaced the rules for unlisted files, for S3 and for lost tags.
+
 **Problem.** After a DELETE, an erased customer was still in 28 of 37 Delta files and 30 of 41 Iceberg files. This is the first statement that destroys files that others may need.
 
 **The order** is: list, read the metadata, give up the old versions in a commit, and delete. Only listed files are deleted, and the metadata is read again before each

@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fixtures import services
-from fixtures.changing import database
+from fixtures.changing import Catalog, database
 from fixtures.keeping import ONE_WORKER, Lake, refusing, said
 from fixtures.services import s3
 from harness import case, expect, main, tidewater
@@ -82,6 +82,29 @@ def an_unreadable_commit_does_not_let_a_late_delivery_undo_a_rollback(folder):
         with refusing(proxy, f"/t/_delta_log/{2:020}.json"):
             late = tidewater("job", "wait", job, *output, *db.flags)
         expect((rows := table.rows("SELECT n FROM t")) == ["1"], f"`job wait` gave {said(late)}, and the restored row 1 has become {rows}")
+
+
+@case
+def a_schema_whose_reply_is_lost_is_not_reported_as_refused(folder):
+    """CREATE SCHEMA and DROP SCHEMA in a REST catalog do not exit with 2 after they have made their change.
+
+    Bug: 2044
+    """
+    with Catalog(folder) as catalog:
+        handler, lake = catalog.proxy.RequestHandlerClass, Lake(catalog.url, "db")
+        handler.do_DELETE = handler.forward
+
+        def lose_one_reply(method, path, body):
+            reply = catalog.send(method, path, body)
+            if method == "GET":
+                return reply
+            catalog.answer = catalog.send
+            return 503, b"{}"
+
+        for words, code in ("CREATE SCHEMA", 4), ("DROP SCHEMA", 4), ("CREATE SCHEMA IF NOT EXISTS", 0), ("DROP SCHEMA IF EXISTS", 0):
+            catalog.answer = lose_one_reply
+            expect((done := lake.attempt(f"{words} lake.new")).returncode == code, f"{words} gave {said(done)}")
+            assert ("new" in lake.rows("SHOW SCHEMAS")) == words.startswith("CREATE")
 
 
 if __name__ == "__main__":

@@ -173,11 +173,15 @@ impl LakeWriter {
         }
     }
 
-    /// Returns the digest that was recorded with this id, if the table has it.
+    /// Returns the digest that was recorded with this id, if the table has it. It fails if only a dropped or renamed Iceberg table
+    /// of that name has it.
     pub fn recorded(&self, id: &str) -> Result<Option<i64>, Failure> {
         match self {
             Self::Delta(table) => table.recorded(id),
-            Self::Iceberg(table) => table.recorded(id),
+            Self::Iceberg(table) => match table.recorded(id)? {
+                None => table.check_not_applied_before(id).map(|()| None),
+                recorded => Ok(recorded),
+            },
         }
     }
 
@@ -209,6 +213,13 @@ impl LakeWriter {
     pub fn commit(&self, swap: &FileSwap, read: Option<&LakeVersion>) -> CommitOutcome {
         match self {
             Self::Delta(table) => commit_swap(&**table, swap, read),
+            // The name may have been given to this table since the request's id was looked for.
+            Self::Iceberg(_)
+                if swap.digest != 0
+                    && let Err(failure) = self.recorded(&swap.id) =>
+            {
+                CommitOutcome::NotApplied(failure.into())
+            }
             Self::Iceberg(table) => commit_swap(&**table, swap, read),
         }
     }

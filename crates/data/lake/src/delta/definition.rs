@@ -15,6 +15,7 @@ use crate::kept_definition::keep_fields;
 use crate::schema_edits::{
     check_keys, check_not_reserved, check_widening, drop_fields, find_field, has_name, name_of, rename_field,
 };
+use crate::vacuum::GC_ENABLED;
 use crate::{ChangeIntent, LakeLayout};
 
 const SETTINGS: &str = "delta.";
@@ -47,7 +48,7 @@ impl Definition {
     pub fn new(
         layout: &LakeLayout,
         description: &TableDescription,
-        old: Option<&Snapshot>,
+        old: Option<Self>,
     ) -> Result<Self, String> {
         let schema = json!(
             kernel_schema(&layout.schema).map_err(|error| format!("cannot have these columns: {error}"))?
@@ -66,7 +67,7 @@ impl Definition {
             fields: schema["fields"].as_array().cloned().unwrap_or_default(),
             properties: BTreeMap::new(),
         };
-        old.into_iter().for_each(|old| new.inherit(&Self::of(old)));
+        old.into_iter().for_each(|old| new.inherit(&old));
         new.set_comments(description)?;
         check_not_reserved(description.properties.keys())?;
         new.set_properties(&description.properties).map(|()| new)
@@ -100,9 +101,26 @@ impl Definition {
         for key in ["id", "createdTime"] {
             self.rest[key] = other.rest[key].clone();
         }
-        let is_setting = |key: &String| key.to_lowercase().starts_with(SETTINGS) && key != INDEXED_COLUMNS;
+        let is_setting = |key: &String| {
+            key.to_lowercase().starts_with(SETTINGS) && key != INDEXED_COLUMNS || key == GC_ENABLED
+        };
         self.properties.retain(|key, _| !is_setting(key));
         self.properties.extend(other.properties.clone().into_iter().filter(|(key, _)| is_setting(key)));
+    }
+
+    /// Leaves only the settings that say how the log is written, which a new table in the same log cannot do without.
+    pub fn without_chosen_settings(mut self) -> Self {
+        const OF_THE_LOG: [&str; 4] =
+            ["incommittimestamp", "rowtracking", "columnmapping.", "checkpointpolicy"];
+        self.properties.retain(|key, _| OF_THE_LOG.iter().any(|it| key.to_lowercase().contains(it)));
+        self
+    }
+
+    /// Whether it has a column that the data files call by this name.
+    pub fn has_physical_column(&self, name: &str) -> bool {
+        self.fields.iter().any(|it| {
+            it["metadata"]["delta.columnMapping.physicalName"].as_str().unwrap_or(name_of(it)) == name
+        })
     }
 
     /// For a commit without rows, which the kernel would refuse because it cannot enforce these.
@@ -187,7 +205,9 @@ impl Definition {
             Alteration::SetProperties(properties) => self.set_properties(properties)?,
             Alteration::UnsetProperties { keys, .. } => {
                 for key in keys {
-                    self.properties.remove(key).map_or(Ok(()), |value| check_setting(key, &value))?;
+                    self.properties
+                        .remove(key)
+                        .map_or(Ok(()), |value| judge_setting(key, &value).map(drop))?;
                 }
             }
             Alteration::Restore(_) | Alteration::Drop { .. } => {}
@@ -255,7 +275,9 @@ impl Definition {
 
     fn set_properties(&mut self, properties: &BTreeMap<String, String>) -> Result<(), String> {
         for (key, value) in properties {
-            check_setting(key, value)?;
+            if let (false, expected) = judge_setting(key, value)? {
+                return Err(format!("needs {expected} for {key}, and not '{value}'"));
+            }
             match key.as_str() {
                 "comment" => self.rest["description"] = value.as_str().into(),
                 _ => _ = self.properties.insert(key.clone(), value.clone()),
@@ -266,13 +288,14 @@ impl Definition {
 }
 
 /// Most of Delta's own settings turn on a feature whose rules every writer must then keep, so only those below can be set or unset.
-fn check_setting(key: &str, value: &str) -> Result<(), String> {
-    let (is_valid, expected) = match key.strip_prefix(SETTINGS).unwrap_or_default() {
-        _ if !key.to_lowercase().starts_with(SETTINGS) => return Ok(()),
-        "deletedFileRetentionDuration" | "logRetentionDuration" | "setTransactionRetentionDuration" => {
-            let has_whole_numbers = !value.contains(['.', '-']);
-            (has_whole_numbers && interval_seconds(value).is_some(), "an interval such as 'interval 7 days'")
-        }
+/// Returns whether the value is valid, and what one must be.
+fn judge_setting(key: &str, value: &str) -> Result<(bool, &'static str), String> {
+    Ok(match key.strip_prefix(SETTINGS).unwrap_or_default() {
+        _ if !key.to_lowercase().starts_with(SETTINGS) => (true, "any text"),
+        "deletedFileRetentionDuration" | "logRetentionDuration" | "setTransactionRetentionDuration" => (
+            is_interval_of_spark(value),
+            "an interval such as 'interval 7 days', of at most 100 million days",
+        ),
         "checkpointInterval" => (value.parse::<i32>().is_ok_and(|it| it > 0), "a positive number"),
         "dataSkippingNumIndexedCols" => (value.parse::<i32>().is_ok_and(|it| it >= -1), "a number"),
         "isolationLevel" => (value == "Serializable", "Serializable"),
@@ -281,8 +304,19 @@ fn check_setting(key: &str, value: &str) -> Result<(), String> {
         | "enableExpiredLogCleanup"
         | "autoOptimize.autoCompact"
         | "autoOptimize.optimizeWrite" => (value == "true" || value == "false", "true or false"),
-        "enableChangeDataFeed" | "enableDeletionVectors" if value == "false" => return Ok(()),
+        "enableChangeDataFeed" | "enableDeletionVectors" if value == "false" => (true, "false"),
         _ => return Err(format!("cannot have its setting {key} changed by Tidewater: use Spark")),
-    };
-    if is_valid { Ok(()) } else { Err(format!("needs {expected} for {key}, and not '{value}'")) }
+    })
+}
+
+/// Spark refuses to read a table with an interval that it cannot parse, or whose microseconds overflow.
+fn is_interval_of_spark(text: &str) -> bool {
+    const MAX_SECONDS: u64 = 100_000_000 * 86_400;
+    let lower = text.trim().to_lowercase();
+    let mut words = lower.strip_prefix("interval ").unwrap_or(&lower).split_whitespace();
+    let is_whole =
+        |number: &str| number.bytes().all(|it| it.is_ascii_digit()) && number.parse::<i64>().is_ok();
+    words.clone().step_by(2).all(is_whole)
+        && !words.any(|unit| unit.ends_with("ss"))
+        && interval_seconds(text).is_some_and(|it| it <= MAX_SECONDS)
 }

@@ -3,17 +3,42 @@
 //! It stays dropped until CREATE or RESTORE removes the mark. Other engines see an empty table, and keep the mark in their commits.
 //! If one of them adds rows, the table is in use again, since hiding it would lose those.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use delta_kernel::KernelResult;
+use delta_kernel::engine::arrow_data::EngineDataArrowExt;
 use delta_kernel::scan::StatsOptions;
+use delta_kernel::schema::{DataType, StructField, StructType};
 use delta_kernel::snapshot::SnapshotRef;
 use tidewater_types::Failure;
 
 use super::DeltaWriter;
 use super::engine::DeltaEngine;
+use super::redefine::as_json;
+use super::vacuum::FENCE_ID;
 
 /// The property that marks the table. Its value is the version that has set it.
 pub(super) const DROPPED: &str = "tidewater.droppedInVersion";
+/// Spark has this version for a transaction id that it has never seen.
+pub(super) const NO_TRANSACTION: i64 = -1;
 
 impl DeltaEngine {
+    /// Returns the transaction ids of other engines. Their loaders skip each batch up to the recorded number, so a new table must
+    /// not inherit those. Ours name single requests, which must never run again.
+    pub(super) fn transactions_of_others(&self, snapshot: &SnapshotRef) -> KernelResult<BTreeSet<String>> {
+        let action = StructType::try_new([StructField::nullable("appId", DataType::STRING)])?;
+        let schema = Arc::new(StructType::try_new([StructField::nullable("txn", action)])?);
+        let mut ids = BTreeSet::new();
+        for batch in snapshot.log_segment().read_actions(&*self.engine, schema)? {
+            let actions = as_json(&batch?.actions.try_into_record_batch()?)?;
+            let all = actions.iter().filter_map(|action| action["txn"]["appId"].as_str());
+            let is_ours = |id: &str| id.starts_with("Tidewater ") || id.starts_with(FENCE_ID);
+            ids.extend(all.filter(|id| !is_ours(id)).map(String::from));
+        }
+        Ok(ids)
+    }
+
     pub(super) fn is_dropped(&self, snapshot: &SnapshotRef) -> Result<bool, Failure> {
         let Some(mark) = snapshot.metadata_configuration().get(DROPPED) else { return Ok(false) };
         let Some(marked) = mark.parse().ok().filter(|it| *it <= snapshot.version()) else { return Ok(false) };

@@ -93,6 +93,10 @@ impl DeltaEngine {
         Ok(Self { name: name.into(), url, engine, allowed: allowed.clone(), s3 })
     }
 
+    pub fn folder(&self) -> Result<String, Failure> {
+        Ok(self.locate(".")?.trim_end_matches('/').into())
+    }
+
     pub fn is_in_s3(&self) -> bool {
         self.s3.is_some()
     }

@@ -1,6 +1,7 @@
 //! Delta Lake tables, through `delta_kernel`. Every call blocks.
 
 mod add_actions;
+mod adoption;
 mod checkpoint;
 mod committer;
 mod counted_commits;
@@ -15,6 +16,7 @@ mod late_delivery;
 mod later_commits;
 mod layout;
 mod local_times;
+mod named_files;
 mod partition_set;
 mod read;
 mod redefine;

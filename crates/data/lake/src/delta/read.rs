@@ -78,6 +78,7 @@ pub(crate) fn open_table(
     let (fields, repeated): (Vec<_>, Vec<_>) =
         columns.iter().map(|column| column.field.clone()).partition(|it| names.insert(it.name().clone()));
     let schema = Schema::new(fields);
+    table.put_back_restored(&snapshot)?;
     let mut doubts = AmbiguousPartitions::default();
     let files = list_files(&table, &snapshot, &partitions, writer_zone, &mut doubts)?;
     let mut input = InputTable::new(InputFormat::Parquet, files, schema.into());

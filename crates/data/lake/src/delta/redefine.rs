@@ -21,7 +21,7 @@ use tidewater_types::{Alteration, Failure, Moment, TableDescription};
 use super::add_actions::NewFiles;
 use super::committer::CountingCommitter;
 use super::definition::{APPEND_ONLY, Definition};
-use super::dropped::DROPPED;
+use super::dropped::{DROPPED, NO_TRANSACTION};
 use super::features::{needs_local_times, protocol_with, with_definition};
 use super::write::{DeltaWriter, ENGINE_INFO, LiveFiles};
 use crate::commit::Reply;
@@ -48,8 +48,9 @@ impl DeltaWriter {
             return Definition::of(snapshot).with_columns(layout).map_err(|why| self.refuse(&why));
         }
         let (Some(snapshot), Some(alteration)) = (&self.snapshot, &intent.alteration) else {
-            return Definition::new(layout, &intent.description, self.snapshot.as_deref())
-                .map_err(|why| self.refuse(&why));
+            let old = self.snapshot.as_deref().map(Definition::of);
+            let old = old.map(|it| if self.is_dropped { it.without_chosen_settings() } else { it });
+            return Definition::new(layout, &intent.description, old).map_err(|why| self.refuse(&why));
         };
         let mut definition = Definition::of(snapshot);
         match alteration {
@@ -62,6 +63,15 @@ impl DeltaWriter {
                 _ = definition.properties.insert(DROPPED.into(), self.next_version().to_string())
             }
             _ => definition.alter(intent, alteration, layout).map_err(|why| self.refuse(&why))?,
+        }
+        if let Alteration::DropColumns { .. } = alteration {
+            let clustering = snapshot.get_physical_clustering_columns(&*self.table.engine);
+            let mut columns = clustering.map_err(|error| self.table.failure(error))?.into_iter().flatten();
+            if columns.any(|column| !definition.has_physical_column(&column[0])) {
+                return Err(self.refuse(
+                    "is clustered by such a column, which cannot be dropped: change CLUSTER BY in Spark",
+                ));
+            }
         }
         Ok(definition)
     }
@@ -84,6 +94,11 @@ impl DeltaWriter {
         let mut update = self
             .begin_redefinition(snapshot, definition, features.collect(), name, &committer)
             .map_err(failure)?;
+        if self.is_dropped && swap.intent.alteration.is_none() {
+            for id in self.table.transactions_of_others(snapshot).map_err(failure)? {
+                update = update.with_transaction_id(id, NO_TRANSACTION);
+            }
+        }
         let mut kept = LiveFiles::new();
         if let Some(Alteration::Restore(moment)) = &swap.intent.alteration {
             kept = self.add_earlier_files(snapshot, &self.restorable(snapshot, moment)?, &committer)?;
@@ -179,8 +194,16 @@ impl DeltaWriter {
             deletions.get_row_indexes(&*self.table.engine, &self.table.url).map(drop).map_err(failure)
         };
         parallel_map_with(&added, || (), check)?;
+        let tracks_rows = latest.table_configuration().is_feature_supported(&TableFeature::RowTracking);
         for batch in actions {
-            committer.add_actions(LOG_ADD_SCHEMA.clone(), batch.map_err(failure)?);
+            let batch = batch.map_err(failure)?;
+            if tracks_rows && batch.iter().any(|action| action["add"]["baseRowId"].is_null()) {
+                return Err(self.refuse(&format!(
+                    "tracks its rows, which it did not in version {}, so Tidewater cannot restore that: use Spark",
+                    earlier.version()
+                )));
+            }
+            committer.add_actions(LOG_ADD_SCHEMA.clone(), batch.iter().map(Value::to_string).collect());
         }
         Ok(all)
     }
@@ -191,13 +214,13 @@ fn has(files: &LiveFiles, file: &ScanFile) -> bool {
 }
 
 /// Turns the entries of a scan back into the actions that they came from.
-fn add_actions(entries: FilteredEngineData) -> KernelResult<Vec<String>> {
+fn add_actions(entries: FilteredEngineData) -> KernelResult<Vec<Value>> {
     let action = |mut entry: Value| {
         for (key, value) in entry["fileConstantValues"].take().as_object().into_iter().flatten() {
             entry[key] = value.clone();
         }
         entry["dataChange"] = true.into();
-        json!({ "add": entry }).to_string()
+        json!({ "add": entry })
     };
     Ok(as_json(&entries.apply_selection_vector()?.try_into_record_batch()?)?
         .into_iter()

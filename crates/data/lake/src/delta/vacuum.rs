@@ -3,13 +3,12 @@
 //! A file of any version within the retention is either still in the table, or was removed within the retention. The log's commits
 //! say when, and for those that are gone its checkpoint does. The log itself is left as it is, since retries look for their commits there.
 
-use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
+use std::collections::HashSet;
+
 use delta_kernel::actions::{LOG_REMOVE_SCHEMA, Protocol};
 use delta_kernel::engine::arrow_data::EngineDataArrowExt;
-use delta_kernel::scan::StatsOptions;
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::transaction::UpdateTableOperation;
-use serde_json::Value;
 use tidewater_datasource::parallel_map_with;
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
@@ -20,16 +19,18 @@ use super::committer::CountingCommitter;
 use super::definition::Definition;
 use super::dropped::DROPPED;
 use super::features::{with_definition, without_unused_features};
+use super::named_files::NamedFile;
 use super::redefine::as_json;
 use super::write::{DeltaWriter, UpdateKind};
 use crate::commit::{self, CommitOutcome, CommitRecord, Rejection, TableHistory};
+use crate::own_files::OwnFiles;
 use crate::storage;
-use crate::vacuum::{Census, Need, VacuumTarget};
+use crate::vacuum::{Census, GC_ENABLED, Need, VacuumTarget};
 
 const RETENTION_SETTING: &str = "delta.deletedFileRetentionDuration";
 const DEFAULT_RETENTION_S: u64 = 7 * 24 * 3600;
 /// The version that is recorded with this transaction id is the oldest that RESTORE accepts.
-const FENCE_ID: &str = "tidewater-vacuum";
+pub(super) const FENCE_ID: &str = "tidewater-vacuum";
 /// The commits that are read together.
 const COMMITS_PER_BATCH: usize = 16;
 
@@ -39,6 +40,14 @@ pub(crate) struct DeltaVacuum {
     next_version: u64,
     /// The version that was current at the cutoff.
     oldest_kept: u64,
+    /// The location of each deletion vector that an expired version has, and that of its data file.
+    expired_vectors: HashSet<(String, String)>,
+}
+
+#[derive(Default)]
+struct NamedInCommit {
+    files: Vec<(NamedFile, Need)>,
+    retention_s: Option<Result<u64, Failure>>,
 }
 
 impl DeltaWriter {
@@ -49,7 +58,7 @@ impl DeltaWriter {
 
 impl DeltaVacuum {
     pub fn new(writer: DeltaWriter) -> Self {
-        Self { writer, next_version: 0, oldest_kept: 0 }
+        Self { writer, next_version: 0, oldest_kept: 0, expired_vectors: HashSet::new() }
     }
 
     fn snapshot(&self) -> Result<&SnapshotRef, Failure> {
@@ -62,27 +71,12 @@ impl DeltaVacuum {
         Ok(logged.table_configuration().protocol().clone())
     }
 
-    /// Returns the locations of the file that an action names, and of its deletion vector.
-    fn locations(&self, action: &Value) -> Result<Vec<String>, Failure> {
+    /// Returns the files that a commit names, and any settings that it gives the table since the census began. If it `is_old`, that
+    /// leaves out the files that it adds, of which later commits tell.
+    fn named_in(&self, version: u64, is_old: bool, cutoff_ms: i64) -> Result<NamedInCommit, Failure> {
         let table = &self.writer.table;
-        let invalid = || self.refuse_vacuum(&format!("has an action that is not understood: {action}"));
-        let mut locations =
-            vec![table.locate(
-                action["path"].as_str().filter(|it| !it.contains(['#', '?'])).ok_or_else(invalid)?,
-            )?];
-        if !action["deletionVector"].is_null() {
-            let vector: DeletionVectorDescriptor =
-                serde_json::from_value(action["deletionVector"].clone()).map_err(|_| invalid())?;
-            let url = vector.absolute_path(&table.url).map_err(|error| table.failure(error))?;
-            locations.extend(url.map(|url| table.locate(url.as_str())).transpose()?);
-        }
-        Ok(locations)
-    }
-
-    /// Returns the files that a commit names. If it `is_old`, that leaves out those that it adds, of which later commits tell.
-    fn named_in(&self, version: u64, is_old: bool, cutoff_ms: i64) -> Result<Vec<(String, Need)>, Failure> {
-        let mut named = Vec::new();
-        for action in self.writer.table.all_actions(version)? {
+        let mut named = NamedInCommit::default();
+        for action in table.all_actions(version)? {
             let action = action?;
             // Spark's RESTORE repeats the protocol.
             if version >= self.next_version
@@ -92,8 +86,15 @@ impl DeltaVacuum {
             {
                 return Err(Failure::data(format!(
                     "the protocol of {} has just been changed: run VACUUM again",
-                    self.writer.table.name
+                    table.name
                 )));
+            }
+            if version >= self.next_version
+                && let Some(settings) = action["metaData"]["configuration"].as_object()
+            {
+                let settings =
+                    settings.iter().map(|(key, value)| (&**key, value.as_str().unwrap_or_default()));
+                named.retention_s = Some(self.retention_in(settings));
             }
             for file in ["remove", "cdc", "add"]
                 .into_iter()
@@ -102,39 +103,53 @@ impl DeltaVacuum {
             {
                 let has_expired =
                     is_old && file["deletionTimestamp"].as_i64().is_none_or(|time| time < cutoff_ms);
-                let need = if has_expired { Need::Expired } else { Need::Retained };
-                named.extend(self.locations(file)?.into_iter().map(|location| (location, need)));
+                named
+                    .files
+                    .push((table.named_by(file)?, if has_expired { Need::Expired } else { Need::Retained }));
             }
         }
         Ok(named)
     }
 
-    fn record_current_files(&self, census: &mut Census) -> Result<(), Failure> {
-        let table = &self.writer.table;
-        let failed = |error| table.failure(error);
-        let scan =
-            self.snapshot()?.clone().scan_builder().with_stats(StatsOptions::none()).without_row_transforms();
-        for batch in scan.build().map_err(failed)?.scan_metadata(&*table.engine).map_err(failed)? {
-            let files = batch
-                .and_then(|it| as_json(&it.scan_files.apply_selection_vector()?.try_into_record_batch()?));
-            for file in files.map_err(failed)? {
-                census.has_marked_rows |= !file["deletionVector"].is_null();
-                self.locations(&file)?
-                    .iter()
-                    .try_for_each(|location| census.record(location, Need::Current))?;
-            }
-        }
+    fn record_commit(&mut self, named: NamedInCommit, census: &mut Census) -> Result<(), Failure> {
+        named.retention_s.into_iter().for_each(|it| census.obey(it));
+        named.files.into_iter().try_for_each(|(file, need)| self.record(file, need, census))
+    }
+
+    fn record(&mut self, file: NamedFile, need: Need, census: &mut Census) -> Result<(), Failure> {
+        census.record_sized(&file.location, file.size, need)?;
+        let Some(vector) = file.vector else { return Ok(()) };
+        census.record(&vector, need)?;
+        self.expired_vectors.extend((need == Need::Expired).then_some((vector, file.location)));
         Ok(())
     }
 
-    fn record_tombstones(&self, census: &mut Census) -> Result<(), Failure> {
-        let table = &self.writer.table;
+    /// Refuses settings that forbid VACUUM, or else returns their retention in seconds.
+    fn retention_in<'a>(&self, settings: impl Iterator<Item = (&'a str, &'a str)>) -> Result<u64, Failure> {
+        let mut retention_s = None;
+        for (key, value) in settings {
+            if key.eq_ignore_ascii_case(RETENTION_SETTING) {
+                let seconds = interval_seconds(value).ok_or_else(|| {
+                    self.refuse_vacuum(&format!("sets {key} to \"{value}\", which is not understood"))
+                })?;
+                retention_s = retention_s.max(Some(seconds));
+            } else if key == GC_ENABLED && !value.eq_ignore_ascii_case("true") {
+                return Err(self.refuse_vacuum(&format!("sets {key} to {value}")));
+            }
+        }
+        Ok(retention_s.unwrap_or(DEFAULT_RETENTION_S))
+    }
+
+    fn retention_of(&self, snapshot: &SnapshotRef) -> Result<u64, Failure> {
+        self.retention_in(snapshot.metadata_configuration().iter().map(|(key, value)| (&**key, &**value)))
+    }
+
+    fn record_tombstones(&mut self, census: &mut Census) -> Result<(), Failure> {
+        let table = self.writer.table.clone();
         let failed = |error| table.failure(error);
-        for batch in self
-            .snapshot()?
-            .log_segment()
-            .read_actions(&*table.engine, LOG_REMOVE_SCHEMA.clone())
-            .map_err(failed)?
+        let snapshot = self.snapshot()?.clone();
+        for batch in
+            snapshot.log_segment().read_actions(&*table.engine, LOG_REMOVE_SCHEMA.clone()).map_err(failed)?
         {
             let actions =
                 batch.and_then(|it| as_json(&it.actions.try_into_record_batch()?)).map_err(failed)?;
@@ -142,7 +157,7 @@ impl DeltaVacuum {
                 let is_recent =
                     removed["deletionTimestamp"].as_i64().is_some_and(|time| time >= census.cutoff_ms);
                 let need = if is_recent { Need::Retained } else { Need::Expired };
-                self.locations(removed)?.iter().try_for_each(|location| census.record(location, need))?;
+                self.record(table.named_by(removed)?, need, census)?;
             }
         }
         Ok(())
@@ -160,11 +175,20 @@ impl DeltaVacuum {
         }
     }
 
-    fn commit_fence(&self, operation: &'static str) -> Result<(), Failure> {
+    /// Commits nothing to a table that has been protected, since nothing more will be deleted.
+    fn commit_fence(&self, operation: &'static str, census: &mut Census) -> Result<(), Failure> {
         self.check_conditional_writes()?;
         let record = CommitRecord { id: &format!("{FENCE_ID} {}", storage::new_uuid()), digest: 0 };
-        match commit::commit(&self.writer, record, |latest| self.send_fence(&latest, operation, record)) {
-            CommitOutcome::Applied => Ok(()),
+        let outcome = commit::commit(&self.writer, record, |latest| {
+            latest.snapshot.iter().for_each(|it| census.obey(self.retention_of(it)));
+            if census.is_protected {
+                Err(Rejection::Overtaken)
+            } else {
+                self.send_fence(&latest, operation, record)
+            }
+        });
+        match outcome {
+            CommitOutcome::Applied | CommitOutcome::NotApplied(Rejection::Overtaken) => Ok(()),
             CommitOutcome::NotApplied(Rejection::Failed(failure)) | CommitOutcome::Unknown(failure) => {
                 Err(failure)
             }
@@ -211,23 +235,15 @@ impl VacuumTarget for DeltaVacuum {
     fn prepare_vacuum(&self) -> Result<(String, u64), Failure> {
         let snapshot = self.snapshot()?;
         self.writer.check_protocol()?;
-        let mut retention_s = None;
-        for (key, value) in snapshot.metadata_configuration() {
-            if key.eq_ignore_ascii_case(RETENTION_SETTING) {
-                let seconds = interval_seconds(value).ok_or_else(|| {
-                    self.refuse_vacuum(&format!("sets {key} to \"{value}\", which is not understood"))
-                })?;
-                retention_s = retention_s.max(Some(seconds));
-            } else if key == "gc.enabled" && !value.eq_ignore_ascii_case("true") {
-                return Err(self.refuse_vacuum(&format!("sets {key} to {value}")));
-            }
-        }
-        Ok((self.writer.folder()?, retention_s.unwrap_or(DEFAULT_RETENTION_S)))
+        Ok((self.writer.folder()?, self.retention_of(snapshot)?))
     }
 
     fn take_census(&mut self, census: &mut Census) -> Result<(), Failure> {
         self.next_version = self.writer.next_version() as u64;
-        self.record_current_files(census)?;
+        self.writer.table.visit_live_files(self.snapshot()?, |file| {
+            census.has_marked_rows |= file.has_deleted_rows;
+            file.locations().try_for_each(|location| census.record(&location, Need::Current))
+        })?;
         self.record_tombstones(census)?;
         let cutoff_ms = census.cutoff_ms;
         let commits = self.writer.table.commit_times()?;
@@ -236,9 +252,13 @@ impl VacuumTarget for DeltaVacuum {
                 self.named_in(version, time_ms < cutoff_ms && version < self.next_version, cutoff_ms)
             };
             parallel_map_with(batch, || (), named)?
-                .iter()
-                .flatten()
-                .try_for_each(|(location, need)| census.record(location, *need))?;
+                .into_iter()
+                .try_for_each(|it| self.record_commit(it, census))?;
+        }
+        for (vector, data) in std::mem::take(&mut self.expired_vectors) {
+            if census.need_at(&data, None) > Some(Need::Expired) && census.need_at(&vector, None).is_some() {
+                census.record(&vector, Need::Restorable)?;
+            }
         }
         let old =
             commits.iter().rfind(|&&(version, time_ms)| time_ms < cutoff_ms && version < self.next_version);
@@ -246,24 +266,26 @@ impl VacuumTarget for DeltaVacuum {
         Ok(())
     }
 
-    fn expire(&mut self, census: &mut Census) -> Result<(), Failure> {
-        if !census.has_expired_files() || self.writer.oldest_restorable_version()? >= self.oldest_kept {
-            return Ok(());
+    fn expire(&mut self, census: &mut Census, has_orphans: bool) -> Result<(), Failure> {
+        match has_orphans
+            || census.has_expired_files() && self.writer.oldest_restorable_version()? < self.oldest_kept
+        {
+            true => self.commit_fence("VACUUM START", census),
+            false => Ok(()),
         }
-        self.commit_fence("VACUUM START")
     }
 
-    fn has_unfenced_restores(&self) -> bool {
-        true
+    fn new_tag(&self) -> Option<String> {
+        Some(super::named_files::new_tag(self.writer.snapshot.as_ref()?))
     }
 
     /// Neither Spark nor `deltalake` repeats a RESTORE after a conflict.
-    fn end_restores(&mut self) -> Result<(), Failure> {
-        self.commit_fence("VACUUM END")
+    fn end_restores(&mut self, census: &mut Census) -> Result<(), Failure> {
+        self.commit_fence("VACUUM END", census)
     }
 
     fn catch_up(&mut self, census: &mut Census) -> Result<(), Failure> {
-        let table = &self.writer.table;
+        let table = self.writer.table.clone();
         let has = |version: u64| {
             storage::exists(&table.allowed, &table.locate(&format!("{LOG_FOLDER}/{version:020}.json"))?)
         };
@@ -276,10 +298,14 @@ impl VacuumTarget for DeltaVacuum {
         }
         while has(self.next_version)? {
             let named = self.named_in(self.next_version, false, census.cutoff_ms)?;
-            named.iter().try_for_each(|(location, need)| census.record(location, *need))?;
+            self.record_commit(named, census)?;
             self.next_version += 1;
         }
         Ok(())
+    }
+
+    fn own_files(&self) -> OwnFiles {
+        self.writer.own_files()
     }
 
     fn owns_metadata(&self, path: &str) -> bool {

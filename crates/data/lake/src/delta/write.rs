@@ -135,7 +135,7 @@ impl DeltaWriter {
 
     /// Where the table was when it was opened, even if a link in its path has been changed since.
     pub fn folder(&self) -> Result<String, Failure> {
-        Ok(self.table.locate(".")?.trim_end_matches('/').into())
+        self.table.folder()
     }
 
     pub(crate) fn next_version(&self) -> i64 {
@@ -205,7 +205,11 @@ impl DeltaWriter {
     /// Names a new folder for data files. See [`crate::own_files`]. A table that does not exist has no id yet, so VACUUM keeps
     /// what a failed creation leaves.
     pub fn data_folder_name(&self, nonce: u64) -> String {
-        OwnFiles::of(&self.uuid().unwrap_or_default()).folder_name(nonce)
+        self.own_files().folder_name(nonce)
+    }
+
+    pub(super) fn own_files(&self) -> OwnFiles {
+        OwnFiles::of(&self.uuid().unwrap_or_default())
     }
 
     pub fn exists(&self) -> bool {
@@ -334,6 +338,7 @@ impl DeltaWriter {
         added: &NewFiles,
     ) -> Result<Reply, Failure> {
         if !added.files.is_empty() {
+            crate::vacuum::check_not_abandoned(&self.folder()?, added.files)?;
             let actions = added.actions(&transaction.stats_columns()).map_err(|why| self.refuse(&why))?;
             transaction.add_files(Box::new(ArrowEngineData::new(actions)));
         }

@@ -95,7 +95,7 @@ fn hadoop_version(name: &str) -> Option<u64> {
 }
 
 /// Parses `00012-UUID.metadata.json`. A bare UUID is a commit of Hadoop's catalog that has not been renamed yet.
-fn catalog_version(name: &str) -> Option<u64> {
+pub(super) fn catalog_version(name: &str) -> Option<u64> {
     const UUID_LENGTH: usize = 36;
     let (number, uuid) = stem(name).split_once('-')?;
     number.parse().ok().filter(|_| uuid.len() >= UUID_LENGTH && is_metadata_file(name))

@@ -1,6 +1,6 @@
 //! Finds the deletes that apply to each data file, by the rules of the specification's section "Scan Planning".
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -9,8 +9,8 @@ use bytes::Bytes;
 use iceberg::spec::{DataContentType, DataFileFormat, ManifestContentType, PrimitiveLiteral};
 use roaring::RoaringTreemap;
 use tidewater_datasource::{
-    AllowedPaths, EqualityDeletes, FileOpener, InputTable, RowDeletes, cast_to_schema, encode_schema,
-    parallel_map_with, scan_file,
+    AllowedPaths, EqualityDeletes, FileOpener, InputTable, PathOpener, RowDeletes, cast_to_schema,
+    encode_schema, parallel_map_with, scan_file,
 };
 use tidewater_types::{Failure, InputFile, InputFormat, TaskError};
 
@@ -112,6 +112,64 @@ impl DeleteIndex {
             Ok(EqualityDeletes { key_schema: encode_schema(&Schema::new(key)), files })
         });
         Ok(RowDeletes::encode(positions, equality.collect::<Result<_, Failure>>()?))
+    }
+}
+
+/// The normalized locations of a snapshot's delete files, by whether they apply to any of its data files.
+#[derive(Default)]
+pub(super) struct DeleteFiles {
+    pub used: BTreeSet<String>,
+    pub unused: BTreeSet<String>,
+}
+
+impl DeleteFiles {
+    /// Leaves out the data files whose normalized location `is_removed`.
+    pub fn of(manifests: &Manifests, is_removed: impl Fn(&str) -> bool + Sync) -> Result<Self, Failure> {
+        let mut deletes = Vec::new();
+        let describe = |entry: LiveFile| {
+            let partition = (!entry.spec.is_unpartitioned()).then(|| partition_key(&entry));
+            Ok(Some((entry.file, partition, entry.sequence_number)))
+        };
+        manifests.map_entries(ManifestContentType::Deletes, describe, |it| deletes.push(it))?;
+        if deletes.is_empty() {
+            return Ok(Self::default());
+        }
+        let mut sequence_numbers = HashMap::new();
+        // By partition, and for the whole table.
+        let mut oldest = HashMap::<_, i64>::new();
+        let describe = |entry: LiveFile| {
+            let name = storage::normalize(&entry.file.path)?;
+            Ok((!is_removed(&name)).then(|| (name, partition_key(&entry), entry.sequence_number)))
+        };
+        manifests.map_entries(ManifestContentType::Data, describe, |(name, partition, number)| {
+            sequence_numbers.insert(name, number);
+            for key in [None, Some(partition)] {
+                oldest.entry(key).and_modify(|it| *it = number.min(*it)).or_insert(number);
+            }
+        })?;
+        let open = manifests.allowed.clone().wrap(Arc::new(PathOpener));
+        let is_used = |(file, partition, number): &(ContentFile, Option<(i32, Partition)>, i64),
+                       (): &mut ()| {
+            if file.content == DataContentType::EqualityDeletes {
+                return Ok(oldest.get(partition).is_some_and(|it| it < number));
+            }
+            let targets = match &file.referenced_data_file {
+                Some(target) => vec![target.clone()],
+                None if file.format != DataFileFormat::Parquet => {
+                    return Ok(oldest.get(&None).is_some_and(|it| it <= number));
+                }
+                None => read_position_deletes(parquet_file(file)?, &open)?.into_keys().collect(),
+            };
+            let targets =
+                targets.iter().map(|it| storage::normalize(it)).collect::<Result<Vec<_>, Failure>>()?;
+            Ok::<_, Failure>(targets.iter().any(|it| sequence_numbers.get(it).is_some_and(|it| it <= number)))
+        };
+        let mut files = Self::default();
+        for ((file, ..), is_used) in deletes.iter().zip(parallel_map_with(&deletes, || (), is_used)?) {
+            if is_used { &mut files.used } else { &mut files.unused }.insert(storage::normalize(&file.path)?);
+        }
+        files.unused = &files.unused - &files.used;
+        Ok(files)
     }
 }
 

@@ -162,7 +162,7 @@ pub(super) fn without_files(
     for (key, value) in [
         ("avro.codec", "deflate"),
         ("format-version", "2"),
-        ("content", "data"),
+        ("content", &listed.content.to_string()),
         ("partition-spec-id", &spec_id),
     ] {
         header.insert(key.into(), Value::Bytes(value.into()));

@@ -121,7 +121,7 @@ pub(super) fn read_list(
 ///
 /// A writer computes the summary from the parent's, so one that was miscounted once stays wrong by the same number.
 /// Iceberg's Java library miscounts when it deletes a file that was listed twice, and says how often it did.
-pub(super) fn check_complete(
+fn check_complete(
     allowed: &AllowedPaths,
     snapshot: &Snapshot,
     list: &[ManifestFile],

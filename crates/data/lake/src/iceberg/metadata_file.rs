@@ -13,7 +13,7 @@ use tidewater_types::Failure;
 use crate::storage;
 
 pub(super) const FOLDER: &str = "metadata";
-pub(super) const VERSION_HINT: &str = "version-hint.text";
+pub(crate) const VERSION_HINT: &str = "version-hint.text";
 const GZIP_MAGIC: &[u8] = b"\x1F\x8B";
 
 pub(crate) fn is_metadata_file(name: &str) -> bool {
@@ -26,10 +26,18 @@ pub(crate) fn has_metadata(allowed: &AllowedPaths, root: &str) -> Result<bool, F
     Ok(storage::first_names(allowed, root, FOLDER)?.iter().any(is_iceberg))
 }
 
+pub(super) fn name_of(location: &str) -> &str {
+    location.rsplit_once('/').map_or(location, |(_, name)| name)
+}
+
 /// For which table a metadata file was written, and when by its writer's clock.
 pub(super) struct Origin {
     pub table_id: Option<String>,
     pub updated_ms: Option<i64>,
+    /// The name of the file that it was built on.
+    pub previous: Option<String>,
+    /// The list of the request ids that it has recorded.
+    pub requests: Option<String>,
 }
 
 impl Origin {
@@ -43,7 +51,15 @@ impl Origin {
         let json = decompressed(stored, location)?;
         let fields: HashMap<String, &RawValue> =
             serde_json::from_slice(&json).map_err(|error| invalid(location, error))?;
+        let parsed = |key: &str| {
+            let value = fields.get(key).map_or(Ok(Value::Null), |it| serde_json::from_str(it.get()));
+            value.map_err(|error| invalid(location, error))
+        };
+        let log = parsed("metadata-log")?;
+        let previous = log.as_array().and_then(|entries| entries.last()?["metadata-file"].as_str());
         Ok(Self {
+            previous: previous.map(|it| name_of(it).into()),
+            requests: parsed("properties")?[super::write::COMMITS_KEY].as_str().map(String::from),
             table_id: fields.get("table-uuid").map(|id| id.get().into()),
             updated_ms: fields.get("last-updated-ms").and_then(|time| time.get().parse().ok()),
         })
@@ -57,6 +73,12 @@ pub(super) fn read(
     reference: Option<&str>,
 ) -> Result<TableMetadata, Failure> {
     parse(decompressed(storage::read(allowed, location, None)?, location)?, location, reference)
+}
+
+/// Returns `None` if the file does not exist. A table may have its earlier ones deleted.
+pub(super) fn read_if_kept(allowed: &AllowedPaths, location: &str) -> Result<Option<TableMetadata>, Failure> {
+    let stored = storage::read_if_exists(allowed, location, None)?;
+    stored.map(|it| parse(decompressed(it, location)?, location, None)).transpose()
 }
 
 /// `origin` says in errors where the JSON is from.

@@ -8,10 +8,14 @@
 mod catalog;
 mod current_version;
 mod deletes;
+mod former_tables;
+mod kept_ids;
+mod lost_references;
 mod manifest_file;
 mod manifests;
 mod metadata_file;
 mod new_snapshot;
+mod other_entries;
 mod redefine;
 mod rest;
 mod rest_catalog;
@@ -34,7 +38,7 @@ use tidewater_types::{Failure, InputFile, InputFormat, Moment, TableDescription}
 
 use self::deletes::DeleteIndex;
 use self::manifests::{Manifests, parquet_file};
-pub(crate) use self::metadata_file::{has_metadata, is_metadata_file};
+pub(crate) use self::metadata_file::{VERSION_HINT, has_metadata, is_metadata_file};
 pub(crate) use self::rest::{RestCatalog, is_rest_catalog};
 use self::schema::IcebergColumns;
 pub(crate) use self::vacuum::IcebergVacuum;

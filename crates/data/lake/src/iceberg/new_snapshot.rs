@@ -1,9 +1,10 @@
 //! Writes the manifests and the manifest list of a new snapshot.
 //!
-//! The added files get a manifest of their own. Only the manifests that list a removed file are written again. Delete files
-//! stay listed, and apply to none of the new files, whose sequence number is higher.
+//! The added files get a manifest of their own. Only the manifests that list a removed file are written again. A delete file
+//! applies to none of the new files, whose sequence number is higher. It goes with the last data file that it applies to, since it
+//! holds values of the deleted rows.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
@@ -19,8 +20,9 @@ use serde_json::{Value, json};
 use tidewater_datasource::{AllowedPaths, parallel_map_with};
 use tidewater_types::{Failure, TableOperation};
 
+use super::deletes::DeleteFiles;
 use super::manifest_file::without_files;
-use super::manifests::{check_complete, read_list};
+use super::manifests::Manifests;
 use crate::{FileSwap, storage};
 
 /// In a manifest, it stands for the sequence number of the snapshot.
@@ -43,22 +45,23 @@ impl<'a> NewSnapshot<'a> {
         table: &'a TableMetadata,
         parent: Option<&'a SnapshotRef>,
         metadata_location: String,
+        uuid: String,
         allowed: &'a AllowedPaths,
     ) -> Self {
         Self {
             table,
             parent,
             metadata_location,
-            uuid: storage::new_uuid(),
+            uuid,
             allowed,
             id: rand::random_range(1..i64::MAX),
             sequence_number: table.next_sequence_number(),
         }
     }
 
-    /// Returns the snapshot as a catalog takes it.
-    pub fn write(&self, swap: &FileSwap, data_location: &str) -> Result<Value, Failure> {
-        let mut manifests = self.remove_files(swap)?;
+    /// Returns the snapshot as a catalog takes it. `current` has the parent's manifests.
+    pub fn write(&self, current: Manifests, swap: &FileSwap, data_location: &str) -> Result<Value, Failure> {
+        let mut manifests = self.remove_files(current, swap)?;
         let memory = FileIO::new_with_memory();
         let store = |location: &str| {
             let bytes = block_on(async { memory.new_input(location)?.read().await }).map_err(failed)?;
@@ -102,21 +105,26 @@ impl<'a> NewSnapshot<'a> {
     }
 
     /// Returns the parent's manifests, without the removed files.
-    fn remove_files(&self, swap: &FileSwap) -> Result<Vec<ManifestFile>, Failure> {
-        let mut current = Vec::new();
-        if let Some(snapshot) = self.parent {
-            current = read_list(self.allowed, snapshot, self.table)?;
-            check_complete(self.allowed, snapshot, &current, self.table)?;
-        }
+    fn remove_files(&self, current: Manifests, swap: &FileSwap) -> Result<Vec<ManifestFile>, Failure> {
+        let unused = match swap.removed.is_empty() && swap.intent.operation != TableOperation::Optimize {
+            true => BTreeSet::new(),
+            false => DeleteFiles::of(&current, |name| swap.removed.contains(name))?.unused,
+        };
+        let removed = |manifest: &ManifestFile| match manifest.content {
+            ManifestContentType::Data => &swap.removed,
+            ManifestContentType::Deletes => &unused,
+        };
         let live = Vec::from_iter(
-            (1..).zip(current.into_iter().filter(|it| it.has_added_files() || it.has_existing_files())),
+            (1..).zip(current.files.into_iter().filter(|it| it.has_added_files() || it.has_existing_files())),
         );
         let kept = parallel_map_with(
             &live,
             || (),
-            |(number, manifest), ()| self.remove_from(manifest, *number, swap),
+            |(number, manifest), ()| self.remove_from(manifest, *number, removed(manifest)),
         )?;
-        let rewritten = kept.iter().filter(|manifest| manifest.added_snapshot_id == self.id);
+        let rewritten = kept
+            .iter()
+            .filter(|it| it.added_snapshot_id == self.id && it.content == ManifestContentType::Data);
         if rewritten.filter_map(|manifest| manifest.deleted_files_count).sum::<u32>() as usize
             != swap.removed.len()
         {
@@ -131,9 +139,9 @@ impl<'a> NewSnapshot<'a> {
         &self,
         listed: &ManifestFile,
         number: usize,
-        swap: &FileSwap,
+        removed: &BTreeSet<String>,
     ) -> Result<ManifestFile, Failure> {
-        if swap.removed.is_empty() || listed.content != ManifestContentType::Data {
+        if removed.is_empty() {
             return Ok(listed.clone());
         }
         let invalid = |why: &dyn std::fmt::Display| {
@@ -143,7 +151,7 @@ impl<'a> NewSnapshot<'a> {
             .table
             .partition_spec_by_id(listed.partition_spec_id)
             .ok_or_else(|| invalid(&"it has no partition spec"))?;
-        let is_removed = |path: &str| storage::normalize(path).is_ok_and(|name| swap.removed.contains(&name));
+        let is_removed = |path: &str| storage::normalize(path).is_ok_and(|name| removed.contains(&name));
         let old = storage::read(self.allowed, &listed.manifest_path, None)?;
         let Some(new) =
             without_files(&old, spec, listed, self.id, is_removed).map_err(|error| invalid(&error))?

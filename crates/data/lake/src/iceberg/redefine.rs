@@ -4,10 +4,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use iceberg::spec::{NestedFieldRef, Schema, SnapshotRef, TableMetadata, Transform, Type};
+use iceberg::spec::{PartitionSpec, Schema, SnapshotRef, SortOrder, TableMetadata, Transform};
 use serde_json::{Value, json};
 use tidewater_types::{Alteration, TableDescription};
 
+use super::kept_ids::kept_ids;
 use super::schema::NAME_MAPPING;
 use super::written_schema::{self, FIRST_PARTITION_FIELD_ID};
 use crate::description::OWN_PROPERTIES;
@@ -56,27 +57,13 @@ impl Redefinition {
         }
     }
 
-    /// As in Spark, the table keeps the properties that the statement does not set, and a column keeps its id if it keeps its name. But
-    /// the source of a transform, in any version, does not keep it under another type.
+    /// As in Spark, the table keeps the properties that the statement does not set. See [`kept_ids`] for its columns.
     pub fn replace(&mut self, table: &TableMetadata, intent: &ChangeIntent) -> Result<(), String> {
         let mut last_id = table.last_column_id();
-        let unnumbered = written_schema::described_fields(intent, &mut |_| 0)?;
-        let keeps_id = |old: &&NestedFieldRef| {
-            let is_transformed = transforms(table)
-                .any(|(id, transform)| id == old.id && transform != Transform::Identity)
-                || intent.partition_by.iter().any(|(column, transform)| {
-                    column.eq_ignore_ascii_case(&old.name) && transform != "identity"
-                });
-            let new = unnumbered
-                .iter()
-                .find(|it| name_of(it) == old.name)
-                .map(|it| serde_json::from_value::<Type>(it["type"].clone()));
-            !is_transformed || new.is_none_or(|it| it.is_ok_and(|it| it == *old.field_type))
-        };
+        let kept = kept_ids(table, intent)?;
         let mut id_of = |path: &str| {
-            let kept = table.current_schema().field_by_name(path).filter(keeps_id);
-            last_id += i32::from(kept.is_none());
-            kept.map_or(last_id, |it| it.id)
+            last_id += i32::from(!kept.contains_key(path));
+            kept.get(path).copied().unwrap_or(last_id)
         };
         let fields = written_schema::described_fields(intent, &mut id_of)?;
         if intent.keeps_definition() {
@@ -97,8 +84,16 @@ impl Redefinition {
         self.set_default(["partition-specs", "spec-id", "spec"], json!({ "fields": partitions }));
         self.set_default(["sort-orders", "order-id", "sort-order"], json!({"order-id": 0, "fields": []}));
         let properties = properties_of(&intent.description)?;
-        let is_stale =
-            |key: &&String| !properties.contains_key(*key) && (*key == COMMENT || key.contains(".column."));
+        let has_column = |path: &str| {
+            fields.iter().any(|it| {
+                path.strip_prefix(name_of(it)).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+            })
+        };
+        let is_stale = |key: &&String| {
+            let column = key.strip_prefix("write.").and_then(|it| it.split_once(".column."));
+            !properties.contains_key(*key)
+                && (*key == COMMENT || column.is_some_and(|(_, path)| !has_column(path)))
+        };
         self.remove_properties(table.properties().keys().filter(is_stale).cloned().collect());
         self.set_properties(properties);
         Ok(())
@@ -129,26 +124,24 @@ impl Redefinition {
         self.set_schema(table, schema)
     }
 
-    /// Goes back to the columns that a snapshot has. `spec_id` is the partitioning of its latest files.
+    /// Goes back to the columns that a snapshot has, and to the partitioning and the sort order of its time.
     pub fn restore(
         &mut self,
         table: &TableMetadata,
         snapshot: &SnapshotRef,
-        spec_id: Option<i32>,
+        spec: &PartitionSpec,
+        order: Option<&SortOrder>,
     ) -> Result<(), String> {
         let schema = snapshot.schema(table).map_err(|error| format!("cannot be restored: {error}"))?;
         self.set_schema(table, json!(*schema))?;
+        self.set_default(["partition-specs", "spec-id", "spec"], json!({"fields": json!(spec)["fields"]}));
         let is_unchanged = |id| {
             let type_in = |schema: &Schema| schema.field_by_id(id).map(|it| it.field_type.clone());
             type_in(&schema) == type_in(table.current_schema())
         };
-        if !table.default_partition_spec().fields().iter().all(|field| is_unchanged(field.source_id)) {
-            let spec = spec_id
-                .and_then(|id| table.partition_spec_by_id(id))
-                .map_or(json!({"fields": []}), |spec| json!(**spec));
-            self.set_default(["partition-specs", "spec-id", "spec"], json!({"fields": spec["fields"]}));
-        }
-        if !table.default_sort_order().fields.iter().all(|field| is_unchanged(field.source_id)) {
+        if let Some(order) = order {
+            self.set_default(["sort-orders", "order-id", "sort-order"], json!(order));
+        } else if !table.default_sort_order().fields.iter().all(|field| is_unchanged(field.source_id)) {
             self.set_default(["sort-orders", "order-id", "sort-order"], json!({"order-id": 0, "fields": []}));
         }
         Ok(())
@@ -208,7 +201,10 @@ impl Redefinition {
             }
             Alteration::Comment { column: None, text: None } => self.remove_properties(vec![COMMENT.into()]),
             Alteration::SetProperties(properties) => self.set_properties(settable(properties)?),
-            Alteration::UnsetProperties { keys, .. } => self.remove_properties(keys.clone()),
+            Alteration::UnsetProperties { keys, .. } => {
+                keys.iter().try_for_each(|key| check_changeable(key))?;
+                self.remove_properties(keys.clone())
+            }
             Alteration::Restore(_) | Alteration::Drop { .. } => {
                 unreachable!("these are not edits of the schema")
             }
@@ -321,7 +317,7 @@ impl Redefinition {
 }
 
 /// The source and the transform of each field of all its partition specs and sort orders.
-fn transforms(table: &TableMetadata) -> impl Iterator<Item = (i32, Transform)> {
+pub(super) fn transforms(table: &TableMetadata) -> impl Iterator<Item = (i32, Transform)> {
     let partitions =
         table.partition_specs_iter().flat_map(|spec| spec.fields()).map(|it| (it.source_id, it.transform));
     partitions.chain(
@@ -338,18 +334,20 @@ pub(super) fn properties_of(description: &TableDescription) -> Result<BTreeMap<S
 }
 
 /// Refuses what would make the table one that Tidewater cannot change, or that no engine can read.
+fn check_changeable(key: &str) -> Result<(), String> {
+    let is_fixed = iceberg::spec::TableProperties::RESERVED_PROPERTIES.contains(&key)
+        || key.starts_with("encryption.")
+        || key == NAME_MAPPING
+        || key.starts_with("write.") && key.ends_with(".path");
+    if is_fixed { Err(format!("cannot have its property {key} set by Tidewater: use Spark")) } else { Ok(()) }
+}
+
 fn settable(properties: &BTreeMap<String, String>) -> Result<BTreeMap<String, String>, String> {
     let mut properties = properties.clone();
     properties.retain(|key, value| key != "format-version" || value != "2");
     for (key, value) in &properties {
-        let is_reserved = iceberg::spec::TableProperties::RESERVED_PROPERTIES.contains(&key.as_str());
-        if is_reserved
-            || key.starts_with("encryption.")
-            || key == NAME_MAPPING
-            || key.starts_with("write.") && key.ends_with(".path")
-        {
-            return Err(format!("cannot have its property {key} set by Tidewater: use Spark"));
-        } else if key.starts_with("history.expire.") && !value.parse::<i64>().is_ok_and(|it| it >= 0) {
+        check_changeable(key)?;
+        if key.starts_with("history.expire.") && !value.parse::<i64>().is_ok_and(|it| it >= 0) {
             return Err(format!("needs a number for {key}, and not '{value}'"));
         }
     }

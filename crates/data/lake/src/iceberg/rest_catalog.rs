@@ -1,8 +1,10 @@
 //! The calls of a REST catalog that list its namespaces and tables, and that create, drop or rename one without a commit.
 
+use std::cell::Cell;
+
 use reqwest::{Method, StatusCode};
-use serde_json::{Value, json};
-use tidewater_types::Failure;
+use serde_json::{Map, Value, json};
+use tidewater_types::{Cause, Failure, FailureKind};
 
 use super::rest::{CallError, CommitReply, RestCatalog, RestTable, Session, parse_json};
 
@@ -52,25 +54,80 @@ impl RestCatalog {
 
     pub(crate) fn create_namespace(&self, namespace: &str) -> Result<bool, Failure> {
         let request = json!({"namespace": Vec::from_iter(namespace.split('.')), "properties": {}});
-        self.call(&format!("create the namespace {namespace}"), async |session: &Session| {
-            match session.change(Method::POST, session.url("namespaces"), Some(&request)).await {
-                Err(CallError::Status(StatusCode::CONFLICT, _)) => Ok(false),
-                reply => reply.map(|_| true),
-            }
-        })
+        self.change_namespace(
+            &format!("create the namespace {namespace}"),
+            StatusCode::CONFLICT,
+            async |session| session.change(Method::POST, session.url("namespaces"), Some(&request)).await,
+        )
     }
 
     pub(crate) fn drop_namespace(&self, namespace: &str) -> Result<bool, Failure> {
-        self.call(&format!("drop the namespace {namespace}"), async |session: &Session| {
-            match session.change(Method::DELETE, session.namespace_url(namespace), None).await {
-                Err(CallError::Status(StatusCode::NOT_FOUND, _)) => Ok(false),
-                reply => reply.map(|_| true),
+        self.change_namespace(
+            &format!("drop the namespace {namespace}"),
+            StatusCode::NOT_FOUND,
+            async |session| session.change(Method::DELETE, session.namespace_url(namespace), None).await,
+        )
+    }
+
+    /// Returns false if the catalog answers that there is `nothing_to_do`. After a try that was not confirmed, no refusal shows
+    /// that nothing was changed, so a failure has the kind `Faults`. Its cause is then `Exists` if nothing is left to do.
+    fn change_namespace(
+        &self,
+        task: &str,
+        nothing_to_do: StatusCode,
+        send: impl AsyncFn(&Session) -> Result<Vec<u8>, CallError>,
+    ) -> Result<bool, Failure> {
+        let may_be_applied = Cell::new(false);
+        let outcome = self.call(task, async |session: &Session| match send(session).await {
+            Ok(_) => Ok(true),
+            Err(CallError::Status(status, _)) if status == nothing_to_do => Ok(false),
+            Err(error @ CallError::Status(StatusCode::TOO_MANY_REQUESTS, _)) => Err(error),
+            Err(error) => {
+                may_be_applied.set(may_be_applied.get() || error.is_transient());
+                Err(error)
             }
-        })
+        });
+        match outcome {
+            Ok(false) if may_be_applied.get() => {
+                let why = format!(
+                    "the catalog did not confirm a request to {task}, and that has been done since, by it or by another"
+                );
+                Err(Failure::new(FailureKind::Faults, why).because(Cause::Exists))
+            }
+            Err(failure) if may_be_applied.get() => Err(Failure::new(FailureKind::Faults, failure.message)),
+            outcome => outcome,
+        }
     }
 }
 
 impl RestTable {
+    fn namespace_url(&self, session: &Session) -> String {
+        session.namespace_url(self.name.rsplit_once('.').unwrap_or_default().0)
+    }
+
+    /// Returns null if there is no such namespace, or if the catalog keeps no properties for one.
+    pub fn namespace_properties(&self) -> Result<Value, Failure> {
+        self.catalog.call(&format!("load the namespace of {}", self.name), async |session: &Session| {
+            match session.send(session.client.get(self.namespace_url(session))).await {
+                Err(error) if error.is_unsupported() => Ok(Value::Null),
+                reply => Ok(parse_json(&reply?)?["properties"].take()),
+            }
+        })
+    }
+
+    /// Does nothing in a catalog that keeps no properties for a namespace.
+    pub fn set_namespace_properties(&self, properties: Map<String, Value>) -> Result<(), Failure> {
+        let request = json!({"updates": properties, "removals": []});
+        let task = format!("keep the request ids of {} in its namespace", self.name);
+        self.catalog.call(&task, async |session: &Session| {
+            let url = format!("{}/properties", self.namespace_url(session));
+            match session.change(Method::POST, url, Some(&request)).await {
+                Err(error) if error.is_unsupported() => Ok(()),
+                reply => reply.map(drop),
+            }
+        })
+    }
+
     /// Asks for no purge, so the table's files stay.
     pub fn drop(&self) -> Result<CommitReply, Failure> {
         let url = |session: &Session| format!("{}?purgeRequested=false", self.url(session));

@@ -2,22 +2,24 @@
 //!
 //! What is deleted depends only on what the catalog is seen to have afterwards, and not on its reply to the expiry.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use iceberg::spec::{MAIN_BRANCH, ManifestContentType, SnapshotRef, TableMetadata};
 use serde_json::{Value, json};
-use tidewater_datasource::parallel_map_with;
 use tidewater_types::{Failure, FailureKind};
 
-use super::manifests::{LiveFile, Manifests};
-use super::metadata_file::{self, Origin, is_metadata_file};
+use super::deletes::DeleteFiles;
+use super::lost_references::{EXPIRY_KEY, LostReferences, references};
+use super::manifests::{LiveFile, Manifests, read_list};
+use super::metadata_file::{self, is_metadata_file};
+use super::other_entries::OtherEntries;
 use super::rest::CommitReply;
-use super::schema::IcebergColumns;
 use super::write::IcebergWriter;
 use crate::commit::TableHistory;
+use crate::own_files::OwnFiles;
 use crate::storage;
-use crate::vacuum::{Census, Need, VacuumTarget};
+use crate::vacuum::{Census, GC_ENABLED, Need, VacuumTarget};
 
 const MAX_AGE_SETTING: &str = "history.expire.max-snapshot-age-ms";
 const MIN_COUNT_SETTING: &str = "history.expire.min-snapshots-to-keep";
@@ -27,14 +29,27 @@ const MAX_TRIES: u32 = 100;
 pub(crate) struct IcebergVacuum {
     writer: IcebergWriter,
     table: Arc<TableMetadata>,
+    /// The locations of the earlier metadata files that the census has.
+    read_metadata: HashSet<String>,
+    lost: LostReferences,
+    /// Whether the table may have moved on under another entry. A commit would then hide that from the next VACUUM.
+    is_stale: bool,
+    has_unused_deletes: bool,
 }
 
 impl IcebergVacuum {
     pub fn new(writer: IcebergWriter) -> Result<Self, Failure> {
-        Ok(Self { table: writer.current.clone().ok_or_else(|| writer.catalog.missing())?, writer })
+        Ok(Self {
+            table: writer.current.clone().ok_or_else(|| writer.catalog.missing())?,
+            writer,
+            read_metadata: HashSet::new(),
+            lost: LostReferences::default(),
+            is_stale: false,
+            has_unused_deletes: false,
+        })
     }
 
-    fn reload(&mut self) -> Result<(), Failure> {
+    fn reload(&mut self, census: &mut Census) -> Result<(), Failure> {
         let latest = self
             .writer
             .reopened()?
@@ -43,7 +58,9 @@ impl IcebergVacuum {
         self.table = latest.ok_or_else(|| {
             Failure::data(format!("{} has just been dropped or moved", self.writer.catalog.name))
         })?;
-        self.prepare_vacuum().map(drop)
+        self.writer.check_changeable(&self.table)?;
+        census.obey(self.prepare_vacuum().map(|(_, retention_s)| retention_s));
+        Ok(())
     }
 
     fn setting(&self, key: &str, default: u64) -> Result<u64, Failure> {
@@ -104,7 +121,10 @@ impl IcebergVacuum {
         );
         snapshots.sort_by_key(|(need, _)| std::cmp::Reverse(*need));
         for &(need, snapshot) in &snapshots {
-            self.record_snapshot(&self.table, snapshot, need, census)?;
+            match need {
+                Need::Expired => self.record_remains(&self.table, snapshot, need, census)?,
+                _ => self.record_snapshot(&self.table, snapshot, need, census)?,
+            }
         }
         if otherwise == Need::Expired {
             census.expired_versions = snapshots
@@ -130,161 +150,230 @@ impl IcebergVacuum {
         census: &mut Census,
     ) -> Result<(), Failure> {
         let list = storage::normalize(snapshot.manifest_list())?;
-        if census.need_at(&list) >= Some(need) {
-            return Ok(());
-        }
-        let mut record = || {
-            let columns = IcebergColumns::new(table.current_schema(), table)
-                .map_err(|error| self.refuse_vacuum(&error.to_string()))?;
-            let mut manifests = Manifests::of(&self.writer.allowed, Some(snapshot), table, columns)?;
-            let mut outcome = Ok(());
-            let mut paths = Vec::new();
-            manifests.files.retain(|manifest| {
-                let has_files = manifest.has_added_files() || manifest.has_existing_files();
-                census.has_marked_rows |=
-                    need == Need::Current && manifest.content == ManifestContentType::Deletes && has_files;
-                let path = storage::normalize(&manifest.manifest_path);
-                let is_new = path.as_ref().map_or(true, |path| census.need_at(path) < Some(need));
-                paths.push(path);
-                is_new
-            });
-            paths.into_iter().try_for_each(|path| census.record(&path?, need))?;
-            for content in [ManifestContentType::Data, ManifestContentType::Deletes] {
-                let location = |entry: LiveFile| storage::normalize(&entry.file.path).map(Some);
-                manifests.map_entries(content, location, |it| {
-                    outcome = outcome.clone().and_then(|()| census.record(&it, need))
-                })?;
-            }
-            outcome
-        };
-        match record() {
-            // Another clean-up may have got there first. What this one does not learn of is left for its age.
-            Err(failure) if need == Need::Expired && failure.kind != FailureKind::Faults => {}
-            outcome => outcome?,
+        if census.need_at(&list, None) < Some(need) {
+            record_manifests(self.writer.manifests(table, Some(snapshot))?, need, census)?;
         }
         census.record(&list, need)
     }
 
-    /// Returns the earlier versions of the metadata that can still be read, from this time on.
-    fn earlier_metadata(&self, since_ms: i64) -> impl Iterator<Item = TableMetadata> {
-        let files = self.table.metadata_log().iter().filter(move |it| it.timestamp_ms >= since_ms);
-        let tables =
-            files.filter_map(|it| metadata_file::read(&self.writer.allowed, &it.metadata_file, None).ok());
-        tables.filter(|it| it.uuid() == self.table.uuid())
+    /// Records a snapshot that another clean-up may have deleted in part.
+    fn record_remains(
+        &self,
+        table: &TableMetadata,
+        snapshot: &SnapshotRef,
+        need: Need,
+        census: &mut Census,
+    ) -> Result<(), Failure> {
+        let Err(failure) = self.record_snapshot(table, snapshot, need, census) else { return Ok(()) };
+        let (manifests, false) = self.remains_of(table, snapshot)? else { return Err(failure) };
+        record_manifests(manifests, need, census)?;
+        census.record(&storage::normalize(snapshot.manifest_list())?, need)
     }
 
-    /// A killed VACUUM, or another engine's expiry, leaves the files of snapshots that only earlier metadata has.
-    fn record_forgotten_snapshots(&self, census: &mut Census) -> Result<(), Failure> {
-        let mut seen = HashSet::<i64>::from_iter(self.table.snapshots().map(|it| it.snapshot_id()));
-        for earlier in self.earlier_metadata(i64::MIN) {
-            let cutoff_ms = census.cutoff_ms;
-            for snapshot in earlier
-                .snapshots()
-                .filter(|it| it.timestamp_ms() < cutoff_ms && seen.insert(it.snapshot_id()))
-            {
-                self.record_snapshot(&earlier, snapshot, Need::Expired, census)?;
+    /// Returns the manifests of a snapshot that still exist, and whether that is all of them.
+    fn remains_of(
+        &self,
+        table: &TableMetadata,
+        snapshot: &SnapshotRef,
+    ) -> Result<(Manifests, bool), Failure> {
+        let allowed = &self.writer.allowed;
+        let mut manifests = self.writer.manifests(table, None)?;
+        let mut is_whole = storage::exists(allowed, snapshot.manifest_list())?;
+        for manifest in if is_whole { read_list(allowed, snapshot, table)? } else { Vec::new() } {
+            match storage::exists(allowed, &manifest.manifest_path)? {
+                true => manifests.files.push(manifest),
+                false => is_whole = false,
+            }
+        }
+        Ok((manifests, is_whole))
+    }
+
+    /// Reads the earlier versions of the metadata that the census lacks. A killed VACUUM, or another engine's expiry, leaves the
+    /// files of snapshots that only those have.
+    fn record_earlier_metadata(&mut self, census: &mut Census, follows_expiry: bool) -> Result<(), Failure> {
+        let current = self.table.clone();
+        let mut seen = HashSet::<i64>::from_iter(current.snapshots().map(|it| it.snapshot_id()));
+        let mut before = None;
+        for location in current.metadata_log().iter().map(|it| &it.metadata_file) {
+            let mut earlier = None;
+            if self.read_metadata.insert(location.clone()) {
+                earlier = metadata_file::read_if_kept(&self.writer.allowed, location)?;
+                // It may be the only one that shows a lost reference.
+                if earlier.is_none() && follows_expiry {
+                    return Err(storage::missing(location));
+                }
+            }
+            let earlier = earlier.filter(|it| it.uuid() == current.uuid());
+            if let Some(earlier) = &earlier {
+                self.lost.follow(before.as_ref(), earlier);
+                for snapshot in earlier.snapshots() {
+                    if snapshot.timestamp_ms() < census.cutoff_ms && seen.insert(snapshot.snapshot_id()) {
+                        self.record_remains(earlier, snapshot, Need::Expired, census)?;
+                    }
+                }
+            }
+            before = earlier;
+        }
+        self.lost.follow(before.as_ref(), &current);
+        for (name, (_, snapshot)) in self.lost.0.clone() {
+            // Another engine may have deleted its files since.
+            match self.remains_of(&current, &snapshot)? {
+                (_, true) => self.record_snapshot(&current, &snapshot, Need::Tagged, census)?,
+                (_, false) => _ = self.lost.0.remove(&name),
             }
         }
         Ok(())
     }
 
-    /// A catalog gives a new table the folder of one that was dropped or renamed.
-    fn shares_folder(&self) -> Result<bool, Failure> {
-        let root = storage::normalize(self.table.location().trim_end_matches('/'))?;
-        let own = BTreeSet::from_iter(
-            self.table.metadata_log().iter().filter_map(|it| it.metadata_file.rsplit('/').next()),
-        );
-        let mut names = storage::all_names(&self.writer.allowed, &root, metadata_file::FOLDER)?;
-        names.retain(|name| is_metadata_file(name) && !name.starts_with('.') && !own.contains(name.as_str()));
-        let is_foreign = |name: &String, (): &mut ()| {
-            let origin =
-                Origin::read(&self.writer.allowed, &format!("{root}/{}/{name}", metadata_file::FOLDER))?;
-            Ok(!origin.is_ok_and(|it| it.table_id == Some(json!(self.table.uuid()).to_string())))
-        };
-        parallel_map_with(&names, || (), is_foreign).map(|found| found.contains(&true))
-    }
-
-    /// The protocol cannot make a commit depend on there being no new tag, and a catalog drops the tags of the snapshots that expire.
-    fn check_no_tag_was_lost(&self, since_ms: i64, expired: &[i64]) -> Result<(), Failure> {
-        let is_expired =
-            |reference: &Value| reference["snapshot-id"].as_i64().is_some_and(|id| expired.contains(&id));
-        let before = self
-            .earlier_metadata(since_ms)
-            .filter(|it| expired.iter().any(|&id| it.snapshot_by_id(id).is_some()))
-            .last();
-        match before.and_then(|it| references(&it).find(|(_, reference)| is_expired(reference))) {
-            Some((name, _)) => Err(Failure::data(format!(
-                "the tag or branch {name} was made while its snapshot expired, and the catalog has dropped it. No file was deleted, \
-                 and the earlier metadata file of {} still has it",
-                self.writer.catalog.name
-            ))),
-            None => Ok(()),
+    /// Keeps all that another entry of the table has.
+    fn record_other_entries(&mut self, others: OtherEntries, census: &mut Census) -> Result<(), Failure> {
+        self.is_stale = others.is_continued;
+        census.has_later_metadata = others.has_later_file;
+        for (location, is_certain) in others.heads {
+            let Some(other) = metadata_file::read_if_kept(&self.writer.allowed, &location)? else { continue };
+            if is_certain || self.has_files_of_its_own(&other, census)? {
+                census.has_later_metadata = true;
+                other.snapshots().try_for_each(|it| self.record_remains(&other, it, Need::Shared, census))?;
+            }
         }
-    }
-}
-
-fn references(table: &TableMetadata) -> impl Iterator<Item = (String, Value)> + use<> {
-    json!(table)["refs"].as_object().cloned().unwrap_or_default().into_iter()
-}
-
-impl VacuumTarget for IcebergVacuum {
-    fn prepare_vacuum(&self) -> Result<(String, u64), Failure> {
-        self.writer.check_changeable(&self.table)?;
-        if let Some(value) =
-            self.table.properties().get("gc.enabled").filter(|it| !it.eq_ignore_ascii_case("true"))
-        {
-            return Err(self.refuse_vacuum(&format!("sets gc.enabled to {value}")));
-        }
-        let root = storage::normalize(self.table.location().trim_end_matches('/'))?;
-        Ok((root, self.setting(MAX_AGE_SETTING, DEFAULT_MAX_AGE_MS)?.div_ceil(1000)))
-    }
-
-    fn take_census(&mut self, census: &mut Census) -> Result<(), Failure> {
-        self.reload()?;
-        self.record_snapshots(census, Need::Expired)?;
-        self.record_forgotten_snapshots(census)?;
-        census.is_folder_shared = self.shares_folder()?;
         Ok(())
     }
 
-    fn expire(&mut self, census: &mut Census) -> Result<(), Failure> {
+    /// A commit that has lost a race was made again with the same files, or its writer has removed those.
+    fn has_files_of_its_own(&self, other: &TableMetadata, census: &Census) -> Result<bool, Failure> {
+        let latest = other.snapshots().max_by_key(|it| it.sequence_number());
+        let Some(snapshot) = latest.filter(|it| self.table.snapshot_by_id(it.snapshot_id()).is_none()) else {
+            return Ok(false);
+        };
+        let (mut manifests, _) = self.remains_of(other, snapshot)?;
+        manifests.files.retain(|it| it.added_snapshot_id == snapshot.snapshot_id() && it.has_added_files());
+        let if_own = |entry: LiveFile| {
+            let location = storage::normalize(&entry.file.path)?;
+            let is_unknown = census.need_at(&location, Some(entry.file.size)).is_none();
+            Ok((is_unknown && storage::exists(&self.writer.allowed, &location)?).then_some(()))
+        };
+        let mut has_own = false;
+        for content in [ManifestContentType::Data, ManifestContentType::Deletes] {
+            manifests.map_entries(content, if_own, |()| has_own = true)?;
+        }
+        Ok(has_own)
+    }
+
+    /// Sends updates that hold only while no reference moves, and while there is none of the name `new_reference`.
+    fn send(&self, updates: Vec<Value>, new_reference: Option<&str>) -> Result<CommitReply, Failure> {
+        let unmoved = |(name, reference): (String, Value)| json!({"type": "assert-ref-snapshot-id", "ref": name, "snapshot-id": reference["snapshot-id"]});
+        let references = references(&self.table).chain(new_reference.map(|name| (name.into(), Value::Null)));
+        let same_table = json!({"type": "assert-table-uuid", "uuid": self.table.uuid()});
+        let requirements = Vec::from_iter(references.map(unmoved).chain([same_table]));
+        self.writer.catalog.commit(&json!({"requirements": requirements, "updates": updates}), None)
+    }
+
+    /// Returns the ids of the snapshots that have expired.
+    fn expire_snapshots(&mut self, census: &mut Census) -> Result<Vec<i64>, Failure> {
         let mut expired = Vec::new();
-        self.reload()?;
+        self.reload(census)?;
+        self.record_earlier_metadata(census, false)?;
         for _ in 0..MAX_TRIES {
             self.record_snapshots(census, Need::Expired)?;
-            if census.expired_versions.is_empty() {
-                census.expired_versions = expired;
-                return Ok(());
-            }
-            let unmoved = |(name, reference): (String, Value)| json!({"type": "assert-ref-snapshot-id", "ref": name, "snapshot-id": reference["snapshot-id"]});
-            let same_table = json!({"type": "assert-table-uuid", "uuid": self.table.uuid()});
-            let requirements = Vec::from_iter(references(&self.table).map(unmoved).chain([same_table]));
-            let updates = [json!({"action": "remove-snapshots", "snapshot-ids": census.expired_versions})];
-            let since_ms = self.table.last_updated_ms();
-            let reply = self
-                .writer
-                .catalog
-                .commit(&json!({"requirements": requirements, "updates": updates}), None)?;
-            self.reload()?;
-            let gone = Vec::from_iter(
-                census.expired_versions.iter().copied().filter(|&id| self.table.snapshot_by_id(id).is_none()),
-            );
-            self.check_no_tag_was_lost(since_ms, &gone)?;
+            let ids = std::mem::take(&mut census.expired_versions);
+            let reply = match self.lost.next_repair(&self.table) {
+                Some((name, updates)) => self.send(updates, Some(name))?,
+                None if ids.is_empty() || census.is_protected => return Ok(expired),
+                None => {
+                    let remove = json!({"action": "remove-snapshots", "snapshot-ids": ids});
+                    let mark =
+                        json!({"action": "set-properties", "updates": {EXPIRY_KEY: storage::new_uuid()}});
+                    self.send(vec![remove, mark], None)?
+                }
+            };
+            let lost_before = self.lost.0.len();
+            self.reload(census)?;
+            self.record_earlier_metadata(census, true)?;
+            let gone = Vec::from_iter(ids.into_iter().filter(|&id| self.table.snapshot_by_id(id).is_none()));
             match reply {
-                _ if !gone.is_empty() => expired.extend(gone),
+                _ if !gone.is_empty() || self.lost.0.len() < lost_before => expired.extend(gone),
                 CommitReply::Conflict => {}
                 CommitReply::Confirmed => {
-                    return Err(Failure::data("the catalog has kept the snapshots that were to expire"));
+                    return Err(Failure::data(
+                        "the catalog has confirmed a change of snapshots, and has not made it",
+                    ));
                 }
                 CommitReply::Refused(refusal) | CommitReply::Unconfirmed(refusal) => return Err(refusal),
             }
         }
         Err(Failure::new(FailureKind::Faults, "other writers keep changing the table"))
     }
+}
+
+/// Records the manifests and their files. A manifest is recorded last, so that it is read again after a failure.
+fn record_manifests(mut manifests: Manifests, need: Need, census: &mut Census) -> Result<(), Failure> {
+    let mut paths = Vec::new();
+    for manifest in std::mem::take(&mut manifests.files) {
+        let path = storage::normalize(&manifest.manifest_path)?;
+        if census.need_at(&path, None) < Some(need) {
+            paths.push(path);
+            manifests.files.push(manifest);
+        }
+    }
+    let mut outcome = Ok(());
+    for content in [ManifestContentType::Data, ManifestContentType::Deletes] {
+        let describe = |entry: LiveFile| Ok(Some((storage::normalize(&entry.file.path)?, entry.file.size)));
+        manifests.map_entries(content, describe, |(location, size)| {
+            outcome = outcome.clone().and_then(|()| census.record_sized(&location, Some(size), need))
+        })?;
+    }
+    outcome.and_then(|()| paths.iter().try_for_each(|path| census.record(path, need)))
+}
+
+impl VacuumTarget for IcebergVacuum {
+    fn prepare_vacuum(&self) -> Result<(String, u64), Failure> {
+        self.writer.check_changeable(&self.table)?;
+        if let Some(value) =
+            self.table.properties().get(GC_ENABLED).filter(|it| !it.eq_ignore_ascii_case("true"))
+        {
+            return Err(self.refuse_vacuum(&format!("sets {GC_ENABLED} to {value}")));
+        }
+        let root = storage::normalize(self.table.location().trim_end_matches('/'))?;
+        Ok((root, self.setting(MAX_AGE_SETTING, DEFAULT_MAX_AGE_MS)?.div_ceil(1000)))
+    }
+
+    fn take_census(&mut self, census: &mut Census) -> Result<(), Failure> {
+        let (root, _) = self.prepare_vacuum()?;
+        let allowed = self.writer.allowed.clone();
+        let names = storage::all_names(&allowed, &root, metadata_file::FOLDER)?;
+        self.reload(census)?;
+        self.record_snapshots(census, Need::Expired)?;
+        self.record_earlier_metadata(census, false)?;
+        self.record_other_entries(OtherEntries::find(&self.table, &root, names, &allowed)?, census)?;
+        if self.is_stale {
+            census.expired_versions.clear();
+            self.record_snapshots(census, Need::Retained)?;
+        }
+        let current = self.writer.manifests(&self.table, self.table.current_snapshot())?;
+        let deletes = DeleteFiles::of(&current, |_| false)?;
+        census.has_marked_rows = !deletes.used.is_empty();
+        self.has_unused_deletes = !deletes.unused.is_empty();
+        Ok(())
+    }
+
+    fn expire(&mut self, census: &mut Census, has_orphans: bool) -> Result<(), Failure> {
+        if self.is_stale {
+            return Ok(());
+        }
+        census.expired_versions = self.expire_snapshots(census)?;
+        if (has_orphans || self.has_unused_deletes) && !census.is_protected {
+            self.writer.commit_same_rows()?;
+        }
+        Ok(())
+    }
 
     fn catch_up(&mut self, census: &mut Census) -> Result<(), Failure> {
-        self.reload()?;
+        self.reload(census)?;
         self.record_snapshots(census, Need::Retained)
+    }
+
+    fn own_files(&self) -> OwnFiles {
+        self.writer.own_files()
     }
 
     fn owns_metadata(&self, path: &str) -> bool {

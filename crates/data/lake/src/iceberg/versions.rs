@@ -1,14 +1,19 @@
 //! The snapshots of an Iceberg table, and their times.
 
-use iceberg::spec::{SnapshotRef, TableMetadata};
+use iceberg::spec::{ManifestContentType, PartitionSpecRef, SnapshotRef, SortOrderRef, TableMetadata};
 use serde_json::json;
+use tidewater_datasource::AllowedPaths;
 use tidewater_types::{Failure, Moment};
 
+use super::manifests::read_list;
+use super::metadata_file;
 use crate::HistoryEntry;
 use crate::description::{parse_time_ms, time_text};
 
 /// In a summary, this names a statement that Iceberg has no operation for.
 pub(super) const OPERATION_KEY: &str = "tidewater.operation";
+/// In the summary of a RESTORE, this is the snapshot that was current before it.
+pub(super) const RESTORED_FROM_KEY: &str = "tidewater.restored-from";
 
 pub(super) fn snapshot_at<'a>(table: &'a TableMetadata, moment: &Moment) -> Result<&'a SnapshotRef, String> {
     match moment {
@@ -33,16 +38,22 @@ pub(super) fn snapshot_at<'a>(table: &'a TableMetadata, moment: &Moment) -> Resu
 
 /// Returns the times at which the main branch has moved, the latest first. A rollback repeats a snapshot.
 pub(super) fn history(table: &TableMetadata, limit: usize) -> Vec<HistoryEntry> {
-    let mut log = table.history().to_vec();
-    // RESTORE passes through the old snapshot on its way to the new one.
-    log.dedup_by(|later, earlier| {
-        let is_passed = later.timestamp_ms == earlier.timestamp_ms
-            && table.history().iter().filter(|it| it.snapshot_id == earlier.snapshot_id).count() > 1;
-        if is_passed {
-            std::mem::swap(later, earlier);
-        }
-        is_passed
-    });
+    let log = table.history();
+    // RESTORE passes through the old snapshot on its way to the new one, unless that is the current one.
+    let is_passed = |at: usize| {
+        let next = log.get(at + 1).and_then(|it| table.snapshot_by_id(it.snapshot_id));
+        let Some(restore) = next.filter(|it| it.parent_snapshot_id() == Some(log[at].snapshot_id)) else {
+            return false;
+        };
+        let summary = &restore.summary().additional_properties;
+        let has_earlier_entry = |id| log[..at].iter().any(|it| it.snapshot_id == id);
+        summary.get(OPERATION_KEY).is_some_and(|it| it == "RESTORE")
+            && !has_earlier_entry(restore.snapshot_id())
+            && match summary.get(RESTORED_FROM_KEY) {
+                Some(id) => *id != log[at].snapshot_id.to_string(),
+                None => has_earlier_entry(log[at].snapshot_id),
+            }
+    };
     let entry = |logged: &iceberg::spec::SnapshotLog| {
         let summary = table.snapshot_by_id(logged.snapshot_id)?.summary();
         let text = |key: &str| summary.additional_properties.get(key).cloned();
@@ -54,5 +65,45 @@ pub(super) fn history(table: &TableMetadata, limit: usize) -> Vec<HistoryEntry> 
             details: json!(summary).to_string(),
         })
     };
-    log.iter().rev().filter_map(entry).take(limit).collect()
+    (0..log.len()).rev().filter(|&at| !is_passed(at)).filter_map(|at| entry(&log[at])).take(limit).collect()
+}
+
+/// Returns the partitioning that the table had when a snapshot was committed, and its sort order if that is still known.
+///
+/// A snapshot records neither. The metadata file that added it does, and once that is gone, the manifests of its latest files do.
+pub(super) fn layout_at(
+    table: &TableMetadata,
+    snapshot: &SnapshotRef,
+    allowed: &AllowedPaths,
+) -> Result<Option<(PartitionSpecRef, Option<SortOrderRef>)>, Failure> {
+    let layout_of = |it: &TableMetadata| {
+        Some((it.default_partition_spec().clone(), Some(it.default_sort_order().clone())))
+    };
+    if table.partition_specs_iter().len() == 1 && table.sort_orders_iter().len() == 1 {
+        return Ok(layout_of(table));
+    }
+    let mut has_missed_it = false;
+    for logged in table.metadata_log().iter().filter(|it| it.timestamp_ms >= snapshot.timestamp_ms()) {
+        match metadata_file::read_if_kept(allowed, &logged.metadata_file)? {
+            Some(earlier) if earlier.snapshot_by_id(snapshot.snapshot_id()).is_none() => {}
+            Some(earlier) if earlier.last_sequence_number() == snapshot.sequence_number() => {
+                return Ok(layout_of(&earlier));
+            }
+            _ => {
+                has_missed_it = true;
+                break;
+            }
+        }
+    }
+    if !has_missed_it && table.last_sequence_number() == snapshot.sequence_number() {
+        return Ok(layout_of(table));
+    }
+    let manifests = read_list(allowed, snapshot, table)?;
+    let data = manifests.iter().filter(|it| it.content == ManifestContentType::Data);
+    let latest = data.max_by_key(|it| (it.has_added_files(), it.sequence_number));
+    let only = table.partition_specs_iter().next().filter(|_| table.partition_specs_iter().len() == 1);
+    Ok(latest
+        .and_then(|it| table.partition_spec_by_id(it.partition_spec_id))
+        .or(only)
+        .map(|it| (it.clone(), None)))
 }

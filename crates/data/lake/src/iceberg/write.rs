@@ -5,28 +5,29 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestContentType, Operation, SnapshotRef, TableMetadata};
 use serde_json::{Value, json};
 use tidewater_datasource::AllowedPaths;
-use tidewater_types::{Alteration, Failure, TableOperation};
+use tidewater_types::{Alteration, Cause, Failure, TableOperation};
 
-use super::manifests::{LiveFile, Manifests, read_list};
+use super::manifests::{LiveFile, Manifests};
 use super::new_snapshot::NewSnapshot;
 use super::redefine::{LAST_ADDED, Redefinition};
 use super::rest::{CommitReply, RestTable};
 use super::schema::IcebergColumns;
-use super::versions::{OPERATION_KEY, snapshot_at};
+use super::versions::{OPERATION_KEY, RESTORED_FROM_KEY, layout_at, snapshot_at};
 use super::written_schema;
 use crate::change::SwapTarget;
-use crate::commit::{CommitRecord, Position, Rejection, Reply, SentCommit, TableHistory};
+use crate::commit::{CommitRecord, Position, Rejection, Reply, SentCommit, TableHistory, commit};
 use crate::own_files::OwnFiles;
 use crate::schema_edits::operation_name;
-use crate::{ChangeIntent, CommitOutcome, FileSwap, LakeLayout, storage};
+use crate::{ChangeIntent, CommitOutcome, FileSwap, LakeLayout, WrittenStatistics, storage};
 
 /// Both in a summary and among the properties, this is a list like `ID=DIGEST,ID=DIGEST`, with the latest first.
-const COMMITS_KEY: &str = "tidewater.commits";
+pub(super) const COMMITS_KEY: &str = "tidewater.commits";
 /// Each takes about 50 bytes in every later metadata file.
-const MAX_REMEMBERED_REQUESTS: usize = 1000;
+pub(super) const MAX_REMEMBERED_REQUESTS: usize = 1000;
 /// Marks an append whose rows were computed from the table.
 const READS_TABLE_KEY: &str = "tidewater.reads-table";
 
@@ -36,7 +37,7 @@ pub struct IcebergWriter {
     pub(super) allowed: AllowedPaths,
     pub(super) current: Option<Arc<TableMetadata>>,
     /// What a new table will be.
-    staged: Option<Arc<TableMetadata>>,
+    pub(super) staged: Option<Arc<TableMetadata>>,
     /// What the current table will be, if the change redefines it, and the updates that make it so.
     redefined: Option<(Arc<TableMetadata>, Vec<Value>)>,
 }
@@ -68,17 +69,30 @@ impl IcebergWriter {
 
     /// Takes the table out of its catalog, or gives it another name there. Its files stay.
     pub fn drop_or_rename(&self, to: Option<&str>) -> CommitOutcome {
-        let failure = match to.map_or_else(|| self.catalog.drop(), |name| self.catalog.rename(name)) {
+        let sent = self
+            .keep_requests()
+            .and_then(|()| to.map_or_else(|| self.catalog.drop(), |it| self.catalog.rename(it)));
+        let (failure, is_refused) = match sent {
             Ok(CommitReply::Confirmed) => return CommitOutcome::Applied,
-            Ok(CommitReply::Unconfirmed(failure)) => Err(failure),
-            Ok(CommitReply::Conflict) => Ok(self.refuse("cannot take a name that another table has")),
-            Ok(CommitReply::Refused(failure)) | Err(failure) => Ok(failure),
+            Ok(CommitReply::Unconfirmed(failure)) => (failure, false),
+            Ok(CommitReply::Conflict) => (self.refuse("cannot take a name that another table has"), true),
+            Ok(CommitReply::Refused(failure)) => (failure, true),
+            Err(failure) => return CommitOutcome::NotApplied(Rejection::Failed(failure)),
         };
-        // Something on the way may have sent the request twice, so even a refusal proves nothing by itself.
-        match (self.reopened().map(|latest| latest.uuid() == self.uuid()), failure) {
-            (Ok(false), _) if to.is_none_or(|name| self.is_named(name)) => CommitOutcome::Applied,
-            (Ok(true), Ok(failure)) => CommitOutcome::NotApplied(Rejection::Failed(failure)),
-            (_, Ok(failure) | Err(failure)) => CommitOutcome::Unknown(failure),
+        // Something on the way may have sent the request twice, so even a refusal proves nothing by itself. Nor does it prove a
+        // drop that the name is free, since another client may have renamed the table.
+        match self.reopened().map(|latest| latest.uuid() == self.uuid()) {
+            Ok(true) if is_refused => CommitOutcome::NotApplied(Rejection::Failed(failure)),
+            Ok(false) if !is_refused && to.is_some_and(|name| self.is_named(name)) => CommitOutcome::Applied,
+            Ok(false) => CommitOutcome::Unknown(Failure {
+                message: format!(
+                    "{}. The table no longer has that name, but another client may have dropped or renamed it",
+                    failure.message
+                ),
+                cause: Cause::Missing,
+                ..failure
+            }),
+            _ => CommitOutcome::Unknown(failure),
         }
     }
 
@@ -116,14 +130,24 @@ impl IcebergWriter {
         let refused = |why: String| self.refuse(&why);
         let mut redefinition = Redefinition::new(table);
         match (&intent.alteration, self.parent(intent)?) {
-            (None, _) => redefinition.replace(table, intent).map_err(refused)?,
+            (None, _) => {
+                let folder = |location: &str| storage::normalize(location.trim_end_matches('/'));
+                if let Some(location) = &intent.location
+                    && folder(location)? != folder(table.location())?
+                {
+                    return Err(
+                        self.refuse(&format!("is at {}, and a replacement cannot move it", table.location()))
+                    );
+                }
+                redefinition.replace(table, intent).map_err(refused)?
+            }
             (Some(Alteration::Restore(_)), Some(snapshot)) => {
-                let latest = read_list(&self.allowed, snapshot, table)?
-                    .into_iter()
-                    .max_by_key(|it| it.sequence_number);
-                redefinition
-                    .restore(table, snapshot, latest.map(|it| it.partition_spec_id))
-                    .map_err(refused)?
+                let (spec, order) = layout_at(table, snapshot, &self.allowed)?.ok_or_else(|| {
+                    self.refuse(
+                        "cannot be restored: its metadata no longer shows how that snapshot was partitioned",
+                    )
+                })?;
+                redefinition.restore(table, snapshot, &spec, order.as_deref()).map_err(refused)?
             }
             (Some(alteration), _) => {
                 self.check_not_keys(table, &redefinition.alter(table, intent, alteration).map_err(refused)?)?
@@ -134,14 +158,7 @@ impl IcebergWriter {
 
     /// Few engines can apply equality deletes on a column that has been dropped.
     fn check_not_keys(&self, table: &TableMetadata, dropped: &[i32]) -> Result<(), Failure> {
-        let columns = IcebergColumns::new(table.current_schema(), table)
-            .map_err(|error| self.refuse(&error.to_string()))?;
-        let manifests = Manifests::of(
-            &self.allowed,
-            table.current_snapshot().filter(|_| !dropped.is_empty()),
-            table,
-            columns,
-        )?;
+        let manifests = self.manifests(table, table.current_snapshot().filter(|_| !dropped.is_empty()))?;
         let check =
             |entry: LiveFile| match entry.file.equality_ids.iter().any(|id| dropped.contains(id)) {
                 true => Err(self
@@ -149,6 +166,50 @@ impl IcebergWriter {
                 false => Ok(None::<()>),
             };
         manifests.map_entries(ManifestContentType::Deletes, check, drop)
+    }
+
+    pub(super) fn manifests(
+        &self,
+        table: &TableMetadata,
+        snapshot: Option<&SnapshotRef>,
+    ) -> Result<Manifests, Failure> {
+        let columns = IcebergColumns::new(table.current_schema(), table)
+            .map_err(|error| self.refuse(&error.to_string()))?;
+        Manifests::of(&self.allowed, snapshot, table, columns)
+    }
+
+    /// Commits a snapshot with the current rows, and without the delete files that apply to none.
+    pub(super) fn commit_same_rows(&self) -> Result<(), Failure> {
+        let swap = FileSwap {
+            intent: ChangeIntent {
+                operation: TableOperation::Optimize,
+                columns: Schema::empty(),
+                partition_by: Vec::new(),
+                named_partition_columns: Vec::new(),
+                needs_defaults: false,
+                description: Default::default(),
+                alteration: None,
+                location: None,
+            },
+            layout: LakeLayout { schema: Schema::empty(), partition_by: Vec::new() },
+            id: format!("tidewater-vacuum {}", storage::new_uuid()),
+            digest: 0,
+            reads_table: false,
+            removed: Default::default(),
+            added: Vec::new(),
+            statistics: WrittenStatistics(Vec::new()),
+        };
+        let send = |latest: Self| match latest.uuid() == self.uuid() {
+            true => Ok(latest.send_swap(&swap, self)?),
+            false => Err(Rejection::Redefined),
+        };
+        match commit(self, swap.record(), send) {
+            CommitOutcome::Applied => Ok(()),
+            CommitOutcome::NotApplied(Rejection::Failed(failure)) | CommitOutcome::Unknown(failure) => {
+                Err(failure)
+            }
+            CommitOutcome::NotApplied(_) => Err(self.refuse("has just been dropped or replaced")),
+        }
     }
 
     /// The table as the change leaves it, apart from its snapshots.
@@ -257,9 +318,11 @@ impl SwapTarget for IcebergWriter {
     fn send_swap(&self, swap: &FileSwap, opened: &Self) -> Result<Reply, Failure> {
         let table = self.metadata();
         let record = format!("{}={}", swap.id, swap.digest);
-        let mut snapshot =
-            NewSnapshot::new(table, self.parent(&swap.intent)?, self.location_of("metadata"), &self.allowed)
-                .write(swap, &opened.data_location())?;
+        crate::vacuum::check_not_abandoned(&storage::normalize(&opened.data_location())?, &swap.added)?;
+        let parent = self.parent(&swap.intent)?;
+        let uuid = self.own_files().new_manifest_uuid();
+        let mut snapshot = NewSnapshot::new(table, parent, self.location_of("metadata"), uuid, &self.allowed)
+            .write(self.manifests(table, parent)?, swap, &opened.data_location())?;
         snapshot["summary"][COMMITS_KEY] = record.as_str().into();
         if swap.reads_table {
             snapshot["summary"][READS_TABLE_KEY] = "true".into();
@@ -270,6 +333,9 @@ impl SwapTarget for IcebergWriter {
             snapshot["summary"][OPERATION_KEY] =
                 swap.intent.alteration.as_ref().map_or("REPLACE TABLE", operation_name).into();
             updates.extend(redefinition.iter().cloned());
+        }
+        if let (Some(Alteration::Restore(_)), Some(current)) = (&swap.intent.alteration, self.snapshot_id()) {
+            snapshot["summary"][RESTORED_FROM_KEY] = current.to_string().into();
         }
         let id = &snapshot["snapshot-id"];
         let mut branch = json!({"action": "set-snapshot-ref", "ref-name": MAIN_BRANCH, "type": "branch", "snapshot-id": id});
@@ -314,8 +380,8 @@ fn digest_in(properties: &HashMap<String, String>, id: &str) -> Option<i64> {
     records.find_map(|record| record.strip_prefix(id)?.strip_prefix('=')?.parse().ok())
 }
 
-/// DELETE, UPDATE and MERGE each have a level of isolation, which is serializable by default. The other operations have none,
-/// and are serializable if the table asks for that by name.
+/// DELETE, UPDATE and MERGE each have a level of isolation, which is serializable by default. The other changes of rows have none,
+/// and take the strictest of those. OPTIMIZE is serializable only if the table asks for that by name.
 fn is_serializable(table: &TableMetadata, operation: TableOperation) -> bool {
     let setting = |command: &str| {
         let level = table.properties().get(&format!("write.{command}.isolation-level"));
@@ -326,7 +392,8 @@ fn is_serializable(table: &TableMetadata, operation: TableOperation) -> bool {
         TableOperation::Delete => setting("delete").unwrap_or(true),
         TableOperation::Update => setting("update").unwrap_or(true),
         TableOperation::Merge => setting("merge").unwrap_or(true),
-        _ => ["delete", "update", "merge"].map(setting).contains(&Some(true)),
+        TableOperation::Optimize => ["delete", "update", "merge"].map(setting).contains(&Some(true)),
+        _ => ["delete", "update", "merge"].map(setting) != [Some(false); 3],
     }
 }
 

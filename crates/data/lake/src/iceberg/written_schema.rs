@@ -85,7 +85,12 @@ pub(super) fn new_table(intent: &ChangeIntent) -> Result<Value, String> {
         "partition-spec": {"spec-id": 0, "fields": partition_fields(intent, &fields)?},
         "properties": properties,
     });
-    intent.location.iter().for_each(|location| request["location"] = location.as_str().into());
+    if let Some(location) = &intent.location {
+        let absolute =
+            crate::storage::normalize(location).map_err(|it| format!("cannot be created: {}", it.message))?;
+        // The catalog has a working folder of its own, and may know only some spellings of a scheme.
+        request["location"] = if location.contains(":/") { location.clone() } else { absolute }.into();
+    }
     Ok(request)
 }
 

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use super::*;
 use crate::delta::{DeltaVacuum, DeltaWriter, LOG_FOLDER};
+use crate::description::now_ms;
 
 const OLD: &str = "old.parquet";
 const NEW: &str = "new.parquet";
@@ -71,16 +72,20 @@ impl VacuumTarget for Raced {
         self.table.take_census(census)
     }
 
-    fn expire(&mut self, census: &mut Census) -> Result<(), Failure> {
-        self.table.expire(census)
+    fn expire(&mut self, census: &mut Census, has_orphans: bool) -> Result<(), Failure> {
+        self.table.expire(census, has_orphans)
     }
 
-    fn has_unfenced_restores(&self) -> bool {
-        self.table.has_unfenced_restores()
+    fn new_tag(&self) -> Option<String> {
+        self.table.new_tag()
     }
 
-    fn end_restores(&mut self) -> Result<(), Failure> {
-        self.table.end_restores()
+    fn end_restores(&mut self, census: &mut Census) -> Result<(), Failure> {
+        self.table.end_restores(census)
+    }
+
+    fn own_files(&self) -> OwnFiles {
+        self.table.own_files()
     }
 
     fn catch_up(&mut self, census: &mut Census) -> Result<(), Failure> {

@@ -176,10 +176,11 @@ def erasure(lake, tag=None):
     (nested / f"{0:020}.json").unlink()
 
     kept = [stray("young.parquet", 2), stray(".hidden/a.parquet", 9), stray("notes.txt", 9), stray("../e2/a.parquet", 9)]
-    doomed = {path.absolute() for path in [*holders("ann"), folder / "inner/a.parquet"]}
+    kept.append(folder / "inner/a.parquet")
+    doomed = {path.absolute() for path in holders("ann")}
     planned = {Path(path) for path, _, action in lake.rows(f"VACUUM {t} DRY RUN") if action == "delete" and path.endswith(".parquet")}
     assert planned == doomed and all(path.exists() for path in doomed), (planned, doomed)
-    lake.run(f"VACUUM {t}", says="under three days old")
+    lake.run(f"VACUUM {t}", says="not known to be this table's): 3 ")
     assert not any(path.exists() for path in doomed) and all(path.exists() for path in kept)
     lake.check("e", ["who"], [("bob",)])
     lake.refuses(f"RESTORE {t} VERSION AS OF {first}", "")
