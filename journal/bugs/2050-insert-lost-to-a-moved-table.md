@@ -7,7 +7,7 @@ Bug 2050, found by an independent model tester who checked a record of requests 
 **Cause.** The replacement compared its inputs with the table at the new location. No commit checked that its name still led to its table.
 
 **Fix.** A statement that reads a name cannot move it. A fence in the old log would not do, since an insert can commit between that fence and the change of the name. Every commit resolves its name again, and starts
-again if it has moved. A move in the instant after that check has not read the table, so the insert simply counts as the earlier one. A name now also moves only after the new files are written.
+again if it has moved. A move in the instant after that check has not read the table, so the insert simply counts as the earlier one.
 
 **Test.** `a_change_follows_its_name_to_another_location` in `tools/reproductions/lake_definitions.py`.
 

@@ -131,7 +131,7 @@ impl CheckedQuery {
         }
         let unchanged = |text| LakeProgress::Done { text, has_new_rows: false };
         self.lake = match self.kind() {
-            _ if is_name_free && writer.exists() && self.adopts_table(path).await? => LakeProgress::Adopting,
+            _ if is_name_free && writer.exists() && self.adopts_table(&writer)? => LakeProgress::Adopting,
             _ if self.accepts_existing_table() && (writer.exists() || !is_name_free) => {
                 unchanged(format!("The table {name} exists, so nothing ran."))
             }
@@ -263,6 +263,10 @@ impl CheckedQuery {
             .await
             .map_err(Error::for_now)?;
         target.discard_staging().await;
+        if let Err(error) = self.check_name_unmoved(client).await {
+            written.discard().await;
+            return Err(error);
+        }
         let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &self.lake else {
             unreachable!("the statement has a lake table")
         };

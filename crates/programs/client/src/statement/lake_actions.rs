@@ -2,7 +2,9 @@
 
 use tidewater_lake::{CommitOutcome, LakeWriter, Rejection, VacuumReport, Verdict};
 use tidewater_sql::{StatementKind, TableName};
-use tidewater_types::{Alteration, Definition, Failure, NameAction, NameChange, ObjectKind};
+use tidewater_types::{
+    Alteration, Cause, Definition, Failure, FailureKind, NameAction, NameChange, ObjectKind,
+};
 
 use super::CheckedQuery;
 use crate::output::open_lake_table;
@@ -104,9 +106,15 @@ impl CheckedQuery {
             } else {
                 catalog.drop_namespace(&allowed, &given.name)
             };
-            if !outcome.as_ref().is_err_and(|failure| failure.kind == tidewater_types::FailureKind::Faults) {
-                pending.settle(outcome == Ok(true));
-            }
+            let outcome = match outcome {
+                // With IF EXISTS or IF NOT EXISTS, it does not matter whose request has taken effect.
+                Err(failure) if is_optional && failure.cause == Cause::Exists => Ok(true),
+                Err(failure) if failure.kind == FailureKind::Faults => {
+                    return Err(Error::CommitUnknown(failure.message));
+                }
+                outcome => outcome,
+            };
+            pending.settle(outcome == Ok(true));
             let why = if creates {
                 format!("the schema {name} exists already")
             } else {
@@ -134,12 +142,25 @@ fn drop_or_rename(writer: LakeWriter, name: String, to: Option<String>, is_optio
         let (true, LakeWriter::Iceberg(table)) = (writer.exists(), writer) else {
             return unchanged(format!("there is no table \"{name}\""), is_optional);
         };
+        let mut is_gone = false;
         record.publish(|| match table.drop_or_rename(to.as_deref()) {
             CommitOutcome::Applied => Ok(()),
+            // IF EXISTS asks only that the name is free afterwards.
+            CommitOutcome::Unknown(failure)
+                if failure.cause == Cause::Missing && is_optional && to.is_none() =>
+            {
+                is_gone = true;
+                Ok(())
+            }
             CommitOutcome::NotApplied(Rejection::Failed(failure)) => Err(failure.into()),
             CommitOutcome::NotApplied(other) => unreachable!("{other:?} is for commits"),
             CommitOutcome::Unknown(failure) => Err(Error::CommitUnknown(failure.message)),
         })?;
+        if is_gone {
+            return Ok(format!(
+                "There is no table {name} any more. Another client may have dropped or renamed it."
+            ));
+        }
         Ok(to.map_or(format!("Dropped {name}. Its files are still there."), |to| {
             format!("Renamed {name} to {to}.")
         }))

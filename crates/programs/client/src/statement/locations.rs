@@ -2,14 +2,16 @@
 
 use arrow::array::timezone::Tz;
 use arrow::compute::kernels::cast_utils::string_to_datetime;
-use tidewater_control::protocol::CatalogEntry;
+use arrow::datatypes::Schema;
+use tidewater_control::protocol::{CatalogEntry, change_conflict};
 use tidewater_datasource::TableSpec;
 use tidewater_lake::{LakeCatalog, LakeWriter, time_text};
 use tidewater_sql::{IfExists, StatementKind, TableName};
 use tidewater_types::{Definition, Failure, Moment, NameAction, NameChange};
 
 use super::CheckedQuery;
-use crate::names::{self, lasting_path};
+use crate::names::{self, Resolver, lasting_path};
+use crate::written_types::as_in_lake;
 use crate::{Client, PathAccess, PublicationRecord, Result, UTC};
 
 impl CheckedQuery {
@@ -105,6 +107,17 @@ impl CheckedQuery {
         let folder =
             |path: &str| TableSpec::parse(path).map(|spec| spec.path.trim_end_matches('/').to_owned());
         match (self.names.find(&name.joined())?, if_exists) {
+            // No commit to one table can depend on another, so a write to the old one could be lost.
+            (Some((_, CatalogEntry::Defined(Definition::Location(own)))), IfExists::Replace)
+                if folder(own) != folder(path)
+                    && self.sources().any(|(_, read)| read.is_some_and(|it| folder(it) == folder(own))) =>
+            {
+                Err(Failure::invalid(format!(
+                    "a statement that reads \"{name}\" cannot give it another LOCATION: stop its writers, create the table under \
+                     a new name, and then drop the old name and rename the new one"
+                ))
+                .into())
+            }
             (None, _) | (Some((_, CatalogEntry::Defined(Definition::Location(_)))), IfExists::Replace) => {
                 Ok(true)
             }
@@ -119,23 +132,42 @@ impl CheckedQuery {
         }
     }
 
-    /// Whether the statement only gives a name to the table that is at its LOCATION. The columns that it declares must be that table's.
-    pub(super) async fn adopts_table(&self, path: &str) -> Result<bool> {
+    /// Whether the statement only gives a name to the table that is at its LOCATION. That table must agree with all its clauses.
+    pub(super) fn adopts_table(&self, writer: &LakeWriter) -> Result<bool> {
         let is_replacing =
             matches!(self.kind(), StatementKind::CreateTable { if_exists: IfExists::Replace, .. });
-        if !self.remembers_path()
-            || is_replacing
-            || self.summary.declared_types.is_empty() && !self.accepts_existing_table()
-        {
+        let (LakeWriter::Delta(table), true, false) = (writer, self.remembers_path(), is_replacing) else {
+            return Ok(false);
+        };
+        if self.summary.declared_types.is_empty() && !self.accepts_existing_table() {
             return Ok(false);
         }
-        let names = |schema: &arrow::datatypes::Schema| {
-            std::collections::BTreeSet::from_iter(schema.fields().iter().map(|it| it.name().to_lowercase()))
+        let columns = Schema::new(Vec::from_iter(self.result_schema()?.fields().iter().map(as_in_lake)));
+        let partition_by = Vec::from_iter(
+            self.summary.partition_by.iter().map(|it| (it.column.clone(), it.transform.clone())),
+        );
+        table.check_adoption(&columns, &partition_by, &self.summary.description)?;
+        Ok(true)
+    }
+
+    /// Makes the statement start again if the remembered name of its table has come to mean another path, or none.
+    pub(super) async fn check_name_unmoved(&self, client: &Client) -> Result<()> {
+        let Some(name) = self.target_name() else { return Ok(()) };
+        let path_in = |names: &Resolver| {
+            Ok::<_, Failure>(match names.find(&name.joined())? {
+                Some((_, CatalogEntry::Defined(Definition::Location(path)))) => Some(path.clone()),
+                _ => None,
+            })
         };
-        let own = self.planner.renewed().describe_path(path, &self.environment.allowed).await?;
-        match names(&tidewater_nested::top_level(&own)) == names(&*self.result_schema()?) {
-            true => Ok(true),
-            false => Err(Failure::invalid("the table at that LOCATION has other columns: leave out the statement's, or use CREATE OR REPLACE").into()),
+        if self.given_path(&name)?.is_some() {
+            return Ok(());
+        }
+        let Some(bound) = path_in(&self.names)? else { return Ok(()) };
+        let mut latest = Resolver::new(&self.environment);
+        latest.learn(client, vec![name.joined()]).await?;
+        match path_in(&latest)? == Some(bound) {
+            true => Ok(()),
+            false => Err(change_conflict(&name.joined()).into()),
         }
     }
 

@@ -92,7 +92,7 @@ impl CheckedQuery {
         })
     }
 
-    fn given_path(&self, name: &TableName) -> Result<Option<String>, Failure> {
+    pub(super) fn given_path(&self, name: &TableName) -> Result<Option<String>, Failure> {
         self.environment.given_path(name)
     }
 
