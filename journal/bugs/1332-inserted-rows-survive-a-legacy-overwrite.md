@@ -13,3 +13,7 @@ Bug 1332, found by the model that fixed [bug 1329](rewritten-local-time-not-repl
 **Test.** `spark_replaces_a_local_time_partition_that_tidewater_added_to` in `tools/reproductions/lakes.py`.
 
 **Cost.** None.
+
+**A table without times.** An empty table shows no local times, so its first insert was not refused. It now is if the table's first or last commit names a Delta before 3.3. We did not refuse every table of another
+engine: `--output` takes no options, so it could never fill a table that a current Spark has created. A current Spark that has been set to log local times and to compare them as text leaves no trace of that in an
+empty table. `the_first_times_in_a_table_of_an_old_spark_need_a_stated_spelling` in `tools/reproductions/lake_definitions.py` shows the rule, with an edited log.

@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import re
 import shutil
 import time
 
@@ -457,6 +458,22 @@ def replacing_an_iceberg_table_keeps_the_properties_of_its_columns(folder):
         lost = sorted(properties.keys() - catalog.load_table("db.t").properties.keys())
         assert "owner.team" not in lost
         expect(not lost, f"the replacement removed {lost}")
+
+
+@case
+def the_first_times_in_a_table_of_an_old_spark_need_a_stated_spelling(folder):
+    """An empty table shows no local times, but its log names the Spark that will write them.
+
+    Bug: 1332
+    """
+    lake, row = Lake(folder / "lake"), "VALUES (1, TIMESTAMPTZ '2027-01-01 06:00:00Z')"
+    for name, release in ("old", "3.2.1"), ("new", "3.3.0"):
+        lake.run(f"CREATE TABLE {name} (n INT) PARTITIONED BY (at TIMESTAMPTZ)")
+        commit = folder / f"lake/{name}/_delta_log/{0:020}.json"
+        commit.write_text(re.sub('Tidewater/[^"]*', f"Apache-Spark/3.5.1 Delta-Lake/{release}", commit.read_text()))
+    lake.run(f"INSERT INTO new {row}")
+    expect("partition_times" in said(done := lake.attempt(f"INSERT INTO old {row}")), said(done))
+    lake.run(f"INSERT INTO t {row}; INSERT INTO old {row}", "--table", f"t={folder}/lake/old#partition_times=utc")
 
 
 if __name__ == "__main__":

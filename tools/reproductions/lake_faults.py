@@ -3,10 +3,12 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 from fixtures import services
 from fixtures.changing import Catalog, database
 from fixtures.keeping import ONE_WORKER, Lake, refusing, said
 from fixtures.services import s3
+from fixtures.sharing import spark_session
 from harness import case, expect, main, tidewater
 
 
@@ -105,6 +107,40 @@ def a_schema_whose_reply_is_lost_is_not_reported_as_refused(folder):
             catalog.answer = lose_one_reply
             expect((done := lake.attempt(f"{words} lake.new")).returncode == code, f"{words} gave {said(done)}")
             assert ("new" in lake.rows("SHOW SCHEMAS")) == words.startswith("CREATE")
+
+
+@case
+def another_engines_commit_that_has_lost_its_last_line_is_noticed(folder):
+    """A commit that was cut after a line is refused if Spark's checksum file or the metrics of `deltalake` count its files.
+
+    Bug: 1916
+    """
+    from deltalake import write_deltalake
+
+    lake = Lake(folder / "lake")
+    for _ in range(2):
+        write_deltalake(folder / "lake/rust", pa.table({"n": [1, 2], "day": [1, 2]}), partition_by=["day"], mode="append")
+    with spark_session(folder) as spark:
+        spark(f"CREATE TABLE delta.`{folder}/lake/spark` USING delta PARTITIONED BY (day) AS SELECT id AS n, id AS day FROM range(1, 3)")
+        spark(f"INSERT INTO delta.`{folder}/lake/spark` VALUES (1, 1), (2, 2)")
+    for name in ("rust", "spark"):
+        assert lake.rows(f"SELECT n FROM {name}") == ["1", "1", "2", "2"]
+        commit = folder / f"lake/{name}/_delta_log/{1:020}.json"
+        commit.write_text("\n".join(commit.read_text().splitlines()[:-1]))
+        expect("Restore" in (found := lake.rows(f"SELECT n FROM {name}")), f"the table of {name} gave {found}")
+
+
+@case
+def expired_keys_do_not_hide_the_table_that_a_folder_is_in(folder):
+    """A folder within a lake table is not read as plain files because one listing above it was refused.
+
+    Bug: 2250
+    """
+    with s3(folder) as proxy:
+        Lake("s3://lake/night").run("CREATE TABLE t AS SELECT 1 AS n; INSERT OVERWRITE t SELECT 2")
+        with refusing(proxy, "prefix=night/t/_delta_log/", 400):
+            done = tidewater("run", "SELECT n FROM t", "--table", "t=s3://lake/night/t/tidewater-*/*.parquet", *ONE_WORKER)
+        expect(done.returncode != 0, f"the outdated files gave {done.stdout}")
 
 
 if __name__ == "__main__":

@@ -273,7 +273,12 @@ fn table_roots(
 fn children_of(url: &S3Url, folder: &str) -> Result<Option<FolderListing>, Failure> {
     match url.list_children(folder) {
         Ok(children) => Ok(Some(children)),
-        Err(error) if error.kind == S3ErrorKind::Rejected => Ok(None),
+        // Keys that have expired say nothing about the policy.
+        Err(error)
+            if error.kind == S3ErrorKind::Rejected && error.to_string().contains(": AccessDenied)") =>
+        {
+            Ok(None)
+        }
         Err(error) => Err(error.into_client_failure()),
     }
 }

@@ -1,12 +1,14 @@
-//! Notices a commit of ours that has lost its last lines. What is left of it is valid, and would be read as all of it.
+//! Notices a commit that has lost its last lines. What is left of it is valid, and would be read as all of it.
 //!
-//! Each commit records its number of lines in its `commitInfo`, which is its first line and may have any key.
+//! Each commit of ours records its number of lines in its `commitInfo`, which is its first line and may have any key. `deltalake`
+//! counts the files of a write there, and Spark counts those of each version in a file beside the commit.
 
 use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use delta_kernel::Snapshot;
 use futures::stream::{self, BoxStream, StreamExt};
 use object_store::path::Path;
 use object_store::{
@@ -44,12 +46,38 @@ fn with_count(commit: &[u8]) -> Option<Vec<u8>> {
     Some([action.to_string().as_bytes(), &commit[first.len()..]].concat())
 }
 
+/// Returns the number of lines that a commit has at least, and the key that says so.
+fn fewest_lines(info: &Value) -> Option<(u64, &'static str)> {
+    const METRICS: &str = "operationMetrics";
+    let of_plain_write = || {
+        let is_plain = info["operation"] == "WRITE" && info["operationParameters"]["predicate"].is_null();
+        let count = |key: &str| info[METRICS][key].as_u64().filter(|_| is_plain);
+        Some((
+            count("num_added_files")?.saturating_add(count("num_removed_files")?).saturating_add(1),
+            METRICS,
+        ))
+    };
+    info[LINES].as_u64().map(|it| (it, LINES)).or_else(of_plain_write)
+}
+
+/// Compares the number of files that the log gives a version with that in its checksum file, if it has one.
+pub(super) fn check_totals(snapshot: &Snapshot, files: usize) -> Result<(), String> {
+    match snapshot.get_file_stats_if_present().map(|it| it.num_files()) {
+        Some(counted) if counted != files as i64 => Err(format!(
+            "its log has {files} files, but {:020}.crc counts {counted}, so a commit may have lost lines. Restore the log, or delete \
+             its .crc files to go on",
+            snapshot.version()
+        )),
+        _ => Ok(()),
+    }
+}
+
 pub(super) fn check_count(commit: &[u8], version: u64) -> Result<(), Failure> {
     let first = lines_of(commit).next().and_then(|line| serde_json::from_slice::<Value>(line).ok());
     let found = lines_of(commit).count() as u64;
-    match first.and_then(|action| action["commitInfo"][LINES].as_u64()) {
-        Some(written) if found < written => Err(Failure::data(format!(
-            "the file of commit {version} has only {found} of its {written} lines. Restore it, or take {LINES} out of its \
+    match first.and_then(|action| fewest_lines(&action["commitInfo"])) {
+        Some((written, key)) if found < written => Err(Failure::data(format!(
+            "the file of commit {version} has only {found} of its {written} lines. Restore it, or take {key} out of its \
              first line to go on without the others"
         ))),
         _ => Ok(()),

@@ -123,7 +123,22 @@ impl DeltaWriter {
         Ok(times)
     }
 
-    /// Refuses to choose the spelling of a new time if the table has local times in files that are not `overwritten`.
+    /// Names the Spark with a Delta before 3.3 that has made the table's first or its last commit, if one has.
+    fn writer_of_local_times(&self, snapshot: &SnapshotRef) -> Result<Option<String>, Failure> {
+        let is_old = |engine: &&str| {
+            let release = || {
+                let mut numbers =
+                    engine.split_once("Delta-Lake/")?.1.split('.').map(|it| it.parse::<u32>().ok());
+                Some((numbers.next()??, numbers.next()??))
+            };
+            release().is_some_and(|it| it < (3, 3))
+        };
+        let commits = [self.table.commit_info(snapshot.version())?, self.table.commit_info(0)?];
+        Ok(commits.iter().filter_map(|info| info["engineInfo"].as_str()).find(is_old).map(String::from))
+    }
+
+    /// Refuses to choose the spelling of a new time if the table has local times in files that are not `overwritten`, or has no times
+    /// yet and a writer that logs local ones.
     pub(super) fn check_local_times(
         &self,
         snapshot: &SnapshotRef,
@@ -139,13 +154,22 @@ impl DeltaWriter {
                 continue;
             }
             let mut values = BTreeSet::new();
+            let mut has_times = false;
             let collect = |file: &ScanFile| {
+                has_times |= file.partition_values.get(name).is_some_and(|it| !it.is_empty());
                 if !overwritten.contains_key(&file.path) {
                     values.extend(file.partition_values.get(name).cloned());
                 }
                 Ok(false)
             };
             self.select_files(snapshot, collect, drop).map_err(|error| self.table.failure(error))?;
+            if !has_times && let Some(writer) = self.writer_of_local_times(snapshot)? {
+                return Err(self.refuse(&format!(
+                    "has been written by {writer}, which logs the times of \"{name}\" without an offset, and would keep those with \
+                     one when it overwrites their partition. If it still does that, change the table in SQL, with a path such as \
+                     PATH#writer_zone=UTC&partition_times=local. Otherwise give partition_times=utc for the first rows"
+                )));
+            }
             for time in &values {
                 if !is_in_unknown_zone(time, || is_from_delta_rs.clone())? {
                     continue;

@@ -292,6 +292,8 @@ fn list_files(
     let superseded = table.superseded_spellings(snapshot, &logged_paths)?;
     let mut logged_paths = logged_paths.iter();
     files.retain(|_| logged_paths.next().is_some_and(|path| !superseded.contains(path)));
+    super::counted_commits::check_totals(snapshot, files.len())
+        .map_err(|why| Failure::data(format!("the Delta table {}: {why}", table.name)))?;
     files.sort_by_cached_key(InputFile::name);
     match files.windows(2).find(|pair| pair[0].location == pair[1].location) {
         Some(pair) => {

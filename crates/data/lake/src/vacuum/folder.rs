@@ -41,6 +41,10 @@ impl TableFolder {
         Ok(Self { s3: S3Url::parse(&root)?, root, allowed: allowed.clone() })
     }
 
+    pub fn is_local(&self) -> bool {
+        self.s3.is_none()
+    }
+
     fn locate(&self, path: &str) -> String {
         format!("{}/{path}", self.root)
     }

@@ -209,7 +209,11 @@ impl Vacuum {
             outcome = self.settle_restorable(outcome, &mut report)?;
             self.earlier_tags.extend(self.tag.take());
         }
-        outcome.and_then(|()| self.folder.remove_tags(&self.earlier_tags)).map(|()| report)
+        // After a failure in S3, a deletion may yet arrive, and a reader must then find the copy.
+        if outcome.is_ok() || self.folder.is_local() {
+            outcome = outcome.and(self.folder.remove_tags(&self.earlier_tags));
+        }
+        outcome.map(|()| report)
     }
 
     fn remove_files(&mut self, report: &mut VacuumReport) -> Result<(), Failure> {
