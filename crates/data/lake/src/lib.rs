@@ -30,6 +30,7 @@ pub use self::change::{ChangeIntent, FileSwap, LakeLayout, LakeWriter};
 pub use self::commit::{CommitOutcome, Rejection};
 pub use self::description::{HistoryEntry, time_text};
 pub use self::kept_definition::keeps_definition;
+pub use self::own_files::{data_folder_nonce, data_folder_start};
 pub use self::row_balance::RowBalance;
 pub use self::vacuum::{FileTally, Vacuum, VacuumReport, Verdict};
 pub use self::written_statistics::WrittenStatistics;

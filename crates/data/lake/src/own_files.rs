@@ -26,8 +26,18 @@ impl Digits {
     fn spell(self, number: u64) -> String {
         let radix = u64::from(self.radix);
         let digit = |place| char::from_digit((number / radix.pow(place) % radix) as u32, self.radix);
-        (0..self.count as u32).filter_map(digit).collect()
+        (0..self.count as u32).rev().filter_map(digit).collect()
     }
+}
+
+/// The start of the name of the data folder with this nonce, in any table.
+pub fn data_folder_start(nonce: u64) -> String {
+    format!("{FOLDER_PREFIX}{}", NONCE.spell(nonce))
+}
+
+/// Returns a nonce that gives a data folder's name.
+pub fn data_folder_nonce(name: &str) -> Option<u64> {
+    u64::from_str_radix(name.strip_prefix(FOLDER_PREFIX)?.get(..NONCE.count)?, NONCE.radix).ok()
 }
 
 /// Returns the folder of one of Tidewater's writes that a path is in, whichever table that was for.
@@ -47,7 +57,7 @@ impl OwnFiles {
 
     /// Names a folder of data files. The caller may append to that name.
     pub fn folder_name(&self, nonce: u64) -> String {
-        self.with_hash(&format!("{FOLDER_PREFIX}{}", NONCE.spell(nonce)), FOLDER_HASH)
+        self.with_hash(&data_folder_start(nonce), FOLDER_HASH)
     }
 
     /// Returns the UUID for the names of one snapshot's manifests and manifest list.
@@ -86,6 +96,10 @@ impl OwnFiles {
 fn a_name_holds_only_for_the_table_that_it_was_made_for() {
     let [own, other] = ["own", "other"].map(OwnFiles::of);
     let (folder, uuid) = (own.folder_name(7), own.new_manifest_uuid());
+    assert_eq!(
+        data_folder_nonce(&own.folder_name(u64::MAX)).map(|it| own.folder_name(it)),
+        Some(own.folder_name(u64::MAX))
+    );
     let paths = [
         format!("{folder}/day=1/a.parquet"),
         format!("data/{folder}-more/a.parquet"),

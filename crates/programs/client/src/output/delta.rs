@@ -231,15 +231,13 @@ impl DeltaTable {
             return Err(published_before(&self.shown()));
         }
         let name = folder.file_name().expect("it is in the table").to_string_lossy();
-        let number =
-            name.strip_prefix(DATA_FOLDER_PREFIX).and_then(|it| u64::from_str_radix(it.get(..16)?, 16).ok());
-        let number =
-            number.ok_or_else(|| Failure::internal(format!("{name} is not the name of a data folder")))?;
+        let number = tidewater_lake::data_folder_nonce(&name)
+            .ok_or_else(|| Failure::internal(format!("{name} is not the name of a data folder")))?;
         permit.obtain(&self.shown(), [number, 0], |earlier| self.has_files_of(earlier))
     }
 
     fn has_files_of(&self, attempt: Ticket) -> Result<bool> {
-        let start = format!("{DATA_FOLDER_PREFIX}{:016x}", attempt.folder);
+        let start = tidewater_lake::data_folder_start(attempt.folder);
         Ok(match S3Url::parse(&self.path.to_string_lossy())? {
             Some(table) => !table.list_prefix(table.join(&start).key())?.is_empty(),
             None => children(&self.path)?.iter().any(|name| name.starts_with(&start)),
