@@ -62,6 +62,21 @@ def a_request_that_found_nothing_to_do_never_does_anything(folder):
 
 
 @case
+def without_a_cluster_a_drop_that_found_no_table_drops_no_later_one(folder):
+    """The catalog's folder keeps its receipt, since there is no table to do so.
+
+    Bug: 2040
+    """
+    db = Database(folder, ["--catalog", f"lake={folder}/lake", "--workers", 1, "--memory", "128MiB"])
+    drop = "DROP TABLE IF EXISTS lake.night.t", "--request-id", "drop"
+    db.run(*drop)
+    db.run("CREATE TABLE lake.night.t AS SELECT 7 AS n")
+    db.run(*drop)
+    expect((done := db.attempt("SELECT n FROM lake.night.t")).returncode == 0, f"the retry has dropped the table: {said(done)}")
+    assert db.rows("SHOW SCHEMAS IN lake") == ["default", "night"]
+
+
+@case
 def a_retry_leaves_a_table_alone_that_was_made_again(folder):
     """That holds for every kind of change, and also if the client died between its commit and its report.
 

@@ -11,6 +11,7 @@ mod commit;
 pub mod delta;
 mod description;
 mod iceberg;
+mod idle_requests;
 mod kept_definition;
 mod own_files;
 mod row_balance;

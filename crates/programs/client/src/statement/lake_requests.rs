@@ -5,8 +5,9 @@
 
 use tidewater_control::protocol::{CatalogEntry, ClaimState, PublicationStep, RequestRecord, RequestState};
 use tidewater_datasource::LakeVersion;
+use tidewater_lake::LakeCatalog;
 use tidewater_sql::StatementKind;
-use tidewater_types::{Cause, Definition, Failure, TableOperation};
+use tidewater_types::{Alteration, Cause, Definition, Failure, TableOperation};
 
 use super::CheckedQuery;
 use crate::output::{commit_id, open_lake_table};
@@ -31,11 +32,24 @@ pub(super) fn unnamed(name: &str, cause: &Error) -> Error {
 }
 
 impl CheckedQuery {
-    /// Returns the digest that the table at `path` has recorded with the request's id.
+    /// The catalog of the table that it drops, which keeps the receipt if there is no such table.
+    fn catalog_of_drop(&self) -> Option<LakeCatalog> {
+        let is_drop = matches!(self.kind(), StatementKind::Alter { alteration: Alteration::Drop { .. }, .. });
+        self.environment.catalog_of(&self.target_name().filter(|_| is_drop)?).cloned()
+    }
+
+    /// Returns the digest that the table at `path`, or its catalog, has recorded with the request's id.
     pub(super) async fn receipt_in(&self, path: &str) -> Result<Option<i64>> {
-        let id = commit_id(self.identity.id);
-        let table = open_lake_table(path, &self.environment.allowed).await?;
-        run_blocking(move || table.map_or(Ok(None), |table| Ok(table.recorded(&id)?))).await
+        let (id, allowed, catalog) =
+            (self.identity.id, self.environment.allowed.clone(), self.catalog_of_drop());
+        let table = open_lake_table(path, &allowed).await?;
+        run_blocking(move || {
+            match (table.map_or(Ok(None), |table| table.recorded(&commit_id(id)))?, catalog) {
+                (None, Some(catalog)) => Ok(catalog.idle_request(&allowed, id)?),
+                (recorded, _) => Ok(recorded),
+            }
+        })
+        .await
     }
 
     /// Like [`Self::receipt_in`], for a request that has succeeded without a commit.
@@ -125,13 +139,21 @@ impl CheckedQuery {
     }
 
     /// Comes before a request succeeds without a commit, since a retry might otherwise find something to do. Returns false
-    /// if the cluster keeps no record of it.
+    /// if nothing keeps a record of it.
     pub(super) async fn record_nothing_to_do(&self) -> Result<bool> {
         let Some(claim) = &self.claim else { return Ok(false) };
-        if claim.recorded().await?.is_none() {
+        let (digest, catalog) = (self.digest(), self.catalog_of_drop());
+        if catalog.is_none() && claim.recorded().await?.is_none() {
             return Ok(false);
         }
-        self.ask_for(NOTHING_TO_DO, self.digest().to_le_bytes()).await?;
+        self.ask_for(NOTHING_TO_DO, digest.to_le_bytes()).await?;
+        if let Some(catalog) = catalog {
+            let (id, allowed) = (self.identity.id, self.environment.allowed.clone());
+            let recording = run_blocking(move || Ok(catalog.record_idle_request(&allowed, id, digest)?));
+            recording
+                .await
+                .map_err(|error| Error::CommitUnknown(format!("there is no table to drop, but {error}")))?;
+        }
         claim.ask(PublicationStep::Confirm).await.map(|_| true)
     }
 
