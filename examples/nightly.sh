@@ -5,7 +5,8 @@
 # running or has succeeded. It starts another if that job failed, or if the day's files or the query have changed,
 # and then replaces the saved and the exported totals. Do not run it twice at once for one day.
 #
-# It exits as `tidewater run` does. After 1, 3 or 4, run it again later. After 2, fix the request or its input first.
+# It exits as `tidewater run` does. After 1, 3 or 4, run it again later. Scans that have not come yet give 4. After 2, fix
+# the request first.
 set -euo pipefail
 
 day=${1:?"usage: nightly.sh YYYY-MM-DD"}

@@ -245,15 +245,16 @@ def with_numbers(db, rows):
 
 @case
 def a_request_whose_id_is_open_is_not_shown_as_failed(folder):
-    """The failure of a job that is only a step does not settle its request, whose retry then succeeds.
+    """The failure of a job that is only a step does not settle its request, whose retry may still succeed.
 
     Bug: 2666
     """
-    failing = "SELECT count(DISTINCT md5(repeat(CAST(i AS STRING), 300))) FROM numbers"
+    endless = "SELECT max(md5(CAST(a.i * numbers.i AS STRING))) AS n, 0 AS k FROM numbers JOIN numbers AS a ON a.i % 9 = numbers.i % 9"
+    merge = f"MERGE INTO t USING ({endless}) x ON t.k = x.k WHEN MATCHED THEN UPDATE SET n = x.n"
     with database(folder) as plain:
-        db = with_numbers(plain, 6_000_000)
-        db.run("CREATE TABLE t AS SELECT 0 AS n")
-        with started(db.flags, f"UPDATE t SET n = ({failing})", "--request-id", "night", "--time-limit", "2s") as client:
+        db = with_numbers(plain, 300_000)
+        db.run("CREATE TABLE t AS SELECT '' AS n, 0 AS k")
+        with started(db.flags, merge, "--request-id", "night", "--time-limit", "10s") as client:
             wait(lambda: listed(db, "running") or client.poll() is not None, "a job")
             assert client.poll() is None, client.stderr.read()
         [step] = wait(lambda: listed(db, "failed"), "its time limit")

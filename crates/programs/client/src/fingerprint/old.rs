@@ -1,5 +1,5 @@
 //! The fingerprints of releases up to 0.3.1. What those recorded can be compared only by computing the same digests, so
-//! nothing here may change. A cluster that is not finalized keeps only these, and a change to a lake table records them.
+//! nothing here may change. Requests from before format 14 have only these, and a change to a lake table records them.
 
 use tidewater_control::protocol::{
     BoundInputs, CatalogVersion, InputDetails, InputFingerprint, RequestFingerprint,
