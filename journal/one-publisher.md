@@ -25,6 +25,9 @@ if they have an intent record. Its rename fails if the folder has rows, so any r
 | Undo the swaps | Once the record exists, a retry or another writer may already have gone on from it |
 | **Finish the replacement** | Chosen, for a record of the reader's own user. The code is the writer's, which the planner process hands to the listing |
 
+Our first version let a query finish any such record. That made a reader a cause of loss: an operator who had corrected an unswapped partition by hand
+would have lost the correction to the next query. So the record has a digest of the old files, and a query or a clean-up goes on only if those are untouched.
+
 ## What was left
 
 A script may copy a folder to a table in one statement, and overwrite the folder from that table in the next. Only a statement's own input is compared, so

@@ -9,7 +9,7 @@ import subprocess
 from fixtures.changing import said
 from fixtures.retrying import BY_DAY, killed_at, rows, run
 from fixtures.services import s3
-from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
 from output import stopped_at
 
 FORMATS = "parquet", "delta"
@@ -162,6 +162,23 @@ def a_late_delivery_minds_only_its_own_partitions(folder):
                 os.utime(path, (4e9, 4e9))
             done = out.attempt("late", 1, 3)
             expect((done.returncode, out.rows()) == (0, ["1,late", "2,other", "3,late", "4,other"]), f"{kind}: {out.rows()}, {said(done)}")
+
+
+@case
+def a_late_delivery_with_one_changed_partition_writes_none(folder):
+    """It spares a later request's rows and an append, also in a partition that did not exist when it began."""
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in FORMATS:
+            for day in 2, 3:
+                out = Output(folder, cluster, kind, day)
+                out.write("old", 1, 2)
+                out.begin("late", 1, 2, 3)
+                if (kind, day) == ("delta", 2):
+                    ok(run(folder, "SELECT 2 AS day, 'added' AS v", "--output", out.path))
+                else:
+                    out.write("later", day)
+                before, done = out.rows(), out.attempt("late", 1, 2, 3)
+                expect((done.returncode, out.rows()) == (1, before), f"{out.name}: {out.rows()}, {said(done)}")
 
 
 @case
@@ -331,6 +348,44 @@ def an_output_that_was_emptied_or_removed_needs_a_new_request_id(folder):
             expect(done.returncode == 4 and "new request id" in done.stderr and not list(root.rglob("*.parquet")), f"{name}: {said(done)}")
             ok(export("copy", "old"))
             ok(export("out", "new"))
+
+
+@case
+def both_releases_write_safely_until_the_cluster_is_finalized(folder):
+    """Each confirms the other's receipts and spares its corrections. After that, an older id is confirmed by its receipt or refused."""
+    old = released("0.4.0")
+
+    @contextlib.contextmanager
+    def client(binary):
+        own, options.binary = options.binary, binary
+        yield
+        options.binary = own
+
+    with local_cluster(folder, workers=1, binary=old):
+        pass
+    with local_cluster(folder, workers=1) as cluster:
+        outputs = [Output(folder, cluster, kind, "t") for kind in FORMATS]
+        for out in outputs:
+            for number, (first, second) in enumerate([(old, options.binary), (options.binary, old)]):
+                with client(first):
+                    out.write(f"done{number}")
+                    out.begin(f"late{number}")
+                with client(second):
+                    out.write(f"fix{number}")
+                for binary in first, second:
+                    with client(binary):
+                        out.write(f"done{number}")
+                        out.attempt(f"late{number}")
+                    expect(out.rows() == [f"1,fix{number}"], f"{out.name}, {binary}: {out.rows()}")
+            out.begin("retried")
+            out.write("retried")
+            out.begin("spanning", 2)
+            with client(old):
+                out.begin("older")
+        ok(tidewater("cluster", "finalize", *cluster))
+        for out in outputs:
+            codes = [out.attempt(*request).returncode for request in [("done0",), ("older",), ("spanning", 2)]]
+            expect((codes, out.rows()) == ([0, 1, 0], ["1,retried", "2,spanning"]), f"{out.name}: {codes}, and {out.rows()}")
 
 
 if __name__ == "__main__":

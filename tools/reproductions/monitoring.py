@@ -342,7 +342,7 @@ def a_night_that_runs_again_does_not_bring_back_erased_shipments(folder):
 
 @case
 def a_statement_that_writes_nothing_does_not_end_an_alert(folder):
-    """An alert stays after a superseded retry, or a change that commits nothing.
+    """An alert stays after a retry that finds its receipt, or a change that commits nothing.
 
     Bug: 1032
     """
@@ -350,7 +350,7 @@ def a_statement_that_writes_nothing_does_not_end_an_alert(folder):
     failing = "SELECT 2 AS k, 1 // z AS v FROM 'bad.csv'"
     with local_cluster(folder, workers=1) as cluster, gateway(folder, cluster) as fetch:
         flags = "--output", "retried", "--partition-by", "k", "--replace-partitions", "--output-format=parquet", *cluster
-        ok(run(folder, "SELECT 1 AS k, 1 AS v", "--detach", "--request-id", "a", *cluster))
+        ok(run(folder, "SELECT 1 AS k, 1 AS v", *flags, "--request-id", "a"))
         ok(run(folder, "SELECT 1 AS k, 2 AS v", *flags, "--request-id", "b"))
         assert run(folder, failing, *flags).returncode == 1
         changes = {"deleted": "DELETE FROM t WHERE k = 99", "optimized": "OPTIMIZE t", "control": "SELECT * FROM t"}

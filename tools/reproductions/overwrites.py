@@ -15,7 +15,7 @@ from fixtures.racing import started
 from fixtures.retrying import PLAIN_BY_DAY
 from fixtures.services import s3
 from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
-from output import killed_at_swap, stopped_at
+from output import export_later, killed_at_swap, stopped_at
 
 SPARK = "--dialect", "spark"
 DYNAMIC = "SET spark.sql.sources.partitionOverwriteMode=dynamic; "
@@ -102,6 +102,19 @@ def an_overwrite_that_is_refused_at_its_swap_is_one_failure_of_its_folder(folder
         found = sorted((job["output"], job["state"]) for job in jobs(db))
         expect(found == [(str(folder / name), "failed") for name in "tu"], f"the list has {found}")
         expect(not list(folder.glob(".tidewater-*")), "a staging folder was left")
+
+
+@case
+def a_write_to_a_plain_folder_reports_its_job(folder):
+    """`--report` has the rows of a script's last statement.
+
+    Bug: 2637
+    """
+    with spark(folder) as db:
+        create(db, "t")
+        db.run("SELECT 1; INSERT OVERWRITE t SELECT id, 1 FROM range(3)", "--report=report.json")
+    report = json.loads((folder / "report.json").read_text())
+    expect((report["state"], report["output"]["rows"]) == ("succeeded", 3), f"the report is {report}")
 
 
 @case
@@ -243,6 +256,19 @@ def a_query_sees_all_of_an_interrupted_overwrite_or_none(folder):
             before, done = days_on_disk(table), db.attempt(f"SELECT n FROM {table.name}", "--format=csv")
             found = None if "half replaced" in done.stderr else done.stdout.split()[1:]
             expect(found == wanted and days_on_disk(table) == before, f"after {swaps} swaps: {found}, {said(done)}")
+
+
+@case
+def a_query_does_not_undo_a_correction_by_hand(folder):
+    """It finishes no replacement whose partitions another program has changed since. Nor does the clean-up of another export."""
+    with spark(folder) as db:
+        for day in 1, 2, 3:
+            interrupt_a_night(db, table := create(db, f"t{day}"))
+            shutil.rmtree(table / f"day={day}", ignore_errors=True)
+            parquet(table / f"day={day}/fix.parquet", n=[9])
+            before, done = days_on_disk(table), db.attempt(f"SELECT * FROM {table.name}")
+            export_later(folder)
+            expect("half replaced" in done.stderr and days_on_disk(table) == before, f"day {day}: {days_on_disk(table)}, {said(done)}")
 
 
 @case

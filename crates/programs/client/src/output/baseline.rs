@@ -126,6 +126,11 @@ pub(super) fn key_of(partition: &Path) -> u32 {
     partition.iter().fold(0, of_level) as u32
 }
 
+/// Changes whenever a file of an innermost partition does, but not when the partition is moved.
+pub(super) fn digest_of_files(partition: &Path) -> io::Result<u32> {
+    Ok(read_partition(partition, Path::new(""))?.0.unwrap_or_default())
+}
+
 /// Returns the digest of a partition's own files, if it has any, and the partitions below it.
 fn read_partition(table: &Path, partition: &Path) -> io::Result<(Option<u32>, Vec<PathBuf>)> {
     let (mut digest, mut below) = (None, Vec::new());

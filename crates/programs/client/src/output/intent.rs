@@ -3,6 +3,7 @@
 //! ```text
 //! PARENT/TABLE/.tidewater-replacing/RECEIPT.pending/                   the receipt to leave at the end
 //! PARENT/TABLE/.tidewater-replacing/STAGING/PARTITION/FILE.CHECKSUM/   each new file
+//! PARENT/TABLE/.tidewater-replacing/old-DIGEST/                        the files that are to be replaced
 //! PARENT/STAGING/replacing/TABLE/PARTITION/FILE                        the new partition, and after its swap the old one
 //! ```
 //!
@@ -23,7 +24,9 @@ use rustix::fs::RenameFlags;
 use tidewater_datasource::{INTENT_RECORD, recorded_paths};
 use tidewater_export::STAGING_PREFIX;
 use tidewater_sys::sync_folder;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::baseline::digest_of_files;
 use super::checksums;
 use super::partitions::{rename, visible_children};
 use super::receipts::{Receipts, TableLock, entries_of, if_found};
@@ -61,14 +64,16 @@ pub(super) fn finish_if_interrupted(lock: &TableLock) -> io::Result<Vec<PathBuf>
     }
 }
 
-/// Like [`finish_if_interrupted`], for a client that nobody has asked to write to the table. It follows no other user's record, and
-/// fails if the table is locked. Returns whether the record has gone.
+/// Like [`finish_if_interrupted`], for a client that nobody has asked to write to the table. It follows no other user's record, and none
+/// whose partitions anyone has changed since, as in a rollback by hand. It fails if the table is locked. Returns whether the record has gone.
 pub(crate) fn finish_own_replacement(table: &Path) -> io::Result<bool> {
-    let table = &table.canonicalize()?;
-    if table.join(INTENT_RECORD).symlink_metadata()?.uid() != rustix::process::geteuid().as_raw() {
-        return Ok(false);
-    }
-    Ok(finish_if_interrupted(&TableLock::try_acquire(table)?)?.is_empty())
+    let lock = TableLock::try_acquire(&table.canonicalize()?)?;
+    let Some(intent) = Intent::read(lock.table())? else { return Ok(true) };
+    let record = table.join(INTENT_RECORD);
+    Ok(record.symlink_metadata()?.uid() == rustix::process::geteuid().as_raw()
+        && record.join(intent.name_of_old_files()?).try_exists()?
+        && intent.is_all_staged_or_swapped()?
+        && finish_if_interrupted(&lock)?.is_empty())
 }
 
 /// Like [`roll_forward`], for whoever has held the lock since the record's commit. It knows that a table without partitions
@@ -132,6 +137,27 @@ impl Intent {
             .try_fold(true, |all, (partition, files)| Ok(all && has_only(&staged.join(partition), files)?))
     }
 
+    fn is_all_staged_or_swapped(&self) -> io::Result<bool> {
+        self.partitions.iter().try_fold(true, |all, (partition, files)| {
+            Ok(all
+                && (has_only(&self.staged().join(partition), files)?
+                    || has_names(&self.table.join(partition), files)?))
+        })
+    }
+
+    /// Names the files that are replaced. It is the same before and after each swap.
+    fn name_of_old_files(&self) -> io::Result<String> {
+        let mut all = 0;
+        for (partition, files) in &self.partitions {
+            let (staged, target) = (self.staged().join(partition), self.table.join(partition));
+            let old = if has_only(&staged, files)? { target } else { staged };
+            // A link's files are not deleted, and the same names have the same rows.
+            let digest = if old.is_symlink() || has_only(&old, files)? { 0 } else { digest_of_files(&old)? };
+            all = xxh3_64_with_seed(&digest.to_le_bytes(), all);
+        }
+        Ok(format!("old-{all:016x}"))
+    }
+
     /// Makes the staged partitions durable, and writes the record in the folder that they have left, so that the commit uses
     /// up the attempt's ticket. Returns its path, for [`Self::commit`].
     pub fn prepare(&self, receipts: &[String], staging: &StagingFolder) -> io::Result<PathBuf> {
@@ -142,7 +168,7 @@ impl Intent {
             chown(&draft, Some(user), None)?;
         }
         let mut leaves = Vec::from_iter(receipts.iter().map(|name| draft.join(name)));
-        leaves.extend([draft.join(&self.staging), self.staged()]);
+        leaves.extend([draft.join(self.name_of_old_files()?), draft.join(&self.staging), self.staged()]);
         for (partition, files) in &self.partitions {
             let folder = draft.join(&self.staging).join(partition);
             leaves

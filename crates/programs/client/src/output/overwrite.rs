@@ -5,7 +5,7 @@ use std::path::Path;
 use tidewater_datasource::is_catalog_data_file;
 use tidewater_types::Failure;
 
-use super::partitions::{belongs_to_table, mount_point_below, unusable};
+use super::partitions::{belongs_to_table, is_folder, mount_point_below, unusable};
 use super::receipts::{entries_of, if_found};
 
 /// Refuses a folder that has anything but data files and partitions, at any depth. An empty variable easily names a folder far above
@@ -30,7 +30,7 @@ pub(super) fn check_overwritable(folder: &Path, shown: &Path) -> Result<(), Fail
         for entry in entries_of(&partition).map_err(|error| unusable(&partition, &error))? {
             let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
             let relative = path.strip_prefix(folder).expect("it is below the folder");
-            if !if_found(path.metadata()).map_err(|it| unusable(&path, &it))?.is_some_and(|it| it.is_dir()) {
+            if !is_folder(&path)? {
                 if is_catalog_data_file(relative) {
                     let file = shown.join(relative);
                     return Err(belongs_to_table(&file.display(), "part of a table that a catalog manages"));

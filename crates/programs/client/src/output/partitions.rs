@@ -281,10 +281,10 @@ fn list_folders(table: &Path, columns: &[Field]) -> Result<Folders, Failure> {
         }
     }
     // One partition is enough to show that the table has further partition columns.
-    if let Some(first) = level.values().next()
-        && let Some((_, path)) = children(first)?.iter().find(|(_, path)| path.is_dir())
-    {
-        return Err(refuse(path, "is a further level of folders"));
+    for (_, path) in level.values().next().map_or(Ok(Vec::new()), |first| children(first))? {
+        if is_folder(&path)? {
+            return Err(refuse(&path, "is a further level of folders"));
+        }
     }
     outer_levels.append(&mut level);
     Ok(outer_levels)
@@ -294,7 +294,8 @@ fn list_folders(table: &Path, columns: &[Field]) -> Result<Folders, Failure> {
 pub(super) fn check_not_table_format<'a>(folders: impl IntoIterator<Item = &'a Path>) -> Result<(), Failure> {
     let mut checked = BTreeSet::new();
     for folder in folders {
-        let real = folder.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_else(|| folder.into());
+        let nearest = folder.ancestors().find_map(|it| if_found(it.canonicalize()).transpose());
+        let real = nearest.unwrap_or_else(|| Ok(folder.into())).map_err(|error| unusable(folder, &error))?;
         for root in real.ancestors().take_while(|root| checked.insert(root.to_path_buf())) {
             if let Some(format) = table_format_at(root).map_err(|error| unusable(root, &error))? {
                 return Err(belongs_to_table(&root.display(), format));
@@ -307,7 +308,7 @@ pub(super) fn check_not_table_format<'a>(folders: impl IntoIterator<Item = &'a P
 /// Refuses to replace a folder that has more than the files of one partition, or that cannot be moved.
 pub(super) fn check_replaceable(partition: &Path, replacement: &Path) -> Result<(), Failure> {
     for (_, path) in visible_children(partition).map_err(|error| unusable(partition, &error))? {
-        if path.is_dir() {
+        if is_folder(&path)? {
             return Err(Failure::invalid(format!("{} is a further level of folders", path.display())));
         } else if is_catalog_data_file(&path) {
             return Err(belongs_to_table(&path.display(), "part of a table that a catalog manages"));
@@ -377,6 +378,11 @@ pub(super) fn belongs_to_table(path: &dyn Display, format: &str) -> Failure {
 
 pub(super) fn unusable(path: &Path, error: &io::Error) -> Failure {
     Failure::unusable_path(error, format!("{} cannot be used: {error}", path.display()))
+}
+
+/// This follows a link.
+pub(super) fn is_folder(path: &Path) -> Result<bool, Failure> {
+    Ok(if_found(path.metadata()).map_err(|error| unusable(path, &error))?.is_some_and(|it| it.is_dir()))
 }
 
 pub(super) fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {

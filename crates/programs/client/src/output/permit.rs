@@ -117,10 +117,11 @@ impl Permit {
     }
 }
 
+/// Copies of `examples/nightly.sh` start a new request when they read "has been fetched or replaced".
 pub(super) fn published_before(output: &dyn Display) -> Error {
     Error::AlreadyPublished(format!(
-        "an earlier attempt at this request has written to {output}, or had begun to, and its files are no longer there. \
-         What is there now may be newer, so nothing was written. To write the rows again, run the statement again, with a \
-         new request id if it has one"
+        "an earlier attempt at this request has written to {output}, or had begun to. What it wrote has been fetched or \
+         replaced, or removed, and what is there now may be newer, so nothing was written. To write the rows again, run the \
+         statement again, with a new request id if it has one"
     ))
 }

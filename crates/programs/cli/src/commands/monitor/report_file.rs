@@ -20,9 +20,11 @@ pub fn check_report_path(path: &Path) -> Result<()> {
         redone: IgnoredAny,
         shuffle: IgnoredAny,
     }
-    // A pipe or a device loses nothing.
-    if !path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
-        return Ok(());
+    match path.metadata() {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(invalid_path(path)(error).into()),
+        Ok(file) if file.is_file() && file.len() > 0 => {}
+        // A pipe or a device loses nothing.
+        _ => return Ok(()),
     }
     // A client that was killed may have left the end of a longer report after its own.
     let text = io::BufReader::new(File::open(path).map_err(invalid_path(path))?);
