@@ -351,6 +351,23 @@ def an_output_that_was_emptied_or_removed_needs_a_new_request_id(folder):
 
 
 @case
+def a_refusal_for_the_state_of_an_output_leaves_the_request_id_open(folder):
+    """The same request publishes once the obstacle has gone, so the refusal must not exit with 2.
+
+    Bug: 1919
+    """
+    with s3(folder), local_cluster(folder, workers=1, env=dict(os.environ)) as cluster:
+        for kind in FORMATS:
+            for output, obstacle in (f"s3://lake/{kind}", f"s3/lake/{kind}/notes"), (kind, f"{kind}/notes"), (f"{kind}-file/out", f"{kind}-file"):
+                (folder / obstacle).parent.mkdir(exist_ok=True)
+                (folder / obstacle).write_text("in the way")
+                request = "SELECT 1 AS n", "--output", output, "--output-format", kind, f"--request-id={output}", *cluster
+                refused = run(folder, *request)
+                (folder / obstacle).unlink()
+                expect((refused.returncode, run(folder, *request).returncode) == (4, 0), f"{output}: {said(refused)}")
+
+
+@case
 def both_releases_write_safely_until_the_cluster_is_finalized(folder):
     """Each confirms the other's receipts and spares its corrections. After that, an older id is confirmed by its receipt or refused."""
     old = released("0.4.0")

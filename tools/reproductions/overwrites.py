@@ -268,7 +268,8 @@ def a_query_does_not_undo_a_correction_by_hand(folder):
             parquet(table / f"day={day}/fix.parquet", n=[9])
             before, done = days_on_disk(table), db.attempt(f"SELECT * FROM {table.name}")
             export_later(folder)
-            expect("half replaced" in done.stderr and days_on_disk(table) == before, f"day {day}: {days_on_disk(table)}, {said(done)}")
+            # After the first correction, none of the replacement is left.
+            expect(("half replaced" in done.stderr) == (day > 1) and days_on_disk(table) == before, f"day {day}: {days_on_disk(table)}, {said(done)}")
 
 
 @case

@@ -3,6 +3,7 @@
 The store is the mock S3, or SeaweedFS if the variable WEED has the path of its program.
 """
 
+import contextlib
 import json
 import os
 import subprocess
@@ -49,7 +50,9 @@ def kill_during_its_job(cluster, words):
 def the_rollup_is_exact_in_each_dialect_although_its_client_is_killed(folder):
     """The client dies during the job, while it stages the rows, and between its swaps. DuckDB gives the reference."""
     rollup = ok(tidewater("scans", "sql")).stdout.strip().rstrip(";")
-    with bucket(folder) as store, local_cluster(folder, memory="256MiB", env=dict(os.environ)) as cluster:
+    with bucket(folder) as store, contextlib.ExitStack() as stack:
+        os.environ["AWS_ENDPOINT_URL"] = store.proxy.direct_url
+        cluster = stack.enter_context(local_cluster(folder, memory="256MiB", env=dict(os.environ)))
         upload_scans(folder, store)
         duck = duckdb.connect()
         duck.execute(f"CREATE TABLE scans AS FROM '{folder}/flat/*.parquet'")

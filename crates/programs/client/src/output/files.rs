@@ -40,7 +40,7 @@ impl FileOutput {
             Some(url) if replaces_partitions => {
                 Err(partitions::not_atomic(&url, "S3 cannot rename a folder").into())
             }
-            Some(url) => S3Folder::check(url, owner).map(Self::S3),
+            Some(url) => S3Folder::check(url, owner).map(Self::S3).map_err(Error::for_now),
             None => LocalFolder::check(path, owner.clone(), replaces).map(Self::Folder).map_err(|failure| {
                 let has_swapped = |it: Receipts| it.is_partly_written(&owner) || it.is_complete(&owner);
                 if replaces_partitions && Receipts::list(path).is_ok_and(has_swapped) {

@@ -73,11 +73,11 @@ impl LocalFolder {
     pub fn check(given: &Path, owner: Owner, replaces: Replaces) -> Result<Self> {
         let refuse = |why: &str| Failure::invalid(format!("the output folder {} {why}", given.display()));
         let unusable = |error: io::Error| {
-            Failure::unusable_path(&error, refuse(&format!("cannot be used: {error}")).message)
+            Failure::unusable_path(&error, refuse(&format!("cannot be used: {error}")).message).for_now()
         };
         let path = resolve(given, replaces).map_err(unusable)?;
         if path.components().as_path().ancestors().any(|it| it.is_symlink() && !it.exists()) {
-            return Err(refuse("is behind a link to a missing folder: create that folder").into());
+            return Err(refuse("is behind a link to a missing folder: create that folder").for_now().into());
         }
         // Every check below would look at another place than the one that is written once that folder has been created.
         if path.ancestors().any(|it| it.ends_with("..") && !it.exists()) {

@@ -143,9 +143,10 @@ impl OutputLocation {
                     .as_ref()
                     .is_err_and(|it| matches!(it, Error::Failed(it) if it.kind == FailureKind::Invalid));
             let storage = if format == Some(OutputFormat::Delta)
-                || may_be_table && statement.is_none() && delta::is_table(&path)?
+                || may_be_table && statement.is_none() && delta::is_table(&path).map_err(Failure::for_now)?
             {
-                let table = DeltaTable::check(&path, owner, replace_partitions, add_columns)?;
+                let table = DeltaTable::check(&path, owner, replace_partitions, add_columns)
+                    .map_err(Error::for_now)?;
                 if table.is_complete() {
                     table.writer.check_partition_by(&partition_by)?;
                 }

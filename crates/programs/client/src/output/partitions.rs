@@ -377,7 +377,7 @@ pub(super) fn belongs_to_table(path: &dyn Display, format: &str) -> Failure {
 }
 
 pub(super) fn unusable(path: &Path, error: &io::Error) -> Failure {
-    Failure::unusable_path(error, format!("{} cannot be used: {error}", path.display()))
+    Failure::unusable_path(error, format!("{} cannot be used: {error}", path.display())).for_now()
 }
 
 /// This follows a link.

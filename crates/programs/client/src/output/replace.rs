@@ -175,5 +175,5 @@ pub(super) fn still_half_replaced(table: &Path, partition: &Path) -> Failure {
         table.display(),
         partition.display(),
         table.join(INTENT_RECORD).display()
-    ))
+    )).for_now()
 }
