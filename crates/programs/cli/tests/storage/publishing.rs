@@ -571,7 +571,7 @@ fn the_retry_of_a_finished_folder_succeeds() {
         writer.write(TOTALS, &output, "--request-id night").succeeded();
     }
     assert_eq!(duckdb(&format!("FROM read_parquet('{output}/*')")), ["1,10"]);
-    writer.write(TOTALS, &output, "--request-id other").ended_with(2, "is not empty");
+    writer.write(TOTALS, &output, "--request-id other").ended_with(4, "is not empty");
     for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
         fs::remove_file(Path::new(&output).join(name)).unwrap();
     }
@@ -928,7 +928,7 @@ fn a_folder_that_was_emptied_is_written_again_only_under_new_ids() {
     let flat = writer.server.path("flat");
     writer.write(TOTALS, &flat, "--request-id flat").succeeded();
     fs::rename(format!("{flat}/{}", names_in(&flat).pop().unwrap()), format!("{flat}/_moved")).unwrap();
-    writer.write(TOTALS, &flat, "--request-id flat").ended_with(2, "is not empty");
+    writer.write(TOTALS, &flat, "--request-id flat").ended_with(4, "is not empty");
 }
 
 #[test]
@@ -1226,7 +1226,7 @@ fn a_delta_commit_in_s3_needs_no_right_to_write_its_receipt_and_a_retry_adds_one
     };
     // A receipt that cannot be listed may be there.
     fail("", "403 Forbidden", "AccessDenied");
-    write(1).ended_with(2, RECEIPTS);
+    write(1).ended_with(4, RECEIPTS);
     fail("PUT", "403 Forbidden", "AccessDenied");
     write(2).succeeded();
     write(2).ended_with(0, "nothing is written again");
