@@ -22,6 +22,8 @@ pub(crate) struct Health {
     outages: [Option<Outage>; 2],
     /// When the store was last given up, and for how long. This is forgotten once no job is left.
     rest: Option<(Instant, Duration)>,
+    /// Whether it was given up for its reads, which then rest too.
+    is_unreadable: bool,
 }
 
 #[derive(Debug)]
@@ -47,7 +49,7 @@ impl Health {
     /// That of a store which did not pass the check at the worker's start.
     pub fn unwritable(detail: String, now: Instant) -> Self {
         let outage = Outage { deadline: now, detail, bytes: 0, phase: Phase::GivenUp };
-        Self { outages: [None, Some(outage)], rest: None }
+        Self { outages: [None, Some(outage)], ..Self::default() }
     }
 
     pub fn phase(&self, access: Access) -> Option<Phase> {
@@ -70,7 +72,7 @@ impl Health {
         let stopped = relevant.filter(|outage| !matches!(outage.phase, Phase::Trying(_)));
         let (kind, detail) = match stopped.max_by_key(|outage| outage.phase == Phase::GivenUp) {
             Some(Outage { phase: Phase::GivenUp, detail, .. }) => (ErrorKind::Other, detail.as_str()),
-            _ if access == Access::Write && !self.is_usable(now) => {
+            _ if (access == Access::Write || self.is_unreadable) && !self.is_usable(now) => {
                 (ErrorKind::Other, "it is not used for a while")
             }
             Some(outage) => (ErrorKind::ResourceBusy, outage.detail.as_str()),
@@ -120,6 +122,7 @@ impl Health {
         };
         tracing::warn!(?access, detail = outage.detail, "the spill store is given up");
         outage.phase = Phase::GivenUp;
+        self.is_unreadable = access == Access::Read || self.is_unreadable && !was_usable;
         if was_usable {
             let length = self.rest.map_or(MAX_OUTAGE, |(_, last)| (2 * last).min(MAX_REST));
             self.rest = Some((now, length));
@@ -181,6 +184,17 @@ mod tests {
         health.check_passed(Write, at(second));
         health.tick(false, at(second));
         assert_eq!(refusal(&health, Write, at(second)), None);
+    }
+
+    #[test]
+    fn readers_stop_waiting_for_a_store_that_answers_only_its_checks() {
+        let (mut health, at) = (Health::default(), clock());
+        for second in 0..=30 {
+            health.failed(Read, PART, "500", at(second), at(second));
+            health.check_passed(Read, at(second));
+        }
+        assert_eq!(refusal(&health, Read, at(59)), Some(ErrorKind::Other));
+        assert_eq!(refusal(&health, Read, at(60)), None);
     }
 
     #[test]
