@@ -91,7 +91,7 @@ if $is_new; then
     try=$((try + 1))
 fi
 
-# S3 cannot replace a folder. `run` finishes its own job's export there, and refuses another's with exit code 2.
+# S3 cannot replace a folder. `run` finishes its own job's export there, and refuses another's with exit code 4 until that is removed.
 if [[ $totals == s3://* ]]; then
     rollup "$try" --output "$totals"
     exit

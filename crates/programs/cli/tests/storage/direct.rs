@@ -216,18 +216,20 @@ fn an_output_that_takes_no_more_bytes_fails_the_export_and_not_the_job() {
 }
 
 #[test]
-fn a_request_id_writes_its_rows_again_after_they_have_been_removed() {
+fn a_request_id_writes_removed_rows_again_only_to_another_output() {
     let cluster = Cluster::start(2);
     let input = cluster.path("in.parquet");
     let table = write_input(&input, INPUT_ROWS);
-    let output = cluster.path("out");
-    for _ in 0..2 {
-        cluster
-            .run(&["run", ROWS, SPLITS, "--table", &table, "--output", &output, "--request-id=night"])
-            .succeeded();
-        check_rows(&output, &format!("FROM '{input}'"));
-        std::fs::remove_dir_all(&output).unwrap();
+    let export = |output: &str| {
+        cluster.run(&["run", ROWS, SPLITS, "--table", &table, "--output", output, "--request-id=night"])
+    };
+    let outputs = ["out", "copy"].map(|name| cluster.path(name));
+    for output in &outputs {
+        export(output).succeeded();
+        check_rows(output, &format!("FROM '{input}'"));
+        std::fs::remove_dir_all(output).unwrap();
     }
+    export(&outputs[0]).ended_with(4, "new request id");
     assert_eq!(cluster.run_json(&["job", "list"]).as_array().unwrap().len(), 1);
 }
 

@@ -86,7 +86,7 @@ fn a_client_that_was_killed_is_finished_by_its_retry_and_by_nobody_else() {
         assert!(!server.names("out").contains(&"_SUCCESS".into()));
     }
     assert!(server.names("out").len() > 2, "{:?}", server.names("out"));
-    cluster.run(&run("another")).ended_with(2, "holds the unfinished output of job");
+    cluster.run(&run("another")).ended_with(4, "holds the unfinished output of job");
     cluster.run(&["run", "SELECT count(*) FROM t", "--table", "t=s3://lake/out"]).ended_with(2, "not whole");
 
     for retry in [(); 2].map(|()| cluster.spawn(&run("tonight"))) {
