@@ -13,7 +13,7 @@ from fixtures.keeping import KEEPS_NO_SNAPSHOTS, KEEPS_NOTHING, RETENTION, Lake,
 from fixtures.racing import started
 from fixtures.services import s3
 from fixtures.sharing import file_of_ids, rest_catalog, spark_session
-from harness import case, expect, main, wait
+from harness import case, expect, main, open_bug, wait
 
 
 def is_delta_commit(method, path, _):
@@ -190,6 +190,22 @@ def a_rivals_restore_in_s3_keeps_its_files(folder):
         expect(not (left := list((folder / "s3/lake/night/t").rglob("*.parquet"))), f"the erased table still has {left}")
 
 
+def kill_vacuum_after_a_restore(folder, proxy, lake, name):
+    """The RESTORE comes just before the originals of its files are deleted, and the kill just before VACUUM's last commit."""
+    expired_table(lake, name)
+    steps = []
+
+    def is_last_commit(*request):
+        if is_deletion(*request) and not steps and list((folder / "s3/lake/night" / name).rglob(".tidewater-vacuum-*")):
+            steps.append("restoring")
+            restore_in_deltalake(name, 0)
+            steps.append("restored")
+            return False
+        return "restored" in steps and is_delta_commit(*request)
+
+    killed_at(proxy, is_last_commit, lake, f"VACUUM {name}")
+
+
 @case
 def a_table_is_readable_after_a_rivals_restore_and_a_killed_vacuum(folder):
     """The files that a killed VACUUM has set aside are found by the next reader that needs them, on a disk and in S3.
@@ -199,19 +215,24 @@ def a_table_is_readable_after_a_rivals_restore_and_a_killed_vacuum(folder):
     with s3(folder) as proxy:
         lake = Lake("s3://lake/night")
         for name, reader in ("t", lake), ("u", Lake(folder / "s3/lake/night")):
-            expired_table(lake, name)
-            is_restored = []
-
-            def is_last_commit(*request, name=name, is_restored=is_restored):
-                if is_deletion(*request) and not is_restored and list((folder / "s3/lake/night" / name).rglob(".tidewater-vacuum-*")):
-                    is_restored.append(None)
-                    restore_in_deltalake(name, 0)
-                    is_restored.append(True)
-                    return False
-                return True in is_restored and is_delta_commit(*request)
-
-            killed_at(proxy, is_last_commit, lake, f"VACUUM {name}")
+            kill_vacuum_after_a_restore(folder, proxy, lake, name)
             expect((found := reader.rows(f"SELECT n FROM {name}")) == ["1"], f"the restored table gave {found}")
+
+
+@open_bug
+def another_engine_can_read_its_restored_table_after_a_killed_vacuum(folder):
+    """A VACUUM can be killed at any point, and the table stays readable.
+
+    Bug: 1929
+    Cause: Only a missing file makes another engine's RESTORE fail, and only Tidewater knows where it has been set aside.
+    Fix: Delete the expired commits instead, against the log's own retention.
+    """
+    from deltalake import DeltaTable
+
+    with s3(folder) as proxy:
+        kill_vacuum_after_a_restore(folder, proxy, Lake("s3://lake/night"), "t")
+        files = DeltaTable(folder / "s3/lake/night/t").file_uris()
+        expect(all(os.path.exists(it.removeprefix("file://")) for it in files), f"the current version lacks one of {files}")
 
 
 @case
