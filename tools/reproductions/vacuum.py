@@ -24,8 +24,8 @@ def is_iceberg_commit(_method, _path, body):
     return b'"updates"' in body
 
 
-def is_deletion(method, path, _):
-    return method == "POST" and "delete" in path
+def is_deletion(method, path, body):
+    return method == "POST" and "delete" in path and b".parquet" in body
 
 
 def killed_at(proxy, matches, lake, sql, before=lambda: None):
@@ -190,13 +190,13 @@ def a_rivals_restore_in_s3_keeps_its_files(folder):
         expect(not (left := list((folder / "s3/lake/night/t").rglob("*.parquet"))), f"the erased table still has {left}")
 
 
-def kill_vacuum_after_a_restore(folder, proxy, lake, name):
+def kill_vacuum_after_a_restore(proxy, lake, name):
     """The RESTORE comes just before the originals of its files are deleted, and the kill just before VACUUM's last commit."""
     expired_table(lake, name)
     steps = []
 
     def is_last_commit(*request):
-        if is_deletion(*request) and not steps and list((folder / "s3/lake/night" / name).rglob(".tidewater-vacuum-*")):
+        if is_deletion(*request) and not steps:
             steps.append("restoring")
             restore_in_deltalake(name, 0)
             steps.append("restored")
@@ -215,7 +215,7 @@ def a_table_is_readable_after_a_rivals_restore_and_a_killed_vacuum(folder):
     with s3(folder) as proxy:
         lake = Lake("s3://lake/night")
         for name, reader in ("t", lake), ("u", Lake(folder / "s3/lake/night")):
-            kill_vacuum_after_a_restore(folder, proxy, lake, name)
+            kill_vacuum_after_a_restore(proxy, lake, name)
             expect((found := reader.rows(f"SELECT n FROM {name}")) == ["1"], f"the restored table gave {found}")
 
 
@@ -230,7 +230,7 @@ def another_engine_can_read_its_restored_table_after_a_killed_vacuum(folder):
     from deltalake import DeltaTable
 
     with s3(folder) as proxy:
-        kill_vacuum_after_a_restore(folder, proxy, Lake("s3://lake/night"), "t")
+        kill_vacuum_after_a_restore(proxy, Lake("s3://lake/night"), "t")
         files = DeltaTable(folder / "s3/lake/night/t").file_uris()
         expect(all(os.path.exists(it.removeprefix("file://")) for it in files), f"the current version lacks one of {files}")
 
