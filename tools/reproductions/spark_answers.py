@@ -220,17 +220,32 @@ def a_gateway_keeps_the_dialects_of_its_callers_apart(folder):
 
 
 @open_bug
-def a_negative_zero_keeps_its_sign_in_a_set_a_key_and_a_window(folder):
-    """`collect_set`, a map's key, a window's `min` and the `min` of a nested value give -0 for -0, as in Spark.
+def a_negative_zero_keeps_its_sign_in_a_set_and_a_key(folder):
+    """`collect_set`, a map's key and the `min` of a nested value give -0 for -0, as in Spark.
 
     Promise: 31.1
     Cause: Each compares values by their bytes, so it first makes both zeros one.
     Fix: Keep the value beside the form by which it is compared.
     """
     with local_cluster(folder) as cluster:
-        for value in "collect_set(z)", "map(z, 1)", "min(z) OVER ()", "min(array(z))":
+        for value in "collect_set(z)", "map(z, 1)", "min(array(z))":
             found = answer(cluster, f"SELECT string({value}) FROM (SELECT -0e0 * id AS z FROM range(1, 2))")
             expect(found is None or "-0.0" in found[0][0], f"{value} is {found}")
+
+
+@open_bug
+def a_view_keeps_the_type_of_a_timestamp(folder):
+    """A lasting view gives a timestamp that it was made with, after its table has been made again with a date.
+
+    Promise: 31.1
+    Cause: Only plain types are cast in the view's text, since a cast to a timestamp ties the view to its time zone.
+    Fix: Store the view's types beside its text.
+    """
+    with local_cluster(folder) as cluster:
+        remake = "DROP TABLE IF EXISTS scans; CREATE TABLE scans USING parquet AS SELECT {} '2027-01-01' AS t;"
+        ok(spark(cluster, remake.format("TIMESTAMP") + "CREATE VIEW times AS SELECT t FROM scans"))
+        found = answer(cluster, remake.format("DATE") + "SELECT string(t) FROM times")
+        expect(found in (None, [["2027-01-01 00:00:00"]]), f"the view gives {found}")
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import pyarrow.parquet as pq
 from fixtures.dialects import answer, control, rows, spark
 from fixtures.services import fetch, gateway
-from harness import case, expect, local_cluster, main, ok
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 MODE = "spark.sql.sources.partitionOverwriteMode"
 
@@ -120,6 +120,22 @@ def a_partition_clause_must_fit_every_kind_of_table(folder):
                     done = spark(cluster, statement, f"--var={MODE}={mode}")
                     expect(done.returncode == 2, f"{kind}, {mode}: {statement} exited with {done.returncode}")
             expect((found := rows(spark(cluster, "SELECT * FROM t"))) == [[3, 2025, 1], [5, 2026, 1]], f"{kind} has {found}")
+
+
+@case
+def a_set_that_ends_a_programs_script_is_refused(folder):
+    """A hook that only sets the overwrite mode would be forgotten before the overwrite that needs it."""
+    with local_cluster(folder) as cluster:
+        def is_refused(script, *flags):
+            done = tidewater("run", "--dialect", "spark", "--events", *flags, *cluster, "--", script)
+            expect(done.returncode == 0 or "lasts only" in done.stdout + done.stderr, f"{script}: {done.stderr}")
+            return done.returncode != 0
+
+        for script in f"SET {MODE}=dynamic", "SET TIME ZONE 'Asia/Tokyo'", "SELECT 1; SET day=2027-01-01":
+            expect(is_refused(script), f"{script} was forgotten without an error")
+        for script in f"SET {MODE}=STATIC", "SET spark.sql.shuffle.partitions=8", f"SET {MODE}=dynamic; SELECT 1; RESET {MODE}":
+            expect(not is_refused(script), f"{script} was refused")
+        expect(not is_refused(f"SET {MODE}=dynamic", f"--var={MODE}=dynamic"), "the connection's own value was refused")
 
 
 if __name__ == "__main__":

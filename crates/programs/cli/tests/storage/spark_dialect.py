@@ -76,6 +76,8 @@ SELECT id, max_by(id, b) OVER w + max_by(-id, b) OVER w AS tied, any_value(id) O
   WINDOW w AS (PARTITION BY k)
 SELECT string(min(z)) AS a, string(max(float(z))) AS b, string(first(z)) AS c, string(max_by(z, id)) AS d, string(median(z)) AS e,
   string(min(-z)) AS f FROM (SELECT id, -0e0 * (id + 1) AS z FROM t)
+SELECT id, string(min(z) OVER w) AS a, string(max(float(z)) OVER (PARTITION BY k)) AS b, string(max(-z) OVER w) AS c
+  FROM (SELECT id, k, -0e0 * (id + 1) AS z FROM t) WINDOW w AS (ORDER BY id ROWS 1 PRECEDING)
 SELECT ID, t.Price, (SELECT max(N) FROM t) AS top FROM t
 SELECT * FROM (SELECT K, `Digits` FROM t)
 SELECT * FROM (SELECT b, n, id FROM t) PIVOT (sum(id) FOR n IN (7.5, 3))

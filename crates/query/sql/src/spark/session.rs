@@ -1,6 +1,6 @@
 //! The state of a script in the Spark dialect: its variables, its settings and its temporary views.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::Failure;
@@ -23,6 +23,8 @@ pub struct SparkSession {
     variables: BTreeMap<String, String>,
     /// The values with which the session began, and to which RESET returns.
     first_values: BTreeMap<String, String>,
+    /// The names that were SET after the last step.
+    unused: BTreeSet<String>,
     /// It follows each USE, since a new table's catalog decides what its clauses mean.
     pub names: SessionNames,
 }
@@ -97,6 +99,20 @@ impl SparkSession {
         })
     }
 
+    /// Refuses a SET that no statement has followed, unless a new session would be the same without it.
+    pub fn check_nothing_is_lost(&self) -> Result<(), Failure> {
+        let is_lost = |name: &&String| {
+            let Some(value) = self.variables.get(*name) else { return false };
+            settings::is_change(name, self.first_values.get(*name), value)
+        };
+        match self.unused.iter().find(is_lost) {
+            Some(name) => Err(Failure::invalid(format!(
+                "SET {name} lasts only for the rest of its script: put it in one script with the statements that need it"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Translates the one statement of a client that has no session. A text that was translated before stays as it is.
     pub fn translate_alone(mut self, sql: &str) -> Result<String, Failure> {
         if Dialect::of_statement(sql).is_spark() {
@@ -140,7 +156,10 @@ impl SparkSession {
         self.check_zones_of_views(&tokens, &statements)?;
         for statement in statements {
             match statement {
-                Statement::Set(name, value) => self.set(&name, &value)?,
+                Statement::Set(name, value) => {
+                    self.set(&name, &value)?;
+                    self.unused.insert(without_namespace(&name).into());
+                }
                 Statement::Reset(name) => self.reset(without_namespace(&name))?,
                 Statement::Temporary(view) => {
                     let zone = self.time_zone().unwrap_or_default().to_owned();
@@ -150,6 +169,9 @@ impl SparkSession {
                 Statement::Targeted(sql, target) => steps.push(self.step(sql, target)),
                 Statement::Sql(sql) => steps.push(self.step(sql, Target::None)),
             }
+        }
+        if !steps.is_empty() {
+            self.unused.clear();
         }
         Ok(steps)
     }

@@ -7,7 +7,7 @@ pub const TIME_ZONE: &str = "spark.sql.session.timeZone";
 pub const OVERWRITE_MODE: &str = "spark.sql.sources.partitionOverwriteMode";
 pub const HIVE_DYNAMIC_MODE: &str = "hive.exec.dynamic.partition.mode";
 
-/// These may have only the listed values, in any case.
+/// These may have only the listed values, in any case. The first is the default.
 const LIMITED: [(&str, &[&str]); 12] = [
     (ANSI, &["true", "false"]),
     (OVERWRITE_MODE, &["static", "dynamic"]),
@@ -53,6 +53,14 @@ fn starts_with_any(name: &str, list: &str) -> bool {
 
 fn is_ignored(name: &str) -> bool {
     starts_with_any(name.strip_prefix("spark.hadoop.").unwrap_or(name), IGNORED)
+}
+
+/// Whether the new value could change what a statement does.
+pub fn is_change(name: &str, old: Option<&String>, new: &str) -> bool {
+    match LIMITED.iter().find(|it| it.0 == name) {
+        Some((_, values)) => !new.eq_ignore_ascii_case(old.map_or(values[0], String::as_str)),
+        None => !is_ignored(name) && old.is_none_or(|old| old != new),
+    }
 }
 
 /// Spark's names for its settings have one spelling. So RESET of another would leave the setting as it is.

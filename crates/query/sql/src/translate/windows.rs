@@ -15,7 +15,7 @@ use super::aggregates::{TypedCall, WrittenCall, normalized};
 use super::expressions::{storable, tagged};
 use super::generators::ascending;
 use super::ties::tells_peers_apart;
-use super::{Rows, Scope, Translator, Value};
+use super::{Rows, Scope, Translator, Value, zeros};
 use crate::algebra::{ColumnId, Function, Rel, Window, scalars};
 use crate::coerce;
 use crate::context::{MODE, ORDERED_AGGREGATES};
@@ -85,9 +85,16 @@ impl Translator<'_> {
                 order.clone_from(&rows.order);
             }
             let column = self.plan.add_column(&result.name, result.typed.storage.clone());
-            rows.values.push(result.read_from(column)?);
+            let mut value = result.read_from(column)?;
             let call = WindowCall { column: self.plan.columns[column].clone(), function, frame };
-            add_call(&mut windows, partition, order, call, column);
+            add_call(&mut windows, partition.clone(), order.clone(), call, column);
+            if let Some(function) = self.signs_in_frame(&mut rows.rel, &scope, &written, &value)? {
+                let column = self.plan.add_column("the sign of a zero", DataType::Boolean);
+                let call = WindowCall { column: self.plan.columns[column].clone(), function, frame };
+                add_call(&mut windows, partition, order, call, column);
+                value = value.map(|it| zeros::signed(it, TypedExpr::column(column, &DataType::Boolean)))?;
+            }
+            rows.values.push(value);
         }
         for (spec, columns) in windows {
             let ties = match spec.calls.iter().any(tells_peers_apart) {

@@ -2,7 +2,8 @@
 
 use datafusion_common::Result;
 use datafusion_expr::{Expr, Operator};
-use tidewater_aggregate::AggregateFunctionRef;
+use tidewater_aggregate::{AggregateExpr, AggregateFunctionRef};
+use tidewater_expr::relation::WindowFunction;
 
 use super::aggregates::{TypedCall, WrittenCall};
 use super::{Scope, Translator, Value};
@@ -25,6 +26,10 @@ pub(super) fn signed(result: TypedExpr, is_negative: TypedExpr) -> Result<TypedE
     TypedExpr::case(vec![is_zero.binary(Operator::And, is_negative)?, negative_zero, result])
 }
 
+fn all() -> AggregateFunctionRef {
+    AggregateFunctionRef::named("bool_and").expect("it is listed")
+}
+
 impl Translator<'_> {
     /// These take both zeros for one value. So if a group has both, Spark may give either.
     pub(super) fn with_sign_of_zero(
@@ -35,26 +40,56 @@ impl Translator<'_> {
         result: Value,
         calls: &mut Vec<Call>,
     ) -> Result<Value> {
+        let Some(signs) = self.signs(rel, scope, call, &result)? else { return Ok(result) };
+        let all_are_negative = self.add_sign_call(calls, all(), vec![signs])?;
+        result.map(|result| signed(result, all_are_negative))
+    }
+
+    /// The like for a window: the function that says whether all the zeros in a frame are negative.
+    pub(super) fn signs_in_frame(
+        &mut self,
+        rel: &mut Rel,
+        scope: &Scope,
+        written: &datafusion_expr::expr::WindowFunction,
+        result: &Value,
+    ) -> Result<Option<WindowFunction>> {
+        let call = WrittenCall {
+            name: written.fun.name(),
+            arguments: &written.params.args,
+            is_distinct: false,
+            filter: written.params.filter.as_deref(),
+        };
+        Ok(self.signs(rel, scope, &call, result)?.map(|signs| {
+            let arguments = vec![self.define(rel, &signs)];
+            WindowFunction::Aggregate(AggregateExpr {
+                function: all(),
+                arguments,
+                distinct: false,
+                name: signs.name,
+            })
+        }))
+    }
+
+    /// Whether each of the call's values is -0, if its result may be one of them.
+    fn signs(
+        &mut self,
+        rel: &mut Rel,
+        scope: &Scope,
+        call: &WrittenCall,
+        result: &Value,
+    ) -> Result<Option<Value>> {
         let picks = ["min", "max", "median", MODE, PERCENTILE_CONT, PERCENTILE_DISC].contains(&call.name);
         let (true, [argument, ..]): (bool, &[Expr]) =
             (picks && has_signed_zero(&result.typed), call.arguments)
         else {
-            return Ok(result);
+            return Ok(None);
         };
         let argument = self.filtered(rel, scope, argument, call.filter)?;
         if !argument.typed.storage.is_floating() {
-            return Ok(result);
+            return Ok(None);
         }
-        let signs = Value {
-            typed: is_negative_zero(&argument.typed)?,
-            name: format!("the signs of {}", argument.name),
-        };
-        let all_are_negative = self.add_sign_call(
-            calls,
-            AggregateFunctionRef::named("bool_and").expect("it is listed"),
-            vec![signs],
-        )?;
-        result.map(|result| signed(result, all_are_negative))
+        let name = format!("the signs of {}", argument.name);
+        Ok(Some(Value { typed: is_negative_zero(&argument.typed)?, name }))
     }
 
     pub(super) fn add_sign_call(

@@ -19,6 +19,10 @@ pub(super) fn steps_of(script: &str, args: &RunArgs) -> Result<Vec<Step>> {
     session.names = SessionNames::new(&args.catalogs, &args.tables);
     session.names.current = args.current_schema.clone().unwrap_or_default();
     let mut steps = session.translate_script(script)?;
+    // To a program its connection looks like a session, but each script has its own.
+    if args.events {
+        session.check_nothing_is_lost()?;
+    }
     for step in &mut steps {
         step.time_zone.get_or_insert_with(|| args.planning.time_zone.clone().unwrap_or(UTC.into()));
     }
