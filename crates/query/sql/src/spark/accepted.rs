@@ -250,7 +250,9 @@ fn joins(from: &ast::TableWithJoins) -> Result<()> {
 fn table(factor: &TableFactor) -> Result<()> {
     let is_listed = |function: &ast::ObjectName| {
         let name = function.to_string().to_lowercase();
-        name == "range" || name != "unnest" && crate::bind::is_generator_name(&name)
+        // Spark has no function `partitions`, so Tidewater's hides no other meaning.
+        ["range", crate::partitions::PARTITIONS].contains(&&*name)
+            || name != "unnest" && crate::bind::is_generator_name(&name)
     };
     match factor {
         TableFactor::Table {
