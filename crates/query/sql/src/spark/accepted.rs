@@ -27,7 +27,7 @@ const OF_REGEX: &str = "rlike regexp_like regexp_extract regexp_extract_all rege
 const OF_FORMAT: &str = "date_format from_unixtime";
 const OF_PARSE: &str = "to_date to_timestamp try_to_date try_to_timestamp unix_timestamp to_unix_timestamp";
 
-/// Takes a statement or a query that has been [rewritten](super::rewrite), and the dialect of its statement.
+/// Takes a statement or a query that has been [rewritten](mod@super::rewrite), and the dialect of its statement.
 pub fn check_syntax(syntax: &impl Visit, dialect: Dialect) -> Result<()> {
     let mut checker = Checker { scopes: vec![(dialect, false)], conditions: HashSet::new() };
     syntax.walk(&mut checker).break_value().map_or(Ok(()), Err)

@@ -1,4 +1,4 @@
-//! One [record](record) for each request id, with all that the cluster knows of it.
+//! One [record] for each request id, with all that the cluster knows of it.
 //!
 //! The catalog itself publishes a save, so a save's outcome is that of its job. A client publishes an export or a change to
 //! a lake table, and [asks first](steps). So the log orders every publication against every failure. No clock is involved,
