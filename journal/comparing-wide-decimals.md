@@ -15,6 +15,6 @@ binary key of both parts. The last two return their left side's type, or `1.4 EX
 Comparisons whose common type holds both sides are planned as before.
 
 **What still rounds.** The results of `CASE`, `coalesce`, `UNION`, `greatest` and `least` have Spark's type. Rounding keeps order, so
-the last two give the rounded value of the right choice. Arrays and structs are compared in a type with all places, and fail if a number does not fit it.
+the last two give the rounded value of the right choice. [They now fail if a digit is lost](bugs/1917-wide-decimals-were-rounded.md). Arrays and structs are compared in a type with all places, and fail if a number does not fit it.
 
 **The reference.** Spark rounds too. `ask_spark.py` now replaces its answer by that of Python's exact decimals, in just the rows where they differ.

@@ -24,6 +24,8 @@ pub enum ColumnUse {
     CutToDay,
     /// Its values become text, with or without a cast in the statement.
     Printed,
+    /// A column of text stores its printed values, because the file's text is not at hand.
+    StoredAsText,
     /// Its values are given another type than text.
     Converted,
     /// Floating-point numbers are made of its values.
@@ -41,6 +43,8 @@ pub enum Spelling {
     Standard,
     /// Like `1,5` or `31.01.2027`.
     Local,
+    /// Functions of text get its printed values. Only a column of text that stores it gets its fields.
+    Printed,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -194,7 +194,7 @@ impl InputTable {
         Arc::make_mut(&mut self.checks).text.settle_named_headers(uses);
     }
 
-    /// The columns whose values may print otherwise than the files have them. A scan can read each as text too.
+    /// The columns that are inferred to be of another type than text. A scan can read each as text too.
     pub fn spellings(&self) -> HashMap<String, Spelling> {
         let mut spellings = self.checks.spellings.clone();
         spellings.retain(|name, _| !self.partition_columns.names.contains(name));

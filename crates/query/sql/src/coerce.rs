@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
-use crate::decimal_comparison::nested_with_all_places;
+use crate::decimal_comparison::{LOST_PLACES, is_rounded, nested_with_all_places, would_round};
 use crate::names::sql_type_name;
 use crate::operators::carry_days;
 use crate::rules::{self, Digits, Parameter};
@@ -78,7 +78,7 @@ pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) ->
     Ok(match nominal {
         DataType::Duration(_) if keeps_kind => result.with_nominal(DURATION),
         _ if keeps_kind => result.mixed(None),
-        _ => TypedExpr { has_seconds: false, ..result },
+        _ => TypedExpr { has_seconds: false, is_quotient: false, ..result },
     })
 }
 
@@ -231,8 +231,23 @@ pub fn narrow_literal(operand: TypedExpr, other: &TypedExpr) -> Result<TypedExpr
     }
 }
 
-/// Casts alternatives, such as the branches of a CASE, to their common type.
+/// Casts alternatives, such as the branches of a CASE, to their common type. One that would lose a digit fails, unless the
+/// dialect is Spark's, which rounds it.
 pub fn unify(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    if spark::rules::is_spark() {
+        return unify_rounding(values);
+    }
+    if !would_round(&values) {
+        return unify_rounding(nested_with_all_places(values)?);
+    }
+    let unrounded = |(own, common): (TypedExpr, TypedExpr)| {
+        guards::unless(is_rounded(own, common.clone())?, LOST_PLACES, common)
+    };
+    values.clone().into_iter().zip(unify_rounding(values)?).map(unrounded).collect()
+}
+
+/// As [`unify`], but decimals that together need over 38 digits give up places.
+pub fn unify_rounding(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let mut nested = values.iter().map(|it| &it.storage).filter(|it| it.is_nested());
     if let Some(first) = nested.next()
         && let Some([one, other]) =
@@ -373,7 +388,7 @@ pub fn is_null_marker(word: &TypedExpr, value: &TypedExpr) -> bool {
 }
 
 pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {
-    Ok(unify(texts_as_doubles(vec![left, right], Ok)?)?
+    Ok(unify_rounding(texts_as_doubles(vec![left, right], Ok)?)?
         .try_into()
         .ok()
         .expect("there is one for each operand"))

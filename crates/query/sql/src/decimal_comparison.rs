@@ -17,6 +17,9 @@ use crate::typed::TypedExpr;
 const WHOLE: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0);
 const FRACTION: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_PRECISION as i8);
 
+pub const LOST_PLACES: &str = "decimals that together need over 38 digits have no common type that holds this value. Cast \
+                               them to one type, or round the one with the most places";
+
 /// The type with all the decimal places of these values, if their common type lacks some.
 fn type_with_all_places(values: &[TypedExpr]) -> Option<DataType> {
     let of_leaves = |left: &DataType, right: &DataType| match Digits::of(left).zip(Digits::of(right)) {
@@ -37,6 +40,22 @@ pub fn would_round(values: &[TypedExpr]) -> bool {
     type_with_all_places(values).is_some_and(|exact| exact.is_decimal())
 }
 
+/// A quotient has been rounded already. As in any arithmetic, it may give up places if it keeps six.
+pub fn may_round(own: &TypedExpr, common: &TypedExpr) -> bool {
+    own.is_quotient && Digits::of(&common.storage).is_some_and(|it| it.scale >= rules::MIN_REDUCED_SCALE)
+}
+
+/// Whether a number differs from what the common type has made of it, unless that [may round](may_round) it.
+pub fn is_rounded(own: TypedExpr, common: TypedExpr) -> Result<TypedExpr> {
+    match (&own.storage, &common.storage) {
+        _ if may_round(&own, &common) => TypedExpr::constant(false),
+        (DataType::Decimal128(_, places), DataType::Decimal128(_, kept)) if places > kept => {
+            fraction(own)?.binary(Operator::NotEq, fraction(common)?)
+        }
+        _ => TypedExpr::constant(false),
+    }
+}
+
 /// Casts arrays, maps or structs so that their numbers keep all places. One that is then too large fails the statement.
 pub fn nested_with_all_places(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let Some(exact) = type_with_all_places(&values).filter(DataType::is_nested) else { return Ok(values) };
@@ -50,7 +69,7 @@ pub fn compare(operands: [TypedExpr; 2], operator: Operator) -> Result<TypedExpr
         part(operands[0].clone())?.binary(operator, part(operands[1].clone())?)
     };
     let rounded = |operator| {
-        let mut rounded = coerce::unify(operands.to_vec())?;
+        let mut rounded = coerce::unify_rounding(operands.to_vec())?;
         rounded.remove(0).binary(operator, rounded.remove(0))
     };
     let (strict, weak) = match operator {
@@ -77,7 +96,7 @@ pub fn equality_key(number: TypedExpr) -> Result<TypedExpr> {
 /// `IN`, whose operands are numbers of which [`would_round`] holds.
 pub fn is_in(operands: Vec<TypedExpr>) -> Result<TypedExpr> {
     let keys = operands.iter().cloned().map(equality_key).collect::<Result<_>>()?;
-    let rounded = TypedExpr::apply(Operation::In, coerce::unify(operands)?)?;
+    let rounded = TypedExpr::apply(Operation::In, coerce::unify_rounding(operands)?)?;
     rounded.binary(Operator::And, TypedExpr::apply(Operation::In, keys)?)
 }
 

@@ -1,4 +1,4 @@
-//! Gives a function of text the field that a CSV or JSON file has, in place of the value that was inferred from it.
+//! Gives a function of text, or a column of text, the field that a CSV or JSON file has, in place of the value that was inferred from it.
 //!
 //! A scan reads such a column twice, as its type and as text, and pruning drops whichever is not needed. The text goes wherever
 //! the column goes unchanged. A value without one, such as a maximum or an array's element, gets a [`Note`] instead.
@@ -106,12 +106,17 @@ impl FileTexts {
         }
     }
 
+    /// Returns what a column of this type gets for a value. A column of text gets what `types=NAME:VARCHAR` would read.
+    pub fn to_store(&self, value: TypedExpr, to: &DataType) -> TypedExpr {
+        self.of(&value).filter(|_| to.is_string()).map_or(value, FileText::raw)
+    }
+
     /// Returns what a function gets for this argument.
     pub fn argument(&self, value: TypedExpr, reading: Reading, noting: Noting) -> Result<TypedExpr> {
         let is_wanted = |text: &FileText| match reading {
             // Whoever sees 01.02.2027 printed as 2027-02-01 may search for either.
             Reading::Characters | Reading::Day => text.spelling == Spelling::Standard,
-            Reading::Parsing => true,
+            Reading::Parsing => text.spelling != Spelling::Printed,
             Reading::DatePattern => text.spelling == Spelling::Local,
         };
         if let Some(text) = self.of(&value).filter(is_wanted) {

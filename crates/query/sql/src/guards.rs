@@ -31,6 +31,17 @@ pub fn unrounded(value: TypedExpr) -> Result<TypedExpr> {
     TypedExpr::case(vec![TypedExpr::apply(Operation::IsNull, vec![assertion])?, double])
 }
 
+/// Passes a value on, and fails with this message in the rows for which `is_wrong` is true.
+pub fn unless(is_wrong: TypedExpr, problem: &str, value: TypedExpr) -> Result<TypedExpr> {
+    let is_right = is_wrong.binary(Operator::IsDistinctFrom, TypedExpr::constant(true)?)?;
+    if is_right.value() == Some(true.into()) {
+        return Ok(value);
+    }
+    let assertion =
+        TypedExpr::call(kernels::ASSERT_TRUE.name(), vec![is_right, TypedExpr::constant(problem)?])?;
+    TypedExpr::case(vec![TypedExpr::apply(Operation::IsNull, vec![assertion])?, value])
+}
+
 /// Fails on a binary value that seems to be a UUID.
 pub fn no_uuid(value: TypedExpr) -> Result<TypedExpr> {
     value.through(kernels::REJECT_UUID)

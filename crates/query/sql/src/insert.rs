@@ -16,12 +16,14 @@ use crate::names::column;
 use crate::rules::renamed_field;
 use crate::statement::TargetColumns;
 use crate::typed::TypedExpr;
-use crate::{origins, time_zone};
+use crate::{assignment, origins, time_zone};
 
 /// This key in the metadata of a cast's target has the name of the column.
 const COLUMN_KEY: &str = "tidewater.column";
 /// This key is there too if the statement matches columns [by name](Matching::ByName).
 const BY_NAME_KEY: &str = "tidewater.by_name";
+/// This key is there too if the value only names rows, and so must not be cut or rounded as a stored one is.
+pub const EXACT_KEY: &str = "tidewater.exact";
 
 /// A caller puts this key in the metadata of a column that stands for a partition column, and so has NULL for an empty string.
 pub const PARTITION_COLUMN_KEY: &str = "tidewater.partition_column";
@@ -35,7 +37,7 @@ pub enum Matching {
 
 /// As the first of the columns that an INSERT names, this stands for all that it does not name.
 pub const OTHER_COLUMNS: &str = "all other columns of the table";
-const ROW_NUMBER: &str = "row of VALUES";
+pub const ROW_NUMBER: &str = "row of VALUES";
 
 const AMBIGUOUS_OFFSET: &str = " has an offset from UTC, but its column has no zone: CAST it to TIMESTAMP to apply the \
                                 offset, or to TIMESTAMP_NTZ to drop it";
@@ -169,7 +171,19 @@ pub fn column_of(target: &Field) -> Option<&str> {
 }
 
 /// Lowers a cast to a column. `to` is the column's type, or a finer one that is then rounded.
-pub fn lower_cast(mut value: TypedExpr, target: &Field, to: &DataType) -> Result<TypedExpr> {
+pub fn lower_cast(value: TypedExpr, target: &Field, to: &DataType) -> Result<TypedExpr> {
+    assignment::checked(&value, converted(value.clone(), target, to)?, column_of(target).unwrap_or_default())
+}
+
+/// Returns `stored`, which is the cast of `value` to `target`, unless that must be [exact](EXACT_KEY) and is not.
+pub fn check_exact(value: &TypedExpr, stored: TypedExpr, target: &Field) -> Result<TypedExpr> {
+    match column_of(target).filter(|_| target.metadata().contains_key(EXACT_KEY)) {
+        Some(column) => assignment::unchanged(value, stored, column),
+        None => Ok(stored),
+    }
+}
+
+fn converted(mut value: TypedExpr, target: &Field, to: &DataType) -> Result<TypedExpr> {
     if target.metadata().contains_key(PARTITION_COLUMN_KEY) && to.is_string() {
         value = null_if_empty(value)?;
     }
@@ -182,11 +196,6 @@ pub fn lower_cast(mut value: TypedExpr, target: &Field, to: &DataType) -> Result
         );
     }
     match DeclaredType::of(target) {
-        Some(DeclaredType::Instant) if value.nominal.is_numeric() => {
-            plan_err!(
-                "a number cannot be stored as a TIMESTAMP: for seconds since 1970, write to_timestamp(x)"
-            )
-        }
         Some(declared @ (DeclaredType::Char(length) | DeclaredType::Varchar(length))) => {
             let problem =
                 format!(" is too long for {}, which is {declared}", column_of(target).unwrap_or_default());

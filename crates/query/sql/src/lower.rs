@@ -128,7 +128,12 @@ impl<'a> ExprLowerer<'a> {
 
     fn written_cast(&self, operand: &Expr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
         let operand = self.lower_node(operand)?;
-        self.context.noting.get().add(Note::Cast, &operand, cast(operand.clone(), to, on_failure)?)
+        let (note, operand) = match insert::column_of(to) {
+            Some(_) => (Note::Stored, self.file_texts.to_store(operand, to.data_type())),
+            None => (Note::Cast, operand),
+        };
+        let result = insert::check_exact(&operand, cast(operand.clone(), to, on_failure)?, to)?;
+        self.context.noting.get().add(note, &operand, result)
     }
 
     fn read(&self, value: TypedExpr, reading: Reading) -> Result<TypedExpr> {

@@ -226,8 +226,9 @@ fn decimal_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> 
         _ => kernels::DECIMAL_REMAINDER,
     };
     let storage = Digits { whole: exact.whole.max(nominal.whole), ..nominal }.data_type();
-    Ok(TypedExpr::call(kernel.name(), vec![left, right, TypedExpr::null(&storage)?])?
-        .with_nominal(nominal.data_type()))
+    let mut result = TypedExpr::call(kernel.name(), vec![left, right, TypedExpr::null(&storage)?])?;
+    result.is_quotient |= operator == Divide;
+    Ok(result.with_nominal(nominal.data_type()))
 }
 
 fn bitwise(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {

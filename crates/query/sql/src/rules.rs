@@ -11,7 +11,7 @@ use tidewater_nested::{children, combine, depth, map_leaves};
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 const MAX_PRECISION: i32 = DECIMAL128_MAX_PRECISION as i32;
 /// A result with too many digits loses decimal places, but keeps at least this many.
-const MIN_REDUCED_SCALE: i32 = 6;
+pub const MIN_REDUCED_SCALE: i32 = 6;
 
 /// The type in which Spark reads a column of this type.
 pub fn nominal_type(storage: &DataType) -> DataType {

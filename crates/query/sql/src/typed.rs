@@ -58,6 +58,8 @@ pub struct TypedExpr {
     pub had_hours: bool,
     /// Whether this number is computed from `extract(second FROM t)`, which has six decimal places in Spark and none here.
     pub has_seconds: bool,
+    /// Whether this decimal is computed from a quotient, whose number of places is only a rule of typing.
+    pub is_quotient: bool,
     /// Whether this string is of DuckDB's type JSON, whose casts read its content.
     pub is_json: bool,
     /// Read it through [`Clock::of`].
@@ -78,6 +80,7 @@ impl TypedExpr {
             literal_digits: None,
             had_hours: false,
             has_seconds: false,
+            is_quotient: false,
             is_json: false,
             clock: None,
             nominal_of_parts: None,
@@ -131,13 +134,18 @@ impl TypedExpr {
             Self::constant(ScalarValue::try_from_array(&compiled.evaluate(&row)?.into_array(1)?, 0)?)
         };
         let has_seconds = storage.is_numeric() && operands.iter().any(|operand| operand.has_seconds);
+        let is_quotient = storage.is_decimal() && operands.iter().any(|operand| operand.is_quotient);
         if input.fields().is_empty()
             && let Ok(folded) = fold()
         {
-            return Ok(Self { has_seconds, ..folded });
+            return Ok(Self { has_seconds, is_quotient, ..folded });
         }
         let operands = operands.into_iter().map(|operand| operand.scalar).collect();
-        Ok(Self { has_seconds, ..Self::new(ScalarExpr::Apply(operation, operands), storage, nodes) })
+        Ok(Self {
+            has_seconds,
+            is_quotient,
+            ..Self::new(ScalarExpr::Apply(operation, operands), storage, nodes)
+        })
     }
 
     /// Applies Arrow's operator without any coercion of the operands.
@@ -156,8 +164,13 @@ impl TypedExpr {
     pub fn cast(self, to: &DataType) -> Result<Self> {
         match self.storage == *to {
             true => {
-                let Self { has_seconds, is_json, .. } = self;
-                Ok(Self { has_seconds, is_json, ..Self::new(self.scalar, self.storage, self.nodes) })
+                let Self { has_seconds, is_quotient, is_json, .. } = self;
+                Ok(Self {
+                    has_seconds,
+                    is_quotient,
+                    is_json,
+                    ..Self::new(self.scalar, self.storage, self.nodes)
+                })
             }
             false if crate::spark::rules::is_lenient_cast(&self.storage, to) => {
                 crate::spark::rules::lenient_cast(self, to)
@@ -181,8 +194,15 @@ impl TypedExpr {
 
     /// Takes what the types do not say from the values among which this one is picked.
     pub fn picked_from(self, values: &Self) -> Self {
-        let Self { has_seconds, is_json, clock, .. } = *values;
-        Self { has_seconds, is_json, clock, nominal_of_parts: values.nominal_of_parts.clone(), ..self }
+        let Self { has_seconds, is_quotient, is_json, clock, .. } = *values;
+        Self {
+            has_seconds,
+            is_quotient,
+            is_json,
+            clock,
+            nominal_of_parts: values.nominal_of_parts.clone(),
+            ..self
+        }
     }
 
     pub fn mixed(self, kind: Option<KindOfRows>) -> Self {

@@ -47,6 +47,8 @@ pub(super) enum DoubtKind {
     Rewritten,
     /// As `Rewritten`, but in the standard notation, as `1.50` is. A cast to text may be meant to format them.
     Reprinted,
+    /// Values of a type that can be written in several ways, whatever the sample has.
+    Reformatted,
     /// Instants that the file has in other zones than UTC, so that even their dates may be printed otherwise.
     Offsets,
     /// Instants in UTC. They are like `Offsets` for a session in another zone.
@@ -78,6 +80,7 @@ impl DoubtKind {
             Self::Unordered => has(&[Ordered]),
             Self::Rewritten => has(&[Printed, Inspected, ReadAsDate, CutToDay]),
             Self::Reprinted => has(&[Inspected]),
+            Self::Reformatted => has(&[StoredAsText]),
             Self::Offsets | Self::Utc => has(&[CutToDay]),
             Self::Quoted => has(&[BesideText]),
             Self::Long => has(&[BesideText, MatchedAsFloat]),

@@ -104,6 +104,10 @@ pub(super) struct ColumnEvidence {
     triples: usize,
     /// How many values are digits and then capitals that [`Shape`] takes for a unit, as in `12X`.
     lettered: usize,
+    /// How many values are digits with an `E` between them, as `1E2` is.
+    codes_with_e: usize,
+    /// Whether a number has a point or an exponent.
+    pub has_fractions: bool,
     /// The first value that is no number, date or time, and whether there are others that differ from it.
     pub first_word: Option<Box<Example>>,
     pub has_several_words: bool,
@@ -157,6 +161,11 @@ impl ColumnEvidence {
         self.lettered += usize::from(
             shape == Shape::Word && letters != text && letters.bytes().all(|it| it.is_ascii_uppercase()),
         );
+        let is_digits = |part: &str| values::split_digits(part).1.is_empty();
+        if shape != Shape::Digits && values::Numeral::parse(text).is_some_and(|it| !it.is_integer()) {
+            self.has_fractions = true;
+            self.codes_with_e += usize::from(text.split(['e', 'E']).all(is_digits));
+        }
         self.triples += usize::from(
             shape.is_quantity()
                 && text.split(',').all(|it| values::split_digits(it) == (it, "") && it.len() == 3),
@@ -254,6 +263,8 @@ impl ColumnEvidence {
         self.has_other_zones |= other.has_other_zones;
         self.triples += other.triples;
         self.lettered += other.lettered;
+        self.codes_with_e += other.codes_with_e;
+        self.has_fractions |= other.has_fractions;
         self.spellings.add(other.spellings);
         self.has_fields |= other.has_fields;
         self.has_rewritten_dates |= other.has_rewritten_dates;
@@ -346,6 +357,11 @@ impl ColumnEvidence {
             DataType::Boolean | DataType::Time64(_) | DataType::Timestamp(..) => self.has_unusual_form,
             _ => false,
         }
+    }
+
+    /// Whether it has values like `1E2`, and no others but digits. Nothing then shows that they are numbers.
+    pub fn may_be_of_codes_with_e(&self) -> bool {
+        self.codes_with_e > 0 && self.codes_with_e + self.count(Shape::Digits) == self.values()
     }
 
     /// Whether every value may be a list of codes of three digits, such as `101,102`.

@@ -78,9 +78,18 @@ impl Conventions {
                 return Err(doubt(DoubtKind::Unreadable, problem));
             }
             // Whole numbers are quoted because JavaScript would round them. But "1.10" may be a version.
-            Some(_) if !column.has_bare_values && column.count(Shape::Fraction) > 0 => {
+            Some(_) if !column.has_bare_values && column.has_fractions => {
                 let problem =
                     format!("has numbers in quotes. To read them as numbers, give PATH#types={name}:DOUBLE");
+                return Err(doubt(DoubtKind::Unreadable, problem));
+            }
+            Some(_)
+                if column.may_be_of_codes_with_e() && (self.delimiter.is_some() || column.has_strings()) =>
+            {
+                let problem = format!(
+                    "has digits with an E between them, as in 1E2, which may be a code or a number. To read them as numbers, \
+                     give PATH#types={name}:DOUBLE"
+                );
                 return Err(doubt(DoubtKind::Unreadable, problem));
             }
             Some(reading) => return Ok(reading),
@@ -142,6 +151,11 @@ impl Conventions {
                 !is_rewritten && column.prints_otherwise(data_type),
                 DoubtKind::Reprinted,
                 "has values that print otherwise than the file has them, but the query also uses it as text",
+            ),
+            (
+                !is_text && !has_one_standard_form(data_type),
+                DoubtKind::Reformatted,
+                "has numbers, times or Booleans, which a column of text would store as they print and not as the file has them",
             ),
             (
                 matches!(data_type, DataType::Timestamp(_, Some(_))),
@@ -296,22 +310,26 @@ pub(super) fn type_in_array(part: &ColumnEvidence) -> DataType {
     part.type_in(Standard).filter(|it| is_uniform && keeps_strings(it)).unwrap_or(DataType::Utf8)
 }
 
-/// Returns how a column of this type is written, if functions of text are to get its fields and not its printed values.
+/// Returns how a column of this type is written, unless it is text.
 pub(super) fn spelling(column: &ColumnEvidence, data_type: &DataType) -> Option<Spelling> {
     match data_type {
         DataType::Utf8 => None,
         // "NA" beside "101" may be a code, which the column's text would have as NULL.
-        _ if data_type.is_numeric() && !column.has_bare_values => None,
+        _ if data_type.is_numeric() && !column.has_bare_values => Some(Spelling::Printed),
         _ if column.is_rewritten_as(data_type) => Some(Spelling::Local),
-        DataType::Int64 | DataType::Decimal128(_, 0) | DataType::Date32 => None,
+        _ if has_one_standard_form(data_type) => Some(Spelling::Printed),
         // With both separators, equal times would have different texts.
         DataType::Timestamp(..)
             if !column.prints_otherwise(data_type) || column.time_separators.len() > 1 =>
         {
-            None
+            Some(Spelling::Printed)
         }
         _ => Some(Spelling::Standard),
     }
+}
+
+fn has_one_standard_form(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Int64 | DataType::Decimal128(_, 0) | DataType::Date32)
 }
 
 fn describe_misfit(column: &ColumnEvidence) -> String {

@@ -58,7 +58,8 @@ fn numerals_that_no_type_preserves_are_refused() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("a.csv");
     for (values, words) in [
-        (&["1e400"][..], "neither DOUBLE nor"),
+        (&["1e400"][..], "may be a code"),
+        (&["1e+400"], "neither DOUBLE nor"),
         (&["1e-400"], "neither DOUBLE nor"),
         (&[&"1".repeat(39)], "neither DOUBLE nor"),
         (&[&"1".repeat(20), "0.1234567890123456789012"], "would change"),

@@ -115,6 +115,7 @@ files! {
     patterns,
     refusals,
     scopes,
+    storing,
     subqueries,
     syntax,
     tables,

@@ -6,7 +6,7 @@ use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use tidewater_types::TableOperation;
 
-use super::queries::{all_of, truth};
+use super::queries::{all_of, cast_exactly_to_partition, cast_to_partition, truth};
 use super::{Change, Clause, NewRows, PartitionField, Source, Values};
 use crate::bind::{RelationName, call_of, column_default, parts_of};
 use crate::context::CHOOSE;
@@ -238,7 +238,7 @@ fn overwrite(insert: &ast::Insert) -> Result<(String, Change)> {
     let without_values = Vec::from_iter(entries.iter().filter_map(unvalued));
     entries.retain(|entry| unvalued(entry).is_none());
     let partition = entries.iter().map(constant).collect::<Result<Vec<_>>>()?;
-    let (name, mut change) = emptying(table, &partition)?;
+    let (name, mut change) = emptying(table, &partition, cast_to_partition)?;
     change.partition_clause = PartitionClause {
         without_values,
         is_dynamic: !dynamic_partition.is_empty(),
@@ -263,7 +263,8 @@ fn truncate(truncate: &ast::Truncate) -> Result<(String, Change)> {
         return not_impl_err!("these options of TRUNCATE");
     };
     refuse(&[(table_names.len() != 1, "TRUNCATE of several tables")])?;
-    emptying(&table_names[0].name, &partitions.iter().flatten().map(constant).collect::<Result<Vec<_>>>()?)
+    let partition = partitions.iter().flatten().map(constant).collect::<Result<Vec<_>>>()?;
+    emptying(&table_names[0].name, &partition, cast_exactly_to_partition)
 }
 
 fn constant(entry: &Expr) -> Result<(String, Expr)> {
@@ -275,11 +276,15 @@ fn constant(entry: &Expr) -> Result<(String, Expr)> {
     }
 }
 
-/// Returns the table's name, and a change that deletes the rows with these values.
-fn emptying(table: &ast::ObjectName, partition: &[(String, Expr)]) -> Result<(String, Change)> {
+/// Returns the table's name, and a change that deletes the rows with these values, once `cast` has given them their columns' types.
+fn emptying(
+    table: &ast::ObjectName,
+    partition: &[(String, Expr)],
+    cast: fn(Expr, &str) -> Expr,
+) -> Result<(String, Change)> {
     let (name, mut change) = Change::of_table(table, None)?;
     let is_replaced = |(name, value): &(String, Expr)| {
-        let value = Box::new(super::queries::cast_to_partition(value.clone(), name));
+        let value = Box::new(cast(value.clone(), name));
         let column = Box::new(change.alias.column(name));
         // IS NOT DISTINCT FROM would prune nothing.
         let is_equal = Expr::BinaryOp { left: column.clone(), op: BinaryOperator::Eq, right: value.clone() };

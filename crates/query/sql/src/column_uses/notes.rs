@@ -14,6 +14,8 @@ use crate::typed::TypedExpr;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Note {
     Cast,
+    /// A cast to the type of the column that stores the value, which the statement does not spell out.
+    Stored,
     Parsed,
     Inspected,
     ReadAsDate,
@@ -28,6 +30,7 @@ impl Note {
     pub(super) fn of(position: &ScalarExpr) -> Option<Self> {
         let all = [
             Self::Cast,
+            Self::Stored,
             Self::Parsed,
             Self::Inspected,
             Self::ReadAsDate,

@@ -256,6 +256,12 @@ impl Tracer<'_> {
                 self.record(&subject.leaves, Cast);
                 self.cast(subject, to.clone());
             }
+            Note::Stored => {
+                let casts = leaves(&subject.data_type).into_iter().zip(leaves(&to)).zip(&subject.leaves);
+                let printed = casts.filter(|((from, to), _)| to.is_string() && !from.is_string());
+                self.record(printed.map(|it| it.1), StoredAsText);
+                self.note(Note::Cast, subject, to.clone());
+            }
             Note::Parsed => self.record(&subject.leaves, Parsed),
             Note::Inspected => self.record(&subject.leaves, Inspected),
             Note::ReadAsDate => self.record(&subject.leaves, ReadAsDate),

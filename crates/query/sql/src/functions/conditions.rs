@@ -8,6 +8,7 @@ use tidewater_expr::{Operation, ScalarExpr, kernels};
 use super::Call;
 use crate::algebra::scalars;
 use crate::coerce;
+use crate::decimal_comparison::{LOST_PLACES, may_round, would_round};
 use crate::operators::binary;
 use crate::typed::TypedExpr;
 
@@ -104,7 +105,7 @@ pub(super) fn extreme(call: Call) -> Result<TypedExpr> {
             is_greatest,
         );
     }
-    let chosen = if is_spark && compared[0].storage.is_floating() {
+    let mut chosen = if is_spark && compared[0].storage.is_floating() {
         let kernel = if is_greatest {
             tidewater_expr::kernels::FIRST_GREATEST
         } else {
@@ -121,6 +122,13 @@ pub(super) fn extreme(call: Call) -> Result<TypedExpr> {
     if call.args.iter().any(coerce::may_have_months) {
         return TypedExpr::case(first_of_length(&chosen, compared, coerce::unify(call.args)?)?);
     }
+    if !is_spark && would_round(&call.args) {
+        let own_or_rounded = |(own, common): (&TypedExpr, &TypedExpr)| {
+            if may_round(own, common) { common } else { own }.clone()
+        };
+        let numbers = Vec::from_iter(call.args.iter().zip(&compared).map(own_or_rounded));
+        chosen = unless_rounded(chosen, &numbers, if is_greatest { Operator::Gt } else { Operator::Lt })?;
+    }
     let is_json = compared.iter().any(|it| it.is_json);
     let chosen = TypedExpr { is_json, ..chosen.with_nominal(compared[0].nominal.clone()) };
     if !chosen.is_mixed() {
@@ -128,6 +136,18 @@ pub(super) fn extreme(call: Call) -> Result<TypedExpr> {
     }
     let operands = first_of_length(&chosen, compared.clone(), compared).ok();
     Ok(chosen.mixed(operands.and_then(|it| TypedExpr::kind_in_case(&it))))
+}
+
+/// The extreme of some rounded numbers is the true one if it is among the `numbers`, and none of those lies `beyond` it.
+fn unless_rounded(chosen: TypedExpr, numbers: &[TypedExpr], beyond: Operator) -> Result<TypedExpr> {
+    let any = |operator| {
+        numbers.iter().try_fold(TypedExpr::constant(false)?, |any, number| {
+            let holds = crate::operators::binary(number.clone(), operator, chosen.clone())?;
+            any.binary(Operator::Or, holds.binary(Operator::IsNotDistinctFrom, TypedExpr::constant(true)?)?)
+        })
+    };
+    let is_wrong = any(beyond)?.binary(Operator::Or, any(Operator::IsNotDistinctFrom)?.negated_if(true)?)?;
+    crate::guards::unless(is_wrong, LOST_PLACES, chosen)
 }
 
 /// Returns the operands of a CASE that gives the first of the values whose length is the chosen one.

@@ -49,14 +49,15 @@ impl Keys<'_> {
                 && let Some((left, symbol, right)) = scalars::as_equality(&term.scalar)
                 && self.inputs_of(left).is_disjoint(&self.inputs_of(right))
             {
-                let [left, right] = [(left, right), (right, left)]
-                    .map(|(key, other)| {
+                let [left, right] = [(left, right, self.can_only_overflow(right)), (right, left, false)]
+                    .map(|(key, other, must_fit)| {
                         if !self.plan.can_fail(key) {
                             return (key.clone(), false);
                         }
                         let Attempt { has_failed, value_or_null } =
                             self.plan.attempt(key, self.filters_of(key));
-                        if symbol != EQUALS || !self.can_only_overflow(key) {
+                        // Two keys that both overflow may be equal, so one of them must fit.
+                        if symbol != EQUALS || must_fit || !self.can_only_overflow(key) {
                             let tests = self.tests_for_cross_joins(&term, &terms);
                             match self.tests_for_partner(other) {
                                 Some(guards) => return (only_if([guards, tests].concat(), key), true),

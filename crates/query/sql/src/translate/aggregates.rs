@@ -275,8 +275,9 @@ fn plain_call(
         typed = typed.picked_from(&written[0].typed);
     }
     let has_seconds = (picks_a_value || name == "sum") && written[0].typed.has_seconds;
+    let is_quotient = written.first().is_some_and(|it| it.typed.is_quotient);
     let name = format!("{name}({}{operands})", if is_distinct { "DISTINCT " } else { "" });
-    let result = Value { typed: TypedExpr { has_seconds, ..typed }, name };
+    let result = Value { typed: TypedExpr { has_seconds, is_quotient, ..typed }, name };
     Ok(TypedCall { function: Function::Plain(function), is_distinct, arguments, result })
 }
 

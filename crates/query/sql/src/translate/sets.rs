@@ -41,6 +41,8 @@ impl Translator<'_> {
             }
             inputs[0].values[position].typed.has_seconds =
                 inputs.iter().any(|it| it.values[position].typed.has_seconds);
+            inputs[0].values[position].typed.is_quotient =
+                inputs.iter().any(|it| it.values[position].typed.is_quotient);
             let first = &inputs[0].values[position];
             columns.push(self.plan.add_column(&first.name, first.typed.storage.clone()));
             values[position] = first.read_from(columns[columns.len() - 1])?;

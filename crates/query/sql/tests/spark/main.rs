@@ -142,6 +142,10 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef, dialect: Diale
             (_, Err(failure))
                 if dialect == (Dialect::Spark { is_ansi: false })
                     && OVERFLOWS.iter().any(|it| failure.message.contains(it)) => {}
+            // Spark rounds the value to the common type.
+            (_, Err(failure))
+                if dialect == Dialect::Default
+                    && failure.message.contains("no common type that holds this value") => {}
             (b'f', Ok(found)) => return Err(mismatch(row, describe(&found, 0), "fails".into())),
             (_, Err(failure)) => {
                 return Err(mismatch(row, format!("'{}'", failure.message), describe(expected, row)));
