@@ -60,7 +60,7 @@ Files whose footers prove nothing are now read: those of unlisted writers, and I
 ## What remains
 
 - A writer that computes both copies wrongly is caught only by reading. The list of trusted writers and `ignore` are for that.
-- A column whose type conflicts with the table's is still taken for all NULL on the footer's word, if that has no bounds and counts every row as NULL.
+- A column whose type conflicts with the table's was taken for all NULL on the footer's word. [It is now read](bugs/166-column-taken-for-null.md).
 
 ## Skipping by the keys themselves
 

@@ -42,7 +42,7 @@ use self::codec::{Codec, WINDOW_MEMORY};
 use self::column::ColumnReader;
 use self::encodings::VALUE_MEMORY;
 use self::field::FieldReader;
-use self::footer::ColumnChunk;
+use self::footer::{ColumnChunk, RowGroupSelection};
 pub use self::footer::{Footer, MAGIC};
 use self::nested::{LeafBuffer, NestedReader, Shape};
 use self::projection::{ProjectedColumn, ProjectedField, project};
@@ -90,7 +90,42 @@ impl ParquetSlice {
         pruning: Option<Pruning>,
         budget: &ScanMemory,
     ) -> Result<Self> {
-        let (fields, selection) = project(&mut file, slice, wanted, options, pruning, budget)?;
+        let (fields, selection, said_to_be_null) =
+            project(&mut file, slice, wanted, options, pruning, budget)?;
+        if !said_to_be_null.fields().is_empty() {
+            Self::confirm_nulls(file.without_prefetched_ranges(), slice, &said_to_be_null.into(), budget)?;
+        }
+        Self::of_projection(file, wanted, fields, selection, budget)
+    }
+
+    /// A footer has no checksum, so this reads the columns in their own types. Pages of NULLs are tiny.
+    fn confirm_nulls(
+        mut file: OpenFile,
+        slice: &Range<u64>,
+        columns: &SchemaRef,
+        budget: &ScanMemory,
+    ) -> Result<()> {
+        let (fields, selection, _) =
+            project(&mut file, slice, columns, &ReadOptions::default(), None, budget)?;
+        let mut reader = Self::of_projection(file, columns, fields, selection, budget)?;
+        while let Some(batch) = reader.next(None)? {
+            for (column, values) in columns.fields().iter().zip(batch.unfiltered().arrays) {
+                if values.logical_null_count() < values.len() {
+                    return Err(corrupt("its footer says that it is only NULL, but it has values")
+                        .in_column(column.name()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn of_projection(
+        file: OpenFile,
+        wanted: &SchemaRef,
+        fields: Vec<ProjectedField>,
+        selection: RowGroupSelection,
+        budget: &ScanMemory,
+    ) -> Result<Self> {
         selection.chunks.iter().try_for_each(|chunks| check_disjoint(chunks))?;
         let row_bytes: usize =
             wanted.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4) + 4).sum();

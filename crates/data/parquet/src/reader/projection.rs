@@ -37,6 +37,8 @@ pub(super) struct ProjectedColumn {
 }
 
 /// Finds each wanted column in the file, and selects the column chunks to read.
+///
+/// Also returns the file's columns whose types conflict, but which its footer says are only NULL. Those are taken to be missing.
 pub(super) fn project(
     file: &mut OpenFile,
     slice: &Range<u64>,
@@ -44,7 +46,7 @@ pub(super) fn project(
     options: &ReadOptions,
     pruning: Option<Pruning>,
     budget: &ScanMemory,
-) -> Result<(Vec<ProjectedField>, RowGroupSelection)> {
+) -> Result<(Vec<ProjectedField>, RowGroupSelection, Schema)> {
     let annotations = match options
         .duration_units
         .iter()
@@ -73,17 +75,19 @@ pub(super) fn project(
         true => Footer::read(file, budget)?.into_null_columns(budget)?,
         false => Vec::new(),
     };
-    let is_null = |field: &Field| {
-        let column = find_file_column(&footer.columns, field.name(), options);
-        matches!(column, Ok(Some(it)) if null_columns.contains(&it.name))
-    };
+    let mut said_to_be_null = Vec::new();
     let columns = found.into_iter().map(|(field, found)| {
-        let missing = ProjectedField { shape: Shape::Missing, leaves: Vec::new() };
-        found.or_else(|error| if is_null(field) { Ok(missing) } else { Err(error.in_column(field.name())) })
+        found.or_else(|error| match find_file_column(&footer.columns, field.name(), options) {
+            Ok(Some(column)) if null_columns.contains(&column.name) => {
+                said_to_be_null.push(Field::new(&column.name, column.logical.clone(), true));
+                Ok(ProjectedField { shape: Shape::Missing, leaves: Vec::new() })
+            }
+            _ => Err(error.in_column(field.name())),
+        })
     });
     let mut columns = columns.collect::<Result<Vec<_>>>()?;
     let selection = select_row_groups(file, footer, slice, (wanted, &mut columns), pruning, budget)?;
-    Ok((columns, selection))
+    Ok((columns, selection, Schema::new(said_to_be_null)))
 }
 
 /// Refuses a file that has none of the table's columns, as the client does for those that it takes the schema from.
