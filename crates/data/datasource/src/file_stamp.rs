@@ -196,6 +196,20 @@ mod tests {
         check(&FileStamp { mounts: !stamp.mounts, ..stamp }, &at("t/a"), &at("t/a").metadata().unwrap())
     }
 
+    /// Only the clocks tell this replacement from a copy that was made just before the listing. See journal/file-stamps.md.
+    #[test]
+    #[should_panic = "the replacement passed"]
+    fn expected_failure_a_replaced_copy_is_noticed_if_the_clients_clock_is_ahead() {
+        let root = tempfile::tempdir().unwrap();
+        let [original, copy] = ["original", "copy"].map(|name| root.path().join(name));
+        [&original, &copy].iter().for_each(|path| fs::write(path, "1").unwrap());
+        let ahead = ListingTime(ListingTime::default().0 + Duration::from_secs(3600).as_nanos() as i64);
+        let stamp = ahead.stamp(&original.metadata().unwrap());
+        fs::write(&copy, "2").unwrap();
+        let outcome = check(&FileStamp { mounts: !stamp.mounts, ..stamp }, &copy, &copy.metadata().unwrap());
+        assert!(outcome.is_err(), "the replacement passed");
+    }
+
     #[test]
     fn a_copy_on_another_machine_must_be_older_than_the_listing() {
         assert_eq!(check_copy(|_| ()), Ok(()));
