@@ -295,7 +295,7 @@ impl Client {
 
     async fn open(&mut self, what: ReadTarget) -> Option<(Opened, ChangeId)> {
         let (asked, reader) = (self.sim.now(), ReaderId(self.sim.world().random.random()));
-        let ClientReply::Opened { version, manifest } =
+        let ClientReply::Opened { version, manifest, .. } =
             self.request(ClientRequest::Open { what, reader }).await
         else {
             return None;

@@ -141,7 +141,7 @@ impl Inserter {
     async fn open(&mut self, what: ReadTarget) -> Option<Snapshot> {
         let reader = ReaderId(self.sim.world().random.random());
         match self.client.request(ClientRequest::Open { what, reader }).await {
-            ClientReply::Opened { version, manifest } => Some(Snapshot { version, manifest, reader }),
+            ClientReply::Opened { version, manifest, .. } => Some(Snapshot { version, manifest, reader }),
             _ => None,
         }
     }

@@ -124,7 +124,7 @@ impl Analyst {
             ClientReply::UnloggedResult(manifest) => {
                 self.check_result(id, "unlogged results read", &manifest, expected)
             }
-            ClientReply::Opened { version, manifest } => {
+            ClientReply::Opened { version, manifest, .. } => {
                 self.check_result(id, "small queries logged after all", &manifest, expected);
                 self.client.request(ClientRequest::Close { version, reader }).await;
             }

@@ -188,6 +188,9 @@ pub enum ClientReply {
     Opened {
         version: CatalogVersion,
         manifest: TableManifest,
+        /// The number of replicas that each file is meant to have, or zero if that is unknown.
+        #[serde(with = "OptionalSince::<15>")]
+        replicas: u8,
     },
     Copysets(Vec<Vec<WorkerId>>),
     SaveConfirmed(Option<QuorumRisk>),

@@ -52,7 +52,7 @@ pub use parallel::parallel_map_with;
 pub use partition_columns::{HIVE_NULL, encode_partition_values, parse_partition_folder};
 pub use prefetch::prefetch_files;
 pub use read_ahead::ReadAhead;
-pub use read_files::{has_true_statistics, have_same_written_types};
+pub use read_files::{descriptions_in, has_true_statistics, have_same_written_types};
 pub use resolve::{columns_of_files, open_files, resolve_table};
 pub use sample::{InputSample, columns_fit_in_memory, sample, sample_until};
 pub use scan::{FooterCache, SplitScan, scan, scan_file};
@@ -65,8 +65,8 @@ pub use table::{DeferredChecks, InputTable, LakeVersion, build_input, is_utc};
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
 pub use tidewater_parquet::{
-    DECLARED_TYPE_KEY, PARTITION_TYPE_PREFIX, ResultWriter, StoredAs, WRITER_BYTES_PER_COLUMN,
-    ambiguous_name, cast_to_schema, max_value_len,
+    DECLARED_TYPE_KEY, DESCRIPTION_KEY, PARTITION_TYPE_PREFIX, ResultWriter, StoredAs,
+    WRITER_BYTES_PER_COLUMN, ambiguous_name, cast_to_schema, max_value_len, schema_with_description,
 };
 
 #[test]

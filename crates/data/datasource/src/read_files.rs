@@ -85,6 +85,14 @@ pub(crate) fn find_in_footers(
     Ok(read_footers(files, open, find, unless_damaged)?.into_iter().flatten().next())
 }
 
+/// Returns the [descriptions of tables](tidewater_parquet::schema_with_description) that these Parquet files have.
+pub fn descriptions_in(files: &[InputFile], open: &dyn FileOpener) -> Result<Vec<String>, Failure> {
+    let read = |mut file: OpenFile, budget: &ScanMemory| {
+        Ok(Footer::read(&mut file, budget)?.into_column_types(budget)?.1.description)
+    };
+    Ok(read_all(files, open, read)?.into_iter().flatten().collect())
+}
+
 /// Leaves out the objects that S3 refuses, as it does archived ones, unless that would leave none. They then fail only
 /// the queries that do not prune them.
 pub(crate) fn without_refused_objects(

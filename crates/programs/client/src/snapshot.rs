@@ -31,6 +31,8 @@ pub struct TableSnapshot {
     pub(crate) version: CatalogVersion,
     /// The name under which the catalog had the table. A result has none.
     pub(crate) name: Option<String>,
+    /// The number of replicas with which it was saved, if the leader has said.
+    pub(crate) wanted_replicas: Option<u8>,
     /// Whether all files are known to have been written for one query.
     pub(crate) is_from_a_query: bool,
     /// If this is present, some files may list staged files in place of rows.
@@ -78,8 +80,10 @@ impl TableSnapshot {
         let mut logged_job = if let ReadTarget::Result(job) = what { Some(job) } else { None };
         let reader = ReaderId(rand::random());
         let request = ClientRequest::Open { what: what.clone(), reader };
+        let mut wanted_replicas = None;
         let (version, manifest, lease, opener) = match (client.leader.call(&request).await?, what) {
-            (ClientReply::Opened { version, manifest }, _) => {
+            (ClientReply::Opened { version, manifest, replicas }, _) => {
+                wanted_replicas = Some(replicas).filter(|&it| it > 0);
                 let lease = Lease::start(
                     client,
                     ClientRequest::Renew { version, reader },
@@ -106,6 +110,7 @@ impl TableSnapshot {
             client: client.clone(),
             version,
             name,
+            wanted_replicas,
             is_from_a_query,
             direct,
             logged_job,

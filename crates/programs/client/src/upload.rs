@@ -17,14 +17,15 @@ use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
-    AllowedPaths, FileOpener, PathOpener, ResultWriter, SCHEMA_PART, TableSpec, build_input, encode_schema,
-    has_true_statistics, is_exported_file_name, pad_chars, scan, without_null_types,
+    AllowedPaths, DESCRIPTION_KEY, FileOpener, InputTable, PathOpener, ResultWriter, SCHEMA_PART, TableSpec,
+    build_input, descriptions_in, encode_schema, has_true_statistics, is_exported_file_name, pad_chars, scan,
+    without_null_types,
 };
 use tidewater_sql::{declare_char, declare_like};
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
-    ByteCount, CharColumn, Failure, FailureKind, InputFile, InputSplits, JobInput, OutputDestination,
-    QuorumRisk, Split, StoredFile, TableManifest, TaskError,
+    ByteCount, CharColumn, Failure, FailureKind, InputFile, InputFormat, InputSplits, JobInput,
+    OutputDestination, QuorumRisk, Split, StoredFile, TableManifest, TaskError,
 };
 
 use crate::open_upload::OpenUpload;
@@ -94,27 +95,32 @@ impl Drop for CancelOnDrop {
 
 /// Stores the files at `path` as a table, in one commit, and then calls
 /// [`Client::confirm_save`]. After each split, `progress` receives its size and that of the whole input.
+/// A column of instants in a text file may have times without an offset, which are in `time_zone`.
 pub async fn upload_files(
     client: &Client,
     destination: OutputDestination,
     path: &str,
+    time_zone: Option<String>,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
-    upload_declared(client, destination, path, &Schema::empty(), progress).await
+    upload_declared(client, destination, path, time_zone, &Schema::empty(), progress).await
 }
 
 async fn upload_declared(
     client: &Client,
     destination: OutputDestination,
     path: &str,
+    time_zone: Option<String>,
     declared: &Schema,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
     let OutputDestination { table, scope, replicas, mode, .. } = destination;
     let path = path.to_owned();
-    let (input, schema, copied_columns, char_columns) = run_blocking(move || {
+    let mut declared = declared.clone();
+    let (input, schema, copied_columns, char_columns, description) = run_blocking(move || {
         let mut table =
             tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
+        time_zone.iter().for_each(|zone| table.set_time_zone(zone));
         table.char_columns.retain(|column| !column.is_field);
         let mut columns = tidewater_nested::top_level(&table.schema).fields().to_vec();
         if is_backup(&TableSpec::parse(&path)?.path, &table.files.to_vec()) {
@@ -130,9 +136,14 @@ async fn upload_declared(
             table.schema.fields().iter().map(|it| it.name()),
         ));
         table.check_columns(&schema, &PathOpener)?;
-        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copied_columns, table.char_columns))
+        let description = backed_up_description(&table)?;
+        let input = build_input(&table, FILE_SIZE, &PathOpener)?;
+        Ok((input, schema, copied_columns, table.char_columns, description))
     })
     .await?;
+    if let Some(description) = description {
+        declared.metadata.insert(DESCRIPTION_KEY, description);
+    }
     let stop = CancelOnDrop(CancellationToken::default());
     let mut attempts = 1;
     loop {
@@ -140,7 +151,7 @@ async fn upload_declared(
             upload: OpenUpload::begin(client, input.size(), replicas).await?,
             input: input.clone(),
             schema: schema.clone(),
-            stored_schema: stored_schema(&schema, declared),
+            stored_schema: stored_schema(&schema, &declared),
             copied_columns: copied_columns.clone(),
             char_columns: char_columns.clone(),
             large_reader: Mutex::default(),
@@ -188,6 +199,20 @@ fn is_backup(path: &str, files: &[InputFile]) -> bool {
     given.file_name().is_some() && files.iter().all(is_part)
 }
 
+/// Returns the comments and the properties of the table that these files are a backup of.
+fn backed_up_description(table: &InputTable) -> Result<Option<String>, Failure> {
+    let is_candidate = |file: &InputFile| backup_names::may_have_description(&file.name());
+    let files = table.files.iter().filter(|file| table.format == InputFormat::Parquet && is_candidate(file));
+    let mut descriptions = descriptions_in(&Vec::from_iter(files), &PathOpener)?;
+    descriptions.dedup();
+    if descriptions.len() > 1 {
+        return Err(Failure::invalid(
+            "the files are backups of tables with different comments or properties: load one of them, and INSERT the others",
+        ));
+    }
+    Ok(descriptions.pop())
+}
+
 fn stored_schema(schema: &Schema, declared: &Schema) -> Bytes {
     let mut fields = without_null_types(schema).fields().to_vec();
     for (field, declared) in fields.iter_mut().zip(declared.fields()) {
@@ -232,7 +257,7 @@ pub(crate) async fn upload_rows(
         Ok(writer.finish().map(drop)?)
     })
     .await?;
-    upload_declared(client, destination, &text, &declared, |_, _| {}).await
+    upload_declared(client, destination, &text, None, &declared, |_, _| {}).await
 }
 
 impl Uploader {

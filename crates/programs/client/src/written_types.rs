@@ -3,12 +3,9 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
-use tidewater_datasource::{StoredAs, StringLength, ambiguous_name};
+use tidewater_datasource::{DESCRIPTION_KEY, StoredAs, StringLength, ambiguous_name};
 use tidewater_sql::{ColumnOrigins, DeclaredType, PlanningCatalog, StatementPlan};
 use tidewater_types::{Failure, TableDescription};
-
-/// Under this key, the schema of a cluster table has its comments and its properties.
-const DESCRIPTION_KEY: &str = "tidewater.description";
 
 pub(crate) fn with_description(schema: &Schema, description: &TableDescription) -> Schema {
     let mut schema = schema.clone();

@@ -20,7 +20,9 @@ use std::path::{self, Path, PathBuf};
 use std::time::SystemTime;
 
 use tidewater_data_folder::LogImage;
-use tidewater_datasource::{ResultWriter, SCHEMA_PART, decode_schema, is_table_format_folder};
+use tidewater_datasource::{
+    ResultWriter, SCHEMA_PART, decode_schema, is_table_format_folder, schema_with_description,
+};
 use tidewater_sql::DeclaredType;
 use tidewater_storage::ReplicaMeta;
 use tidewater_sys::{HashingWriter, sync_folder};
@@ -267,7 +269,10 @@ impl OutputFolder {
             link_or_copy(&self.path_of(file.id), &part)?;
         }
         let schema = decode_schema(&manifest.schema).map_err(io::Error::other)?;
-        if manifest.files.is_empty() || schema.fields().iter().any(|it| DeclaredType::of(it).is_some()) {
+        let described = schema_with_description(&schema, &schema);
+        let has_declared_types = schema.fields().iter().any(|it| DeclaredType::of(it).is_some());
+        if manifest.files.is_empty() || has_declared_types || described.is_some() {
+            let schema = described.map_or(schema, Into::into);
             let file = File::create(temp.path().join(SCHEMA_PART))?;
             let writer =
                 ResultWriter::new(file, schema, SCHEMA_PART_WRITER_BYTES).map_err(io::Error::other)?;

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 
 use tidewater_control::protocol::WriteFilterPiece;
 use tidewater_datasource::{TableSpec, resolve_table};
-use tidewater_types::format;
+use tidewater_s3::{S3ErrorKind, S3Url};
+use tidewater_types::{FailureKind, format};
 
 pub(crate) const REQUEST_IDS_FILE: &str = "tidewater-request-ids";
 /// This one also has the writes that no log shows to be committed.
@@ -16,8 +17,8 @@ pub(crate) const UNCONFIRMED_REQUEST_IDS_FILE: &str = "tidewater-request-ids-unc
 /// Returns the request ids that go with the table at `location`. There are none unless its files are in a recovery's output.
 pub fn request_ids_beside(location: &str) -> io::Result<Vec<WriteFilterPiece>> {
     let mut pieces = Vec::new();
-    for path in BTreeSet::from_iter(folders_of(location).iter().filter_map(|folder| file_for(folder))) {
-        let bytes = match fs::read(path) {
+    for path in BTreeSet::from_iter(folders_of(location)?.iter().filter_map(|folder| file_for(folder))) {
+        let bytes = match read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             bytes => bytes?,
         };
@@ -29,19 +30,41 @@ pub fn request_ids_beside(location: &str) -> io::Result<Vec<WriteFilterPiece>> {
     Ok(pieces)
 }
 
-/// Returns the local folders that a table's files are in. A location that cannot be listed has none, and cannot be loaded either.
-fn folders_of(location: &str) -> BTreeSet<PathBuf> {
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let Some(url) = S3Url::parse(&path.to_string_lossy()).map_err(io::Error::other)? else {
+        return fs::read(path);
+    };
+    let download = url.head().and_then(|object| {
+        let mut bytes = vec![0; object.size as usize];
+        object.read(0, &mut bytes).map(|()| bytes)
+    });
+    download.map_err(|error| match error.kind {
+        S3ErrorKind::NotFound => ErrorKind::NotFound.into(),
+        _ => io::Error::other(error),
+    })
+}
+
+/// Returns the folders that a table's files are in, on disk or in S3. An invalid location has none, and cannot be loaded either.
+fn folders_of(location: &str) -> io::Result<BTreeSet<PathBuf>> {
     let path = TableSpec::parse(location).map(|table| table.path).unwrap_or_default();
     let files = match fs::canonicalize(&path) {
-        Ok(folder) if folder.is_dir() => return [folder].into(),
+        Ok(folder) if folder.is_dir() => return Ok([folder].into()),
         Ok(file) => vec![file],
-        Err(_) if path.contains("://") => Vec::new(),
-        // It is a glob or a list.
-        Err(_) => resolve_table(location)
-            .map_or(Vec::new(), |table| table.files.to_vec().iter().map(|file| file.name().into()).collect()),
+        // It is a glob, a list or a URL.
+        Err(_) => match resolve_table(location) {
+            Ok(table) => table.files.iter().map(|file| file.name().into()).collect(),
+            Err(failure) if failure.kind == FailureKind::Invalid => Vec::new(),
+            Err(failure) => return Err(io::Error::other(failure)),
+        },
     };
     let folders = BTreeSet::from_iter(files.iter().filter_map(|file| file.parent()));
-    folders.into_iter().filter_map(|folder| folder.canonicalize().ok()).collect()
+    let (remote, local): (Vec<_>, _) = folders.into_iter().partition(|folder| folder.starts_with("s3:"));
+    // A client may have no right to read above any other folder in S3.
+    let is_recovered = |folder: &&Path| {
+        folder.parent().is_some_and(|parent| parent.ends_with("tables") || parent.ends_with("unconfirmed"))
+    };
+    let remote = remote.into_iter().filter(is_recovered).map(|folder| Ok(folder.into()));
+    local.into_iter().map(Path::canonicalize).chain(remote).collect()
 }
 
 fn file_for(folder: &Path) -> Option<PathBuf> {

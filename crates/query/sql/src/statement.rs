@@ -43,6 +43,8 @@ pub struct StatementSummary {
     pub added_columns: Vec<String>,
     /// What follows `CREATE OR REPLACE TABLE` in a statement that leaves the same rows as this [alteration](StatementKind::Alter) does.
     pub rewrite: Option<String>,
+    /// The same for a session outside UTC. It is planned in UTC too, so it gives each new TIMESTAMP its zone explicitly.
+    pub rewrite_outside_utc: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -442,7 +442,7 @@ impl RequestHandler<'_> {
         for file in &mut manifest.files {
             file.holders.sort_by_key(|&holder| !self.sessions.has_replica(holder, file.id));
         }
-        Ok(ClientReply::Opened { version, manifest })
+        Ok(ClientReply::Opened { version, manifest, replicas: table.replicas })
     }
 
     fn upload(&mut self, cx: &mut ControlContext, upload: &UploadRequest) -> Result<RequestAction, Failure> {

@@ -158,7 +158,7 @@ impl TestCluster {
 
     pub fn open(&mut self, name: &str) -> Option<(CatalogVersion, TableManifest)> {
         match self.request(ClientRequest::Open { what: ReadTarget::Table(name.into()), reader: READER }) {
-            ClientReply::Opened { version, manifest } => Some((version, manifest)),
+            ClientReply::Opened { version, manifest, .. } => Some((version, manifest)),
             _ => None,
         }
     }

@@ -37,7 +37,11 @@ use tidewater_fileio::{
 };
 use tidewater_types::ReadOptions;
 
-pub use self::annotations::{Annotations, DECLARED_TYPE_KEY, PARTITION_TYPE_PREFIX, digits_of};
+pub(crate) use self::annotations::BACKUP_DESCRIPTION_KEY;
+pub use self::annotations::{
+    Annotations, DECLARED_TYPE_KEY, DESCRIPTION_KEY, PARTITION_TYPE_PREFIX, digits_of,
+    schema_with_description,
+};
 use self::codec::{Codec, WINDOW_MEMORY};
 use self::column::ColumnReader;
 use self::encodings::VALUE_MEMORY;

@@ -82,9 +82,10 @@ impl RowGroup {
 
 impl<W: Write + Send> ResultWriter<W> {
     pub fn new(out: W, schema: SchemaRef, memory: usize) -> Result<Self, TaskError> {
-        let partition_types =
-            schema.metadata().iter().filter(|(key, _)| key.starts_with(crate::PARTITION_TYPE_PREFIX));
-        let partition_types = arrow::datatypes::Metadata::from_iter(partition_types);
+        let is_kept = |key: &str| {
+            key.starts_with(crate::PARTITION_TYPE_PREFIX) || key == crate::reader::BACKUP_DESCRIPTION_KEY
+        };
+        let kept = arrow::datatypes::Metadata::from_iter(schema.metadata().iter().filter(|it| is_kept(it.0)));
         let schema =
             Schema::new(Vec::from_iter(schema.fields().iter().map(|it| StoredAs::with_marked_leaves(it))));
         let store = |field: &FieldRef| {
@@ -96,10 +97,8 @@ impl<W: Write + Send> ResultWriter<W> {
             }
             StoredAs::mark(stored, kept_mark(field))
         };
-        let stored = Arc::new(Schema::new_with_metadata(
-            schema.fields().iter().map(store).collect::<Vec<_>>(),
-            partition_types,
-        ));
+        let stored =
+            Arc::new(Schema::new_with_metadata(schema.fields().iter().map(store).collect::<Vec<_>>(), kept));
         let root = parquet_schema(&schema, &stored).map_err(failed)?;
         let properties = WriterProperties::builder().set_offset_index_disabled(true);
         let mut properties = properties.set_key_value_metadata(calendar_keys(&stored)).build();

@@ -37,7 +37,8 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             tracker.set_sql(&format!("table put {name}"));
             tracker.set_table(destination.table.as_deref());
             tracker.start(&client);
-            let uploaded = upload_files(&client, destination, &path, stored).await.map_err(Error::from);
+            let zone = std::env::var("TIDEWATER_TIME_ZONE").ok();
+            let uploaded = upload_files(&client, destination, &path, zone, stored).await.map_err(Error::from);
             drop(bar);
             uploaded.iter().for_each(|_| tracker.set_saved());
             let state = outcome::state_after(uploaded.as_ref().map(|_| &()));
@@ -87,7 +88,9 @@ pub async fn execute(command: TableCommand) -> Result<()> {
 }
 
 async fn inherit_request_ids(client: &Client, path: &str) -> Result<()> {
-    Ok(client.inherit_writes(tidewater_recovery::request_ids_beside(path)?).await?)
+    let path = path.to_owned();
+    let reading = tokio::task::spawn_blocking(move || tidewater_recovery::request_ids_beside(&path));
+    Ok(client.inherit_writes(reading.await.map_err(std::io::Error::other)??).await?)
 }
 
 fn report(done: &str, name: &str, manifest: &TableManifest, target: &ClusterArgs) -> Result<()> {

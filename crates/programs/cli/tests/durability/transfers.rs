@@ -59,7 +59,7 @@ fn an_upload_outlasts_two_holders_that_die_before_its_commit() {
         })
     };
     let destination = OutputDestination::new(Some("t".into()), 3);
-    runtime.block_on(upload_files(&client, destination, &path, kill_two_holders)).unwrap();
+    runtime.block_on(upload_files(&client, destination, &path, None, kill_two_holders)).unwrap();
     machines.borrow().check_rows("t", 1000);
 }
 
@@ -82,7 +82,7 @@ fn an_upload_outlasts_holders_that_are_back_when_its_client_hears_the_refusal() 
         });
     };
     let destination = OutputDestination::new(Some("t".into()), 3);
-    let mut upload = std::pin::pin!(upload_files(&client, destination, &path, pause_two_holders));
+    let mut upload = std::pin::pin!(upload_files(&client, destination, &path, None, pause_two_holders));
     let mut run_for = |time| assert!(runtime.block_on(async { timeout(time, &mut upload).await }).is_err());
     while paused.get().is_none() {
         run_for(Duration::from_millis(100));
@@ -116,7 +116,7 @@ fn an_upload_outlasts_two_holders_and_the_leader_that_was_sent_its_commit() {
         })
     };
     let destination = OutputDestination::new(Some("t".into()), 3);
-    let mut upload = std::pin::pin!(upload_files(&client, destination, &path, kill_two_holders));
+    let mut upload = std::pin::pin!(upload_files(&client, destination, &path, None, kill_two_holders));
     let mut run_for = |time| assert!(runtime.block_on(async { timeout(time, &mut upload).await }).is_err());
     while !killed.is_completed() {
         run_for(Duration::from_millis(100));

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use tempfile::NamedTempFile;
-use tidewater_datasource::{FileOpener, ResultWriter, StoredAs, encode_schema, have_same_written_types};
+use tidewater_datasource::{
+    FileOpener, ResultWriter, StoredAs, encode_schema, have_same_written_types, schema_with_description,
+};
 use tidewater_export::{DirectOutput, ExportTask, FileName, Rewrite, StagedFile, StagingArea};
 use tidewater_sql::DeclaredType;
 use tidewater_sys::HashingWriter;
@@ -190,16 +192,24 @@ impl ExportSources {
         let rewrite = (!is_copy).then(|| layout.rewrite_of(&self.schema));
         let mut groups = group(self.files, if is_copy { 1 } else { MAX_FILES_PER_TASK });
         groups.retain(|group| self.staged.is_none() || !group.is_empty());
+        // A file without rows has the table's description, so that the others can still be copied.
+        let described = schema_with_description(&layout.schema, &self.schema)
+            .filter(|_| self.is_backup)
+            .map(|schema| OutputLayout { schema, ..layout.clone() }.rewrite_of(&self.schema));
+        if described.is_some() && !groups.iter().any(Vec::is_empty) {
+            groups.push(Vec::new());
+        }
         let mut last_name = None::<FileName>;
         let task = |(group, index): (Vec<ExportSource>, u32)| {
             let id = FileId(group.iter().fold(0, |id: u64, file| id.rotate_left(1) ^ file.id.0));
             let id = if self.is_backup { backup_names::marked(id) } else { id };
             last_name = group.first().and_then(|file| file.name).or(last_name.map(|name| name.after(1)));
+            let rewrite = described.clone().filter(|_| group.is_empty()).or_else(|| rewrite.clone());
             ExportTask {
                 name: last_name.unwrap_or(FileName { index, id }),
                 rows: group.iter().map(|file| file.rows).sum(),
                 files: group.into_iter().map(|file| file.file).collect(),
-                rewrite: rewrite.clone(),
+                rewrite,
                 staging: staging.clone(),
             }
         };

@@ -16,6 +16,7 @@ use tidewater_types::{Alteration, Cause, Failure, FailureKind, FilePositions, Ta
 use super::CheckedQuery;
 use super::lake_actions::LakeAction;
 use super::lake_requests::unnamed;
+use super::steps::MAX_CONFLICTS;
 use crate::output::{LakeTarget, open_lake_table};
 use crate::written_types::as_in_lake;
 use crate::{Client, Error, JobIdentity, Result, StatementTracker, TableSnapshot, run_blocking};
@@ -142,7 +143,23 @@ impl CheckedQuery {
             }
             _ => {
                 let intent = self.intent(&name, &writer)?;
-                LakeProgress::Prepared(LakeTarget::prepare(name, writer, intent).await?.into())
+                let opened = writer.version();
+                match LakeTarget::prepare(name, writer, intent).await {
+                    // The planner has opened the table later, and so may have seen a column that the writer lacks.
+                    Err(Error::Failed(failure))
+                        if failure.kind == FailureKind::Invalid
+                            && self.conflicts < MAX_CONFLICTS
+                            && open_lake_table(path, &self.environment.allowed)
+                                .await?
+                                .is_some_and(|latest| latest.version() != opened) =>
+                    {
+                        self.conflicts += 1;
+                        self.bound = None;
+                        self.planner = self.planner.renewed();
+                        return Ok(());
+                    }
+                    prepared => LakeProgress::Prepared(prepared?.into()),
+                }
             }
         };
         Ok(())

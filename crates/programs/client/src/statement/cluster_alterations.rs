@@ -15,8 +15,9 @@ use crate::written_types::{description_in, with_description};
 impl CheckedQuery {
     /// Puts that query in the statement's place, if the statement alters a cluster table in a way that it can.
     pub(super) async fn restate_alteration(&mut self) -> Result<()> {
-        let (StatementKind::Alter { .. }, Some(rewrite), None) =
-            (self.kind(), &self.summary.rewrite, &self.lake_path)
+        let is_in_utc = self.environment.time_zone.as_ref().is_none_or(|it| it.eq_ignore_ascii_case("UTC"));
+        let rewrite = if is_in_utc { &self.summary.rewrite } else { &self.summary.rewrite_outside_utc };
+        let (StatementKind::Alter { .. }, Some(rewrite), None) = (self.kind(), rewrite, &self.lake_path)
         else {
             return Ok(());
         };

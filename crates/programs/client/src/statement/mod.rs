@@ -323,9 +323,15 @@ impl CheckedQuery {
             destination.mode = SaveMode::Swap(table.state());
         }
         let mut snapshots = self.tables.iter().filter_map(QueryTable::snapshot);
-        let read = snapshots.find(|it| it.name == destination.table).map(TableSnapshot::state);
+        let read = snapshots.find(|it| it.name == destination.table);
         if let (SaveMode::Replace, Some(read)) = (destination.mode, read) {
-            destination.mode = SaveMode::ReplaceUnchanged(read);
+            destination.mode = SaveMode::ReplaceUnchanged(read.state());
+        }
+        // Only a new table takes its replicas from the options. Rows are never confirmed on fewer than their table has.
+        if let Some(own) = read.filter(|_| self.is_restated_alteration()).and_then(|it| it.wanted_replicas) {
+            destination.replicas = own;
+        } else if let Some(own) = self.changed_snapshot().and_then(|it| it.wanted_replicas) {
+            destination.replicas = destination.replicas.max(own);
         }
         destination
     }

@@ -17,7 +17,7 @@ use crate::{Client, Error, JobOptions, PreparedJob, Result, TableSnapshot, small
 /// How often a statement starts again because the holders of an intermediate result were lost.
 const MAX_RESTARTS: u32 = 2;
 /// How often a change starts again because another was faster. The last of a crowd loses once to each of the others.
-const MAX_CONFLICTS: u32 = 200;
+pub(super) const MAX_CONFLICTS: u32 = 200;
 
 #[allow(clippy::large_enum_variant, reason = "nothing stores steps")]
 pub enum QueryStep {

@@ -1,0 +1,247 @@
+"""What a table keeps: the text of the files that are stored in it, and its own definition."""
+
+import json
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+from fixtures.operating import s3_server
+from harness import case, expect, local_cluster, main, ok, tidewater
+
+SPARK = ("--dialect", "spark")
+
+
+def run(cluster, sql, *flags, **more):
+    return tidewater("run", sql, *flags, *cluster, **more)
+
+
+def records(cluster, sql, *flags, **more):
+    return json.loads(ok(run(cluster, sql, "--format", "json", *flags, **more)).stdout)
+
+
+def column(cluster, sql, *flags, **more):
+    return [value for row in records(cluster, sql, *flags, **more) for value in row.values()]
+
+
+def subfolder(folder, name):
+    (folder / name).mkdir()
+    return folder / name
+
+
+def recover(old, output):
+    ok(tidewater("recover", "--data", *sorted((old / "cluster/workers").iterdir()), "--output", output, "--not-rolled-back"))
+
+
+@case
+def a_string_column_stores_the_text_that_the_file_has(folder):
+    """INSERT, INSERT OVERWRITE and MERGE store a field as it is written, whatever type its column is inferred to have.
+
+    Bug: 2453
+    """
+    fields = {"instant": "2027-03-28T01:30:00+02:00", "clock": "06:30", "flag": "TRUE", "day": "31.01.2027", "spaced": " 12", "version": "1.10"}
+    (folder / "s.csv").write_text(f"id,{','.join(fields)}\n1,{','.join(fields.values())}\n")
+    (folder / "s.jsonl").write_text(json.dumps({"id": 1, **fields}) + "\n")
+    create = f"CREATE OR REPLACE TABLE t (id INT, {', '.join(f'{name} STRING' for name in fields)})"
+    merge = "MERGE INTO t USING {} ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
+    with local_cluster(folder) as cluster:
+        for file in "s.csv", "s.jsonl":
+            for sql in [
+                "INSERT INTO t SELECT * FROM s",
+                "INSERT INTO t SELECT * FROM s WHERE id = 2 UNION ALL SELECT * FROM s",
+                f"INSERT OVERWRITE t PARTITION (id = 1) SELECT {', '.join(fields)} FROM s",
+                merge.format("s"),
+                "INSERT INTO t (id) VALUES (1); " + merge.format("(SELECT * FROM s QUALIFY row_number() OVER (PARTITION BY id ORDER BY id) = 1) s"),
+            ]:
+                stored = records(cluster, f"{create}; {sql}; SELECT * EXCEPT (id) FROM t", "--table", f"s={folder / file}")
+                expect(stored == [fields], f"from {file}, {sql} stored {stored}")
+
+
+@case
+def a_string_column_takes_no_reprinted_value_without_a_cast(folder):
+    """Where the file's text is not at hand, as in an aggregate or an array, the statement asks for a type or a cast.
+
+    Bug: 2453
+    """
+    (path := folder / "s.jsonl").write_text('{"n": 7, "clock": "06:30", "clocks": ["06:30"], "to": {"at": "06:30"}}\n')
+    with local_cluster(folder) as cluster:
+        flags = "--table", f"s={path}"
+        ok(run(cluster, "CREATE TABLE t (v STRING, vs ARRAY<STRING>, part STRUCT<at: STRING>)"))
+        for sql in "(v) SELECT max(clock)", "(v) SELECT DISTINCT clock", "(vs) SELECT clocks", '(part) SELECT "to"', '(v) SELECT "to"':
+            done = run(cluster, f"INSERT INTO t {sql} FROM s", *flags)
+            expect(done.returncode == 2 and "types=" in done.stderr, f"{sql} gave exit {done.returncode}: {done.stderr}")
+        ok(run(cluster, "INSERT INTO t (v) SELECT max(n) FROM s; INSERT INTO t (v) SELECT CAST(max(clock) AS STRING) FROM s", *flags))
+        assert column(cluster, "SELECT v FROM t ORDER BY v") == ["06:30:00", "7"]
+
+
+@case
+def codes_with_an_e_between_digits_are_not_taken_for_numbers(folder):
+    """The doors 100 and 1E2 are never one group. What can only be a number stays one.
+
+    Bug: 2452
+    """
+    def groups(name, content):
+        (folder / name).write_text(content)
+        done = tidewater("run", f"SELECT count(DISTINCT door) FROM '{folder / name}'", "--format", "csv")
+        return "asks" if done.returncode == 2 and "types=door:" in done.stderr else ok(done).stdout.split()[-1]
+
+    found = [
+        groups("quoted.jsonl", '{"door": "100"}\n{"door": "1E2"}\n'),
+        groups("signed.jsonl", '{"door": "100"}\n{"door": "1e+2"}\n'),
+        groups("mixed.jsonl", '{"door": 100}\n{"door": "1e2"}\n'),
+        groups("codes.csv", "door\n100\n1E2\n7\n"),
+        groups("bare.jsonl", '{"door": 100}\n{"door": 1E2}\n'),
+        groups("numbers.csv", "door\n100000\n1e+05\n"),
+    ]
+    expect(found == ["asks"] * 4 + ["1", "1"], f"found {found}")
+
+
+@case
+def a_column_is_not_taken_for_null_on_the_word_of_its_footer(folder):
+    """A column whose type conflicts with the table's fails the scan if it has values, although its footer counts only NULLs.
+
+    Bug: 166
+    """
+    (table := folder / "t").mkdir()
+    pq.write_table(pa.table({"v": ["late"]}), table / "a.parquet")
+    query = "run", f"SELECT count(v) AS n FROM '{table}'", "--format", "csv"
+    pq.write_table(pa.table({"v": pa.array([None] * 37, pa.float64())}), table / "b.parquet")
+    assert ok(tidewater(*query)).stdout.split() == ["n", "1"]
+    # NaN has no bounds. In Thrift, this is the count of NULLs as the first field of the statistics.
+    pq.write_table(pa.table({"v": pa.array([None] * 37 + [float("nan")], pa.float64())}), table / "b.parquet")
+    data = (table / "b.parquet").read_bytes()
+    assert b"\x1c\x36\x4a" in data
+    (table / "b.parquet").write_bytes(data.replace(b"\x1c\x36\x4a", b"\x1c\x36\x4c"))
+    assert pq.read_metadata(table / "b.parquet").row_group(0).column(0).statistics.null_count == 38
+    done = tidewater(*query)
+    expect(done.returncode != 0 and "only NULL" in done.stderr, f"exit {done.returncode}: {done.stdout}{done.stderr}")
+
+
+@case
+def table_put_reads_local_times_in_the_zone_of_the_session(folder):
+    """Beside times with an offset, one without is the same instant for `table put` as for a query."""
+    (path := folder / "s.csv").write_text("n,at\n1,2027-01-01 10:00:00+01:00\n2,2027-01-01 10:00:00\n")
+    env = {**os.environ, "TIDEWATER_TIME_ZONE": "Europe/Oslo"}
+    with local_cluster(folder) as cluster:
+        ok(tidewater("table", "put", "t", path, *cluster, env=env))
+        found = [column(cluster, f"SELECT count(DISTINCT at) FROM {table}", env=env) for table in ["t", f"'{path}'"]]
+    expect(found == [[1], [1]], f"the table and its file have {found} distinct instants")
+
+
+@case
+def an_added_timestamp_column_is_like_a_declared_one(folder):
+    """In any zone, a TIMESTAMP that ADD COLUMN adds means what one in CREATE TABLE does, and the old columns keep their types.
+
+    Bug: 2290
+    """
+    with local_cluster(folder) as cluster:
+        for number, zone in enumerate(["America/New_York", "UTC"]):
+            flags = "--time-zone", zone
+            ok(run(cluster, "CREATE OR REPLACE TABLE t (local TIMESTAMP_NTZ, declared TIMESTAMP); ALTER TABLE t ADD COLUMN added TIMESTAMP;"
+                            "ALTER TABLE t ADD COLUMN later TIMESTAMP_NTZ; INSERT INTO t SELECT v, v, v, v FROM (VALUES ('2027-01-01 03:00:00')) s(v)", *flags))
+            shown = ", ".join(f"CAST({name} AT TIME ZONE 'Asia/Tokyo' AS STRING) AS {name}" for name in ["declared", "added", "local", "later"])
+            found = column(cluster, f"SELECT {shown} FROM t", *flags)
+            ok(tidewater("table", "get", "t", folder / f"got{number}", *cluster))
+            local, declared, added, later = ds.dataset(folder / f"got{number}").schema.types
+            expect(found[0] == found[1] and found[2] == found[3] and (added, later) == (declared, local), f"in {zone}: {found}, {declared}, {added}")
+
+
+@case
+def a_table_keeps_its_replicas_through_every_statement(folder):
+    """Each statement that alters, extends or rewrites a table confirms its files on as many workers as the table was saved with.
+
+    Bug: 2202, 2294
+    """
+    statements = ["COMMENT ON TABLE t IS 'totals'", "ALTER TABLE t ADD COLUMN m INT", "ALTER TABLE t SET TBLPROPERTIES ('a' = 'b')",
+                  "INSERT INTO t (n) VALUES (2)", "UPDATE t SET n = 3", "OPTIMIZE t",
+                  "TRUNCATE t; COMMENT ON TABLE t IS 'empty'; INSERT INTO t (n) VALUES (4)"]
+    with local_cluster(folder, workers=4) as cluster:
+        for replicas, count in (4, len(statements)), (2, 3):
+            ok(run(cluster, "SELECT 1 AS n", "--save", "t", "--replicas", replicas))
+            for sql in statements[:count]:
+                ok(run(cluster, sql))
+                found = json.loads(ok(tidewater("table", "list", "--json", *cluster)).stdout)[0]["copies"]
+                expect(found == replicas, f"{sql} left {found} of {replicas} replicas")
+
+
+@case
+def an_insert_into_a_delta_table_runs_beside_a_new_column(folder):
+    """An INSERT that names its columns is not refused for a column that another client adds meanwhile.
+
+    Bug: 2263, 2296
+    """
+    with local_cluster(folder) as cluster, ThreadPoolExecutor() as pool:
+        flags = "--table", f"t={folder}/t#format=delta"
+        ok(run(cluster, "CREATE TABLE t (n BIGINT)", *flags))
+        script = "; ".join(f"ALTER TABLE t ADD COLUMN c{number} INT" for number in range(60))
+        altering = pool.submit(run, cluster, script, *flags, timeout=600)
+
+        def insert():
+            outcomes = []
+            while not altering.done():
+                outcomes.append(run(cluster, "INSERT INTO t (n) VALUES (1)", *flags, timeout=600))
+            return outcomes
+
+        outcomes = [done for writer in [pool.submit(insert) for _ in range(3)] for done in writer.result()]
+        ok(altering.result())
+        refusals = [done.stderr for done in outcomes if done.returncode == 2]
+        expect(not refusals, f"{len(refusals)} inserts were refused: {refusals[:1]}")
+        assert column(cluster, "SELECT count(*) FROM t", *flags) == [sum(done.returncode == 0 for done in outcomes)]
+
+
+@case
+def a_restored_table_keeps_its_partition_columns_and_comments(folder):
+    """A table that `recover` or `table get` has written, and `table put` has loaded, behaves and is described as it was.
+
+    Bug: 2200
+    """
+    create = ("CREATE TABLE {} (id INT COMMENT 'the key', region STRING) USING parquet PARTITIONED BY (region) "
+              "TBLPROPERTIES ('owner.team' = 'night')")
+
+    def behaviour(cluster, table):
+        ok(run(cluster, f"INSERT INTO {table} VALUES (2, '')", *SPARK))
+        described = ok(run(cluster, f"DESCRIBE EXTENDED {table}; SHOW TBLPROPERTIES {table}", "--format", "csv")).stdout
+        return column(cluster, f"SELECT count(*), count(region) FROM {table}"), "the key" in described, "night" in described
+
+    old, expected = subfolder(folder, "old"), {"filled": ([2, 0], True, True), "unfilled": ([1, 0], True, True)}
+    with local_cluster(old, memory="128MiB") as cluster:
+        ok(run(cluster, f"{create.format('filled')}; {create.format('unfilled')}; INSERT INTO filled VALUES (1, '')", *SPARK))
+        for table in expected:
+            ok(tidewater("table", "get", table, folder / "backup" / table, *cluster))
+        ok(run(cluster, "SELECT * FROM filled", "--output", folder / "exported"))
+    assert ds.dataset(folder / "backup/filled").count_rows() == 1
+    recover(old, folder / "rescued")
+    with local_cluster(subfolder(folder, "new"), memory="128MiB") as cluster:
+        for table, original in expected.items():
+            for path in folder / "rescued/tables" / table, folder / "backup" / table, folder / "backup" / table / "*.parquet":
+                ok(tidewater("table", "put", "t", path, *cluster))
+                expect((found := behaviour(cluster, "t")) == original, f"from {path}, the table gives {found}")
+        ok(run(cluster, "COMMENT ON COLUMN t.id IS NULL"))
+        ok(tidewater("table", "get", "t", folder / "again", *cluster))
+        ok(tidewater("table", "put", "again", folder / "again", *cluster))
+        ok(tidewater("table", "put", "plain", folder / "exported", *cluster))
+        assert [behaviour(cluster, table)[1:] for table in ["again", "plain"]] == [(False, True), (False, False)]
+
+
+@case
+def a_recovered_table_in_s3_keeps_its_request_ids(folder):
+    """After `table put` from a recovery's output that was copied to S3, the retry of an old DELETE erases no later row."""
+    old, delete = subfolder(folder, "old"), ("DELETE FROM t WHERE k = 2", "--request-id", "a")
+    with local_cluster(old, memory="128MiB") as cluster:
+        ok(run(cluster, "CREATE TABLE t (k INT); INSERT INTO t VALUES (1), (2)"))
+        ok(run(cluster, *delete))
+        ok(run(cluster, "INSERT INTO t VALUES (2)"))
+    recover(old, folder / "rescued")
+    with s3_server(folder) as env:
+        shutil.copytree(folder / "rescued", folder / "s3/lake/rescued")
+        for number, suffix in enumerate(["", "/*.parquet"]):
+            with local_cluster(subfolder(folder, f"new{number}"), memory="128MiB", env=env) as cluster:
+                ok(tidewater("table", "put", "t", f"s3://lake/rescued/tables/t{suffix}", *cluster, env=env))
+                found = run(cluster, *delete).returncode, column(cluster, "SELECT k FROM t ORDER BY k")
+                expect(found == (2, [1, 2]), f"the retry's exit code and the rows are {found}")
+
+
+if __name__ == "__main__":
+    main()
