@@ -148,7 +148,7 @@ fn the_rollups_disk_estimate_is_close_to_what_it_writes() {
 fn csv_numerals_are_numbers_and_explain_shows_their_types() {
     let cluster = Cluster::start(1);
     let path = cluster.path("t.csv");
-    let start = "a,0E-15,,1e400\n".repeat(50_000);
+    let start = "a,0E-15,,1e+400\n".repeat(50_000);
     let end = "a,99.857142857142857,99,1\na,142.714285714285714,142,1\n";
     std::fs::write(&path, format!("k,price,late,unused\n{start}{end}")).unwrap();
     let table = format!("t={path}#sample_rows=40000");
