@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 from fixtures.operating import s3_server
-from harness import case, expect, local_cluster, main, ok, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 SPARK = ("--dialect", "spark")
 
@@ -117,6 +117,22 @@ def a_column_is_not_taken_for_null_on_the_word_of_its_footer(folder):
     assert pq.read_metadata(table / "b.parquet").row_group(0).column(0).statistics.null_count == 38
     done = tidewater(*query)
     expect(done.returncode != 0 and "only NULL" in done.stderr, f"exit {done.returncode}: {done.stdout}{done.stderr}")
+
+
+@open_bug
+def an_alias_does_not_hide_a_column_that_only_unsampled_files_have(folder):
+    """A name in WHERE means the table's column, or the statement fails, although the sample of the schema lacks that column.
+
+    Class: WRONG
+    Cause: the name is bound to the select list's alias, and no scan looks for a column of that name.
+    Fix: list such names in the plan, and fail a scan that meets one. See journal/admitted-meanings.md.
+    """
+    (table := folder / "t").mkdir()
+    for number in range(5):
+        pq.write_table(pa.table({"a": [1], **({"b": [2]} if number == 2 else {})}), table / f"{number}.parquet")
+    whole, sampled = (tidewater("run", f"SELECT a AS b FROM '{table}#schema_files={files}' WHERE b = 2", "--format", "csv") for files in ["all", 1])
+    assert ok(whole).stdout.split() == ["b", "1"]
+    expect(sampled.returncode != 0 or sampled.stdout == whole.stdout, f"expected one row or a refusal, and got {sampled.stdout.split()[1:]}")
 
 
 @case
