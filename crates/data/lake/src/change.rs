@@ -201,7 +201,7 @@ impl LakeWriter {
         }
     }
 
-    /// Names a new folder for the files of a prepared change. See [`crate::own_files`].
+    /// Names a new folder for the files of a prepared change.
     pub fn data_folder_name(&self, nonce: u64) -> String {
         match self {
             Self::Delta(table) => table.data_folder_name(nonce),

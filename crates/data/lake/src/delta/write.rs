@@ -202,7 +202,7 @@ impl DeltaWriter {
         Ok(self.table.commit_info(0)?["engineInfo"].as_str().is_some_and(|it| it.starts_with("Tidewater/")))
     }
 
-    /// Names a new folder for data files. See [`crate::own_files`]. A table that does not exist has no id yet, so VACUUM keeps
+    /// Names a new folder for data files. A table that does not exist has no id yet, so VACUUM keeps
     /// what a failed creation leaves.
     pub fn data_folder_name(&self, nonce: u64) -> String {
         self.own_files().folder_name(nonce)
