@@ -935,6 +935,7 @@ def a_suspended_shell_ends_when_its_job_is_killed(folder):
             expect(bash.expect_exact(["Terminated", pexpect.TIMEOUT]) == 0, "the shell is still there")
 
 
+@in_both_dialects
 @case
 def a_dbt_hook_that_sets_the_zone_is_applied_or_refused(folder):
     """`pre_hook="SET TIME ZONE 'Asia/Tokyo'"` is applied to its model or refused, as `sql_header` and the gateway refuse it.

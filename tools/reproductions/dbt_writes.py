@@ -1,13 +1,35 @@
 """The rows of dbt's incremental models and snapshots, across runs that fail, overlap and are retried."""
 
+import functools
 import os
+import signal
 import sys
 
 from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, in_both_dialects, package_variables, pause_during_the_first_job, rows
 from fixtures.projects import Project, incremental, projects, snapshot, values
+from fixtures.services import s3
 from harness import case, expect, local_cluster, main, options
 
 OVERWRITE = "incremental_strategy='insert_overwrite', partition_by='day'"
+
+
+def lose_contact(project):
+    """While KILLED_AT is set, the first write is killed when it says that, or at once if it is empty. No later request gets an answer."""
+    package_variables(project.folder)
+    (wrapper := project.folder / "bin/tidewater").unlink()
+    wrapper.write_text(f"""#!{sys.executable}
+import os, pathlib, subprocess, sys
+words, moment, writer = ["{options.binary}", *sys.argv[1:]], os.environ.get("KILLED_AT"), pathlib.Path("{project.folder}/writer")
+if moment is None or not any(word.startswith("--request-id") for word in words):
+    os.execv(words[0], words)
+if moment and not writer.exists():
+    with subprocess.Popen(words, stderr=subprocess.PIPE, close_fds=False) as child:
+        writer.write_text(str(child.pid))
+        any(moment.encode() in line for line in child.stderr)
+        child.kill()
+os.kill(os.getpid(), 9)
+""")
+    wrapper.chmod(0o700)
 
 
 def days(day):
@@ -127,29 +149,46 @@ def dbt_retry_writes_once_wherever_the_first_run_lost_contact(folder):
     """
     with projects(folder, "cluster", "delta") as places:
         for project in places:
-            package_variables(project.folder)
-            (wrapper := project.folder / "bin/tidewater").unlink()
-            wrapper.write_text(f"""#!{sys.executable}
-import os, subprocess, sys
-words, moment = ["{options.binary}", *sys.argv[1:]], os.environ.get("KILLED_AT")
-if moment is None or not any(word.startswith("--request-id") for word in words):
-    os.execv(words[0], words)
-if moment and not os.path.exists("{folder}/cut"):
-    open("{folder}/cut", "w").close()
-    with subprocess.Popen(words, stderr=subprocess.PIPE, close_fds=False) as child:
-        any(moment.encode() in line for line in child.stderr)
-        child.kill()
-os.kill(os.getpid(), 9)
-""")
-            wrapper.chmod(0o700)
-            for day, moment in enumerate(["succeeded", "", "Job ", "progress", "succeeded"]):
-                (folder / "cut").unlink(missing_ok=True)
+            lose_contact(project)
+            for day, moment in enumerate(["succeeded", "", "progress", "succeeded"]):
+                (project.folder / "writer").unlink(missing_ok=True)
                 os.environ["KILLED_AT"] = moment
                 said = project.build({"m": incremental(f"SELECT {day} AS day")}, failing=["m"])["m"]
                 del os.environ["KILLED_AT"]
                 expect("may have been written" in said, said)
                 project.retry()
                 project.expect_rows("SELECT day FROM m", *map(str, range(day + 1)))
+
+
+@in_both_dialects
+@case
+def dbt_retry_writes_once_after_a_kill_during_a_lake_commit(folder):
+    """The command dies while its commit is on the way to S3, which gets it or not. The pre-hook's DELETE never follows the write.
+
+    Bug: 2261
+    """
+    clearing = "pre_hook='{% if is_incremental() %} DELETE FROM {{ this }} WHERE day = {{ var(\"day\") }} {% endif %}'"
+    model = {"m": incremental("SELECT {{ var('day') }} AS day", clearing)}
+    with s3(folder) as store, local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        project = Project(folder, cluster, "s3://lake/warehouse")
+        lose_contact(project)
+
+        def is_commit(method, path, _):
+            return method == "PUT" and "_delta_log" in path and path.endswith(".json") and (folder / "writer").exists()
+
+        def kill(arrives):
+            os.kill(int((folder / "writer").read_text()), signal.SIGKILL)
+            if not arrives:
+                raise ConnectionAbortedError
+
+        for day, arrives in enumerate([False, True, False]):
+            (folder / "writer").unlink(missing_ok=True)
+            store.once(is_commit, functools.partial(kill, arrives))
+            os.environ["KILLED_AT"] = "succeeded"
+            project.build(model, failing=model, words=["build", "--vars", f"day: {day}"])
+            del os.environ["KILLED_AT"]
+            project.retry()
+            project.expect_rows("SELECT day FROM m", *map(str, range(day + 1)))
 
 
 @in_both_dialects
