@@ -6,9 +6,9 @@ A model's review of the manual found it admitted there.
 
 **Cause.** The view is in the cluster and the table in the catalog, so neither replaces the other.
 
-**Fix.** A table drops its model's view. A view is refused while its model's table exists. Neither applies if one reads the other, or if the project declares the other.
+**Fix.** Each is refused while the other exists, unless one reads the other or the project declares it.
 
-**What was rejected.** Dropping the table could destroy one that dbt never made, since nothing marks those that it did.
+**What was rejected.** Dropping the old relation could destroy one that dbt never made, since nothing marks those that it did. The first fix [dropped views all the same](2754-dbt-dropped-a-users-view.md).
 
 **Test.** `a_model_leaves_no_stale_relation_between_a_view_and_a_lake_table` in `tools/reproductions/dbt_writes.py`.
 

@@ -216,12 +216,19 @@ def a_snapshot_keeps_its_dates_and_its_times_when_the_clocks_change(folder):
 @in_both_dialects
 @case
 def a_model_leaves_no_stale_relation_between_a_view_and_a_lake_table(folder):
-    """A table drops its model's view. A view is refused while its model's table is there, unless it reads that table."""
+    """Each is refused while the other is there, unless one reads the other or that is a source. Nothing is dropped.
+
+    Bug: 2754
+    """
     table = "{{ config(materialized='table') }} SELECT 2 AS n"
     with projects(folder, "delta") as [project]:
-        project.build({"m": "SELECT 1 AS n"})
+        project.build({"m": "SELECT 1 AS n", "read": "SELECT 4 AS n", "declared": "SELECT 5 AS n"})
+        source = {"models/sources.yml": "sources:\n- {name: db, database: tidewater, tables: [{name: declared}]}\n"}
+        said = project.build({"m": table, "read": f"{table} FROM db.read", "declared": table}, failing=["m"], files=source)
+        assert "Drop that view" in said["m"], said
+        project.expect_rows("SHOW TABLES IN tidewater.db", "declared", "m", "read")
+        project.rows("DROP VIEW tidewater.db.m")
         project.build({"m": table})
-        project.expect_rows("SHOW TABLES IN tidewater.db")
         assert "Drop that table" in project.build({"m": "SELECT 3 AS n"}, failing=["m"])["m"]
         project.build({"m": "SELECT n + 1 AS n FROM lake.db.m"})
         project.build({"m": table})

@@ -258,7 +258,7 @@ class TidewaterAdapter(SQLAdapter):
 
     @available
     def is_mentioned(self, relation: BaseRelation, sql: str) -> bool:
-        """Whether some SQL has a relation's full name, with or without quotes."""
+        """Whether some SQL has a relation's name, with or without quotes."""
         name = re.escape(re.sub('["`]', "", str(relation)))
         return bool(re.search(rf"\b{name}\b", re.sub('["`]', "", sql), re.IGNORECASE))
 

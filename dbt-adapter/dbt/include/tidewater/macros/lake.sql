@@ -11,23 +11,26 @@
   {{ return(adapter.table_clauses(model['config']) if adapter.is_in_lake(relation.database) and relation.identifier == this.identifier else '') }}
 {% endmacro %}
 
-{# A model's view and its lake table have different names, so neither replaces the other. Returns the one that it has left behind. #}
-{% macro tidewater_leftover(kind) %}
+{# A model's view and its lake table have different names, so neither replaces the other. Nothing proves that dbt has made the
+   other one, so it is never dropped. #}
+{% macro tidewater_refuse_leftover(kind) %}
   {% set database = config.get('database') or target.database %}
-  {% if not adapter.is_in_lake(database) or kind == 'view' and adapter.is_in_lake(this.database) or kind == 'table' and not adapter.is_in_lake(this.database) %}
-    {{ return(none) }}
+  {% if not adapter.is_in_lake(database) or adapter.is_in_lake(this.database) == (kind == 'view') %}
+    {{ return('') }}
   {% endif %}
   {% set other = this.replace_path(database=database if kind == 'view' else 'tidewater') %}
-  {% if kind == 'view' %}
-    {% set is_stale = load_cached_relation(other) and not adapter.is_mentioned(other, sql) %}
-  {% else %}
-    {% set definition = adapter.view_definition(other) %}
-    {% set is_stale = definition and not adapter.is_mentioned(this, definition) and not adapter.is_mentioned(other, model.get('compiled_code') or '') %}
+  {% set definition = none if kind == 'view' else adapter.view_definition(other) %}
+  {% set exists = load_cached_relation(other) if kind == 'view' else definition %}
+  {% if not exists or adapter.is_mentioned(other.include(database=kind == 'view'), model.get('compiled_code') or '') or adapter.is_mentioned(this, definition or '') %}
+    {{ return('') }}
   {% endif %}
-  {% for node in (graph.nodes.values() | list + graph.sources.values() | list if is_stale else []) if adapter.is_mentioned(other, node.relation_name or '') %}
-    {{ return(none) }}
+  {% for node in graph.nodes.values() | list + graph.sources.values() | list if adapter.is_mentioned(other, node.relation_name or '') %}
+    {{ return('') }}
   {% endfor %}
-  {{ return(other if is_stale else none) }}
+  {% set other_kind = 'table' if kind == 'view' else 'view' %}
+  {% do exceptions.raise_compiler_error(
+    "The " ~ kind ~ " " ~ this ~ " would not replace the " ~ other_kind ~ " " ~ other ~ ", whose readers would keep its old rows. Drop that "
+    ~ other_kind ~ ", or declare it as a source") %}
 {% endmacro %}
 
 {# Each comment is a commit, so only those that differ are set. #}

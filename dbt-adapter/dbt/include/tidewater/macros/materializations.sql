@@ -27,6 +27,7 @@
     {% do exceptions.raise_compiler_error("Tidewater does not support contracts") %}
   {% endif %}
   {% do adapter.check_settings(model['config'], this.database) %}
+  {% do tidewater_refuse_leftover('view' if config.get('materialized') == 'view' else 'table') %}
   {# They may delete rows that the write then replaces, so they never follow it. #}
   {% if not request or request.is_new %}
     {{ tidewater_run_hooks(pre_hooks) }}
@@ -49,10 +50,6 @@
 {% endmacro %}
 
 {% macro tidewater_end(kind, request=none) %}
-  {% set view = kind == 'table' and tidewater_leftover(kind) %}
-  {% if view %}
-    {% do adapter.drop_relation(view.incorporate(type='view')) %}
-  {% endif %}
   {{ tidewater_persist_docs(kind) }}
   {{ tidewater_run_hooks(post_hooks, is_after=true) }}
   {% if request %}
@@ -107,11 +104,6 @@
 {% endmaterialization %}
 
 {% materialization view, adapter='tidewater' %}
-  {% set table = tidewater_leftover('view') %}
-  {% if table %}
-    {% do exceptions.raise_compiler_error(
-      "The view " ~ this ~ " would not replace the table " ~ table ~ ", whose readers would keep its old rows. Drop that table, or declare it as a source") %}
-  {% endif %}
   {{ return(tidewater_replace('view')) }}
 {% endmaterialization %}
 
