@@ -15,3 +15,6 @@ since the page would go stale.
 `a_panic_is_an_internal_error`, as no statement is known to panic now.
 
 **Cost.** A lock that a panic has poisoned could fail later calls too.
+
+The first version of the catching held the statement's future by value, in two more frames of about 200 KB each. An unoptimized gateway then
+overflowed its stack in four tests. That future is now boxed. A stack overflow still aborts the process.

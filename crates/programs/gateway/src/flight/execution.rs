@@ -124,9 +124,9 @@ pub async fn execute(
     abandoned: impl Future<Output = ()>,
 ) -> Result<QueryResult> {
     let record = PublicationRecord::default();
-    let outcome =
-        catching_panics(try_execute(gateway, call, job, turn, tracked, abandoned, record.clone())).await;
-    outcome.unwrap_or_else(|failure| Err(record.conclude(failure.into())))
+    // The future is large, and each caller that held it would have copies of it on the stack.
+    let statement = Box::pin(try_execute(gateway, call, job, turn, tracked, abandoned, record.clone()));
+    catching_panics(statement).await.unwrap_or_else(|failure| Err(record.conclude(failure.into())))
 }
 
 async fn try_execute(
@@ -172,7 +172,7 @@ async fn try_execute(
         tracked,
         text: Vec::new(),
     };
-    let result = match query.run(client, options, &mut steps).await {
+    let result = match Box::pin(query.run(client, options, &mut steps)).await {
         Ok(Ending::LocalRows(rows)) => return Ok(QueryResult::Local(rows, query.into())),
         Ok(Ending::Result(result)) => Ok(result),
         Err(error) => Err(steps.record.conclude(error)),
