@@ -18,7 +18,7 @@ The options below were reasoned about. Only the chosen ones were built.
 We first appended twelve digits to the folder's name. The S3 server of our tests then failed a partitioned insert, since it takes only keys of about 131 bytes. The name now has its old length, in base 36:
 56 random bits and 25 of the hash. A manifest has the hash in the last group of its UUID.
 
-A Delta table has no id before its first commit, so what a failed creation leaves is reported and stays.
+A creation chooses the table's id before it names its files. What a failed one leaves has another id, so it is reported and stays.
 
 ## Two entries of one table
 
@@ -28,12 +28,12 @@ A Delta table has no id before its first commit, so what a failed creation leave
 |---|---|
 | Refuse if there is any such file | One lost race would end all clean-up |
 | Keep whatever any such file names | Each lost race would keep a whole version for ever, so nothing would be erased on a busy table |
-| Ask the catalog for other entries | They may be in another catalog |
+| Ask the catalog for other entries | They may be in another catalog. [It was added for the namespace](bugs/2750-second-entries-and-pruned-metadata.md) |
 | **Keep it if the line has two commits, or a data file that exists and that we never named** | Chosen. A loser commits its files again, or removes them |
 
 If a file was built on our current version, VACUUM commits nothing. Its own expiry would make that file look like a loser on the next night.
 
-This misses a second entry that has no commit of its own, or only one without new files, once ours has moved on. Nothing in the folder tells that from a lost race.
+This misses a second entry outside the namespace that has no commit of its own, or only one without new files, once ours has moved on. Nothing in the folder tells that from a lost race.
 
 ## A RESTORE by another engine
 

@@ -20,4 +20,4 @@ Bug 1901, found by an independent model's check of the promises. This is also th
 
 **Test.** `a_retry_without_a_cluster_leaves_the_successor_of_an_iceberg_table_alone` in `tools/reproductions/lake_definitions.py`.
 
-**Cost.** Each look for a new id takes one more call to the catalog and one short listing. DROP and RENAME of a table that has ids need the right to set the namespace's properties.
+**Cost.** Each look for a new id takes one more call to the catalog and [a listing](2750-second-entries-and-pruned-metadata.md). DROP and RENAME of a table that has ids need the right to set the namespace's properties.

@@ -10,7 +10,7 @@ import time
 import pyarrow as pa
 from fixtures import services
 from fixtures.changing import Catalog, database
-from fixtures.keeping import KEEPS_NOTHING, RETENTION, Lake, age, folder_of, parquet, said, snapshot_of
+from fixtures.keeping import KEEPS_NOTHING, RETENTION, Lake, age, folder_of, parquet, pruning, said, snapshot_of
 from fixtures.services import s3
 from fixtures.sharing import rest_catalog, spark_session
 from harness import case, expect, local_cluster, main, ok, tidewater
@@ -474,6 +474,44 @@ def the_first_times_in_a_table_of_an_old_spark_need_a_stated_spelling(folder):
     lake.run(f"INSERT INTO new {row}")
     expect("partition_times" in said(done := lake.attempt(f"INSERT INTO old {row}")), said(done))
     lake.run(f"INSERT INTO t {row}; INSERT INTO old {row}", "--table", f"t={folder}/lake/old#partition_times=utc")
+
+
+@case
+def a_retry_leaves_the_successor_of_a_table_that_prunes_its_metadata_alone(folder):
+    """After another engine's DROP, a retry is refused while the old table's last metadata file is in the new table's folder.
+
+    Bug: 2752
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake, found = Lake(url, "db"), {}
+        for first, second in ("false", "false"), ("true", "false"), ("false", "true"):
+            name = f"t_{first}_{second}"
+            request = (f"DELETE FROM lake.db.{name} WHERE n = 1", "--request-id", name)
+            lake.run(f"CREATE TABLE {name} TBLPROPERTIES ({pruning(first)}) AS SELECT 0 AS n;" + f"INSERT INTO {name} VALUES (1);" * 3)
+            lake.run(*request)
+            catalog.drop_table(f"db.{name}")
+            lake.run(f"CREATE TABLE {name} TBLPROPERTIES ({pruning(second)}) AS SELECT 0 AS n;" + f"INSERT INTO {name} VALUES (1);" * 8)
+            lake.attempt(*request)
+            [found[name]] = lake.rows(f"SELECT count(*) FROM {name}")
+        expect(set(found.values()) == {"9"}, f"each new table had 9 rows, and after the retry they have {found}")
+
+
+@case
+def a_retried_creation_that_had_found_its_table_does_not_bring_it_back(folder):
+    """A `CREATE TABLE IF NOT EXISTS` that has succeeded with nothing to do does nothing in a retry, also without a cluster.
+
+    Bug: 2755
+    """
+    with rest_catalog(folder) as (url, _):
+        for lake in Lake(folder / "lake", "db"), Lake(url, "db"):
+            request = ("CREATE TABLE IF NOT EXISTS lake.db.t AS SELECT 5 AS n", "--request-id", "night")
+            lake.run("CREATE TABLE t AS SELECT 1 AS n")
+            lake.run(*request)
+            lake.run(*request)
+            lake.run("DROP TABLE t")
+            done = lake.attempt(*request)
+            expect(done.returncode == 0 and lake.rows("SHOW TABLES") == [], f"the retry gave {said(done)}")
+            assert lake.run(*request[:2], "next") and lake.rows("SELECT n FROM t") == ["5"]
 
 
 if __name__ == "__main__":

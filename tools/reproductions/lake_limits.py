@@ -30,15 +30,16 @@ def vacuum_keeps_the_version_of_an_entry_that_has_made_no_commit(folder):
     """Of two entries of one Iceberg table, neither loses a file to the other's VACUUM.
 
     Bug: 2081
-    Cause: Registering a table writes nothing to its folder, and the other entry may be in another catalog.
-    Fix: None is known. `gc.enabled=false` is the format's own protection for such a table.
+    Cause: Registering a table writes nothing to its folder, and VACUUM asks the catalog only about its own namespace.
+    Fix: Ask about every namespace, which still misses other catalogs. `gc.enabled=false` is the format's own protection for such a table.
     """
     with rest_catalog(folder) as (url, catalog):
         lake = Lake(url, "db")
         lake.run(f"CREATE TABLE t {KEEPS_NO_SNAPSHOTS} AS SELECT 1 AS n")
-        catalog.register_table("db.idle", catalog.load_table("db.t").metadata_location)
+        catalog.create_namespace("other")
+        catalog.register_table("other.idle", catalog.load_table("db.t").metadata_location)
         lake.run("INSERT OVERWRITE t SELECT 2; VACUUM t")
-        expect((found := lake.rows("SELECT n FROM idle")) == ["1"], f"the other entry gave {found}")
+        expect((found := lake.rows("SELECT n FROM other.idle")) == ["1"], f"the other entry gave {found}")
 
 
 @open_bug

@@ -8,8 +8,9 @@ import threading
 import time
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 from fixtures import services
-from fixtures.keeping import KEEPS_NO_SNAPSHOTS, KEEPS_NOTHING, RETENTION, Lake, age, folder_of, iceberg_in_s3, parquet, refusing, said, snapshot_of
+from fixtures.keeping import KEEPS_NO_SNAPSHOTS, KEEPS_NOTHING, RETENTION, Lake, age, folder_of, iceberg_in_s3, parquet, pruning, refusing, said, snapshot_of
 from fixtures.racing import started
 from fixtures.services import s3
 from fixtures.sharing import file_of_ids, rest_catalog, spark_session
@@ -121,8 +122,11 @@ def vacuum_keeps_what_another_entry_of_an_iceberg_table_has(folder):
             old, new = f"old{number}", f"new{number}"
             lake.run(f"CREATE TABLE {old} {KEEPS_NO_SNAPSHOTS} AS SELECT 0 AS n; INSERT INTO {old} VALUES (1)")
             catalog.register_table(f"db.{new}", catalog.load_table(f"db.{old}").metadata_location)
+            # VACUUM asks the catalog only about its own namespace.
+            lake.run(f"CREATE SCHEMA IF NOT EXISTS lake.other; ALTER TABLE {new} RENAME TO lake.other.{new}")
+            new = f"other.{new}"
             lake.run(f"INSERT INTO {new} VALUES (2);" * commits + f"INSERT OVERWRITE {old} VALUES (3);" * own_commits)
-            age(folder_of(catalog, new))
+            age(folder_of(catalog, old))
             vacuumed = lake.attempt(f"VACUUM {old}; VACUUM {old}")
             found = lake.rows(f"SELECT n FROM {new}")
             expect(found == ["0", "1", *["2"] * commits], f"VACUUM gave {said(vacuumed)}, and the other entry then gave {found}")
@@ -445,6 +449,87 @@ def vacuum_in_s3_erases_a_deleted_partitions_value(folder):
             files = [path for path in (folder / "s3/lake" / root).glob("tidewater-*/**/*") if path.is_file()]
             expect(not (left := [it.name for it in files if b"erased" in it.read_bytes()]), f"after {said(done)}, the key is still in {left}")
             assert lake.rows("SELECT n FROM t") == ["2"]
+
+
+@case
+def vacuum_keeps_a_second_entry_although_old_metadata_is_pruned(folder):
+    """VACUUM keeps the files of another entry that has commits of its own, also with `write.metadata.delete-after-commit.enabled`.
+
+    Bug: 2750
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake = Lake(url, "db")
+        catalog.create_namespace("other")
+        for prunes in "false", "true":
+            old, new = f"old_{prunes}", f"new_{prunes}"
+            lake.run(f"CREATE TABLE {old} TBLPROPERTIES ('history.expire.max-snapshot-age-ms' = '0', {pruning(prunes)}) AS SELECT 0 AS n")
+            catalog.register_table(f"other.{new}", catalog.load_table(f"db.{old}").metadata_location)
+            lake.run(f"INSERT INTO other.{new} VALUES (2);" * 2 + f"INSERT INTO {old} VALUES (3);" * 5)
+            age(folder_of(catalog, old))
+            vacuumed = lake.attempt(f"VACUUM {old}")
+            found = lake.rows(f"SELECT n FROM other.{new}")
+            expect(found == ["0", "2", "2"], f"with pruning {prunes}, VACUUM gave {said(vacuumed)}, and the other entry then gave {found}")
+
+
+@case
+def vacuum_keeps_a_second_entry_that_has_no_commit_of_its_own(folder):
+    """VACUUM keeps all that another entry in the same catalog has, also if that entry has only been read.
+
+    Bug: 2751
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake = Lake(url, "db")
+        for commits in 1, 0:
+            old, new = f"old{commits}", f"new{commits}"
+            lake.run(f"CREATE TABLE {old} TBLPROPERTIES ('history.expire.max-snapshot-age-ms' = '0') AS SELECT 0 AS n")
+            catalog.register_table(f"db.{new}", catalog.load_table(f"db.{old}").metadata_location)
+            lake.run(f"INSERT INTO {new} VALUES (2);" * commits + f"INSERT INTO {old} VALUES (3)")
+            vacuumed = lake.attempt(f"VACUUM {old}")
+            found = lake.rows(f"SELECT n FROM {new}")
+            expect(found == ["0", *["2"] * commits], f"with {commits} commits, VACUUM gave {said(vacuumed)}, and the other entry then gave {found}")
+
+
+@case
+def vacuum_erases_deleted_rows_after_another_engine_has_cleaned_the_log(folder):
+    """DELETE, the retention and VACUUM erase a row, although a routine checkpoint and log clean-up came before the VACUUM.
+
+    Bug: 2753
+    """
+    from deltalake import DeltaTable, write_deltalake
+
+    lake = Lake(folder)
+    for name in "kept", "cleaned":
+        settings = f"'{RETENTION}' = 'interval 2 seconds', 'delta.logRetentionDuration' = 'interval 2 seconds'"
+        lake.run(f"CREATE TABLE {name} TBLPROPERTIES ({settings}) AS SELECT * FROM (VALUES ('ann'), ('bob')) v(who); DELETE FROM {name} WHERE who = 'ann'")
+        time.sleep(3)
+        write_deltalake(folder / name, pa.table({"who": ["cy"]}), mode="append")
+        (table := DeltaTable(folder / name)).create_checkpoint()
+        if name == "cleaned":
+            table.cleanup_metadata()
+        age(folder / name)
+        done = lake.run(f"VACUUM {name}")
+        left = [path for path in (folder / name).glob("tidewater-*/*.parquet") if "ann" in pq.read_table(path)["who"].to_pylist()]
+        expect(not left, f"the deleted row is still in a file of the table `{name}`, after {said(done)}")
+
+
+@case
+def vacuum_erases_another_engines_file_that_only_an_old_checkpoint_names(folder):
+    """A tombstone that has left the commits and the latest checkpoint still shows that its file was the table's.
+
+    Bug: 2753
+    """
+    from deltalake import DeltaTable, write_deltalake
+
+    for n in (1, 2):
+        write_deltalake(folder / "t", pa.table({"n": [n]}), mode="overwrite")
+    DeltaTable(folder / "t").create_checkpoint()
+    Lake(folder).run(f"ALTER TABLE t SET {KEEPS_NOTHING}; INSERT INTO t VALUES (3)")
+    DeltaTable(folder / "t").create_checkpoint()
+    (folder / f"t/_delta_log/{0:020}.json").unlink()
+    (folder / f"t/_delta_log/{1:020}.json").write_text('{"commitInfo":{}}')
+    done = Lake(folder).run("VACUUM t")
+    expect(len(list((folder / "t").glob("*.parquet"))) == 1, said(done))
+    assert Lake(folder).rows("SELECT n FROM t") == ["2", "3"]
 
 
 if __name__ == "__main__":

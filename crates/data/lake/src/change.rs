@@ -211,6 +211,13 @@ impl LakeWriter {
 
     /// If the swap reads the table, `read` is the latest version for which it is known to be right.
     pub fn commit(&self, swap: &FileSwap, read: Option<&LakeVersion>) -> CommitOutcome {
+        if swap.digest != 0 && swap.intent.operation == TableOperation::Create {
+            match self.idle_creation(&swap.id) {
+                Ok(None) => {}
+                Ok(Some(digest)) => return CommitOutcome::NotApplied(Rejection::Recorded(digest)),
+                Err(failure) => return CommitOutcome::NotApplied(failure.into()),
+            }
+        }
         match self {
             Self::Delta(table) => commit_swap(&**table, swap, read),
             // The name may have been given to this table since the request's id was looked for.

@@ -189,29 +189,16 @@ pub(crate) fn first_names(allowed: &AllowedPaths, root: &str, folder: &str) -> R
 
 /// Returns the names of the files in a subfolder of `root`, or none if there is no such folder.
 pub(crate) fn all_names(allowed: &AllowedPaths, root: &str, folder: &str) -> Result<Vec<String>, Failure> {
-    names_starting(allowed, root, folder, "")
-}
-
-/// Like [`all_names`], for the names with this start.
-pub(crate) fn names_starting(
-    allowed: &AllowedPaths,
-    root: &str,
-    folder: &str,
-    start: &str,
-) -> Result<Vec<String>, Failure> {
     if let Some(url) = S3Url::parse(root)? {
         allowed.check(url.join(folder).to_string())?;
-        let listed = url
-            .list_prefix(&format!("{}/{start}", url.join(folder).key()))
-            .map_err(S3Error::into_client_failure)?;
+        let listed = url.join(folder).list().map_err(S3Error::into_client_failure)?;
         return Ok(listed.iter().map(|object| object.url.name().into()).collect());
     }
     let path = format!("{root}/{folder}");
     let names =
         |entries: fs::ReadDir| entries.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect();
     let listed = allowed.with_path(Path::new(&path), |path| fs::read_dir(path).and_then(names))?;
-    let names: Vec<String> = if_on_disk(listed, &path)?.unwrap_or_default();
-    Ok(names.into_iter().filter(|name| name.starts_with(start)).collect())
+    Ok(if_on_disk(listed, &path)?.unwrap_or_default())
 }
 
 fn unreadable(path: &str, error: &io::Error) -> Failure {

@@ -144,10 +144,9 @@ impl DeltaVacuum {
         self.retention_in(snapshot.metadata_configuration().iter().map(|(key, value)| (&**key, &**value)))
     }
 
-    fn record_tombstones(&mut self, census: &mut Census) -> Result<(), Failure> {
+    fn record_tombstones(&mut self, snapshot: SnapshotRef, census: &mut Census) -> Result<(), Failure> {
         let table = self.writer.table.clone();
         let failed = |error| table.failure(error);
-        let snapshot = self.snapshot()?.clone();
         for batch in
             snapshot.log_segment().read_actions(&*table.engine, LOG_REMOVE_SCHEMA.clone()).map_err(failed)?
         {
@@ -244,9 +243,15 @@ impl VacuumTarget for DeltaVacuum {
             census.has_marked_rows |= file.has_deleted_rows;
             file.locations().try_for_each(|location| census.record(&location, Need::Current))
         })?;
-        self.record_tombstones(census)?;
+        self.record_tombstones(self.snapshot()?.clone(), census)?;
         let cutoff_ms = census.cutoff_ms;
         let commits = self.writer.table.commit_times()?;
+        // A checkpoint leaves out the tombstones that have expired, so the oldest has the most of those whose commits are gone.
+        if commits.first().is_some_and(|(version, _)| *version > 0)
+            && let Some(oldest) = self.writer.table.oldest_checkpoint()?
+        {
+            self.record_tombstones(oldest, census)?;
+        }
         for batch in commits.chunks(COMMITS_PER_BATCH) {
             let named = |&(version, time_ms): &(u64, i64), (): &mut ()| {
                 self.named_in(version, time_ms < cutoff_ms && version < self.next_version, cutoff_ms)

@@ -1,30 +1,50 @@
 //! The versions of a Delta table, and their times.
 
+use std::collections::BTreeSet;
+
+use delta_kernel::snapshot::SnapshotRef;
 use serde_json::Value;
 use tidewater_datasource::parallel_map_with;
-use tidewater_types::{Failure, Moment};
+use tidewater_types::{Failure, FailureKind, Moment};
 
 use super::engine::DeltaEngine;
 use crate::description::{parse_time_ms, time_text};
 use crate::{HistoryEntry, storage};
 
 impl DeltaEngine {
-    /// Returns each version whose commit the log still has, with the time of its file. As in Spark, each is later than the one before.
-    pub(super) fn commit_times(&self) -> Result<Vec<(u64, i64)>, Failure> {
+    /// Returns the names in the log's folder, with their times.
+    fn list_log(&self) -> Result<Vec<(String, i64)>, Failure> {
         let failed = |error| self.failure(error);
         let folder = self.url.join(&format!("{}/", super::LOG_FOLDER)).expect("the name is plain");
-        let mut commits = Vec::new();
+        let mut files = Vec::new();
         for file in
             self.engine.storage_handler().list_from(&folder.join("0").expect("so is this")).map_err(failed)?
         {
             let file = file.map_err(failed)?;
-            let version = file
-                .location
-                .as_str()
-                .strip_prefix(folder.as_str())
-                .and_then(|name| name.strip_suffix(".json")?.parse().ok());
-            commits.extend(version.map(|version: u64| (version, file.last_modified)));
+            let name = file.location.as_str().strip_prefix(folder.as_str());
+            files.extend(name.map(|name| (name.to_owned(), file.last_modified)));
         }
+        Ok(files)
+    }
+
+    /// Returns the version of the oldest checkpoint that is whole.
+    pub(super) fn oldest_checkpoint(&self) -> Result<Option<SnapshotRef>, Failure> {
+        let version_of = |(name, _): (String, i64)| name.split_once(".checkpoint.")?.0.parse::<u64>().ok();
+        for version in BTreeSet::from_iter(self.list_log()?.into_iter().filter_map(version_of)) {
+            match self.snapshot_at(version) {
+                // A clean-up has deleted a part of it, or its commit.
+                Err(failure) if failure.kind != FailureKind::Faults => {}
+                snapshot => return snapshot.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns each version whose commit the log still has, with the time of its file. As in Spark, each is later than the one before.
+    pub(super) fn commit_times(&self) -> Result<Vec<(u64, i64)>, Failure> {
+        let commit =
+            |(name, time_ms): (String, i64)| Some((name.strip_suffix(".json")?.parse().ok()?, time_ms));
+        let mut commits = Vec::<(u64, i64)>::from_iter(self.list_log()?.into_iter().filter_map(commit));
         commits.sort_unstable();
         let mut last = i64::MIN;
         for (_, time) in &mut commits {

@@ -85,6 +85,8 @@ pub struct DeltaWriter {
     pub(super) table: DeltaEngine,
     pub(super) snapshot: Option<SnapshotRef>,
     pub(super) is_dropped: bool,
+    /// The id that the table gets if this writer creates it. Its first files are named for that.
+    pub(super) new_id: String,
     /// An export then replaces the partitions that it has files for.
     pub(super) removes_files: bool,
     /// Whether it rewrites rows that another engine has accepted, perhaps by laxer rules than Spark's.
@@ -125,6 +127,7 @@ impl DeltaWriter {
             table: DeltaEngine::open(path, allowed)?,
             snapshot: None,
             is_dropped: false,
+            new_id: crate::storage::new_uuid(),
             removes_files: false,
             copies_rows: false,
             adds_columns: false,
@@ -136,6 +139,10 @@ impl DeltaWriter {
     /// Where the table was when it was opened, even if a link in its path has been changed since.
     pub fn folder(&self) -> Result<String, Failure> {
         self.table.folder()
+    }
+
+    pub(crate) fn allowed(&self) -> &AllowedPaths {
+        &self.table.allowed
     }
 
     pub(crate) fn next_version(&self) -> i64 {
@@ -202,14 +209,14 @@ impl DeltaWriter {
         Ok(self.table.commit_info(0)?["engineInfo"].as_str().is_some_and(|it| it.starts_with("Tidewater/")))
     }
 
-    /// Names a new folder for data files. A table that does not exist has no id yet, so VACUUM keeps
-    /// what a failed creation leaves.
+    /// Names a new folder for data files, so that VACUUM can tell that they are this table's. It keeps what a failed creation
+    /// leaves, since that has an id which is never used.
     pub fn data_folder_name(&self, nonce: u64) -> String {
         self.own_files().folder_name(nonce)
     }
 
     pub(super) fn own_files(&self) -> OwnFiles {
-        OwnFiles::of(&self.uuid().unwrap_or_default())
+        OwnFiles::of(&self.uuid().unwrap_or(self.new_id.clone()))
     }
 
     pub fn exists(&self) -> bool {
@@ -310,8 +317,13 @@ impl DeltaWriter {
         definition: Option<Definition>,
     ) -> Result<Reply, Failure> {
         let committer = CountingCommitter::default();
-        let features = definition.as_ref().map(Definition::features).unwrap_or_default();
-        definition.into_iter().for_each(|it| committer.set_metadata(it.into_action()));
+        let plain =
+            || Definition::new(added.layout, &Default::default(), None).map_err(|why| self.refuse(&why));
+        let definition = definition.map_or_else(plain, Ok)?;
+        let features = definition.features();
+        let mut metadata = definition.into_action();
+        metadata["id"] = self.new_id.as_str().into();
+        committer.set_metadata(metadata);
         match self.begin_create(added.layout, &features, &committer) {
             Ok(create) => self.send(create, &committer, record, added),
             Err(_) if self.table.latest_snapshot()?.is_some() => Ok(Reply::Conflict(self.sent_commit())),

@@ -16,8 +16,6 @@ use crate::storage;
 
 /// A JDBC catalog keeps 1,000 characters of a property's value, and a record has up to 70.
 const RECORDS_PER_PROPERTY: usize = 14;
-/// The name of a table's first metadata file starts with this.
-const FIRST_VERSION: &str = "00000-";
 
 impl IcebergWriter {
     /// Refuses a request that has changed an earlier table of this name.
@@ -64,35 +62,28 @@ impl IcebergWriter {
     fn lists_in_folder(&self) -> Result<Vec<String>, Failure> {
         let Some(table) = self.current.as_ref().or(self.staged.as_ref()) else { return Ok(Vec::new()) };
         let root = storage::normalize(table.location().trim_end_matches('/'))?;
-        let own_id = Some(json!(table.uuid()).to_string());
-        let own =
-            HashSet::<&str>::from_iter(table.metadata_log().iter().map(|it| name_of(&it.metadata_file)));
-        let of_others = |mut names: Vec<String>| {
-            names.retain(|name| catalog_version(name).is_some() && !own.contains(name.as_str()));
-            let read =
-                |name: &String, (): &mut ()| Origin::read(&self.allowed, &format!("{root}/{FOLDER}/{name}"));
-            let origins = parallel_map_with(&names, || (), read)?;
-            // A file that is not valid was never committed.
-            Ok::<_, Failure>(Vec::from_iter(origins.into_iter().flatten().filter(|it| it.table_id != own_id)))
-        };
-        let is_allowed = self.allowed.check(format!("{root}/{FOLDER}")).is_ok();
-        if !is_allowed
-            || of_others(storage::names_starting(&self.allowed, &root, FOLDER, FIRST_VERSION)?)?.is_empty()
-        {
+        if self.allowed.check(format!("{root}/{FOLDER}")).is_err() {
             return Ok(Vec::new());
         }
+        let own =
+            HashSet::<&str>::from_iter(table.metadata_log().iter().map(|it| name_of(&it.metadata_file)));
         let mut by_version = BTreeMap::<u64, Vec<String>>::new();
         for name in storage::all_names(&self.allowed, &root, FOLDER)? {
-            catalog_version(&name)
-                .into_iter()
-                .for_each(|it| by_version.entry(it).or_default().push(name.clone()));
+            if let Some(version) = catalog_version(&name).filter(|_| !own.contains(name.as_str())) {
+                by_version.entry(version).or_default().push(name);
+            }
         }
-        // Each table counts from zero, so one ends where a version has more files than the next. Its last file may be that of a
+        // A table's versions have no gaps, so one ends where a version has more files than the next. Its last file may be that of a
         // commit that failed, so the version before is read too.
         let count = |version| by_version.get(&version).map_or(0, Vec::len);
         let is_last = |version| count(version) > count(version + 1);
         let last = by_version.iter().filter(|(version, _)| is_last(**version) || is_last(**version + 1));
-        let origins = of_others(last.flat_map(|(_, names)| names.clone()).collect())?;
-        Ok(origins.into_iter().filter_map(|it| it.requests).collect())
+        let names = Vec::from_iter(last.flat_map(|(_, names)| names));
+        let read =
+            |name: &&String, (): &mut ()| Origin::read(&self.allowed, &format!("{root}/{FOLDER}/{name}"));
+        // A file that is not valid was never committed.
+        let origins = parallel_map_with(&names, || (), read)?.into_iter().flatten();
+        let own_id = Some(json!(table.uuid()).to_string());
+        Ok(origins.filter(|it| it.table_id != own_id).filter_map(|it| it.requests).collect())
     }
 }

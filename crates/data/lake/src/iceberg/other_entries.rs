@@ -15,7 +15,7 @@ use super::metadata_file::{FOLDER, Origin, is_metadata_file, name_of};
 #[derive(Default)]
 pub(super) struct OtherEntries {
     /// The location of the last file of each line of commits with this table's UUID, and whether a catalog has certainly had that
-    /// line. A single file may be that of a commit that has lost a race.
+    /// line. A single file may be that of a commit that has lost a race, and an old one may be an ancestor.
     pub heads: Vec<(String, bool)>,
     /// Whether a file was built on the table's current version, so that its entry may be a stale one.
     pub is_continued: bool,
@@ -56,16 +56,16 @@ impl OtherEntries {
             oldest_ms = oldest_ms.min(origin.updated_ms);
             next = origin.previous.as_deref();
         }
-        // An older file is an ancestor whose descendants have been deleted.
-        let others = Vec::from_iter(
-            files.iter().filter(|(name, it)| !own.contains(*name) && it.updated_ms >= oldest_ms),
-        );
+        let others = Vec::from_iter(files.iter().filter(|(name, _)| !own.contains(*name)));
         let continued = BTreeSet::from_iter(others.iter().filter_map(|(_, it)| it.previous.as_deref()));
         let is_current = |origin: &Origin| {
             origin.updated_ms == updated_ms && origin.previous.as_deref() == logged.last().copied()
         };
         let heads = others.iter().filter(|(name, origin)| !continued.contains(*name) && !is_current(origin));
-        let is_certain = |origin: &Origin| origin.previous.as_deref().is_some_and(|it| !own.contains(it));
+        // An older file may be an ancestor whose descendants have been deleted.
+        let is_certain = |origin: &Origin| {
+            origin.updated_ms >= oldest_ms && origin.previous.as_deref().is_some_and(|it| !own.contains(it))
+        };
         Ok(Self {
             heads: heads.map(|(name, origin)| (location(name), is_certain(origin))).collect(),
             is_continued: others.iter().any(|(name, origin)| is_current(origin) && continued.contains(*name)),

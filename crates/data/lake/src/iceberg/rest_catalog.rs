@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::TableMetadataRef;
 use reqwest::{Method, StatusCode};
 use serde_json::{Map, Value, json};
 use tidewater_types::{Cause, Failure, FailureKind};
@@ -11,6 +13,7 @@ use super::rest::{CallError, CommitReply, RestCatalog, RestTable, Session, parse
 /// These end a listing that never would.
 const MAX_PAGES: usize = 10_000;
 const MAX_NAMESPACES: usize = 10_000;
+const CONCURRENT_LOADS: usize = 8;
 
 impl RestCatalog {
     /// The levels of a nested one have dots between them.
@@ -103,6 +106,36 @@ impl RestCatalog {
 impl RestTable {
     fn namespace_url(&self, session: &Session) -> String {
         session.namespace_url(self.name.rsplit_once('.').unwrap_or_default().0)
+    }
+
+    /// Loads the other entries of its namespace that have this UUID, among those that the caller may see.
+    pub fn other_entries(&self, uuid: &str) -> Result<Vec<TableMetadataRef>, Failure> {
+        let (namespace, own) = super::catalog::split_name(&self.name)?;
+        let is_hidden = |error: &CallError| {
+            matches!(error, CallError::Status(StatusCode::FORBIDDEN | StatusCode::NOT_FOUND, _))
+        };
+        let task = format!("look for other entries of {} in its namespace", self.name);
+        let entries: Vec<Option<Self>> = self.catalog.call(&task, async |session: &Session| {
+            let listed = match session.list(session.tables_url(namespace), Vec::new(), "identifiers").await {
+                Err(error) if is_hidden(&error) => Vec::new(),
+                listed => listed?,
+            };
+            let if_same = async |name: &str| {
+                let entry = Self { name: format!("{namespace}.{name}"), ..self.clone() };
+                match session
+                    .send(session.client.get(entry.url(session)).query(&[("snapshots", "refs")]))
+                    .await
+                {
+                    Err(error) if is_hidden(&error) => Ok(None),
+                    reply => Ok((parse_json(&reply?)?["metadata"]["table-uuid"] == uuid).then_some(entry)),
+                }
+            };
+            // Some catalogs ignore the case of a name.
+            let names =
+                listed.iter().filter_map(|it| it["name"].as_str()).filter(|it| !it.eq_ignore_ascii_case(own));
+            stream::iter(names).map(if_same).buffered(CONCURRENT_LOADS).try_collect().await
+        })?;
+        entries.iter().flatten().filter_map(|entry| entry.load(None).transpose()).collect()
     }
 
     /// Returns null if there is no such namespace, or if the catalog keeps no properties for one.

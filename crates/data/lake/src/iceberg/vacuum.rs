@@ -229,6 +229,12 @@ impl IcebergVacuum {
     fn record_other_entries(&mut self, others: OtherEntries, census: &mut Census) -> Result<(), Failure> {
         self.is_stale = others.is_continued;
         census.has_later_metadata = others.has_later_file;
+        // An entry that has made no commit has no file of its own, so only its catalog knows of it.
+        if census.has_expired_files() {
+            for other in self.writer.catalog.other_entries(&self.table.uuid().to_string())? {
+                other.snapshots().try_for_each(|it| self.record_remains(&other, it, Need::Shared, census))?;
+            }
+        }
         for (location, is_certain) in others.heads {
             let Some(other) = metadata_file::read_if_kept(&self.writer.allowed, &location)? else { continue };
             if is_certain || self.has_files_of_its_own(&other, census)? {
@@ -239,14 +245,17 @@ impl IcebergVacuum {
         Ok(())
     }
 
-    /// A commit that has lost a race was made again with the same files, or its writer has removed those.
+    /// A commit that has lost a race was made again with the same files, or its writer has removed those. An ancestor's files are
+    /// still ours, or have been deleted.
     fn has_files_of_its_own(&self, other: &TableMetadata, census: &Census) -> Result<bool, Failure> {
         let latest = other.snapshots().max_by_key(|it| it.sequence_number());
         let Some(snapshot) = latest.filter(|it| self.table.snapshot_by_id(it.snapshot_id()).is_none()) else {
             return Ok(false);
         };
         let (mut manifests, _) = self.remains_of(other, snapshot)?;
-        manifests.files.retain(|it| it.added_snapshot_id == snapshot.snapshot_id() && it.has_added_files());
+        let is_known =
+            |path: &str| storage::normalize(path).is_ok_and(|it| census.need_at(&it, None).is_some());
+        manifests.files.retain(|it| !is_known(&it.manifest_path));
         let if_own = |entry: LiveFile| {
             let location = storage::normalize(&entry.file.path)?;
             let is_unknown = census.need_at(&location, Some(entry.file.size)).is_none();

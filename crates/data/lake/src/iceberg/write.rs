@@ -34,7 +34,7 @@ const READS_TABLE_KEY: &str = "tidewater.reads-table";
 #[derive(Clone)]
 pub struct IcebergWriter {
     pub(super) catalog: RestTable,
-    pub(super) allowed: AllowedPaths,
+    pub(crate) allowed: AllowedPaths,
     pub(super) current: Option<Arc<TableMetadata>>,
     /// What a new table will be.
     pub(super) staged: Option<Arc<TableMetadata>>,
@@ -220,6 +220,10 @@ impl IcebergWriter {
             .or(self.current.as_ref())
             .or(self.staged.as_ref())
             .expect("the change has been prepared")
+    }
+
+    pub(crate) fn folder(&self) -> Result<String, Failure> {
+        storage::normalize(self.metadata().location().trim_end_matches('/'))
     }
 
     pub(crate) fn data_location(&self) -> String {

@@ -98,7 +98,7 @@ impl Verdict {
             Self::Tagged => "keep: a tag or a branch needs it",
             Self::Young => "keep: in no version, and under three days old",
             Self::Hidden => "keep: hidden",
-            Self::Shared => "keep: the folder has metadata that this catalog entry lacks",
+            Self::Shared => "keep: another catalog entry, or later metadata, may need it",
             Self::Unlisted => "keep: in no version, and not known to be this table's",
             Self::Restorable => "keep: a deletion vector of a file that stays",
             Self::Protected => "keep: the table's retention or gc.enabled has just been changed",

@@ -29,7 +29,8 @@ pub(crate) fn check_not_abandoned(root: &str, added: &[DataFile]) -> Result<(), 
     let oldest_ms = now_ms() - MIN_ORPHAN_AGE_MS + MAX_CLOCK_ERROR_MS;
     match added.iter().find(|file| times.get(&file.path).is_none_or(|time_ms| *time_ms < oldest_ms)) {
         Some(file) => Err(Failure::data(format!(
-            "the new file {root}/{} is gone, or is nearly three days old, so that VACUUM may delete it. The table was not changed",
+            "the new file {root}/{} is gone, or is nearly three days old, so that VACUUM may delete it. The table was not \
+             changed. If the write was not that slow, compare the clocks of this machine and of the storage",
             file.path
         ))),
         None => Ok(()),

@@ -154,6 +154,17 @@ impl CheckedQuery {
                 .await
                 .map_err(|error| Error::CommitUnknown(format!("there is no table to drop, but {error}")))?;
         }
+        if let Some(path) = self.changed_path().filter(|_| self.accepts_existing_table()) {
+            let (id, table) =
+                (commit_id(self.identity.id), open_lake_table(path, &self.environment.allowed).await?);
+            // An Iceberg table that has just been dropped has no folder.
+            let table = table.filter(|it| it.version().is_some());
+            let recording =
+                run_blocking(move || Ok(table.map_or(Ok(()), |it| it.record_idle_creation(&id, digest))?));
+            recording
+                .await
+                .map_err(|error| Error::CommitUnknown(format!("the table exists, but {error}")))?;
+        }
         claim.ask(PublicationStep::Confirm).await.map(|_| true)
     }
 
