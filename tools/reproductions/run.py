@@ -31,7 +31,7 @@ class Case(NamedTuple):
 
 def listed_cases(is_long):
     marked = re.compile(rf"^@({'|'.join(ALLOWED_OUTCOMES)})\ndef (\w+)", re.M)
-    subjects = sorted(path for path in HERE.glob("*.py") if (path.stem in LONG_SUBJECTS) == is_long)
+    subjects = sorted(path for path in HERE.glob("*.py") if (path.stem in LONG_SUBJECTS or path.stem.startswith("slow_")) == is_long)
     return [Case(mark, path.stem, name) for path in subjects for mark, name in marked.findall(path.read_text())]
 
 

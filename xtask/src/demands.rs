@@ -57,6 +57,7 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("reproductions spill_store ", Demand::Shared(3)),
     ("reproductions full_stores ", Demand::Shared(2)),
     ("reproductions seaweed ", Demand::Shared(4)),
+    ("reproductions dbt_", Demand::Shared(2)),
     ("reproductions racks ", Demand::Shared(2)),
     ("reproductions clients ", Demand::Shared(2)),
 ];

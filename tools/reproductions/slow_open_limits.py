@@ -1,0 +1,268 @@
+"""Open bugs at the limits of memory, disks and planning time."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+from fixtures.services import said, tmpfs
+from harness import expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from launcher import start_worker
+from steps import machines, rollup, start
+
+
+def many_scans(folder, rows, rows_per_file):
+    ok(tidewater("scans", "write", folder / "scans", "--rows", rows, "--rows-per-file", rows_per_file, timeout=300))
+    return "--table", f"scans={folder / 'scans'}"
+
+
+def run_file(folder, sql, *flags, timeout=240):
+    (path := folder / "statement.sql").write_text(sql)
+    return tidewater("run", "--file", path, "--format", "csv", *flags, timeout=timeout)
+
+
+@open_bug
+def the_merges_of_a_compact_shuffle_fit_in_their_memory(folder):
+    """No task of the rollup runs out of memory because its shuffle is compact and merged.
+
+    Bug: 1922
+    Class: CRASH
+    Promise: 3.5, 33.4
+    Trigger: a compact shuffle with a merge level, on small workers whose merges fill their buffers. Three workers and
+        20 million scans are enough. It also happens at 64 MiB with `--compress true --levels 2`.
+    Symptom: expected no executor to run out of memory, as with a plain shuffle. Many merges did, and were run again.
+    Cause: `TaskBudget::merge` in crates/base/memory/src/task.rs gives the buffer all the memory but a slack of 9%. That does not
+        cover what a compact plan keeps in the heap. This is inferred, since only a compact shuffle with merges shows it.
+    Fix: take the compact plan's heap from the merge's buffer, or measure the heap before the buffer is made.
+    """
+    table = many_scans(folder, 20_000_000, 2_000_000)
+    with local_cluster(folder, memory="48MiB") as cluster:
+
+        def retries(compress):
+            words = "--save", "totals", "--merge-on-reducers", "true", "--compress", compress, "--report", folder / "report.json"
+            ok(tidewater("run", rollup(), *table, *words, *cluster, timeout=300))
+            job = json.loads((folder / "report.json").read_text())["id"]
+            lines = [line for log in (folder / "cluster").rglob("*.log") for line in log.read_text(errors="replace").splitlines()]
+            assert any(job in line for line in lines), "the logs do not name the job"
+            return sum("ran out of memory" in line and job in line for line in lines)
+
+        assert retries("false") == 0
+        for _ in range(2):
+            count = retries("true")
+            expect(count == 0, f"expected no task to run out of memory, as with a plain shuffle, but {count} did")
+
+
+@open_bug
+def the_leader_stays_within_its_cap_while_workers_join_beside_many_jobs(folder):
+    """A leader of 64 MiB stays within that while elastic workers come and go beside 180 running jobs.
+
+    Bug: 1923
+    Class: PROMISE
+    Promise: 3.1, B6
+    Trigger: many jobs start on a small cluster, and elastic workers then join. The jobs are tiny, and at most 20 elastic workers
+        are up at once. It takes a busy queue, and a fleet that grows or is replaced.
+    Symptom: expected a peak of at most 64 MiB. The leader passes it after 300 joins, and takes 290 MiB after 2,000.
+    Cause: each running job's scheduler keeps about 750 bytes for every worker that has ever joined, in `Workers` in
+        crates/control/scheduler/src/workers.rs. `Queue::keep_those_with_memory` in crates/control/control/src/leader/jobs/queue.rs
+        counts only the present workers, and only before a job starts.
+    Fix: reuse the records of departed workers, and suspend running jobs when the schedulers outgrow their share of the cap.
+    """
+    duckdb.sql(f"COPY (SELECT i AS id, hash(i) AS h FROM range(300000) t(i)) TO '{folder}/t.parquet' (ROW_GROUP_SIZE 100000)")
+    members = ",".join(f"127.0.0.1:{9000 + n}" for n in range(3))
+
+    def worker(place, n, *flags):
+        own = "--data", place / f"n{n}", "--runtime-dir", place, "--listen", f"127.0.0.1:{9000 + n}", "--failure-domain", f"machine{n}"
+        words = *own, "--peers", members, "--open", "--memory", "64MiB", "--cores", 1, *flags
+        return start_worker(options.binary, words, place / f"n{n}.log", prefix=["nice"] if flags else [])
+
+    def end(processes):
+        for process in processes:
+            os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+
+    def status():
+        return json.loads(ok(tidewater("cluster", "status", "--json", "--cluster", members)).stdout)["workers"]
+
+    def submit(n):
+        sql = f"SELECT a.id % 10, count(*) FROM t a JOIN t b ON a.h % 1000003 < b.h % 1000033 WHERE a.id <> {n} GROUP BY 1"
+        words = "--priority", ["low", "normal", "high"][n % 3], *(["--deadline", "5h"] if n % 2 else []), "--time-limit", "10m"
+        ok(tidewater("run", sql, "--table", f"t={folder}/t.parquet", "--save", f"result{n}", "--detach", *words, "--cluster", members))
+
+    def peak_mib(name, jobs):
+        with tmpfs(folder / name, "1g") as place, contextlib.ExitStack() as stack:
+            stack.callback(end, [worker(place, n) for n in range(3)])
+            wait(lambda: tidewater("cluster", "init", "--cluster", members).returncode == 0, "the founding")
+            with ThreadPoolExecutor(4) as pool:
+                list(pool.map(submit, range(jobs)))
+            for first in range(3, 603, 20):
+                wanted = {f"127.0.0.1:{9000 + n}" for n in range(first, first + 20)}
+                elastic = [worker(place, n, "--elastic") for n in range(first, first + 20)]
+                try:
+                    wait(lambda: wanted <= {it["address"] for it in status() if it["state"] == "up"}, "the elastic workers")  # noqa: B023
+                finally:
+                    end(elastic)
+                for n in range(first, first + 20):
+                    shutil.rmtree(place / f"n{n}")
+            return max(it["peak_rss_bytes"] for it in status() if it["address"] in members.split(",")) / 2**20
+
+    usual = peak_mib("few", 3)
+    assert usual <= 64, usual
+    peak = peak_mib("many", 180)
+    expect(peak <= 64, f"expected a peak of at most 64 MiB, as beside 3 jobs ({usual:.0f} MiB), but the leader took {peak:.0f} MiB")
+
+
+@open_bug
+def an_owner_gets_no_part_that_its_disk_cannot_hold(folder):
+    """A reduce-side merge fills no disk, if one worker has had little room from the start and the others have plenty.
+
+    Bug: 1924
+    Class: PROMISE
+    Promise: 25.12
+    Trigger: a reduce-side merge on unequal disks. One of four has 60 MiB, the others have 500 MiB, and the job writes 450 MiB.
+    Symptom: expected the small disk's owner to get less work. Its disk filled, its merges failed, and it was excluded.
+    Cause: `PartSizer::size_parts` in crates/control/scheduler/src/reduce_side/sizing.rs weighs an owner by its speed and its slots,
+        and not by its free disk.
+    Fix: limit each part by its owner's free space, and move single ranges from an owner that runs short.
+    """
+    table = many_scans(folder, 12_000_000, 250_000)
+
+    def troubles(name, sizes):
+        (place := folder / name).mkdir()
+        with contextlib.ExitStack() as stack:
+            for n, size in enumerate(sizes):
+                stack.enter_context(tmpfs(place / f"n{n}", size))
+            start(cluster := stack.enter_context(machines(place, len(sizes))))
+            cluster.ready()
+            ok(cluster.call("run", rollup(), *table, "--save", "totals", "--merge-on-reducers", "true", "--report", place / "report.json", timeout=300))
+        report = json.loads((place / "report.json").read_text())
+        full = sum("the disk is full" in line for n in range(len(sizes)) for line in (place / f"n{n}.log").read_text().splitlines())
+        return full, [it["id"] for it in report["excluded_workers"] if "disk is full" in it["reason"]]
+
+    assert troubles("equal", ["500m"] * 4) == (0, [])
+    for attempt in range(2):
+        full, excluded = troubles(f"unequal{attempt}", ["60m", "500m", "500m", "500m"])
+        expect(not full and not excluded, f"expected no disk to fill, but the logs have {full} lines about a full one, and {excluded} were excluded")
+
+
+@open_bug
+def a_cluster_holds_thousands_of_tables_of_many_columns(folder):
+    """Workers of 64 MiB hold 1,000 empty tables of 100 columns, or the manual says that columns lower its limit of 70,000 tables.
+
+    Bug: 2342
+    Class: PROMISE
+    Promise: 14.11, 33.18
+    Trigger: plain use. The limit is reached at about 11,000 tables of 2 columns, 1,400 of 30, or 440 of 100.
+    Symptom: expected about 70,000 tables, or at least 13,000. Got exit 3 after about 400, and every later INSERT is refused too.
+    Cause: `TableVersion::footprint` in crates/control/control/src/catalog/tables.rs counts each table's whole Arrow schema, at about
+        60 bytes a column, against the 2.7 MiB that also holds the files. docs/operations/sizing.md leaves that out.
+    Fix: store schemas compactly and share equal ones, or give the limit in columns in the manual.
+    """
+    manual = (options.project / "docs/operations/sizing.md").read_text().partition("## Tables")[2]
+    with local_cluster(folder) as cluster:
+
+        def create(name, width):
+            columns = ", ".join(f"column_number_{n} BIGINT" for n in range(width))
+            for first in range(0, 1000, 50):
+                done = run_file(folder, ";".join(f"CREATE TABLE {name}{first + n} ({columns})" for n in range(50)), *cluster)
+                if done.returncode != 0:
+                    break
+            return done
+
+        ok(create("narrow", 1))
+        done = create("wide", 100)
+        count = len(json.loads(ok(tidewater("table", "list", "--json", *cluster)).stdout))
+        expect(done.returncode == 0 or "column" in manual, f"expected 2,000 tables, but with {count} the next gave {said(done)}")
+
+
+@open_bug
+def a_rollup_after_a_save_of_many_files_stays_within_the_cap(folder):
+    """Workers of 64 MiB stay within that for a rollup, after they have saved a table of 68,000 files.
+
+    Bug: 2343
+    Class: PROMISE
+    Promise: 3.1, B6, 33.18
+    Trigger: plain use within the stated limit of 70,000 files, with one job at a time and no fault. One job saves a table of
+        60,000 files or more on a small cluster, and any job that uses its tasks' memory follows.
+    Symptom: expected a peak of at most 64 MiB. The leader took 66 to 69 MiB. With the same table, it takes 44 MiB after a restart.
+    Cause: the save leaves 36 MiB of private memory in the leader and 28 MiB in the others, where a restarted worker has 12. That
+        is probably heap that the job's freed records have fragmented, which `trim_heap` in crates/query/executor/src/worker/pool.rs
+        cannot return. `WorkerBudget::replicas_as_plans` in crates/base/memory/src/worker.rs takes only 160 bytes a file from the tasks.
+    Fix: size each task's budget by the worker process's measured memory, or rebuild the lasting maps of files after a large job.
+    """
+    with tmpfs(folder / "memory", "3g") as place:
+        table = many_scans(place, 16_000_000, 2_000_000)
+        with local_cluster(place) as cluster:
+
+            def peak_mib():
+                for _ in range(3):
+                    ok(tidewater("run", rollup(), *table, "--save", "totals", *cluster, timeout=300))
+                workers = json.loads(ok(tidewater("cluster", "status", "--json", *cluster)).stdout)["workers"]
+                return max(worker["peak_rss_bytes"] for worker in workers) / 2**20
+
+            usual = peak_mib()
+            assert usual <= 64, usual
+            ok(tidewater("scans", "save", "many", "--rows", 68_000, "--rows-per-file", 1, *cluster, timeout=900))
+            peak = peak_mib()
+    expect(peak <= 64, f"expected a peak of at most 64 MiB, as before the save ({usual:.0f} MiB), but a worker took {peak:.1f} MiB")
+
+
+@open_bug
+def the_planning_timeout_bounds_a_script_of_the_spark_dialect(folder):
+    """`run --dialect spark` ends near its `--planning-timeout`, however long the script takes to translate.
+
+    Bug: 2344
+    Class: HANG
+    Promise: 4.10
+    Trigger: rare. One expression with thousands of subscripts in a row, which is 60 KiB of text.
+    Symptom: expected exit 2 or 3 after about 1 s, as in the other dialect and in the gateway. The command still ran after 30 s.
+    Cause: crates/programs/cli/src/commands/run/spark_steps.rs calls `translate_script` in the client's own process, before any
+        limit on time or memory applies. `expression` in crates/query/sql/src/spark/rewrite.rs copies the whole chain for each subscript.
+    Fix: translate in the planner's process, as the gateway does, and move the root of a chain in place of copying it.
+    """
+    with local_cluster(folder) as cluster:
+
+        def run(dialect):
+            return run_file(folder, "SELECT a" + "[1]" * 20_000, "--dialect", dialect, "--planning-timeout", "1s", *cluster, timeout=30)
+
+        assert run("tidewater").returncode in (2, 3)
+        done = run("spark")
+        expect(done.returncode in (2, 3), f"expected a refusal after about 1 s, but after 30 s it had {said(done)}")
+
+
+@open_bug
+def a_printed_query_needs_no_passes_beside_a_spill_store(folder):
+    """With a healthy spill store, a query whose shuffle exceeds the disks runs without passes, whether it is saved or printed.
+
+    Bug: 2345
+    Class: PROMISE
+    Promise: 32.1
+    Trigger: a small query, which has no --save or --output and reads at most 1 GiB, on workers with little or no free disk.
+    Symptom: expected no passes, as with --save. The query threw its runs away and read its input three times, although its runs
+        did overflow to the store and no disk was full. The answer is exact.
+    Cause: `set_store_uses` in crates/control/control/src/leader/jobs/mod.rs hides the store from the scheduler of an unlogged job,
+        so that it saves no run. `overflows_to_store` in crates/control/scheduler/src/passes.rs reads the same setting.
+    Fix: keep "may save runs" apart from "runs overflow to the store".
+    """
+    duckdb.sql(f"COPY (SELECT hash(i) AS k, hash(i, 1) % 1000 AS v FROM range(24000000) t(i)) TO '{folder}/t.parquet'")
+    sql = "SELECT count(*) AS n, max(w) AS w FROM (SELECT k, sum(v) AS w FROM t GROUP BY k)"
+    with contextlib.ExitStack() as stack:
+        store = stack.enter_context(tmpfs(folder / "store", "1g"))
+        for n in range(3):
+            stack.enter_context(tmpfs(folder / f"n{n}", "48m"))
+        start(cluster := stack.enter_context(machines(folder, 3, "--spill-store", store, memory="128MiB")))
+        cluster.ready()
+
+        def passes(*flags):
+            ok(cluster.call("run", sql, "--table", f"t={folder}/t.parquet", "--report", folder / "report.json", *flags))
+            return max(stage["passes"] for stage in json.loads((folder / "report.json").read_text())["stages"])
+
+        assert passes("--save", "counts") <= 1
+        count = passes("--format", "csv")
+        expect(count <= 1, f"expected no passes, as when the result is saved, but the printed query took {count}")
+
+
+if __name__ == "__main__":
+    main()
