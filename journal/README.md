@@ -398,3 +398,22 @@ These record searches and the leads that were followed:
 - [The check of format 14](promise-check-format-14.md)
 - [The new build beside 0.3.1, on one machine](timings-against-0.3.1.md)
 - [Version 0.4.0 on one machine](timings-of-0.4.md)
+
+## Entries since 0.4.0
+
+These supersede the earlier entries on late retries, outcomes, VACUUM and listing in ranges where they differ.
+
+- [Results that the manual admitted might be wrong](admitted-meanings.md)
+- [How dbt writes a table that keeps its rows](dbt-increments.md)
+- [The health of a spill store](health-of-a-spill-store.md)
+- [What the manual admits about lake tables](lake-limits.md)
+- [Late deliveries as a compare-and-swap](late-deliveries.md)
+- [Three losses and holes that no safe default removes](limits-of-the-design.md)
+- [One publisher for plain folders](one-publisher.md)
+- [One record for each request id](one-record.md)
+- [A name is resolved once](one-resolution.md)
+- [Proving that the ranges of a listing join](proving-a-listing.md)
+- [Room for jobs and saves beside repair](room-for-repair.md)
+- [The Spark dialect accepts a list, and reads by Spark's rules](sparks-rules.md)
+- [What storing may do to a value](storing-values.md)
+- [VACUUM deletes only by proof](vacuum-by-proof.md)

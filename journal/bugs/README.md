@@ -1044,3 +1044,171 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1530 to 1533 | [Alerts and pages that said more than was known](alerts-that-said-too-much.md) |
 |  | [A range of a listing could hide a key that came late](a-range-hid-a-late-key.md) |
 |  | [A client and workers of two releases gave an answer that neither gives](two-releases-in-one-query.md) |
+
+## The bugs of 0.4.0
+
+Numbers from 2600 were found while the others were being fixed. An entry also names the bugs that share its cause.
+
+| Bug | What was wrong |
+|---|---|
+| 166 | [A column was taken for NULL on its footer's word](166-column-taken-for-null.md) |
+| 1900 | [A late delivery undid a rollback](1900-a-late-delivery-undoes-a-rollback.md) |
+| 1901 | [A retry changed the successor of a dropped Iceberg table](1901-retry-after-an-iceberg-drop.md) |
+| 1902 | [Another engine's RESTORE lost files to VACUUM](1902-restore-beside-vacuum.md) |
+| 1903 | [A tag that was made as its snapshot expired was lost](1903-tag-lost-at-expiry.md) |
+| 1904 | [VACUUM could delete the files of a write that was open for three days](1904-vacuum-beside-a-slow-write.md) |
+| 1905 | [Spark's RESTORE after a VACUUM could break the table](1905-sparks-restore-after-vacuum.md) |
+| 1908 | [Clients of 0.3.1 exported under closed ids, and computed other constants](1908-clients-of-0.3.1-on-newer-workers.md) |
+| 1911 | [CSV and JSON tables read fields that Spark makes NULL](1911-fields-that-spark-cannot-read.md) |
+| 1912 | [A plain folder stored text beyond its VARCHAR's length](1912-a-plain-folder-ignored-varchar-lengths.md) |
+| 1913 | [Aggregates lost the sign of a zero](1913-aggregates-lost-the-sign-of-zero.md) |
+| 1914 | [PIVOT's values and empty matches differed from Spark](1914-pivot-values-and-empty-matches.md) |
+| 1915 | [A range's tokens could hide a key that came late](1915-a-token-hid-a-late-key.md) |
+| 1916 | [Another engine's Delta commit that had lost lines was read without an error](1916-cut-commits-of-other-engines.md) |
+| 1917 | [CASE, coalesce and UNION rounded wide decimals](1917-wide-decimals-were-rounded.md) |
+| 1918 | [A source whose type changed after dbt's check was rounded](1918-dbt-source-changed-after-the-check.md) |
+| 1919 | [A request was published after it had exited with 2](1919-exit-code-2-leaves-the-id-open.md) |
+| 1930 | [A `chmod` refused a late delivery](1930-chmod-refuses-a-late-delivery.md) |
+| 2000 | [A full spill store was never emptied, and kept workers from starting](2000-a-full-spill-store-was-never-emptied.md) |
+| 2001 | [A store that took only small objects held a job for ever](2001-a-store-that-took-only-small-objects.md) |
+| 2003 | [A silence of 18 s lost the runs in a spill store](2003-a-short-silence-lost-runs.md) |
+| 2007 | [A lack of memory was called a corrupt file](2007-lack-of-memory-was-called-corruption.md) |
+| 2040 | [The retry of a DROP that had found no table dropped a later one](2040-a-retried-drop-drops-a-later-table.md) |
+| 2041 | [The retry of an ALTER changed a table that had been made again](2041-a-retried-alteration-changes-a-new-table.md) |
+| 2042 | [A failed replacement left the name on an empty folder](2042-a-failed-replacement-moves-the-name.md) |
+| 2045 | [Ctrl-C during an overwrite exited with 1, although it had published](2045-ctrl-c-after-an-overwrite-exits-with-1.md) |
+| 2046 | [An overwrite that was not made was shown as succeeded](2046-an-unmade-overwrite-is-shown-as-succeeded.md) |
+| 2047 | [DROP TABLE, CREATE SCHEMA and DROP SCHEMA reported untrue outcomes](2047-untrue-outcomes-in-a-catalog.md) |
+| 2048 | [The retry of an INSERT exited with 2 after its table was dropped](2048-a-retry-fails-after-its-table-is-dropped.md) |
+| 2049 | [A retry brought back rows that an overwrite had removed](2049-a-retry-refills-an-overwritten-folder.md) |
+| 2050 | [An insert was lost while its table moved to another LOCATION](2050-insert-lost-to-a-moved-table.md) |
+| 2052 | [A late delivery refilled a partition that had been deleted](2052-a-late-delivery-refills-a-deleted-partition.md) |
+| 2053 | [An undelivered export could not be cancelled after other statements](2053-an-old-export-cannot-be-cancelled.md) |
+| 2054 | [TRUNCATE of an Iceberg table kept a concurrent append](2054-truncate-passes-over-an-append.md) |
+| 2055 | [An unreadable commit let a late delivery undo a RESTORE](2055-an-unreadable-commit-lets-a-late-delivery-pass.md) |
+| 2055 | [An unreadable Delta commit was taken for one without actions](2055-unreadable-commit-taken-for-none.md) |
+| 2056 | [An overwrite cut a replacement of partitions in two](2056-an-overwrite-cuts-a-replacement-in-two.md) |
+| 2057 | [A request that was publishing was called failed](2057-a-publishing-request-is-closed.md) |
+| 2058 | [A slow attempt at a DELETE was taken for another request](2058-a-slow-twin-is-taken-for-another-request.md) |
+| 2080 | [VACUUM deleted files that were not the table's](2080-vacuum-deletes-files-of-others.md) |
+| 2081 | [VACUUM under an Iceberg table's stale name deleted its later files](2081-vacuum-under-a-stale-name.md) |
+| 2082 | [A Delta table had the wrong settings after RESTORE, REPLACE or DROP](2082-settings-through-restore-and-drop.md) |
+| 2085 | [Adopting a Delta table ignored the statement's clauses](2085-adoption-ignores-clauses.md) |
+| 2086 | [RESTORE and REPLACE did not give the Iceberg table that was asked for](2086-iceberg-restore-and-replace.md) |
+| 2087 | [VACUUM ignored a protection that was committed while it ran](2087-vacuum-ignores-a-new-protection.md) |
+| 2089 | [VACUUM left erased values in files that it did not report](2089-vacuum-leaves-erased-rows.md) |
+| 2091 | [Some statements left a table that other engines could not use](2091-alterations-that-spark-cannot-read.md) |
+| 2097 | [VACUUM failed an export that read its own table](2097-vacuum-fails-an-export.md) |
+| 2099 | [A dropped Delta table came back](2099-dropped-delta-table-comes-back.md) |
+| 2101 | [RENAME TO ignored the current catalog](2101-rename-after-use.md) |
+| 2130 | [An overwrite after USE replaced another schema's table](2130-an-overwrite-after-use-hit-another-table.md) |
+| 2131 | [A SET swallowed the rest of its script](2131-a-set-swallowed-the-script.md) |
+| 2132 | [A list that was exploded and collected lost its order](2132-exploded-lists-lost-their-order.md) |
+| 2133 | [Two calls of `max_by` picked from two rows](2133-two-picks-from-two-rows.md) |
+| 2134 | [A folder had other partition columns than in Spark](2134-partition-columns-of-an-undeclared-folder.md) |
+| 2135 | [A table counted the files of a subfolder](2135-a-table-counted-a-subfolder.md) |
+| 2136 | [A TIMESTAMP partition was read as UTC](2136-a-timestamp-partition-was-read-as-utc.md) |
+| 2137 | [`dbfs:/mnt/scans` was a local folder](2137-dbfs-was-a-local-folder.md) |
+| 2138 | [An overwrite of a `USING hive` table deleted its other partitions](2138-using-hive-lost-its-other-partitions.md) |
+| 2139 | [A PARTITION clause that did not fit its table deleted other rows](2139-a-partition-clause-that-did-not-fit.md) |
+| 2140 | [A blank line of a CSV table was a row](2140-a-blank-line-was-a-row.md) |
+| 2141 | [A missing semicolon hid the next statement](2141-a-missing-semicolon-hid-a-statement.md) |
+| 2142 | [`IN (subquery)` as a value in WHERE differed from Spark](2142-in-subquery-as-a-value-in-where.md) |
+| 2143 | [A view's types followed its table](2143-a-view-changed-its-types.md) |
+| 2144 | [An overwrite of its own input erased a file that it never read](2144-an-overwrite-erases-a-file-that-it-never-read.md) |
+| 2145 | [An overwrite in S3 added a second folder for a partition](2145-a-second-folder-for-a-partition-in-s3.md) |
+| 2146 | [An overwrite deleted a lake table two levels down](2146-an-overwrite-deletes-a-table-two-levels-down.md) |
+| 2147 | [A killed overwrite undid a later correction](2147-a-killed-overwrite-undoes-a-correction.md) |
+| 2148 | [A killed dynamic overwrite left its table unreadable](2148-a-killed-overwrite-leaves-a-table-unreadable.md) |
+| 2149 | [An overwrite of a link deleted the files that it led to](2149-an-overwrite-follows-a-link.md) |
+| 2150 | [`spark_catalog.s.t` named a lake's table after USE](2150-spark-catalog-after-use.md) |
+| 2151 | [RESET forgot the value of `--var`](2151-reset-forgot-the-commands-value.md) |
+| 2152 | [A path in a query was not relocated](2152-a-path-in-a-query-was-not-relocated.md) |
+| 2153 | [`get_json_object` differed from Spark](2153-json-functions-differed-from-spark.md) |
+| 2154 | [A table that was made after USE of a catalog lost its partitions](2154-a-table-made-after-use-lost-its-partitions.md) |
+| 2155 | [An overwritten folder lost its group](2155-an-overwritten-folder-loses-its-group.md) |
+| 2156 | [`tidewater check` passed clauses that a run refuses](2156-check-passed-refused-clauses.md) |
+| 2157 | [A column had its table's case](2157-a-columns-case.md) |
+| 2200 | [A restored table lost its partition columns, comments and properties](2200-restored-table-lost-its-description.md) |
+| 2202 | [A comment left a table three of its four replicas](2202-alteration-dropped-a-replica.md) |
+| 2203 | [COMMENT ON and VACUUM ended the alert of a failed write](2203-a-change-of-no-rows-ends-an-alert.md) |
+| 2205 | [A request that was too new was taken for a lost majority](2205-a-new-request-is-taken-for-a-lost-majority.md) |
+| 2207 | [A failed overwrite raised no alert](2207-a-failed-overwrite-raises-no-alert.md) |
+| 2240 | [dbt replaced every table of a schema with a capital](2240-dbt-schema-with-a-capital.md) |
+| 2241 | [In the Spark dialect, `insert_overwrite` erased every other partition](2241-dbt-overwrite-in-the-spark-dialect.md) |
+| 2242 | [A model that failed had already dropped a column](2242-dbt-failed-model-lost-a-column.md) |
+| 2243 | [A bad name in SHOW ended the gateway](2243-a-bad-name-ended-the-gateway.md) |
+| 2244 | [A grant for a lake's schema opened the cluster's](2244-a-lakes-grant-opened-the-clusters-schema.md) |
+| 2245 | [In the Spark dialect, stored times were cut to dates](2245-dbt-patterns-in-the-spark-dialect.md) |
+| 2246 | [A change of type moved values between fields, and dropped offsets](2246-dbt-unlisted-casts.md) |
+| 2247 | [A column in another case was added again in every run](2247-dbt-column-in-another-case.md) |
+| 2248 | [A model with a capital could run only once in a folder](2248-dbt-model-with-a-capital.md) |
+| 2249 | [`insert_overwrite` by `day(seen)` could run only once](2249-dbt-overwrite-by-a-transform.md) |
+| 2250 | [A refused listing hid a table](2250-refused-listing-hides-a-table.md) |
+| 2251 | [In the Spark dialect, descriptions lost their backslashes](2251-dbt-descriptions-in-the-spark-dialect.md) |
+| 2252 | [The shell did not stay in the schema that USE chose](2252-the-shell-applied-use-again.md) |
+| 2253 | [dbt replaced the tables of a catalog that only the environment attached](2253-dbt-catalog-from-the-environment.md) |
+| 2254 | [A change of columns lost a table's partitions and comments](2254-dbt-rewrite-lost-the-definition.md) |
+| 2255 | [`default` meant two schemas in the Spark dialect](2255-two-schemas-called-default.md) |
+| 2256 | [`default.t` left the lake after USE](2256-default-after-use-of-a-lake.md) |
+| 2257 | [A table took a schema's folder](2257-a-table-took-a-schemas-folder.md) |
+| 2258 | [In the Spark dialect, `dbt.datediff` counted local time](2258-dbt-datediff-across-clock-changes.md) |
+| 2259 | [An unchanged Iceberg model counted as changed](2259-dbt-nested-small-integers.md) |
+| 2260 | [Of two overlapping first runs, one erased the other's rows](2260-dbt-overlapping-first-runs.md) |
+| 2261 | [`dbt retry` wrote a model's rows twice](2261-dbt-retry-wrote-twice.md) |
+| 2262 | [A new column did not get the model's type](2262-dbt-new-column-of-an-inexact-type.md) |
+| 2290 | [An added TIMESTAMP column differed from a declared one](2290-added-timestamp-without-a-zone.md) |
+| 2295 | [An overwrite of a partition cast its values before it sorted them](2295-values-cast-before-their-sort.md) |
+| 2296 | [An insert was refused for a column that had just been added](2296-insert-refused-beside-a-new-column.md) |
+| 2297 | [TRUNCATE deleted the partition next to its value](2297-truncate-rounded-its-partition.md) |
+| 2400 | [Repair took the room of jobs and saves](2400-repair-took-the-room-of-jobs-and-saves.md) |
+| 2410 | [Partitions vanished from a long listing](2410-partitions-vanished-from-a-listing.md) |
+| 2411 | [A PUT was signed again as if it had no body](2411-a-put-was-signed-again-as-empty.md) |
+| 2412 | [A location reached another bucket](2412-a-location-reached-another-bucket.md) |
+| 2413 | [A refused deletion was taken for an outage](2413-a-refused-deletion-was-an-outage.md) |
+| 2414 | [A reply to DeleteObjects aborted a worker](2414-a-reply-to-a-deletion-aborted-a-worker.md) |
+| 2415 | [An empty token never ended a listing](2415-an-empty-token-never-ended-a-listing.md) |
+| 2416 | [The deletion of a throttled key was not repeated](2416-a-throttled-key-was-not-deleted-again.md) |
+| 2450 | [The example pipeline could erase every scan](2450-erasure-of-every-scan.md) |
+| 2451 | [A number was stored as a timestamp](2451-number-stored-as-a-timestamp.md) |
+| 2452 | [The codes 100 and 1E2 were one number](2452-codes-with-an-e.md) |
+| 2453 | [A STRING column got the printed value, and not the file's text](2453-text-column-stored-a-reprinted-value.md) |
+| 2454 | [Erased shipments stayed in the example pipeline's tables](2454-erased-shipments-in-the-pipeline.md) |
+| 2455 | [A night without uploads or erasures never ended](2455-quiet-night.md) |
+| 2458 | [A failed night of a lake in S3 could not be finished](2458-night-in-s3.md) |
+| 2492 | [A rack that returned stayed empty](2492-a-rack-that-returned-stayed-empty.md) |
+| 2493 | [A death beside an absent rack left two replicas for good](2493-a-death-beside-an-absent-rack.md) |
+| 2495 | [A replica that could not be read was counted](2495-an-unreadable-replica-was-counted.md) |
+| 2520 | [An unrelated statement ended the alert of an unconfirmed write](2520-an-unconfirmed-write-loses-its-alert.md) |
+| 2521 | [The page spoke of one job as if it were the statement](2521-the-page-speaks-of-one-job.md) |
+| 2532 | [A `CREATE TABLE IF NOT EXISTS` that had exited with 0 was called failed](2532-a-creation-that-succeeded-is-called-failed.md) |
+| 2600 | [Writes to a hung mount kept every upload buffer](2600-hung-writes-kept-every-buffer.md) |
+| 2606 | [A change of a temporary table gave way to another client's MERGE](2606-a-temporary-table-gives-way-to-a-stranger.md) |
+| 2607 | [A refusal for lack of disk exited with 4 once the log was long](2607-a-refusal-after-a-long-log-exits-with-4.md) |
+| 2630 | [Parameters changed places in an INSERT after WITH](2630-parameters-changed-places.md) |
+| 2631 | [The Spark plug-in took the user's dialect](2631-the-plugin-took-the-users-dialect.md) |
+| 2634 | [Every caller of a gateway got Spark's time zone](2634-sparks-zone-for-every-caller.md) |
+| 2635 | [The gateway named the wrong quote to callers in the Spark dialect](2635-the-gateway-named-the-wrong-quote.md) |
+| 2636 | [Python's None became the text of a variable](2636-none-became-a-text.md) |
+| 2638 | [The gateway refused statements without effect](2638-the-gateway-refused-statements-without-effect.md) |
+| 2639 | [Iceberg's ADD PARTITION FIELD did nothing](2639-add-partition-field-did-nothing.md) |
+| 2640 | [A table's options were dropped](2640-a-tables-options-were-dropped.md) |
+| 2641 | [A namespace lost its LOCATION](2641-a-namespace-lost-its-location.md) |
+| 2643 | [A deletion whose reply was cut was not repeated](2643-a-cut-reply-to-a-deletion.md) |
+| 2660 | [A table that was loaded believed a false footer](2660-a-loaded-table-believed-a-false-footer.md) |
+| 2661 | [A glob of a recovered table loaded no request ids](2661-a-glob-of-a-recovered-table-lost-its-ids.md) |
+| 2662 | [`recover` vouched for the log of a removed member](2662-recover-vouches-for-a-removed-member.md) |
+| 2663 | [`recover` overwrote files through a folder that did not exist](2663-recover-overwrote-through-a-missing-folder.md) |
+| 2666 | [A request whose id was open was shown as failed](2666-an-open-request-is-shown-as-failed.md) |
+| 2667 | [`job cancel` did not stop a change between its jobs](2667-job-cancel-misses-a-change-between-jobs.md) |
+| 2668 | [`recover` preferred the logs of an abandoned history](2668-recover-preferred-an-abandoned-history.md) |
+| 2669 | [A failed `table put` raised no alert](2669-a-failed-table-put-raises-no-alert.md) |
+| 2700 | [A holder that returned with a failing disk could not be drained](2700-a-returned-holder-could-not-be-drained.md) |
+| 2701 | [An endpoint seemed to name two buckets](2701-an-endpoint-named-two-buckets.md) |
+| 2703 | [A store that answered only its checks held readers for ever](2703-a-store-that-answered-only-its-checks.md) |
+|  | [In the Spark dialect, a model could not change between a table and a view](dbt-macros-in-the-spark-dialect.md) |
+|  | [A model that changed between a view and a lake table left stale rows behind](dbt-relation-left-behind.md) |
+|  | [Snapshots mishandled dates and local times](dbt-snapshot-times.md) |
+|  | [Two join keys that both overflowed did not match](join-keys-that-both-overflow.md) |
+|  | [After a RESTORE, a night skipped its refund and its merge](night-after-a-restore.md) |
+|  | [A recovery's request ids were not loaded from S3](request-ids-of-a-recovery-in-s3.md) |
