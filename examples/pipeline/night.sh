@@ -18,11 +18,14 @@ refuse() {
 }
 
 [[ -d $lake ]] || refuse "$lake is no folder of this machine. The lake cannot be in S3, since the script keeps notes in it"
+[[ ${UNDONE_STEPS:-none} =~ ^("refund merge"|merge|none)$ ]] || refuse "UNDONE_STEPS must be 'refund merge', 'merge' or 'none'"
 mkdir -p "$lake/erasures" "$lake/steps"
 
 # A merge of old uploads must not bring back shipments that another night has erased, so every night's erasures apply.
 erasures="$lake/erasures/*.csv"
 lists=$(find -L "$lake/erasures" -maxdepth 1 -name '[!._]*.csv' -size +0)
+stray=$(find -L "$lake/erasures" -mindepth 1 -maxdepth 1 ! -name '.*' ! \( -type f -name '[!_]*.csv' \) -print -quit)
+[[ -z $stray ]] || refuse "$stray would not be erased: each list must be a file whose name ends in .csv, and does not begin with _"
 [[ -n $lists ]] || erasures="$lake/erasures#format=csv&schema=shipment_id:BIGINT"
 uploads=$lake/uploads/$day.jsonl
 

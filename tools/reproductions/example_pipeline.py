@@ -143,5 +143,34 @@ def a_night_that_a_restore_has_undone_is_not_skipped(folder):
                 expect(totals(cluster, lake) == right, f"after the restore of version {version}, the scans are not those of the first run")
 
 
+@case
+def a_night_passes_over_no_list_of_erasures(folder):
+    """A file in `erasures/` that the night would not read refuses it.
+
+    Bug: 2756
+    """
+    lake = sample_lake(folder / "lake")
+    with local_cluster(folder, workers=1, memory="512MiB") as cluster:
+        before = totals(cluster, lake)
+        for name in "LEGAL.CSV", "legal.csv.gz", "_legal.csv", "2027/legal.csv":
+            (listed := lake / "erasures" / name).parent.mkdir(exist_ok=True)
+            listed.write_text("shipment_id\n11\n")
+            expect(name.split("/")[0] in night(folder, cluster, lake, code=2), f"the refusal does not name {name}")
+            listed.unlink()
+        expect(totals(cluster, lake) == before, "a night that was refused changed the scans")
+
+
+@case
+def a_night_refuses_undone_steps_that_it_does_not_know(folder):
+    """A misspelled UNDONE_STEPS is not taken for `none`.
+
+    Bug: 2757
+    """
+    lake = sample_lake(folder / "lake")
+    with local_cluster(folder, workers=1, memory="512MiB") as cluster:
+        for steps in "refund,merge", "all", "Merge", "refund":
+            expect("UNDONE_STEPS" in night(folder, cluster, lake, code=2, UNDONE_STEPS=steps), f"the refusal of {steps} does not name it")
+
+
 if __name__ == "__main__":
     main()
