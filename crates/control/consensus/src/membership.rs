@@ -160,7 +160,7 @@ impl Membership {
     }
 
     /// Returns one set of voters, or two during joint consensus. A decision needs a majority of each.
-    pub(crate) fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<WorkerId>> {
+    pub fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<WorkerId>> {
         [&self.voters, &self.outgoing].into_iter().filter(|voters| !voters.is_empty())
     }
 

@@ -1,0 +1,13 @@
+# The simulator emptied the disks of half of the voters
+
+Bug 2418, found by a run of CI, with seed 86 of `jobs_end_while_one_minority_after_another_fails`.
+
+**How it showed.** Nine workers never elected a leader again after four of them lost their disks. No line of consensus had changed; a change elsewhere had moved the seed's timing.
+
+**Cause.** The fault struck 106 ms after a ninth worker had joined. The logs of all nine showed joint consensus, with eight outgoing voters and nine incoming ones. All four victims were among the eight, so that set had lost its majority for good, and the cluster had to stop. The simulator meant to exclude this, but counted only the incoming voters.
+
+**Fix.** The simulator spares victims only as far as they would be half of either set. Every other draw is as it was. The first guess, that the new worker was still a learner, was wrong: the old count covered that case.
+
+**Test.** The same test, with the same seeds and limits.
+
+**Cost.** None for the product. Until a worker that replaces a lost disk has been promoted, the cluster has one voter fewer, as before.
