@@ -8,6 +8,6 @@ Bug 2418, found by a run of CI, with seed 86 of `jobs_end_while_one_minority_aft
 
 **Fix.** The simulator spares victims only as far as they would be half of either set. Every other draw is as it was. The first guess, that the new worker was still a learner, was wrong: the old count covered that case.
 
-**Test.** The same test, with the same seeds and limits.
+**Test.** The same test, with the same seeds and limits. An independent reviewer of the fault model found it as strict for workers that have joined, but pointed out that promise 4.1 says "any minority of the members" and exempts no joining one.
 
-**Cost.** None for the product. Until a worker that replaces a lost disk has been promoted, the cluster has one voter fewer, as before.
+**Cost.** That gap is open. A worker that has not got the log cannot stand in for a voter, so no safe fix is known. `a_minority_may_be_lost_while_a_worker_joins` shows it, as an expected failure. The window lasts until the promotion has ended.

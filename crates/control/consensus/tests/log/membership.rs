@@ -248,3 +248,16 @@ fn workers_that_were_removed_together_soon_learn_of_it() {
     let are_told = |cluster: &RaftCluster| leavers.iter().all(|&leaver| cluster.machines[leaver].removed);
     cluster.run_until("told", ms(45_000), are_told);
 }
+
+/// This is bug 2418, which is open. Two of five members are a minority, but half of those that vote so far.
+#[test]
+#[should_panic(expected = "the cluster stopped")]
+fn a_minority_may_be_lost_while_a_worker_joins() {
+    let mut cluster = RaftCluster::growable(4, 1);
+    cluster.commit(ms(1000));
+    let (leader, victims) = (cluster.leader().unwrap(), cluster.followers());
+    cluster.add();
+    cluster.run_until("admitted", ms(5000), |cluster| cluster.process(leader).membership().len() == 5);
+    victims[..2].iter().for_each(|&index| cluster.kill(index));
+    assert!(cluster.try_commit(ms(60_000)).is_some(), "the cluster stopped");
+}
