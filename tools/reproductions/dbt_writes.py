@@ -271,5 +271,20 @@ def dbts_datediff_counts_the_time_that_has_passed(folder):
         project.expect_rows("SELECT * FROM m", ",".join(str(span[-1]) for span in spans))
 
 
+@in_both_dialects
+@case
+def dbts_datediff_takes_a_local_time_beside_an_instant_for_an_instant(folder):
+    """The clocks change between the two, which may have different types.
+
+    Bug: 2760
+    """
+    local, instant, day = "CAST('2027-03-14 01:59:00' AS TIMESTAMP_NTZ)", "CAST('2027-03-14 07:00:00Z' AS TIMESTAMP)", "DATE '2027-03-14'"
+    spans = [(local, instant, 1), (instant, local, -1), (day, instant, 120), (day, local, 119)]
+    items = (f"""{{{{ dbt.datediff("{start}", "{end}", 'minute') }}}} AS c{n}""" for n, (start, end, _) in enumerate(spans))
+    with projects(folder, "cluster", profile=", time_zone: America/New_York") as [project]:
+        project.build({"m": "{{ config(materialized='table') }} SELECT " + ", ".join(items)})
+        project.expect_rows("SELECT * FROM m", ",".join(str(span[-1]) for span in spans))
+
+
 if __name__ == "__main__":
     main()

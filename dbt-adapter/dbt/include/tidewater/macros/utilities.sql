@@ -20,7 +20,8 @@
 {# Spark's `timestampdiff` compares local times, whereas its `timestampadd` adds elapsed time to an instant. Together they give the
    change of the clocks, which is zero for local times. Both functions take a date for an instant, so dates are exempt. #}
 {% macro tidewater_elapsed_units(first, second, micros) %}
-  {% set start, end = 'timestampadd(MICROSECOND, 0, ' ~ first ~ ')', 'timestampadd(MICROSECOND, 0, ' ~ second ~ ')' %}
+  {% set in_common_type = 'timestampadd(MICROSECOND, 0, if(true, {}, {}))' %}
+  {% set start, end = in_common_type.format(first, second), in_common_type.format(second, first) %}
   {% set local = 'timestampdiff(MICROSECOND, ' ~ start ~ ', ' ~ end ~ ')' %}
   {% set change = 'unix_micros(CAST(' ~ end ~ ' AS TIMESTAMP)) - unix_micros(CAST(timestampadd(MICROSECOND, ' ~ local ~ ', ' ~ start ~ ') AS TIMESTAMP))' %}
   {% set begun = "pmod(timestampdiff(MICROSECOND, TIMESTAMP_NTZ '1970-01-01 00:00:00', CAST(" ~ start ~ ' AS TIMESTAMP_NTZ)), ' ~ micros ~ ')' %}
