@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import enum
 import os
 import signal
 import socket
@@ -232,6 +233,11 @@ def test_a_delta_table_is_changed_without_a_cluster(trips, tmp_path):
     assert tw.sql("DELETE FROM lake WHERE city <> 'Nowhere'", tables=tables).report["output"]["rows"] == 2
     tw.sql("SELECT 'Oslo' AS city, 1 AS n", output=tmp_path / "lake", add_columns=True)
     assert tw.sql("SELECT * FROM lake", tables=tables).to_arrow().to_pydict() == {"city": ["Oslo"], "n": [1]}
+
+
+def test_a_member_of_an_enumeration_gives_its_value():
+    given = {"status": enum.Enum("Status", {"OPEN": "open"}, type=str).OPEN, "n": enum.Enum("Level", {"HIGH": 7}, type=int).HIGH}
+    assert tw.sql("SELECT '${status}/${n}' AS v", dialect="spark", variables=given).to_arrow()["v"].to_pylist() == ["open/7"]
 
 
 @pytest.mark.parametrize("value", [None, float("nan"), ["2027-01-01"], b"2027-01-01"])

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import datetime
+import enum
 import numbers
 import os
 import uuid
@@ -125,7 +126,7 @@ def _run(
         raise InvalidQueryError(f"the query must be a string, not {query!r}")
     arguments = [_to_table_flag(name, path) for name, path in (tables or {}).items()]
     options = dict(options)
-    arguments += [f"--catalog={name}={_to_text(location)}" for name, location in (options.pop("catalogs", None) or {}).items()]
+    arguments += [f"--catalog={_unwrapped(name)}={_to_text(location)}" for name, location in (options.pop("catalogs", None) or {}).items()]
     for name, value in options.items():
         if name == "variables":
             name, value = "var", [_to_variable(*item) for item in (value or {}).items() if item[1] is not None]
@@ -137,7 +138,13 @@ def _run(
     return _process.run(query, arguments, progress, wants_rows)
 
 
+def _unwrapped(value: object) -> object:
+    """A member of an enumeration may be a string or a number, and still be formatted as its name."""
+    return value.value if isinstance(value, enum.Enum) else value
+
+
 def _to_text(location: object) -> str:
+    location = _unwrapped(location)
     text = os.fspath(location) if isinstance(location, os.PathLike) else location
     if not isinstance(text, str):
         raise InvalidQueryError(f"expected a string or a path, not {location!r}")
@@ -146,7 +153,8 @@ def _to_text(location: object) -> str:
 
 def _to_variable(name: str, value: object) -> str:
     """The text of any other object, such as a list, is Python's own and would mean something else in SQL."""
-    if "=" in str(name):
+    name, value = str(_unwrapped(name)), _unwrapped(value)
+    if "=" in name:
         raise InvalidQueryError(f"a variable's name cannot contain '=', as {name!r} does")
     if isinstance(value, (numbers.Number, datetime.date, datetime.time, uuid.UUID)):
         # NaN and NaT stand for a missing value, as None does.
@@ -157,7 +165,8 @@ def _to_variable(name: str, value: object) -> str:
 
 
 def _to_table_flag(name: str, path: StrPath) -> str:
-    if "=" in str(name):
+    name = str(_unwrapped(name))
+    if "=" in name:
         raise InvalidQueryError(f"a table's name cannot contain '=', as {name!r} does")
     return f"--table={name}={_to_text(path)}"
 
@@ -168,4 +177,4 @@ def _to_flags(flag: str, value: object) -> list[str]:
     if isinstance(value, (bytes, bytearray)):
         raise InvalidQueryError(f"{flag} takes a string, not {value!r}")
     values = value if isinstance(value, Sequence) and not isinstance(value, str) else [value]
-    return [f"{flag}={os.fspath(each) if isinstance(each, os.PathLike) else each}" for each in values]
+    return [f"{flag}={os.fspath(each) if isinstance(each, os.PathLike) else _unwrapped(each)}" for each in values]
