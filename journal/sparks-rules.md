@@ -22,7 +22,8 @@ result depends on its catalog or on a parser of Java's, the scan fails. Copying 
 more likely a mistake than something that a job needs.
 
 The first guess was that `schema=` marks a table of Spark's, which would have mended the tables that 0.4.0 remembered. But the default dialect
-documents that option, and its users' rows would have changed. So those tables keep the old rules until they are made again.
+documents that option, and its users' rows would have changed. So only a statement of the Spark dialect takes it for that mark
+(bug 2781).
 
 ## The order of rows
 
@@ -38,4 +39,9 @@ the zone, so the view was refused in another. A cast of a struct made a query of
 
 ## What is left
 
-The sign of a zero in sets, keys and nested values (bug 1913), and the types of a view's timestamps and structs (bug 2143).
+The sign of a zero in sets, keys and nested values (bug 1913), the types of a view's timestamps and structs (bug 2143), and the order of rows
+through UNION ALL (bug 2786).
+
+Two things go wrong between an upgrade and `cluster finalize`. 0.4.0 cannot read a table that was declared with `rules=spark` (bug 2782), and a
+plan of format 14 has no place for the rules, so its scans read lines as 0.4.0 did (bug 2783). Refusing either would stop every script that
+reads a folder for as long as the upgrade lasts. Both have expected failures in `spark_upgrades.py`.

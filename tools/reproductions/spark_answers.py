@@ -248,5 +248,63 @@ def a_view_keeps_the_type_of_a_timestamp(folder):
         expect(found in (None, [["2027-01-01 00:00:00"]]), f"the view gives {found}")
 
 
+@case
+def a_list_follows_the_last_of_two_windows(folder):
+    """Above two windows of one partition, `collect_list` and `first` have the order of the one that Spark sorts last."""
+    query = """SELECT collect_list(id) AS l, first(id) AS f FROM (SELECT *, FIRST row_number() OVER (PARTITION BY k ORDER BY id DESC) AS q
+        FROM VALUES (1, 1), (1, 2), (1, 3) AS v(k, id)) WHERE q + SECOND > 0 GROUP BY k"""
+    with local_cluster(folder, workers=1) as cluster:
+        control(answer(cluster, query.replace("FIRST", "").replace("SECOND", "0")), [[[3, 2, 1], 3]])
+        found = answer(cluster, query.replace("FIRST", "row_number() OVER (PARTITION BY k ORDER BY id) AS r,").replace("SECOND", "r"))
+        expect(found in (None, [[[3, 2, 1], 3]]), f"it gave {found}, and Spark gives [3, 2, 1] and 3")
+
+
+@case
+def a_declared_column_takes_no_value_from_its_location(folder):
+    """A declared column that the files lack is NULL, although a folder in the LOCATION itself has its name."""
+    query = "CREATE TEMPORARY VIEW v (n BIGINT, x INT) USING parquet OPTIONS (path '{}'); SELECT * FROM v"
+    parquet(folder / "x=7/f.parquet", n=[1])
+    parquet(folder / "x7/f.parquet", n=[1])
+    with local_cluster(folder, workers=1) as cluster:
+        control(answer(cluster, query.format(folder / "x7")), [[1, None]])
+        expect((found := answer(cluster, query.format(folder / "x=7"))) in (None, [[1, None]]), f"it gave {found}, and Spark gives NULL")
+
+
+@case
+def a_list_keeps_its_order_past_tied_rows_and_an_unread_window(folder):
+    """A window keeps the order of `explode` among its ties, and one that nothing reads changes no order."""
+    exploded = "SELECT id, explode(array(3, 1, 2)) AS e FROM range(1)"
+    ordered = "SELECT * FROM VALUES (0, 1), (0, 2), (0, 3) AS v(id, e) DISTRIBUTE BY id SORT BY e DESC"
+    ranked = f"SELECT *, rank() OVER (PARTITION BY id ORDER BY e) AS r FROM ({ordered})"
+    wanted = {f"(SELECT *, row_number() OVER (PARTITION BY id ORDER BY id) AS r FROM ({exploded})) WHERE r > 0": [3, 1, 2],
+              f"({ranked})": [3, 2, 1], f"({ranked}) WHERE r > 0": [1, 2, 3]}
+    with local_cluster(folder, workers=1) as cluster:
+        for source, elements in wanted.items():
+            found = answer(cluster, f"SELECT collect_list(e) AS l FROM {source} GROUP BY id")
+            expect(found == [[elements]], f"{source} gave {found}, and not {elements}")
+        found = answer(cluster, f"SELECT first(e) OVER (PARTITION BY id) AS f FROM ({exploded})")
+        expect(found == [[3]] * 3, f"the first elements are {found}")
+
+
+@open_bug
+def a_list_keeps_its_order_past_a_union(folder):
+    """`collect_list` keeps the order of `explode` through UNION ALL."""
+    query = "SELECT collect_list(e) AS l FROM (SELECT id, explode(array(3, 1, 2)) AS e FROM range(1) {}) WHERE id = 0 GROUP BY id"
+    with local_cluster(folder, workers=1) as cluster:
+        control(answer(cluster, query.format("")), [[[3, 1, 2]]])
+        expect((found := answer(cluster, query.format("UNION ALL SELECT 1, 5"))) == [[[3, 1, 2]]], f"it gave {found}")
+
+
+@case
+def a_lasting_views_null_stays_without_a_type(folder):
+    """A lasting view's `NULL` or `array()` does not turn the strings beside it into integers."""
+    query = "SELECT coalesce(zip, '007') AS a, concat(zips, array('007')) AS b FROM v UNION ALL SELECT '0150', array('0150')"
+    with local_cluster(folder, workers=1) as cluster:
+        for view in ["v AS SELECT NULL AS zip, array() AS zips", "v (zip, zips) AS SELECT NULL AS x, array(NULL) AS y"]:
+            found = answer(cluster, f"CREATE OR REPLACE VIEW {view}; {query}")
+            wanted = [["007", [None] * view.count("(NULL)") + ["007"]], ["0150", ["0150"]]]
+            expect(found == wanted, f"{view} gave {found}, and Spark gives {wanted}")
+
+
 if __name__ == "__main__":
     main()

@@ -2,7 +2,7 @@
 
 import pyarrow.parquet as pq
 from fixtures.dialects import answer, control, rows, spark
-from fixtures.services import fetch, gateway
+from fixtures.services import fetch, gateway, parquet
 from harness import case, expect, local_cluster, main, ok, tidewater
 
 MODE = "spark.sql.sources.partitionOverwriteMode"
@@ -136,6 +136,18 @@ def a_set_that_ends_a_programs_script_is_refused(folder):
         for script in f"SET {MODE}=STATIC", "SET spark.sql.shuffle.partitions=8", f"SET {MODE}=dynamic; SELECT 1; RESET {MODE}":
             expect(not is_refused(script), f"{script} was refused")
         expect(not is_refused(f"SET {MODE}=dynamic", f"--var={MODE}=dynamic"), "the connection's own value was refused")
+
+
+@case
+def a_set_keeps_two_hyphens_of_a_variable(folder):
+    """`SET out=${base}/daily` keeps all of `base`, also if that has `--`, or is refused."""
+    script = "SET out=${base}/daily;\nINSERT OVERWRITE DIRECTORY '${out}' USING parquet SELECT 2 AS n;"
+    parquet(kept := folder / "scans/kept.parquet", n=[1])
+    with local_cluster(folder, workers=1) as cluster:
+        ok(spark(cluster, script, f"--var=base={folder}/scans-test"))
+        control((kept.exists(), (folder / "scans-test/daily").exists()), (True, True))
+        done = spark(cluster, script, f"--var=base={folder}/scans--test")
+        expect(kept.exists(), f"exit {done.returncode}: an overwrite of scans--test/daily has replaced the folder scans")
 
 
 if __name__ == "__main__":

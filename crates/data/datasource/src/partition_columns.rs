@@ -162,7 +162,8 @@ pub(crate) fn folder_defaults(
     options: &ReadOptions,
 ) -> Vec<Option<ValueText>> {
     let mut folders = Vec::new();
-    if !columns.are_listed {
+    // Spark takes no value from a folder that is not a partition of the table.
+    if !columns.are_listed && !options.values.follows_spark {
         folders.extend(partition_values(&file.name()));
     }
     let text = |name: &String| {

@@ -20,6 +20,7 @@ use crate::origins::{self, ColumnOrigins};
 use crate::parse::{ParsedStatement, parse};
 use crate::partitions::{LISTED_ROWS, PARTITIONS, name_for};
 use crate::spark::Dialect;
+use crate::spark::view_columns::UNTYPED_KEY;
 use crate::statement::{PlanningCatalog, StatementKind};
 use crate::translate::{Output, Purpose, Translator};
 use crate::{bind, deferred, insert, time_zone, view_zones};
@@ -35,6 +36,8 @@ struct EmittedPlan {
     plan: RelationalPlan,
     /// See [`Output::declared_types`].
     declared_types: Vec<Option<DeclaredType>>,
+    /// See [`Output::untyped`].
+    untyped: Vec<usize>,
     read_only_for_ties: TableColumns,
 }
 
@@ -46,6 +49,7 @@ struct UntypedStatement {
     is_stored_source: bool,
     /// Whether the result has exactly the types that Spark gives it.
     has_spark_types: bool,
+    is_definition: bool,
     /// These two have an entry for each column of the result, or none.
     char_lengths: Vec<Option<usize>>,
     declared_types: Vec<Option<DeclaredType>>,
@@ -105,6 +109,11 @@ impl StatementPlan {
         for declarations in [&self.main.declared_types, declared_types] {
             for (field, declared) in fields.iter_mut().zip(declarations) {
                 declared.inspect(|it| it.record_in(field));
+            }
+        }
+        if self.statement.is_definition && self.statement.has_spark_types {
+            for &position in &self.main.untyped {
+                fields[position].metadata_mut().insert(UNTYPED_KEY.to_owned(), String::new());
             }
         }
         if char_lengths.iter().any(Option::is_some) {
@@ -215,6 +224,7 @@ impl UntypedStatement {
             has_spark_types: dialect.is_spark()
                 && target.is_none()
                 && !matches!(summary.kind, StatementKind::Change { .. }),
+            is_definition: matches!(summary.kind, StatementKind::Define { .. }),
             is_stored_source: catalog.step == ChangeStep::Source,
             char_lengths,
             declared_types: summary.declared_types.clone(),
@@ -251,6 +261,7 @@ impl UntypedStatement {
             inserted_into: None,
             is_stored_source: false,
             has_spark_types: false,
+            is_definition: false,
             char_lengths: Vec::new(),
             declared_types: Vec::new(),
             known_values: Vec::new(),
@@ -271,10 +282,10 @@ impl UntypedStatement {
         );
         optimize(&mut plan, &estimator, &mut output.rel, &returned);
         let read_only_for_ties = read_only_for_ties(&plan, &output.rel, &returned);
-        let declared_types = output.declared_types.clone();
+        let (declared_types, untyped) = (output.declared_types.clone(), output.untyped.clone());
         let emitted = emit(&mut plan, self.context.tables(), &Estimator::new(self.context.tables()), output)?;
         emitted.check().map_err(|failure| DataFusionError::Internal(failure.to_string()))?;
-        Ok((EmittedPlan { plan: emitted, declared_types, read_only_for_ties }, needed))
+        Ok((EmittedPlan { plan: emitted, declared_types, untyped, read_only_for_ties }, needed))
     }
 
     fn translate(&self, query: &LogicalPlan, purpose: Purpose) -> Result<(Plan, Output, Option<Subquery>)> {

@@ -4,9 +4,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::PartitionClause;
 use super::lexer::{quoted, string_literal};
 use super::statements::{Outcome, unsupported};
+use super::{Dialect, PartitionClause};
 use crate::functions::spark::{STRICTLY, WITHIN_LENGTH};
 
 /// The name and the type of a column. The type is spelled so that both a path's options and SQL can have it.
@@ -111,6 +111,18 @@ pub struct Insert {
     pub(super) query: String,
     /// Why the statement cannot run on any other kind of table.
     pub refusal: Option<String>,
+}
+
+/// The path by which this statement reads a remembered table. The catalog may have a table that the Spark dialect declared without
+/// naming its rules: that has its format first, and its columns.
+pub fn with_rules_of(statement: &str, path: &str) -> String {
+    let lacks_rules = path.split_once('#').is_some_and(|(_, options)| {
+        options.starts_with("format=") && options.contains("&schema=") && !options.contains("&rules=")
+    });
+    match lacks_rules && Dialect::of_statement(statement).is_spark() {
+        true => format!("{path}&rules=spark"),
+        false => path.into(),
+    }
 }
 
 fn escaped(value: &str) -> String {

@@ -56,6 +56,11 @@ impl Token<'_> {
         self.kind == Kind::Word && number_length(self.text) > 0
     }
 
+    /// Its end in the text that was divided.
+    pub fn end(&self) -> usize {
+        self.range.end
+    }
+
     pub fn starts_line(&self) -> bool {
         self.gap.contains('\n')
     }
@@ -78,7 +83,11 @@ pub fn tokenize(sql: &str) -> Vec<Token<'_>> {
     loop {
         // As in `SET source=/data/*/scans`, where no comment begins.
         let is_glob = is_set && sql[at..].starts_with("/*");
-        let gap = &sql[at..at + if is_glob { 0 } else { gap_length(&sql[at..]) }];
+        // Nor does one in `SET branch=a--b`. But a semicolon after it may be meant either way, so that line stays a comment.
+        let is_in_value = is_set
+            && sql[at..].starts_with("--")
+            && sql[at..].lines().next().is_some_and(|line| !line.contains(';'));
+        let gap = &sql[at..at + if is_glob || is_in_value { 0 } else { gap_length(&sql[at..]) }];
         at += gap.len();
         let rest = &sql[at..];
         let Some(first) = rest.chars().next() else { return tokens };

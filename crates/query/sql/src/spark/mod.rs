@@ -27,12 +27,14 @@ mod session;
 mod settings;
 mod statements;
 mod tables;
-mod view_columns;
+pub(crate) mod view_columns;
 
 pub(crate) use self::accepted::check_syntax;
 pub use self::dialect::with_time_zone;
 pub(crate) use self::dialect::{Dialect, IN_DIALECT, QUERY_MARK, time_zone_of_view};
-pub use self::folders::{Compression, CsvFormat, CsvSource, Export, PartitionValue, Replaced, TextFormat};
+pub use self::folders::{
+    Compression, CsvFormat, CsvSource, Export, PartitionValue, Replaced, TextFormat, with_rules_of,
+};
 pub use self::functions::spark_function_names;
 pub use self::lexer::{is_complete_spark_script, spark_statements_of};
 pub use self::needs::Needs;

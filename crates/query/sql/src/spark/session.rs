@@ -152,7 +152,7 @@ impl SparkSession {
         let text = self.substitute(&as_written(&written), 0)?;
         let mut steps = Vec::new();
         let tokens = tokenize(&text);
-        let statements = statements::read(&tokens, self)?;
+        let statements = statements::read(&text, &tokens, self)?;
         self.check_zones_of_views(&tokens, &statements)?;
         for statement in statements {
             match statement {
@@ -361,6 +361,20 @@ mod tests {
         ] {
             assert!(steps(script).is_err(), "{script}");
         }
+    }
+
+    #[test]
+    fn a_setting_keeps_what_looks_like_a_comment() {
+        let value = |script: &str, base: &str| {
+            let mut session = SparkSession::new(&[("base".into(), base.into())]).unwrap();
+            session.translate_script(script).unwrap();
+            session.variables["out"].clone()
+        };
+        for base in ["a--b", "a -- b", "a /* b */ c", "--", "a--b;c"] {
+            assert_eq!(value("SET out = ${base}/x; -- note", base), format!("{base}/x"));
+            assert_eq!(value("SET out = ${base} -- note\n;", base), base);
+        }
+        assert_eq!(value("SET out = a--b/x\n;", ""), "a--b/x");
     }
 
     #[test]

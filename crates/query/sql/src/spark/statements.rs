@@ -25,9 +25,14 @@ pub enum Statement {
 
 pub(super) type Outcome<T> = Result<T, Failure>;
 
-pub fn read(tokens: &[Token], session: &SparkSession) -> Outcome<Vec<Statement>> {
+/// Takes a statement whose variables have their values, and its tokens.
+pub fn read(text: &str, tokens: &[Token], session: &SparkSession) -> Outcome<Vec<Statement>> {
     check_closed(tokens)?;
-    Reader { rest: tokens, session }.statement()
+    let mut reader = Reader { rest: tokens, session };
+    match reader.takes("SET") {
+        true => Ok(vec![reader.set(&text[tokens[0].end()..])?]),
+        false => reader.statement(),
+    }
 }
 
 pub fn unsupported<T>(what: impl std::fmt::Display) -> Outcome<T> {
@@ -115,9 +120,7 @@ impl<'a> Reader<'a> {
 
     fn statement(mut self) -> Outcome<Vec<Statement>> {
         let whole = self;
-        let statement = if self.takes("SET") {
-            self.set()?
-        } else if self.takes("RESET") && !self.rest.is_empty() {
+        let statement = if self.takes("RESET") && !self.rest.is_empty() {
             let name = as_written(self.rest).replace('`', "");
             if name.contains(char::is_whitespace) {
                 return self.expected("only the name of a setting");
@@ -192,13 +195,13 @@ impl<'a> Reader<'a> {
         ))
     }
 
-    fn set(mut self) -> Outcome<Statement> {
+    /// The value comes from the `text` after SET and not from the tokens, since a variable's `--` starts no comment.
+    fn set(mut self, text: &str) -> Outcome<Statement> {
         if self.takes("TIME ZONE") {
             let zone = self.string()?;
             return self.end().map(|()| Statement::Set(settings::TIME_ZONE.into(), zone));
         }
         self.check_is_one_setting()?;
-        let text = as_written(self.rest);
         match text.split_once('=').map(|(name, value)| (name.trim().trim_matches('`'), value.trim())) {
             Some((name, value)) if !name.contains(char::is_whitespace) => {
                 let unquoted = value.strip_prefix('`').and_then(|it| it.strip_suffix('`'));

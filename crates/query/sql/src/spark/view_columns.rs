@@ -1,6 +1,6 @@
 //! In Spark, a view keeps the columns that its `*` stood for when it was made, and a lasting one keeps their types. So those are written into its text.
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::tokenizer::Token;
 
@@ -11,6 +11,14 @@ use crate::functions::spark::STRICTLY;
 /// The query of a view that lists its columns is stored between these two and that list.
 const BEFORE_RENAMED: &str = "SELECT * FROM (";
 const AFTER_RENAMED: &str = ") AS renamed(";
+
+/// In the schema of a view that is being defined, a column has this metadata if a part of it is a NULL without a type.
+pub(crate) const UNTYPED_KEY: &str = "tidewater.untyped";
+
+/// A result has an integer in place of such a NULL, but in a view it takes the type of whatever it meets.
+pub(crate) fn has_untyped_part(nominal: &DataType) -> bool {
+    nominal.is_null() || tidewater_nested::children(nominal).iter().any(|it| has_untyped_part(it.data_type()))
+}
 
 /// A view of the Spark dialect whose columns may follow those of its tables.
 pub struct SparkView<'a> {
@@ -39,9 +47,10 @@ impl<'a> SparkView<'a> {
         self.aliases.map(|_| self.dialect.marked(self.query.into()))
     }
 
-    /// The definition that selects these columns of the query by their names.
-    pub fn selecting(&self, columns: &[arrow::datatypes::FieldRef]) -> String {
-        let columns = Vec::from_iter(columns.iter().map(|it| self.item(it))).join(", ");
+    /// The definition that selects these columns of the query by their names. They become the view's `own` columns.
+    pub fn selecting(&self, columns: &[FieldRef], own: &[FieldRef]) -> String {
+        let items = columns.iter().zip(own).map(|(column, own)| self.item(column.name(), own));
+        let columns = Vec::from_iter(items).join(", ");
         let query = format!("SELECT {columns} FROM ({})", self.query);
         self.dialect.marked(match self.aliases {
             Some(aliases) => format!("{BEFORE_RENAMED}{query}{AFTER_RENAMED}{aliases}"),
@@ -50,9 +59,13 @@ impl<'a> SparkView<'a> {
     }
 
     /// A cast to the type that a column still has costs nothing.
-    fn item(&self, column: &Field) -> String {
-        let name = quoted(column.name());
-        if !self.is_lasting || !has_plain_type(column.data_type()) || crate::char_length(column).is_some() {
+    fn item(&self, name: &str, column: &Field) -> String {
+        let name = quoted(name);
+        if !self.is_lasting
+            || column.metadata().contains_key(UNTYPED_KEY)
+            || !has_plain_type(column.data_type())
+            || crate::char_length(column).is_some()
+        {
             return name;
         }
         let cast = format!("CAST({name} AS {})", crate::sql_type_name(column.data_type()));

@@ -40,6 +40,7 @@ pub(super) struct TypedCall {
 impl Translator<'_> {
     pub(super) fn aggregate(&mut self, aggregate: &datafusion_expr::Aggregate) -> Result<Rows> {
         let (mut input, scope) = self.input(&aggregate.input)?;
+        input.forget_unread_windows(&scope, aggregate.group_expr.iter().chain(&aggregate.aggr_expr));
         let mut rel = std::mem::take(&mut input.rel);
         // DataFusion adds a column for its own use if there are grouping sets. No expression reads it.
         let (written_sets, has_grouping_id) = match &aggregate.group_expr[..] {

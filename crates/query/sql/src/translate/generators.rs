@@ -9,6 +9,7 @@ use tidewater_expr::relation::{
 };
 
 use super::ordered::sort_key;
+use super::sequence::SequenceKey;
 use super::{Rows, Scope, Translator, Value};
 use crate::ScalarFunction;
 use crate::algebra::{ColumnId, Join, Rel, Window};
@@ -64,7 +65,7 @@ impl Translator<'_> {
     /// even equal ones: it gets a hash of each row, and the row's number among its equals.
     fn generator_input(&mut self, input: &LogicalPlan) -> Result<(Rows, Scope)> {
         let (mut rows, scope) = self.input(input)?;
-        rows.sequence = rows.order_in_spark().to_vec();
+        rows.sequence = rows.order_in_spark();
         let columns =
             if self.collects_in_sequence { self.tie_columns(input, &mut rows)? } else { Vec::new() };
         if columns.is_empty() {
@@ -87,7 +88,7 @@ impl Translator<'_> {
         let spec = WindowSpec { partition: columns, order: Vec::new(), calls: vec![call], top: None };
         rows.rel =
             Rel::Window(Window { input: rows.rel, spec, columns: vec![number], ties: Vec::new() }.into());
-        rows.sequence.extend([hash, number].map(ascending));
+        rows.sequence.extend([hash, number].map(|it| SequenceKey::from(ascending(it))));
         Ok((rows, scope))
     }
 
@@ -113,7 +114,7 @@ impl Translator<'_> {
         if !order.is_empty() {
             order.push(ascending(columns[1]));
         }
-        sequence.push(ascending(columns[1]));
+        sequence.push(ascending(columns[1]).into());
         Ok(Rows { rel: Rel::Generate { input: rel.into(), spec, columns }, values, order, sequence })
     }
 }

@@ -13,6 +13,7 @@ mod joins;
 mod modes;
 mod ordered;
 mod repeated_sets;
+mod sequence;
 mod sets;
 mod stored;
 mod subqueries;
@@ -40,6 +41,7 @@ use crate::lower::{to_supported_type, whole_number};
 use crate::names::{display_name, without_id};
 use crate::optimize::is_selective_join;
 use crate::rules::is_unreadable;
+use crate::spark::view_columns::has_untyped_part;
 use crate::typed::TypedExpr;
 
 pub struct Translator<'a> {
@@ -83,6 +85,8 @@ pub struct Output {
     pub order: Vec<SortColumn>,
     /// For each column, what its type may fail to say.
     pub declared_types: Vec<Option<DeclaredType>>,
+    /// The positions of the columns in which a NULL had no type.
+    pub untyped: Vec<usize>,
 }
 
 /// A translated operator.
@@ -93,7 +97,7 @@ struct Rows {
     values: Vec<Value>,
     order: Vec<SortColumn>,
     /// The order that a generator or a window has left, in one of Spark's tasks. Only Spark's aggregates follow it.
-    sequence: Vec<SortColumn>,
+    sequence: Vec<sequence::SequenceKey>,
 }
 
 /// An expression over the columns of a relation. It is mostly a bare column. But a constant or an interval is written out
@@ -121,10 +125,6 @@ impl Scope {
 impl Rows {
     fn unordered(rel: Rel, values: Vec<Value>) -> Self {
         Self { rel, values, order: Vec::new(), sequence: Vec::new() }
-    }
-
-    fn order_in_spark(&self) -> &[SortColumn] {
-        if self.sequence.is_empty() { &self.order } else { &self.sequence }
     }
 }
 
@@ -203,7 +203,8 @@ impl<'a> Translator<'a> {
             definitions.extend(self.texts_to_store(&values));
         }
         let columns = definitions.iter().map(|it| it.column).collect();
-        Ok(Output { rel: rel.map(definitions), columns, order, declared_types })
+        let untyped = (0..values.len()).filter(|&at| has_untyped_part(&values[at].typed.nominal)).collect();
+        Ok(Output { rel: rel.map(definitions), columns, order, declared_types, untyped })
     }
 
     pub fn type_of_only_column(&mut self, plan: &LogicalPlan) -> Result<DataType> {
@@ -309,13 +310,15 @@ impl<'a> Translator<'a> {
             sequence: rows.sequence.clone(),
         };
         copy.values.iter_mut().for_each(|value| value.rename(&renaming));
-        copy.order.iter_mut().chain(&mut copy.sequence).for_each(|key| key.column = renaming.of(key.column));
+        copy.order.iter_mut().for_each(|key| key.column = renaming.of(key.column));
+        copy.sequence.iter_mut().for_each(|key| key.rename(&renaming));
         copy
     }
 
     /// Also returns the scope of the projection's input.
     fn projection(&mut self, projection: &Projection) -> Result<(Rows, Scope)> {
         let (mut rows, scope) = self.input(&projection.input)?;
+        sequence::follow_select_list(&mut rows.sequence, projection, &scope);
         let values = projection.expr.iter().map(|expr| self.selected(&mut rows.rel, &scope, expr));
         rows.values = values.collect::<Result<_>>()?;
         Ok((rows, scope))

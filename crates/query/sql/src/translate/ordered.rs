@@ -51,7 +51,7 @@ impl Translator<'_> {
         };
         let mut order = RowOrder {
             of_input: input.order.iter().map(key).collect(),
-            in_spark: input.order_in_spark().iter().map(key).collect(),
+            in_spark: input.order_in_spark().iter().map(|it| key(&it.key)).collect(),
             ties: Vec::new(),
         };
         for call in calls {

@@ -14,6 +14,7 @@ use tidewater_expr::{Literal, Percentile};
 use super::aggregates::{TypedCall, WrittenCall, normalized};
 use super::expressions::{storable, tagged};
 use super::generators::ascending;
+use super::sequence::SequenceKey;
 use super::ties::tells_peers_apart;
 use super::{Rows, Scope, Translator, Value, zeros};
 use crate::algebra::{ColumnId, Function, Rel, Window, scalars};
@@ -98,7 +99,7 @@ impl Translator<'_> {
         }
         for (spec, columns) in windows {
             let ties = match spec.calls.iter().any(tells_peers_apart) {
-                true => self.tie_columns(&window.input, &mut rows)?,
+                true => [self.generated_order(&rows), self.tie_columns(&window.input, &mut rows)?].concat(),
                 false => Vec::new(),
             };
             // Spark sorts the rows for each window. A row's number shows how the ties were broken.
@@ -109,10 +110,20 @@ impl Translator<'_> {
             let partition =
                 spec.partition.iter().map(|&column| SortColumn { nulls_first: true, ..ascending(column) });
             let keys = partition.chain(spec.order.iter().copied()).chain(number);
-            rows.sequence = keys.chain(rows.order_in_spark().iter().copied()).collect();
+            let keys = keys.map(|key| SequenceKey { key, window: Some(columns[0]) });
+            rows.sequence = keys.chain(rows.order_in_spark()).collect();
             rows.rel = Rel::Window(Window { input: rows.rel, spec, columns, ties }.into());
         }
         Ok(rows)
+    }
+
+    /// Spark's sort is stable, so the rows that tie keep the order of a generator.
+    fn generated_order(&self, rows: &Rows) -> Vec<ColumnId> {
+        let keys = rows.sequence.iter().filter(|it| it.window.is_none()).map(|it| it.key);
+        match self.context.dialect.is_spark() && rows.order.is_empty() {
+            true => keys.take_while(|it| *it == ascending(it.column)).map(|it| it.column).collect(),
+            false => Vec::new(),
+        }
     }
 
     fn partition_keys(&mut self, rel: &mut Rel, scope: &Scope, keys: &[Expr]) -> Result<Vec<ColumnId>> {

@@ -1,0 +1,68 @@
+"""The folders that the Spark dialect has declared as tables, before and after an upgrade."""
+
+from fixtures.dialects import answer, control, spark
+from fixtures.services import parquet
+from harness import case, expect, local_cluster, main, ok, open_bug, released, tidewater
+
+
+def lay_out(folder):
+    """Returns the definitions of three tables, and what Spark 4.1 gives for a query of each."""
+    parquet(folder / "a/f.parquet", n=[1])
+    parquet(folder / "a/backup/f.parquet", n=[1])
+    parquet(folder / "h/p=2024-01-01 10%3A00%3A00/f.parquet", n=[1])
+    (folder / "c").mkdir()
+    (folder / "c/f.csv").write_text("a\n\nb\n")
+    tables = f"""CREATE TABLE IF NOT EXISTS a (n BIGINT) USING parquet LOCATION '{folder}/a';
+        CREATE TABLE IF NOT EXISTS h (n BIGINT, p TIMESTAMP) USING parquet PARTITIONED BY (p) LOCATION '{folder}/h';
+        CREATE TABLE IF NOT EXISTS c (s STRING) USING csv LOCATION '{folder}/c'"""
+    return tables, {"SELECT sum(n) FROM a": [[1]], "SELECT count(*) FROM c": [[2]],
+                    "SET TIME ZONE 'America/Los_Angeles'; SELECT string(p) FROM h": [["2024-01-01 10:00:00"]]}
+
+
+@case
+def a_folders_table_that_0_4_0_declared_follows_spark(folder):
+    """A folder's table that 0.4.0 declared is read by Spark's rules after the upgrade, or is refused."""
+    tables, wanted = lay_out(folder)
+    with local_cluster(folder, workers=1, binary=released("0.4.0")) as cluster:
+        ok(spark(cluster, tables, binary=released("0.4.0")))
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("cluster", "finalize", *cluster))
+        ok(spark(cluster, tables))
+        found = {query: answer(cluster, query) for query in wanted}
+        ok(spark(cluster, "DROP TABLE a; DROP TABLE h; DROP TABLE c;" + tables))
+        control({query: answer(cluster, query) for query in wanted}, wanted)
+        wrong = {query: it for query, it in found.items() if it not in (None, wanted[query])}
+        expect(not wrong, f"it gave {wrong}")
+
+
+@open_bug
+def a_table_declared_before_finalize_survives_a_rollback(folder):
+    """A folder's table that a new client declares before `finalize` can be read by 0.4.0, also after a rollback."""
+    old = released("0.4.0")
+    parquet(folder / "a/f.parquet", n=[1])
+    declare = f"CREATE TABLE NAME (n BIGINT) USING parquet LOCATION '{folder}/a'"
+    with local_cluster(folder, workers=1, binary=old) as cluster:
+        ok(spark(cluster, declare.replace("NAME", "before"), binary=old))
+    with local_cluster(folder, workers=1) as cluster:
+        ok(spark(cluster, declare.replace("NAME", "during")))
+    with local_cluster(folder, workers=1, binary=old) as cluster:
+        control(answer(cluster, "SELECT n FROM before", binary=old), [[1]])
+        done = spark(cluster, "SELECT n FROM during", binary=old)
+        expect(done.returncode == 0, done.stderr[:200])
+
+
+@open_bug
+def a_new_csv_table_follows_spark_before_finalize(folder):
+    """With a new client and new workers, a CSV table skips blank lines before `finalize` too, or is refused."""
+    tables, _ = lay_out(folder)
+    with local_cluster(folder, workers=1, binary=released("0.4.0")):
+        pass
+    with local_cluster(folder, workers=1) as cluster:
+        found = answer(cluster, tables + "; SELECT count(*) FROM c")
+        ok(tidewater("cluster", "finalize", *cluster))
+        control(answer(cluster, tables + "; SELECT count(*) FROM c"), [[2]])
+        expect(found in (None, [[2]]), f"it counted {found} rows of 2")
+
+
+if __name__ == "__main__":
+    main()
