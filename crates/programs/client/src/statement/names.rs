@@ -102,7 +102,8 @@ impl CheckedQuery {
         }
         match self.names.find(&name.joined())? {
             Some((_, CatalogEntry::Defined(Definition::Location(path)))) => {
-                self.environment.require(PathAccess::Remembered).map(|()| Some(path.clone()))
+                self.environment.require(PathAccess::Remembered)?;
+                Ok(Some(tidewater_sql::with_rules_of(&self.sql, path)))
             }
             _ => Ok(None),
         }
@@ -402,7 +403,7 @@ impl CheckedQuery {
             None => self.result_schema()?,
         };
         let names = || columns.fields().iter().map(|it| it.name());
-        let listed = view.selecting(columns.fields());
+        let listed = view.selecting(columns.fields(), self.result_schema()?.fields());
         // A result numbers a name that is repeated.
         let may_repeat = |name: &String| {
             let numbered = name.rsplit_once('_').filter(|(_, number)| number.parse::<u32>().is_ok());
