@@ -259,5 +259,63 @@ def a_recovered_table_in_s3_keeps_its_request_ids(folder):
                 expect(found == (2, [1, 2]), f"the retry's exit code and the rows are {found}")
 
 
+def rows(cluster, sql, *flags, **more):
+    return ok(tidewater("run", sql, "--format", "csv", *flags, *cluster, **more)).stdout.splitlines()[1:]
+
+
+@case
+def a_column_of_text_stores_the_result_of_a_written_cast(folder):
+    """A column of text stores the value of `CAST(day AS DATE)` or `to_date(day)`, and not the field that they converted."""
+    (path := folder / "s.csv").write_text('n,day,amount\n1,31.01.2027,"1,234,567"\n2,31.01.2027,NA\n')
+    with local_cluster(folder, workers=1) as cluster:
+        def stored(day, amount):
+            return rows(cluster, f"""CREATE OR REPLACE TABLE t (n INT, amount STRING, day STRING); INSERT INTO t VALUES (0, '5', '2027-01-31');
+                INSERT OVERWRITE t PARTITION (day) SELECT n, {amount}, {day} FROM '{path}'; SELECT * FROM t ORDER BY n""")
+        wanted = ["1,1234567,2027-01-31", "2,,2027-01-31"]
+        assert stored("CAST(CAST(day AS DATE) AS STRING)", "CAST(amount AS INT)") == wanted
+        for pair in ("CAST(day AS DATE)", "CAST(amount AS BIGINT)"), ("to_date(day)", "try_cast(amount AS BIGINT)"):
+            expect((found := stored(*pair)) == wanted, f"{pair} left {found}, and not {wanted}")
+
+
+@case
+def a_merge_keeps_the_text_that_its_source_does_not_replace(folder):
+    """`SET zip = coalesce(s.zip, t.zip)` keeps the table's `01234` where the CSV file has no value."""
+    with local_cluster(folder, workers=1) as cluster:
+        def merged(old, other):
+            (path := folder / "s.csv").write_text(f"id,v\n1,\n2,{other}\n")
+            ok(run(cluster, f"CREATE OR REPLACE TABLE t (id INT, v STRING); INSERT INTO t VALUES (1, '{old}')"))
+            done = run(cluster, f"MERGE INTO t USING '{path}' s ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = coalesce(s.v, t.v)")
+            ok(done)
+            return rows(cluster, "SELECT v FROM t")[0]
+        assert merged("01234", "SW1") == "01234" and merged("01234", "02134") == "01234"
+        for old, other in ("01234", "90210"), ("+4712345678", "22334455"), ("2027-01-31 10:00:00", "2027-01-02"):
+            expect((found := merged(old, other)) == old, f"{old} became {found}, with {other} in another row of the file")
+        (path := folder / "s.csv").write_text("id,v\n1,\n2,7\n")
+        done = run(cluster, f"INSERT INTO t SELECT * FROM (SELECT id + 2, coalesce(v, '000') FROM '{path}')")
+        expect("types=" in done.stderr, f"exit {done.returncode}, and the table has {rows(cluster, 'SELECT * FROM t')}")
+
+
+@open_bug
+def a_key_that_overflows_alone_matches_no_row(folder):
+    """If only one of two computed join keys overflows, it matches no row, whichever side of `=` it is on."""
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(cluster, "CREATE TABLE a AS SELECT * FROM (VALUES (1), (9223372036854775807)) v(n); CREATE TABLE b AS SELECT * FROM (VALUES (1), (2)) v(n)"))
+        assert rows(cluster, "SELECT count(*) FROM a JOIN b ON b.n + 1 = a.n + 1") == ["1"]
+        done = run(cluster, "SELECT count(*) FROM a JOIN b ON a.n + 1 = b.n + 1")
+        expect(done.returncode == 0 and list(json.loads(done.stdout)[0].values()) == [1], f"exit {done.returncode}: {done.stderr[-200:]}")
+
+
+@case
+def a_stored_quotient_can_be_coalesced_with_zero(folder):
+    """`coalesce(share, 0)` works for a quotient that a table has stored, as it does for the same quotient in a view."""
+    shares = "SELECT price / sum(price * n) OVER () AS share FROM sales"
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(cluster, f"""CREATE TABLE sales (price DECIMAL(7, 2), n BIGINT); INSERT INTO sales VALUES (10, 1), (20, 3);
+            CREATE VIEW viewed AS {shares}; CREATE TABLE stored AS {shares}"""))
+        wanted = rows(cluster, "SELECT round(coalesce(share, 0), 4) FROM viewed ORDER BY 1")
+        found = rows(cluster, "SELECT round(coalesce(share, 0), 4) FROM stored ORDER BY 1")
+        expect(found == wanted, f"it gave {found}, and not {wanted}")
+
+
 if __name__ == "__main__":
     main()

@@ -237,6 +237,13 @@ pub fn unify(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     if spark::rules::is_spark() {
         return unify_rounding(values);
     }
+    // An integer literal needs only its own digits, so the 0 of `coalesce(x, 0)` costs no places.
+    let values = match values.iter().find(|it| it.nominal.is_decimal()).cloned() {
+        Some(decimal) if would_round(&values) && !values.iter().any(|it| it.is_quotient) => {
+            values.into_iter().map(|it| narrow_literal(it, &decimal)).collect::<Result<_>>()?
+        }
+        _ => values,
+    };
     if !would_round(&values) {
         return unify_rounding(nested_with_all_places(values)?);
     }

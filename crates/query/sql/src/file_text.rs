@@ -92,7 +92,7 @@ pub struct FileTexts(HashMap<ColumnId, FileText>);
 
 impl FileTexts {
     pub fn of(&self, value: &TypedExpr) -> Option<FileText> {
-        self.0.get(&scalars::as_column(&value.scalar)?).copied()
+        self.0.get(&scalars::as_column(&value.scalar)?).copied().filter(|_| !value.is_converted)
     }
 
     pub fn insert(&mut self, value: &TypedExpr, text: FileText) {

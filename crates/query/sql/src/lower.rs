@@ -127,13 +127,52 @@ impl<'a> ExprLowerer<'a> {
     }
 
     fn written_cast(&self, operand: &Expr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
-        let operand = self.lower_node(operand)?;
+        let operand = match self.alternatives_as_text(operand, to) {
+            Some(alternatives) => self.lower_node(&alternatives)?,
+            None => self.lower_node(operand)?,
+        };
         let (note, operand) = match insert::column_of(to) {
             Some(_) => (Note::Stored, self.file_texts.to_store(operand, to.data_type())),
             None => (Note::Cast, operand),
         };
         let result = insert::check_exact(&operand, cast(operand.clone(), to, on_failure)?, to)?;
+        let result = if note == Note::Cast { result.converted() } else { result };
         self.context.noting.get().add(note, &operand, result)
+    }
+
+    /// If a column of text gets a file's field or else a string, each is stored by itself. In their common type, the string
+    /// `01234` would become a number.
+    fn alternatives_as_text(&self, choice: &Expr, to: &FieldRef) -> Option<Expr> {
+        if insert::column_of(to).is_none() || !to.data_type().is_string() {
+            return None;
+        }
+        let mut choice = choice.clone();
+        let alternatives: Vec<&mut Expr> = match &mut choice {
+            Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nvl" | "ifnull") => {
+                call.args.iter_mut().collect()
+            }
+            Expr::Case(case) => {
+                let thens = case.when_then_expr.iter_mut().map(|(_, then)| &mut **then);
+                thens.chain(case.else_expr.as_deref_mut()).collect()
+            }
+            _ => return None,
+        };
+        let column = |it: &Expr| it.try_as_col().map(|column| &self.operands[&column.name]);
+        let has_text = |it: &Expr| column(it).is_some_and(|value| self.file_texts.of(value).is_some());
+        let is_string = |it: &Expr| {
+            let own =
+                it.as_literal().map(ScalarValue::data_type).or_else(|| Some(column(it)?.nominal.clone()));
+            own.is_some_and(|it| it.is_string() || it.is_null())
+        };
+        if !alternatives.iter().any(|it| has_text(it))
+            || !alternatives.iter().all(|it| has_text(it) || is_string(it))
+        {
+            return None;
+        }
+        for field in alternatives.into_iter().filter(|it| has_text(it)) {
+            *field = Expr::Cast(datafusion_expr::Cast::new_from_field(field.clone().into(), to.clone()));
+        }
+        Some(choice)
     }
 
     fn read(&self, value: TypedExpr, reading: Reading) -> Result<TypedExpr> {
@@ -269,7 +308,10 @@ impl<'a> ExprLowerer<'a> {
             },
             Some(function) => {
                 let arguments = self.arguments(function, args, reading)?;
-                let result = function.lower(arguments.clone(), &self.context.now)?;
+                let result = match function.lower(arguments.clone(), &self.context.now)? {
+                    result if function.name() == "local_as_utc" => result,
+                    result => result.converted(),
+                };
                 match (0..arguments.len())
                     .any(|position| self.needs_value(function, &arguments, position, &result))
                 {

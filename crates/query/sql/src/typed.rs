@@ -60,6 +60,8 @@ pub struct TypedExpr {
     pub has_seconds: bool,
     /// Whether this decimal is computed from a quotient, whose number of places is only a rule of typing.
     pub is_quotient: bool,
+    /// Whether this is a column only because a cast or a function left it unchanged. It then has no [text](crate::file_text).
+    pub is_converted: bool,
     /// Whether this string is of DuckDB's type JSON, whose casts read its content.
     pub is_json: bool,
     /// Read it through [`Clock::of`].
@@ -81,6 +83,7 @@ impl TypedExpr {
             had_hours: false,
             has_seconds: false,
             is_quotient: false,
+            is_converted: false,
             is_json: false,
             clock: None,
             nominal_of_parts: None,
@@ -194,15 +197,20 @@ impl TypedExpr {
 
     /// Takes what the types do not say from the values among which this one is picked.
     pub fn picked_from(self, values: &Self) -> Self {
-        let Self { has_seconds, is_quotient, is_json, clock, .. } = *values;
+        let Self { has_seconds, is_quotient, is_converted, is_json, clock, .. } = *values;
         Self {
             has_seconds,
             is_quotient,
+            is_converted,
             is_json,
             clock,
             nominal_of_parts: values.nominal_of_parts.clone(),
             ..self
         }
+    }
+
+    pub fn converted(self) -> Self {
+        Self { is_converted: matches!(self.scalar, ScalarExpr::Column(_)), ..self }
     }
 
     pub fn mixed(self, kind: Option<KindOfRows>) -> Self {

@@ -158,6 +158,11 @@ impl Conventions {
                 "has numbers, times or Booleans, which a column of text would store as they print and not as the file has them",
             ),
             (
+                has_one_standard_form(data_type),
+                DoubtKind::Converting,
+                "has numbers or dates, to which the strings beside them would be converted on their way to a column of text",
+            ),
+            (
                 matches!(data_type, DataType::Timestamp(_, Some(_))),
                 if column.has_other_zones { DoubtKind::Offsets } else { DoubtKind::Utc },
                 "has times whose day may be another in the session's time zone, and the query cuts it out as text",
