@@ -514,5 +514,42 @@ def a_retried_creation_that_had_found_its_table_does_not_bring_it_back(folder):
             assert lake.run(*request[:2], "next") and lake.rows("SELECT n FROM t") == ["5"]
 
 
+@case
+def truncate_does_not_drop_a_table_that_was_in_use_again(folder):
+    """A table that another engine has filled again after a DROP stays when it is emptied, also after the log has been cleaned.
+
+    Bug: 2759
+    """
+    from deltalake import DeltaTable, write_deltalake
+
+    lake = Lake(folder)
+    for name in "kept", "cleaned":
+        lake.run(f"CREATE TABLE {name} TBLPROPERTIES ('delta.logRetentionDuration' = 'interval 1 seconds') AS SELECT 1 AS n; DROP TABLE {name}")
+        write_deltalake(folder / name, pa.table({"n": [2]}), mode="overwrite")
+        time.sleep(2)
+        (table := DeltaTable(folder / name)).alter.set_table_properties({"delta.checkpointInterval": "10"})
+        table.create_checkpoint()
+        if name == "cleaned":
+            table.cleanup_metadata()
+        done = lake.attempt(f"TRUNCATE {name}; INSERT INTO {name} VALUES (3)")
+        expect(done.returncode == 0, f"TRUNCATE and INSERT of `{name}` gave {said(done)}")
+
+
+@case
+def restore_undoes_an_iceberg_replacement_that_retypes_and_partitions_a_column(folder):
+    """RESTORE undoes a CREATE OR REPLACE that has given a column another type and has partitioned by it.
+
+    Bug: 2763
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake = Lake(url, "db")
+        for name, clause in ("plain", ""), ("parted", "PARTITIONED BY (day)"):
+            lake.run(f"CREATE TABLE {name} AS SELECT '2027-01-01' AS day, 1 AS n")
+            first = snapshot_of(catalog, name)
+            lake.run(f"CREATE OR REPLACE TABLE {name} {clause} AS SELECT DATE '2027-01-02' AS day, 2 AS n")
+            done = lake.attempt(f"RESTORE {name} VERSION AS OF {first}")
+            expect(lake.rows(f"SELECT * FROM {name}") == ["2027-01-01,1"], f"the RESTORE of `{name}` gave {said(done)}")
+
+
 if __name__ == "__main__":
     main()

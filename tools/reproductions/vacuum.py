@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -53,6 +55,14 @@ def expired_table(lake, name):
     """Its version 0 has the row 1, and has expired. The store's times have whole seconds."""
     lake.run(f"CREATE TABLE {name} {KEEPS_NOTHING} AS SELECT 1 AS n; INSERT OVERWRITE {name} SELECT 2")
     time.sleep(1.5)
+
+
+def table_of_ten_days(folder, lake, name, change):
+    """Like `expired_table`, with the default retention, so that nothing that happens later expires."""
+    lake.run(f"CREATE TABLE {name} AS SELECT 1 AS n; {change}")
+    commit = folder / f"s3/lake/night/{name}/_delta_log/{1:020}.json"
+    commit.write_text(re.sub(r'(?<="deletionTimestamp":)\d+', lambda it: str(int(it[0]) - 10 * 86_400_000), commit.read_text()))
+    age(folder / "s3/lake/night" / name)
 
 
 @case
@@ -530,6 +540,107 @@ def vacuum_erases_another_engines_file_that_only_an_old_checkpoint_names(folder)
     done = Lake(folder).run("VACUUM t")
     expect(len(list((folder / "t").glob("*.parquet"))) == 1, said(done))
     assert Lake(folder).rows("SELECT n FROM t") == ["2", "3"]
+
+
+class Gate:
+    """Delays the first request that matches, until it is opened."""
+
+    def __init__(self, matches):
+        self.matches, self.reached, self.opened = matches, threading.Event(), threading.Event()
+
+    def __call__(self, method, path, _):
+        if not self.reached.is_set() and self.matches(method, path):
+            self.reached.set()
+            self.opened.wait(60)
+
+    def wait(self):
+        assert self.reached.wait(60), "the request did not come"
+
+
+@case
+def two_vacuums_beside_a_restore_leave_the_table_whole(folder):
+    """In S3, a version that another engine restores has its files, although two VACUUMs overlap.
+
+    Bug: 2758
+    """
+    from deltalake import DeltaTable
+
+    with s3(folder) as store, services.Proxy(store.server.server_port) as one, services.Proxy(store.server.server_port) as two, \
+            services.Proxy(store.server.server_port) as other, ThreadPoolExecutor() as pool:
+        lake = Lake("s3://lake/night")
+        def race(name):
+            table_of_ten_days(folder, lake, name, f"INSERT OVERWRITE {name} SELECT 2")
+            copy, deletion = Gate(lambda m, p: m == "PUT" and p.endswith(".parquet")), Gate(lambda m, p: copy.reached.is_set() and "?delete" in p)
+            restoring, end = (Gate(lambda m, p: m == "PUT" and "_delta_log" in p) for _ in range(2))
+            two.before, other.before, one.before = lambda *it: copy(*it) or deletion(*it), restoring, end
+
+            def vacuum(proxy):
+                return pool.submit(lake.attempt, f"VACUUM {name}", env=os.environ | {"AWS_ENDPOINT_URL": proxy.url})
+
+            second = vacuum(two)
+            copy.wait()
+            settings = {"conditional_put": "etag", "aws_endpoint_url": other.url}
+            restored = pool.submit(lambda: DeltaTable(f"s3://lake/night/{name}", storage_options=settings).restore(0))
+            restoring.wait()
+            if name == "early":
+                copy.opened.set()
+                deletion.wait()
+            first = vacuum(one)
+            end.wait()
+            copy.opened.set()
+            deletion.wait()
+            restoring.opened.set()
+            restored.result()
+            end.opened.set()
+            first.result()
+            deletion.opened.set()
+            outcomes = [said(it.result()) for it in (first, second)]
+            found = lake.rows(f"SELECT n FROM {name}")
+            expect(found == ["1"], f"with the second copy {name}, the VACUUMs gave {outcomes}, and the table {found}."
+                                   f" After one more: {lake.attempt(f'VACUUM {name}').returncode}, {lake.rows(f'SELECT n FROM {name}')}")
+
+        race("early")
+        race("late")
+
+
+@case
+def vacuum_keeps_a_users_copy_in_a_hidden_folder(folder):
+    """VACUUM keeps the files that a user has copied to a hidden folder of the table.
+
+    Bug: 2761
+    """
+    lake = Lake(folder)
+    lake.run("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    [written] = {path.parent for path in (folder / "t").glob("tidewater-*/*.parquet")}
+    copies = [shutil.copytree(written, folder / "t" / name) for name in ("_renamed", f"_hold/{written.name}")]
+    age(folder / "t")
+    done = lake.run("VACUUM t")
+    expect(not (lost := [str(it) for it in copies if not list(it.glob("*.parquet"))]), f"{lost} is gone after {said(done)}")
+
+
+@case
+def a_repeated_vacuum_in_s3_erases_what_the_failed_one_did_not(folder):
+    """After a VACUUM in S3 has failed, repeating it erases the expired files.
+
+    Bug: 2762
+    """
+    with s3(folder) as store:
+        lake, healthy = Lake("s3://lake/night"), store.server.RequestHandlerClass
+
+        class Refusing(healthy):
+            def do_PUT(self):
+                if not self.path.endswith("00003.json"):
+                    return self.forward()
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.send_error(403)
+
+        for name in "whole", "failed":
+            table_of_ten_days(folder, lake, name, f"TRUNCATE {name}")
+            store.server.RequestHandlerClass = Refusing if name == "failed" else healthy
+            lake.attempt(f"VACUUM {name}")
+            store.server.RequestHandlerClass = healthy
+            done = lake.run(f"VACUUM {name}")
+            expect(not list((folder / "s3/lake/night" / name).rglob("*.parquet")), f"the expired file of `{name}` is there after {said(done)}")
 
 
 if __name__ == "__main__":

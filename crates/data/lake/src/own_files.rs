@@ -12,7 +12,6 @@ const UUID_LENGTH: usize = 36;
 /// Some stores limit the length of a key, so a folder's name has only 16 digits. The random ones hold 56 bits.
 const NONCE: Digits = Digits { count: 11, radix: 36 };
 const FOLDER_HASH: Digits = Digits { count: 5, radix: 36 };
-const FOLDER_NAME_LENGTH: usize = FOLDER_PREFIX.len() + NONCE.count + FOLDER_HASH.count;
 /// It takes the place of a UUID's last group.
 const UUID_HASH: Digits = Digits { count: 12, radix: 16 };
 
@@ -40,22 +39,20 @@ pub fn data_folder_nonce(name: &str) -> Option<u64> {
     u64::from_str_radix(name.strip_prefix(FOLDER_PREFIX)?.get(..NONCE.count)?, NONCE.radix).ok()
 }
 
-/// Returns the folder of one of Tidewater's writes that a path is in, whichever table that was for.
-pub(crate) fn folder_of_write(path: &str) -> Option<&str> {
-    let mut folders = path.match_indices('/').map(|(slash, _)| &path[..slash]);
-    folders.find(|folder| folder.rsplit('/').next().is_some_and(|name| name.starts_with(FOLDER_PREFIX)))
-}
-
 pub(crate) struct OwnFiles {
     table_id: String,
+    /// Where its writes put their folders, and their manifests. A file of such a name anywhere else is somebody's copy.
+    data_folder: String,
+    manifest_folder: Option<String>,
 }
 
 impl OwnFiles {
-    pub fn of(table_id: &str) -> Self {
-        Self { table_id: table_id.into() }
+    /// The folders are [normalized](crate::storage::normalize).
+    pub fn new(table_id: String, data_folder: String, manifest_folder: Option<String>) -> Self {
+        Self { table_id, data_folder, manifest_folder }
     }
 
-    /// Names a folder of data files. The caller may append to that name.
+    /// Names a folder of data files.
     pub fn folder_name(&self, nonce: u64) -> String {
         self.with_hash(&data_folder_start(nonce), FOLDER_HASH)
     }
@@ -65,18 +62,24 @@ impl OwnFiles {
         self.with_hash(&new_uuid()[..UUID_LENGTH - UUID_HASH.count], UUID_HASH)
     }
 
-    /// Takes a path within the table's folder.
-    pub fn contains(&self, path: &str) -> bool {
-        let (folders, name) = path.rsplit_once('/').unwrap_or(("", path));
-        match name.strip_suffix(".avro") {
+    /// Returns the name of the folder of one of Tidewater's writes that a file is in, whichever table that was for, and the rest of
+    /// the file's path.
+    pub fn split_at_write<'a>(&self, location: &'a str) -> Option<(&'a str, &'a str)> {
+        let path = location.strip_prefix(&self.data_folder)?.strip_prefix('/')?;
+        path.split_once('/').filter(|(folder, _)| folder.starts_with(FOLDER_PREFIX))
+    }
+
+    pub fn contains(&self, location: &str) -> bool {
+        let (folder, name) = location.rsplit_once('/').unwrap_or_default();
+        match name.strip_suffix(".avro").filter(|_| self.manifest_folder.as_deref() == Some(folder)) {
             Some(list) if list.starts_with("snap-") => {
                 self.has_hash(list.get(list.len().saturating_sub(UUID_LENGTH)..), UUID_HASH)
             }
-            Some(manifest) => self.has_hash(manifest.get(..UUID_LENGTH), UUID_HASH),
-            None => {
-                name.ends_with(".parquet")
-                    && folders.split('/').any(|it| self.has_hash(it.get(..FOLDER_NAME_LENGTH), FOLDER_HASH))
-            }
+            Some(manifest) => self.has_hash(manifest.rsplit_once("-m").map(|(uuid, _)| uuid), UUID_HASH),
+            None => self.split_at_write(location).is_some_and(|(write, rest)| {
+                let is_in_partitions = rest.split('/').rev().skip(1).all(|it| it.contains('='));
+                name.ends_with(".parquet") && is_in_partitions && self.has_hash(Some(write), FOLDER_HASH)
+            }),
         }
     }
 
@@ -93,20 +96,24 @@ impl OwnFiles {
 }
 
 #[test]
-fn a_name_holds_only_for_the_table_that_it_was_made_for() {
-    let [own, other] = ["own", "other"].map(OwnFiles::of);
-    let (folder, uuid) = (own.folder_name(7), own.new_manifest_uuid());
-    assert_eq!(
-        data_folder_nonce(&own.folder_name(u64::MAX)).map(|it| own.folder_name(it)),
-        Some(own.folder_name(u64::MAX))
-    );
-    let paths = [
-        format!("{folder}/day=1/a.parquet"),
-        format!("data/{folder}-more/a.parquet"),
-        format!("metadata/{uuid}-m12.avro"),
-        format!("metadata/snap-5-1-{uuid}.avro"),
+fn a_name_holds_only_for_the_table_and_the_place_that_it_was_made_for() {
+    let [own, other] =
+        ["own", "other"].map(|id| OwnFiles::new(id.into(), "/t/data".into(), Some("/t/metadata".into())));
+    let (folder, uuid) = (own.folder_name(u64::MAX), own.new_manifest_uuid());
+    assert_eq!(data_folder_nonce(&folder).map(|it| own.folder_name(it)).as_ref(), Some(&folder));
+    let written = [
+        format!("/t/data/{folder}/day=1/a.parquet"),
+        format!("/t/metadata/{uuid}-m12.avro"),
+        format!("/t/metadata/snap-5-1-{uuid}.avro"),
     ];
-    assert!(paths.iter().all(|path| own.contains(path) && !other.contains(path)));
-    let others = [&format!("{folder}/notes.txt"), "tidewater-0000000000000007/a.parquet", "snap-é.avro"];
-    assert!(!others.iter().any(|path| own.contains(path)));
+    assert!(written.iter().all(|path| own.contains(path) && !other.contains(path)));
+    let copies = [
+        format!("/t/data/{folder}/notes.txt"),
+        format!("/t/data/{folder}.old/a.parquet"),
+        format!("/t/data/{folder}/hold/a.parquet"),
+        format!("/t/data/hold/{folder}/a.parquet"),
+        format!("/t/hold/{uuid}-m0.avro"),
+        "/t/metadata/snap-é.avro".into(),
+    ];
+    assert!(!copies.iter().any(|path| own.contains(path)));
 }

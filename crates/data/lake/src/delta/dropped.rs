@@ -50,7 +50,8 @@ impl DeltaEngine {
             let Some(actions) = self.actions_if_kept(version)? else { return Ok(true) };
             for action in actions {
                 let action = action?;
-                if action.get("add").is_some() {
+                // The commit that added a removed file may be gone.
+                if action.get("add").is_some() || version > marked && action.get("remove").is_some() {
                     return Ok(false);
                 }
                 // A clone has the properties of its source, whose versions are not its own.

@@ -216,7 +216,8 @@ impl DeltaWriter {
     }
 
     pub(super) fn own_files(&self) -> OwnFiles {
-        OwnFiles::of(&self.uuid().unwrap_or(self.new_id.clone()))
+        // No file is within a folder that cannot be spelled.
+        OwnFiles::new(self.uuid().unwrap_or(self.new_id.clone()), self.folder().unwrap_or_default(), None)
     }
 
     pub fn exists(&self) -> bool {

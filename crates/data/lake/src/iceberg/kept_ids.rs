@@ -48,6 +48,12 @@ pub(super) fn kept_ids(table: &TableMetadata, intent: &ChangeIntent) -> Result<H
                 ));
             }
             kept.insert(path, old.id);
+        } else if !is_transformed
+            && intent.partition_by.iter().any(|(it, _)| it.eq_ignore_ascii_case(&path))
+            && !has_branches()
+        {
+            // The new partition field would keep RESTORE from bringing back a column of its name with another id.
+            kept.insert(path, old.id);
         }
     }
     Ok(kept)

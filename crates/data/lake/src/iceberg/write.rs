@@ -231,7 +231,10 @@ impl IcebergWriter {
     }
 
     pub(crate) fn own_files(&self) -> OwnFiles {
-        OwnFiles::of(&self.metadata().uuid().to_string())
+        // No file is within a folder that is not supported.
+        let [data, manifests] =
+            ["data", "metadata"].map(|kind| storage::normalize(&self.location_of(kind)).unwrap_or_default());
+        OwnFiles::new(self.metadata().uuid().to_string(), data, Some(manifests))
     }
 
     fn location_of(&self, kind: &str) -> String {

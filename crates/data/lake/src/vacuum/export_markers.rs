@@ -6,7 +6,6 @@ use std::collections::HashMap;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
 
 use super::files::ListedFile;
-use crate::own_files::folder_of_write;
 
 /// The first goes first, since a folder that has only that one looks like an export that has failed.
 const NAMES: [&str; 2] = [STARTED_MARKER, SUCCESS_MARKER];
@@ -23,9 +22,9 @@ struct ExportFolder {
 }
 
 impl ExportMarkers {
-    pub fn add(&mut self, file: ListedFile, is_deleted: bool, is_young: bool) {
-        let Some(name) = folder_of_write(&file.path) else { return };
-        let marker = NAMES.iter().position(|it| file.path[name.len() + 1..] == **it);
+    /// Takes the name of the file's export folder, and its path within that.
+    pub fn add(&mut self, (name, path): (&str, &str), file: ListedFile, is_deleted: bool, is_young: bool) {
+        let marker = NAMES.iter().position(|it| path == *it);
         let folder = self.0.entry(name.into()).or_default();
         folder.loses_files |= is_deleted;
         folder.is_in_use |= marker.is_none() || is_young;

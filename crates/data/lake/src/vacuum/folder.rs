@@ -45,7 +45,7 @@ impl TableFolder {
         self.s3.is_none()
     }
 
-    fn locate(&self, path: &str) -> String {
+    pub(super) fn locate(&self, path: &str) -> String {
         format!("{}/{path}", self.root)
     }
 
@@ -73,19 +73,22 @@ impl TableFolder {
             return files.iter().map(|file| self.rename(&file.path, &aside(file)).map(|()| true)).collect();
         };
         let store = url.object_store().map_err(S3Error::into_client_failure)?;
-        let set_aside = async |file: &ListedFile| {
+        // It gives `None` for a file that cannot be copied, and false for one that another VACUUM has taken.
+        let try_copy = async |file: &ListedFile| {
             if file.size > MAX_COPIED_BYTES {
-                return Ok(false);
+                return Ok(None);
             }
             match copy(&store, url, &file.path, &aside(file)).await {
-                Err(error) if error.to_string().contains("InvalidObjectState") => Ok(false),
-                copied => storage::if_in_s3(copied).map(|_| true),
+                Err(error) if error.to_string().contains("InvalidObjectState") => Ok(None),
+                copied => storage::if_in_s3(copied).map(|it| Some(it.is_some())),
             }
         };
-        let copies = stream::iter(files).map(set_aside).buffered(CONCURRENT_COPIES);
-        let are_copied: Vec<bool> = storage::block_on(copies.try_collect())??;
-        let copied = files.iter().zip(&are_copied).filter(|(_, is_copied)| **is_copied);
-        self.delete_paths(copied.map(|(file, _)| file.path.clone()).collect()).map(|()| are_copied)
+        let copies = stream::iter(files).map(try_copy).buffered(CONCURRENT_COPIES);
+        let copies: Vec<Option<bool>> = storage::block_on(copies.try_collect())??;
+        // The other VACUUM may have put its file back since, and this one would have no copy of it.
+        let copied = files.iter().zip(&copies).filter(|(_, it)| **it == Some(true));
+        self.delete_paths(copied.map(|(file, _)| file.path.clone()).collect())?;
+        Ok(copies.iter().map(Option::is_some).collect())
     }
 
     /// Does nothing unless the VACUUM with this tag has set the file aside.

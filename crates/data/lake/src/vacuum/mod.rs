@@ -146,6 +146,8 @@ pub struct Vacuum {
     earlier_tags: Vec<String>,
     /// The positions in the listing of the files that may be set aside.
     restorable: HashSet<usize>,
+    /// The paths and sizes of the files in S3 of which an earlier VACUUM has left a copy.
+    copied: HashSet<(String, u64)>,
 }
 
 impl Vacuum {
@@ -173,7 +175,22 @@ impl Vacuum {
         })?;
         table.take_census(&mut census)?;
         let own_files = table.own_files();
-        Ok(Self { table, folder, listing, census, own_files, tag, earlier_tags, restorable: HashSet::new() })
+        let mut copied = HashSet::new();
+        for file in listing.files()?.take_while(|_| !folder.is_local()) {
+            let file = file?;
+            copied.extend(file.aside.map(|_| (file.path, file.size)));
+        }
+        Ok(Self {
+            table,
+            folder,
+            listing,
+            census,
+            own_files,
+            tag,
+            earlier_tags,
+            restorable: HashSet::new(),
+            copied,
+        })
     }
 
     /// Says what [`Self::run`] would do.
@@ -198,7 +215,9 @@ impl Vacuum {
                 (None, _) => has_orphans |= is_deleted && self.need_of(&file).is_none(),
             }
             let is_young = self.is_young(&file);
-            markers.add(file, is_deleted, is_young);
+            if let Some(write) = self.own_files.split_at_write(&self.folder.locate(&file.path)) {
+                markers.add(write, file, is_deleted, is_young);
+            }
         }
         self.table.expire(&mut self.census, has_orphans)?;
         markers.outdated().iter().try_for_each(|files| self.folder.delete(files))?;
@@ -318,7 +337,9 @@ impl Vacuum {
     /// Returns `None` for a file of the current version, and for one that holds no rows and that no version has named.
     fn judge(&self, file: &ListedFile) -> Option<Verdict> {
         let need = self.need_of(file);
-        let is_own = self.own_files.contains(&file.path);
+        let is_own = need.is_none()
+            && file.kind() != FileKind::Hidden
+            && self.own_files.contains(&self.folder.locate(&file.path));
         let verdict = match need {
             Some(Need::Current) => return None,
             Some(Need::Tagged) => Verdict::Tagged,
@@ -332,6 +353,8 @@ impl Vacuum {
             None if !is_own => Verdict::Unlisted,
             None if self.census.has_later_metadata => Verdict::Shared,
             None if self.is_young(file) => Verdict::Young,
+            // Putting it back has renewed its time.
+            Some(Need::Expired) if self.copied.contains(&(file.path.clone(), file.size)) => Verdict::Delete,
             // The name of an expired file may have been used again.
             _ if file.modified_ms >= self.census.cutoff_ms => Verdict::Retained,
             Some(Need::Expired) | None => Verdict::Delete,
