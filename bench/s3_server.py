@@ -23,6 +23,7 @@ import time
 import uuid
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from email.utils import formatdate
 from pathlib import Path
 from typing import BinaryIO
 from urllib.parse import parse_qsl, unquote
@@ -113,7 +114,7 @@ class Store:
     def get(self, path: Path, wanted: str | None) -> Response:
         file = path.open("rb", buffering=0)
         stat = os.fstat(file.fileno())
-        headers = {"ETag": etag(stat), "Last-Modified": "Fri, 01 Jan 2027 00:00:00 GMT"}
+        headers = {"ETag": etag(stat), "Last-Modified": formatdate(stat.st_mtime, usegmt=True)}
         if not wanted:
             return Response(200, headers=headers, file=file, span=range(stat.st_size))
         first, last = map(int, wanted.removeprefix("bytes=").split("-"))
@@ -133,7 +134,7 @@ class Store:
                     entries[key] = xml("CommonPrefixes", Prefix=key)
                     break
                 stat = path.stat()
-                modified = "2027-01-01T00:00:00Z"
+                modified = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(stat.st_mtime))
                 entries[key] = xml("Contents", Key=key, Size=stat.st_size, ETag=etag(stat), LastModified=modified)
         keys = sorted(key for key in entries if key.startswith(prefix) and key > after)
         count = min(PAGE_KEYS, int(query.get("max-keys", PAGE_KEYS)))
