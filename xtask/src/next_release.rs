@@ -39,7 +39,8 @@ const EDITS: [(&str, &str); 18] = [
     ),
     (
         "self.repair.received(file, planned),",
-        "WorkerEvent::Greeting(id) => _ = cx.propose(&crate::catalog::CatalogCommand::Greet(id)),",
+        // A follower may apply the finalization before its leader does. It greets again until that is recorded.
+        "WorkerEvent::Greeting(id) => if cx.consensus.cluster_version().0 >= $N { cx.propose(&crate::catalog::CatalogCommand::Greet(id)); },",
     ),
     (
         "    ForgetSplitDomains(u64),\n    #[serde(serialize_with = \"Since::<15>::variant\")]\n    Publication(Box<PublicationRequest>),",
