@@ -19,6 +19,7 @@ understands: what the request first saw of its destination, and the name of the 
 
 **One rule serves every kind of destination.** An attempt asks to publish a named write. It may if the record is open, or is publishing that very write.
 A folder's name is that of its staged files, so a retry can finish them. A lake table's is its UUID, so any attempt may commit to that table and to no other.
+A table that is being created has no UUID, so its name is [that of the first attempt's files](bugs/2721-table-created-twice.md).
 A request with nothing to do names its digest, and the record is then its receipt.
 
 ## Options

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fixtures.changing import Catalog, Database, database, parquet, said
 from fixtures.operating import gateway, unwritten
 from fixtures.racing import started
+from fixtures.retrying import killed_at
 from harness import case, expect, main, ok, tidewater, wait
 
 
@@ -305,6 +306,28 @@ def only_a_change_of_rows_ends_the_alert_of_a_failed_write(folder):
                 expect(len(found := unwritten(fetch)) == 2, f"after {sql.format(table)}, the alerts are {found}")
         db.run("INSERT INTO put (n) SELECT 3; INSERT INTO lake.night.t (n) SELECT 3")
         assert unwritten(fetch) == []
+
+
+@case
+def a_retry_does_not_create_its_removed_table_again(folder):
+    """The first client is killed just after its commit. If it is killed just before, the retry creates the table.
+
+    Bug: 2721
+    """
+    with database(folder) as plain:
+        db, request = plain.having(t=f"{folder}/after#format=delta"), ("CREATE TABLE t AS SELECT 1 AS n", "--request-id", "after")
+        with held_after_commit(db, commit := commit_of(folder / "after", 0), *request):
+            pass
+        shutil.rmtree(folder / "after")
+        for _ in range(2):
+            done = db.attempt(*request)
+            expect(done.returncode == 4 and not commit.exists(), said(done))
+
+        db, request = plain.having(t=f"{folder}/before#format=delta"), ("CREATE TABLE t AS SELECT 1 AS n", "--request-id", "before")
+        for _ in range(2):
+            assert killed_at(folder, "link,linkat,rename,renameat,renameat2", 1, *request, *db.flags, path=commit_of(folder / "before", 0))
+        db.run(*request)
+        assert db.rows("SELECT n FROM t") == ["1"]
 
 
 if __name__ == "__main__":

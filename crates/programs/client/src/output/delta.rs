@@ -22,7 +22,7 @@ use tidewater_types::{Cause, Failure};
 use super::baseline::{self, Baseline};
 use super::owner::{Delivery, Digests, OutputRequest, Owner};
 use super::partitions::{belongs_to_table, check_not_table_format, unusable};
-use super::permit::{Permit, Ticket, published_before};
+use super::permit::{Permit, published_before};
 use super::receipts::{self, Receipts};
 use super::tasks::OutputLayout;
 use crate::fingerprint::resolved;
@@ -89,6 +89,21 @@ pub(super) fn check_free_for_table(path: &Path) -> Result<(), Failure> {
         )));
     }
     check_not_inside_a_table(path)
+}
+
+/// The random number in the name of a data folder.
+pub(super) fn nonce_of(folder: &Path) -> Result<u64, Failure> {
+    let name = folder.file_name().expect("it is in the table").to_string_lossy();
+    tidewater_lake::data_folder_nonce(&name)
+        .ok_or_else(|| Failure::internal(format!("{name} is not the name of a data folder")))
+}
+
+pub(super) fn has_data_folder(parent: &Path, nonce: u64) -> Result<bool> {
+    let start = tidewater_lake::data_folder_start(nonce);
+    Ok(match S3Url::parse(&parent.to_string_lossy())? {
+        Some(url) => !url.list_prefix(url.join(&start).key())?.is_empty(),
+        None => children(parent)?.iter().any(|name| name.starts_with(&start)),
+    })
 }
 
 /// Describes the files of a data folder, with paths from its parent.
@@ -230,17 +245,8 @@ impl DeltaTable {
         if list_receipts(&self.path)?.has_any(&self.owner) {
             return Err(published_before(&self.shown()));
         }
-        let name = folder.file_name().expect("it is in the table").to_string_lossy();
-        let number = tidewater_lake::data_folder_nonce(&name)
-            .ok_or_else(|| Failure::internal(format!("{name} is not the name of a data folder")))?;
-        permit.obtain(&self.shown(), [number, 0], |earlier| self.has_files_of(earlier))
-    }
-
-    fn has_files_of(&self, attempt: Ticket) -> Result<bool> {
-        let start = tidewater_lake::data_folder_start(attempt.folder);
-        Ok(match S3Url::parse(&self.path.to_string_lossy())? {
-            Some(table) => !table.list_prefix(table.join(&start).key())?.is_empty(),
-            None => children(&self.path)?.iter().any(|name| name.starts_with(&start)),
+        permit.obtain(&self.shown(), [nonce_of(folder)?, 0], |earlier| {
+            has_data_folder(&self.path, earlier.folder)
         })
     }
 

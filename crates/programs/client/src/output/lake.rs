@@ -11,8 +11,11 @@ use tidewater_lake::{
     ChangeIntent, CommitOutcome, FileSwap, LakeLayout, LakeWriter, Rejection, WrittenStatistics,
 };
 use tidewater_types::{Failure, JobId};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::delta::{check_free_for_table, data_files, remove_folder, transaction_id};
+use super::delta::{
+    check_free_for_table, data_files, has_data_folder, nonce_of, remove_folder, transaction_id,
+};
 use super::dispatch::{ExportDispatcher, ExportSummary};
 use super::tasks::{ExportSources, OutputLayout};
 use super::{JobStaging, write_data_folder};
@@ -41,6 +44,31 @@ pub(crate) struct WrittenSwap {
 impl WrittenSwap {
     pub fn changes_table(&self) -> bool {
         self.swap.intent.defines_table() || !self.swap.added.is_empty() || !self.swap.removed.is_empty()
+    }
+
+    fn parent(&self) -> &Path {
+        self.folder.parent().expect("it is in the table")
+    }
+
+    fn digest_of_parent(&self) -> [u8; 8] {
+        xxh3_64(self.parent().as_os_str().as_encoded_bytes()).to_le_bytes()
+    }
+
+    /// Names the folder that has the new files, or is empty if there are none. The cluster stores this, so its layout never changes.
+    pub fn trace(&self) -> Result<Vec<u8>> {
+        Ok(match self.swap.added.is_empty() {
+            true => Vec::new(),
+            false => [self.digest_of_parent(), nonce_of(&self.folder)?.to_le_bytes()].concat(),
+        })
+    }
+
+    /// Whether the attempt with this [trace](Self::trace) wrote its files beside these, and they are gone.
+    pub async fn finds_removed(&self, trace: &[u8]) -> Result<bool> {
+        let Some(&nonce) = trace.strip_prefix(&self.digest_of_parent()).and_then(<[u8]>::first_chunk) else {
+            return Ok(false);
+        };
+        let parent = self.parent().to_owned();
+        run_blocking(move || Ok(!has_data_folder(&parent, u64::from_le_bytes(nonce))?)).await
     }
 
     pub async fn discard(&self) {

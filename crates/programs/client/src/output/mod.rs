@@ -54,7 +54,7 @@ pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
 use self::folder::Replaces;
 pub(crate) use self::intent::finish_own_replacement;
-pub(crate) use self::lake::{LakeTarget, commit_id, open_lake_table};
+pub(crate) use self::lake::{LakeTarget, WrittenSwap, commit_id, open_lake_table};
 pub(crate) use self::origin::JobOrigin;
 use self::origin::{FirstSight, Submission};
 pub use self::owner::OutputRequest;

@@ -287,7 +287,7 @@ impl CheckedQuery {
         let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &self.lake else {
             unreachable!("the statement has a lake table")
         };
-        if let Err(error) = self.ask_to_commit(target.version()).await {
+        if let Err(error) = self.ask_to_commit(target.version(), &written).await {
             written.discard().await;
             return Err(error);
         }

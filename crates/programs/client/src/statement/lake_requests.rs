@@ -10,11 +10,13 @@ use tidewater_sql::StatementKind;
 use tidewater_types::{Alteration, Cause, Definition, Failure, TableOperation};
 
 use super::CheckedQuery;
-use crate::output::{commit_id, open_lake_table};
+use crate::output::{WrittenSwap, commit_id, open_lake_table};
 use crate::{Client, Error, Permission, Result, run_blocking};
 
 /// The first byte of the name of a write. A digest of the table's UUID follows it.
 const COMMIT: u8 = b'C';
+/// The write creates its table, which has no UUID yet. The [trace](WrittenSwap::trace) of its files follows.
+const CREATE: u8 = b'T';
 /// The request's digest follows this one, as it would stand in the table's receipt.
 const NOTHING_TO_DO: u8 = b'N';
 
@@ -29,6 +31,14 @@ pub(super) fn unnamed(name: &str, cause: &Error) -> Error {
     Error::CommitUnknown(format!(
         "the table has been written at its LOCATION, but may not be named \"{name}\": {cause}"
     ))
+}
+
+fn taken_by_earlier_attempt() -> Error {
+    Failure::data(
+        "an earlier attempt at this request has ended it, or was allowed to commit before the table was created, \
+         dropped or made again, so this attempt changed nothing",
+    )
+    .into()
 }
 
 impl CheckedQuery {
@@ -81,16 +91,34 @@ impl CheckedQuery {
     }
 
     /// Comes before a commit to `table`, which is absent if the commit creates it.
-    pub(super) async fn ask_to_commit(&self, table: Option<LakeVersion>) -> Result<()> {
-        let uuid = table.map(|it| crate::fingerprint::digest(&it.uuid).to_le_bytes());
+    pub(super) async fn ask_to_commit(
+        &self,
+        table: Option<LakeVersion>,
+        written: &WrittenSwap,
+    ) -> Result<()> {
         self.note_name().await?;
-        self.ask_for(COMMIT, uuid.unwrap_or_default()).await
+        match table {
+            Some(table) => self.ask_for(COMMIT, &crate::fingerprint::digest(&table.uuid).to_le_bytes()).await,
+            None => self.ask_to_create(written).await,
+        }
+    }
+
+    /// An attempt may join an earlier one's creation, since only one of them can succeed. But if that one's files are gone, so may be
+    /// a table that it has created.
+    async fn ask_to_create(&self, written: &WrittenSwap) -> Result<()> {
+        let Some(claim) = &self.claim else { return Ok(()) };
+        let own = [&[CREATE][..], &written.trace()?].concat();
+        let Permission::Taken(record) = claim.ask_to_publish(&own, None).await? else { return Ok(()) };
+        match record.staged.as_ref().and_then(|it| it.strip_prefix(&[CREATE])) {
+            Some(trace) if !written.finds_removed(trace).await? => self.ask_for(CREATE, trace).await,
+            _ => Err(taken_by_earlier_attempt()),
+        }
     }
 
     /// Comes before a table that exists is given its name, which takes no commit.
     pub(super) async fn ask_to_adopt(&self) -> Result<()> {
         self.note_name().await?;
-        self.ask_for(NOTHING_TO_DO, self.digest().to_le_bytes()).await
+        self.ask_for(NOTHING_TO_DO, &self.digest().to_le_bytes()).await
     }
 
     fn digest_name(&self) -> Result<[u8; 8]> {
@@ -146,7 +174,7 @@ impl CheckedQuery {
         if catalog.is_none() && claim.recorded().await?.is_none() {
             return Ok(false);
         }
-        self.ask_for(NOTHING_TO_DO, digest.to_le_bytes()).await?;
+        self.ask_for(NOTHING_TO_DO, &digest.to_le_bytes()).await?;
         if let Some(catalog) = catalog {
             let (id, allowed) = (self.identity.id, self.environment.allowed.clone());
             let recording = run_blocking(move || Ok(catalog.record_idle_request(&allowed, id, digest)?));
@@ -168,15 +196,11 @@ impl CheckedQuery {
         claim.ask(PublicationStep::Confirm).await.map(|_| true)
     }
 
-    async fn ask_for(&self, kind: u8, digest: [u8; 8]) -> Result<()> {
+    async fn ask_for(&self, kind: u8, name: &[u8]) -> Result<()> {
         let Some(claim) = &self.claim else { return Ok(()) };
-        match claim.ask_to_publish(&[&[kind][..], &digest].concat(), None).await? {
+        match claim.ask_to_publish(&[&[kind][..], name].concat(), None).await? {
             Permission::Granted => Ok(()),
-            Permission::Taken(_) => Err(Failure::data(
-                "an earlier attempt at this request has ended it, or was allowed to commit before the table was created, \
-                 dropped or made again, so this attempt changed nothing",
-            )
-            .into()),
+            Permission::Taken(_) => Err(taken_by_earlier_attempt()),
         }
     }
 }
