@@ -27,6 +27,7 @@ if they have an intent record. Its rename fails if the folder has rows, so any r
 
 Our first version let a query finish any such record. That made a reader a cause of loss: an operator who had corrected an unswapped partition by hand
 would have lost the correction to the next query. So the record has a digest of the old files, and a query or a clean-up goes on only if those are untouched.
+We wrongly thought that a writer could go on regardless, since it had been asked to write. [It cannot](bugs/2720-replacement-finished-over-a-correction.md).
 
 ## What was left
 

@@ -9,7 +9,7 @@ import subprocess
 from fixtures.changing import said
 from fixtures.retrying import BY_DAY, killed_at, rows, run
 from fixtures.services import s3
-from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, released, tidewater, wait
 from output import stopped_at
 
 FORMATS = "parquet", "delta"
@@ -403,6 +403,21 @@ def both_releases_write_safely_until_the_cluster_is_finalized(folder):
         for out in outputs:
             codes = [out.attempt(*request).returncode for request in [("done0",), ("older",), ("spanning", 2)]]
             expect((codes, out.rows()) == ([0, 1, 0], ["1,retried", "2,spanning"]), f"{out.name}: {codes}, and {out.rows()}")
+
+
+@open_bug
+def a_request_publishes_once_to_a_second_output(folder):
+    """A retry with another --output does not fill that again after it was removed.
+
+    Bug: 2724
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        request = "SELECT 1 AS n", *cluster, "--request-id", "night"
+        assert killed_at(folder, "fsync", 1, *request, "--output", folder / "first")
+        ok(run(folder, *request, "--output", folder / "second"))
+        shutil.rmtree(folder / "second")
+        done = run(folder, *request, "--output", folder / "second")
+        expect(not (folder / "second").exists(), said(done))
 
 
 if __name__ == "__main__":

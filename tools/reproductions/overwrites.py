@@ -273,6 +273,63 @@ def a_query_does_not_undo_a_correction_by_hand(folder):
 
 
 @case
+def no_write_finishes_a_replacement_over_a_correction_by_hand(folder):
+    """Neither its retry nor a write to another partition does, with or without a cluster. A new request may replace them all.
+
+    Bug: 2720
+    """
+    corrections = {
+        "rewritten": lambda day: (shutil.rmtree(day), parquet(day / "fix.parquet", n=[9])),
+        "added": lambda day: parquet(day / "fix.parquet", n=[9]),
+        "deleted": shutil.rmtree,
+    }
+
+    def days(n, *numbers):
+        return " UNION ALL ".join(f"SELECT {day} AS day, {n}::BIGINT AS n" for day in numbers)
+
+    with local_cluster(folder, workers=1) as cluster:
+        for name, correct in corrections.items():
+            for swaps, where in (0, cluster), (1, cluster), (1, ()):
+                out = folder / f"{name}-{swaps}-{len(where)}"
+                flags = "--output", out, *PLAIN_BY_DAY, *where
+                night = "run", days(2, 1, 2, 3), *flags, "--request-id", out.name
+                ok(tidewater("run", days(1, 1, 2, 3), *flags))
+                killed_at_swap(folder, out / f"day={swaps + 1}", *night)
+                correct(out / "day=3")
+                before = days_on_disk(out)
+                for words, code in (night, 4), (("run", days(4, 4), *flags), 2), (night, 4):
+                    done = tidewater(*words)
+                    export_later(folder)
+                    is_refused = done.returncode == code and "has been changed since" in " ".join(done.stderr.split())
+                    expect(is_refused and days_on_disk(out) == before, f"{out.name}: {days_on_disk(out)}, {said(done)}")
+                if swaps:
+                    ok(tidewater("run", days(5, 1, 2, 3), *flags, "--request-id", f"{out.name}-again"))
+                    before = [(f"day={day}", 5) for day in (1, 2, 3)]
+                else:
+                    shutil.rmtree(out / ".tidewater-replacing")
+                done = tidewater(*night)
+                expect(days_on_disk(out) == before, f"{out.name}, in the end: {days_on_disk(out)}, {said(done)}")
+
+
+@case
+def a_folder_with_a_relative_link_is_rewritten_from_itself(folder):
+    """The link leads nowhere once the old folder has been moved aside, which is no change by another writer.
+
+    Bug: 2723
+    """
+    parquet(folder / "cold/day=1/a.parquet", n=[1])
+    parquet(folder / "cold/b.parquet", n=[1])
+    parquet(folder / "t/day=2/a.parquet", n=[2])
+    (folder / "t/day=1").symlink_to("../cold/day=1")
+    (folder / "t/day=2/b.parquet").symlink_to("../../cold/b.parquet")
+    with spark(folder) as db:
+        create(db, "t")
+        done = db.attempt("INSERT OVERWRITE t SELECT n + 10, day FROM t")
+    found = [n for name in ("t", "cold") for _, n in days_on_disk(folder / name)]
+    expect(done.returncode == 0 and found == [11, 11, 12, 1], f"{found}, {said(done)}")
+
+
+@case
 def an_overwrite_replaces_only_a_link(folder):
     """The files that a linked partition, table or directory leads to stay.
 

@@ -22,6 +22,8 @@ use super::receipts::{entries_of, if_found};
 /// A file of up to this size is known by its bytes. Reading all larger ones would cost more than most jobs.
 const MAX_READ_BYTES: u64 = 64 << 10;
 
+type Stat = fn(&Path) -> io::Result<Metadata>;
+
 /// The cluster stores this, so a variant never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Baseline {
@@ -57,10 +59,23 @@ impl Baseline {
 impl FolderState {
     /// A missing folder has no files. This blocks.
     pub fn of(folder: &Path) -> io::Result<Self> {
+        Self::walk(folder, Path::metadata)
+    }
+
+    /// Takes each link for a file, so that the state is the same wherever the folder is moved.
+    pub fn without_following_links(folder: &Path) -> io::Result<Self> {
+        Self::walk(folder, Path::symlink_metadata)
+    }
+
+    fn walk(folder: &Path, stat: Stat) -> io::Result<Self> {
         let mut state = Self { identity: None, dropped_bits: 0, digests: BTreeMap::new() };
         let mut level = vec![PathBuf::new()];
         while !level.is_empty() {
-            let found = parallel_map_with(&level, || (), |partition, ()| read_partition(folder, partition))?;
+            let found = parallel_map_with(
+                &level,
+                || (),
+                |partition, ()| read_partition(folder, partition, stat, |_| false),
+            )?;
             let mut below = Vec::new();
             for (partition, (digest, inner)) in level.iter().zip(found) {
                 digest.inspect(|&digest| state.add(key_of(partition), digest));
@@ -127,12 +142,17 @@ pub(super) fn key_of(partition: &Path) -> u32 {
 }
 
 /// Changes whenever a file of an innermost partition does, but not when the partition is moved.
-pub(super) fn digest_of_files(partition: &Path) -> io::Result<u32> {
-    Ok(read_partition(partition, Path::new(""))?.0.unwrap_or_default())
+pub(super) fn digest_of_files(partition: &Path, is_ignored: impl Fn(&str) -> bool) -> io::Result<u32> {
+    Ok(read_partition(partition, Path::new(""), Path::metadata, is_ignored)?.0.unwrap_or_default())
 }
 
 /// Returns the digest of a partition's own files, if it has any, and the partitions below it.
-fn read_partition(table: &Path, partition: &Path) -> io::Result<(Option<u32>, Vec<PathBuf>)> {
+fn read_partition(
+    table: &Path,
+    partition: &Path,
+    stat: Stat,
+    is_ignored: impl Fn(&str) -> bool,
+) -> io::Result<(Option<u32>, Vec<PathBuf>)> {
     let (mut digest, mut below) = (None, Vec::new());
     let entries = match entries_of(&table.join(partition)) {
         // It is private to another user, so this one cannot replace it either.
@@ -141,10 +161,10 @@ fn read_partition(table: &Path, partition: &Path) -> io::Result<(Option<u32>, Ve
     };
     for entry in entries {
         let name = entry.file_name().to_string_lossy().into_owned();
-        if name.starts_with(['.', '_']) && !name.contains('=') {
+        if name.starts_with(['.', '_']) && !name.contains('=') || is_ignored(&name) {
             continue;
         }
-        let Some(metadata) = if_found(entry.path().metadata())? else { continue };
+        let Some(metadata) = if_found(stat(&entry.path()))? else { continue };
         if metadata.is_dir() && name.contains('=') {
             below.push(partition.join(entry.file_name()));
             continue;
@@ -182,7 +202,8 @@ pub(super) fn changed(place: &Path) -> Failure {
 /// The failure of a late delivery that has nothing to compare `place` with.
 pub(super) fn unproven(place: &Path) -> Failure {
     refusal(format!(
-        "it is not known what {} held when this request began, as when `run` was not given that output. Its rows",
+        "it is not known what {} held when this request began, as when `run` was not given that output or was of \
+         release 0.4.0. Its rows",
         place.display()
     ))
 }

@@ -77,6 +77,6 @@ pub(super) fn finish_replacement(table: &Path) -> Result<()> {
 }
 
 fn finish_locked(lock: &TableLock) -> Result<()> {
-    let lost = intent::finish_if_interrupted(lock).map_err(|error| Error::local(lock.table(), error))?;
-    lost.first().map_or(Ok(()), |partition| Err(still_half_replaced(lock.table(), partition).into()))
+    let left = intent::finish_if_interrupted(lock).map_err(|error| Error::local(lock.table(), error))?;
+    left.partitions.first().map_or(Ok(()), |it| Err(still_half_replaced(lock.table(), &left, it).into()))
 }

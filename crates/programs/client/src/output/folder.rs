@@ -285,7 +285,7 @@ impl LocalFolder {
         if target.is_symlink() || !entries_of(target).map_err(failed)?.is_empty() {
             return Ok(false);
         }
-        self.check_replaced(target)?;
+        self.check_replaced()?;
         if self.replaces == Replaces::Partitions {
             check_unchanged(target, &self.owner, &Receipts::default(), &partitions_of(files))?;
         }
@@ -312,7 +312,13 @@ impl LocalFolder {
         if receipts.has_published(owner, !files.is_empty())? {
             return Ok(false);
         }
-        self.check_replaced(target)?;
+        // A relative link leads elsewhere once its folder has moved. What it leads to is not deleted.
+        let own_files = |folder: &Path| {
+            let is_compared = self.is_read && self.overwritten.is_some();
+            is_compared.then(|| FolderState::without_following_links(folder)).transpose().map_err(failed)
+        };
+        let checked = own_files(target)?;
+        self.check_replaced()?;
         receipts.copy_to(&output, owner).map_err(failed)?;
         if !receipts.is_new_folder() {
             PastPartitions::forget(&output).map_err(failed)?;
@@ -331,8 +337,12 @@ impl LocalFolder {
         let exchange = || partitions::rename(&ready, target, RenameFlags::EXCHANGE);
         exchange().map_err(failed)?;
         // Other programs take no lock, and what one of them has just written must not be deleted.
+        let check_again = || match own_files(&ready)? == checked {
+            true => self.check_deletable(&ready),
+            false => Err(changed_while_read(target).into()),
+        };
         if !ready.is_symlink()
-            && let Err(refusal) = self.check_replaced(&ready)
+            && let Err(refusal) = check_again()
         {
             if let Err(error) = exchange() {
                 return Err(Error::OutputUnknown(format!("{refusal}. {}: {error}", target.display())));
@@ -342,13 +352,19 @@ impl LocalFolder {
         self.conclude(Ok(()), &ready, staging).map(|()| receipts.has_data)
     }
 
+    /// Fails unless the new folder may take the place of what the output has now.
+    fn check_replaced(&self) -> Result<()> {
+        let now = || FolderState::of(&self.path).map_err(|error| Error::local(&self.path, error));
+        match &self.overwritten {
+            Some(first) if self.is_read && *first != now()? => Err(changed_while_read(&self.path).into()),
+            _ => self.check_deletable(&self.path),
+        }
+    }
+
     /// Fails unless the whole of `old` may be deleted. That is the output, or what has just been moved out of its place.
-    fn check_replaced(&self, old: &Path) -> Result<()> {
+    fn check_deletable(&self, old: &Path) -> Result<()> {
         let failed = |error| Error::local(&self.path, error);
         match &self.overwritten {
-            Some(first) if self.is_read && *first != FolderState::of(old).map_err(failed)? => {
-                Err(changed_while_read(&self.path).into())
-            }
             Some(_) => Ok(check_overwritable(old, &self.path)?),
             None if self.replaces == Replaces::Nothing
                 && Receipts::list(old).map_err(failed)?.has_contents =>

@@ -3,13 +3,14 @@
 //! ```text
 //! PARENT/TABLE/.tidewater-replacing/RECEIPT.pending/                   the receipt to leave at the end
 //! PARENT/TABLE/.tidewater-replacing/STAGING/PARTITION/FILE.CHECKSUM/   each new file
-//! PARENT/TABLE/.tidewater-replacing/old-DIGEST/                        the files that are to be replaced
+//! PARENT/TABLE/.tidewater-replacing/old-DIGEST/                        the old files of each partition
 //! PARENT/STAGING/replacing/TABLE/PARTITION/FILE                        the new partition, and after its swap the old one
 //! ```
 //!
 //! The record has only empty folders, because Polars and DuckDB's globs take even a hidden file for Parquet. It says what
 //! each partition must hold, and not which steps have been taken, so finishing it twice is harmless. Whoever locks the
-//! table finishes it before doing anything else, and so does a query that finds it.
+//! table finishes it before doing anything else, and so does a query that finds it. Other programs take no lock, so nobody
+//! finishes it once one of them has changed a partition that is still to be swapped.
 //!
 //! Each partition is swapped by one `renameat2(RENAME_EXCHANGE)`, so its path always leads to a whole version of it.
 
@@ -32,6 +33,8 @@ use super::partitions::{rename, visible_children};
 use super::receipts::{Receipts, TableLock, entries_of, if_found};
 use super::staging::{REPLACING, StagingFolder};
 
+const OLD_PREFIX: &str = "old-";
+
 /// The checksums of a partition's files, by their names.
 pub(super) type PartitionFiles = BTreeMap<String, u64>;
 
@@ -41,26 +44,40 @@ pub(super) struct Intent {
     pub staging: OsString,
     /// The new partitions, by their folders relative to the table.
     pub partitions: BTreeMap<PathBuf, PartitionFiles>,
+    /// The names that a stored record has for the old files. One of release 0.4.0 has none.
+    old_files: BTreeSet<String>,
 }
 
-/// Finishes the table's replacement, if one was interrupted. Returns the partitions whose new files are lost or damaged.
-/// If there are any, the record stays until another replacement has them all.
-pub(super) fn roll_forward(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Vec<PathBuf>> {
+/// What is left of a replacement that cannot be finished. Its record stays until another replacement has all of these partitions.
+#[derive(Default)]
+pub(super) struct Remainder {
+    pub partitions: Vec<PathBuf>,
+    /// One that another program has changed. If there is none, the new files are lost or damaged.
+    pub changed: Option<PathBuf>,
+}
+
+impl Remainder {
+    pub fn is_empty(&self) -> bool {
+        self.partitions.is_empty()
+    }
+}
+
+/// Finishes the table's replacement, if one was interrupted.
+pub(super) fn roll_forward(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Remainder> {
     let receipts = Receipts::list(lock.table())?;
     if !receipts.has_data {
-        // If a swap has been made, its partition has been deleted since, and the others must not come back.
-        let is_untouched =
-            Intent::read(lock.table())?.map(|it| it.is_all_staged()).transpose()? == Some(true);
+        // If it has had rows, old or new, they have been deleted since, and no others must come back.
+        let is_untouched = Intent::read(lock.table())?.map(|it| it.is_untouched()).transpose()? == Some(true);
         receipts.record_emptied(!is_untouched, scratch)?;
     }
     resume(lock, scratch)
 }
 
 /// Like [`roll_forward`], but changes nothing if the table has no record.
-pub(super) fn finish_if_interrupted(lock: &TableLock) -> io::Result<Vec<PathBuf>> {
+pub(super) fn finish_if_interrupted(lock: &TableLock) -> io::Result<Remainder> {
     match lock.table().join(INTENT_RECORD).try_exists()? {
         true => roll_forward(lock, &StagingFolder::beside(lock.table())?),
-        false => Ok(Vec::new()),
+        false => Ok(Remainder::default()),
     }
 }
 
@@ -71,35 +88,47 @@ pub(crate) fn finish_own_replacement(table: &Path) -> io::Result<bool> {
     let Some(intent) = Intent::read(lock.table())? else { return Ok(true) };
     let record = table.join(INTENT_RECORD);
     Ok(record.symlink_metadata()?.uid() == rustix::process::geteuid().as_raw()
-        && record.join(intent.name_of_old_files()?).try_exists()?
-        && intent.is_all_staged_or_swapped()?
+        && (intent.partitions.is_empty() || !intent.old_files.is_empty())
+        && intent.is_all_due_or_swapped()?
         && finish_if_interrupted(&lock)?.is_empty())
 }
 
 /// Like [`roll_forward`], for whoever has held the lock since the record's commit. It knows that a table without partitions
 /// has not been emptied meanwhile.
-pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Vec<PathBuf>> {
-    let Some(intent) = Intent::read(lock.table())? else { return Ok(Vec::new()) };
+pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Remainder> {
+    let Some(intent) = Intent::read(lock.table())? else { return Ok(Remainder::default()) };
     // Anyone who may write next to the table could create a folder with the name of one that has been removed.
     let owner_of = |path: PathBuf| if_found(path.symlink_metadata().map(|it| it.uid()));
     let has_staging = owner_of(intent.table.with_file_name(&intent.staging))?
         == owner_of(intent.table.join(INTENT_RECORD))?;
-    let mut lost = Vec::new();
+    let (mut due, mut left) = (Vec::new(), Remainder::default());
     for (partition, files) in &intent.partitions {
         if has_staging && holds_exactly(&intent.staged().join(partition), files)? {
-            intent.swap(partition)?;
+            due.push(partition.clone());
         } else if !has_names(&intent.table.join(partition), files)? {
-            lost.push(partition.clone());
+            left.partitions.push(partition.clone());
         }
     }
+    for partition in &due {
+        if !intent.has_old_files(partition)? {
+            left.changed = Some(partition.clone());
+            left.partitions.extend(due);
+            return Ok(left);
+        }
+    }
+    due.iter().try_for_each(|partition| intent.swap(partition))?;
     intent.sync_swaps()?;
-    if lost.is_empty() {
+    if left.is_empty() {
         intent.finish(scratch)?;
     }
-    Ok(lost)
+    Ok(left)
 }
 
 impl Intent {
+    pub fn new(table: &Path, staging: OsString) -> Self {
+        Self { table: table.into(), staging, partitions: BTreeMap::new(), old_files: BTreeSet::new() }
+    }
+
     fn read(table: &Path) -> io::Result<Option<Self>> {
         let record = table.join(INTENT_RECORD);
         if !record.try_exists()? {
@@ -107,9 +136,10 @@ impl Intent {
         }
         let damaged =
             || io::Error::other(format!("{} is damaged: remove it, and repeat its export", record.display()));
-        let mut names = entries_of(&record)?.into_iter().map(|entry| entry.file_name());
-        let staging =
-            names.find(|it| it.to_string_lossy().starts_with(STAGING_PREFIX)).ok_or_else(damaged)?;
+        let entries = entries_of(&record)?;
+        let names = || entries.iter().map(|entry| entry.file_name().to_string_lossy().into_owned());
+        let staging = OsString::from(names().find(|it| it.starts_with(STAGING_PREFIX)).ok_or_else(damaged)?);
+        let old_files = names().filter(|it| it.starts_with(OLD_PREFIX)).collect();
         let mut partitions = BTreeMap::<PathBuf, PartitionFiles>::new();
         for path in recorded_paths(&record.join(&staging))? {
             let mut add = || {
@@ -119,7 +149,7 @@ impl Intent {
             };
             add().ok_or_else(damaged)?;
         }
-        Ok(Some(Self { table: table.into(), staging, partitions }))
+        Ok(Some(Self { table: table.into(), staging, partitions, old_files }))
     }
 
     /// The folder that has the new partitions, at the paths that they get in the table.
@@ -130,32 +160,34 @@ impl Intent {
             .join(self.table.file_name().unwrap_or_default())
     }
 
-    fn is_all_staged(&self) -> io::Result<bool> {
-        let staged = self.staged();
-        self.partitions
-            .iter()
-            .try_fold(true, |all, (partition, files)| Ok(all && has_only(&staged.join(partition), files)?))
+    /// Whether a partition is still to be swapped, and nobody has changed it.
+    fn is_due(&self, partition: &Path) -> io::Result<bool> {
+        Ok(has_only(&self.staged().join(partition), &self.partitions[partition])?
+            && self.has_old_files(partition)?)
     }
 
-    fn is_all_staged_or_swapped(&self) -> io::Result<bool> {
+    fn is_untouched(&self) -> io::Result<bool> {
+        self.partitions.keys().try_fold(true, |all, partition| Ok(all && self.is_due(partition)?))
+    }
+
+    fn is_all_due_or_swapped(&self) -> io::Result<bool> {
         self.partitions.iter().try_fold(true, |all, (partition, files)| {
-            Ok(all
-                && (has_only(&self.staged().join(partition), files)?
-                    || has_names(&self.table.join(partition), files)?))
+            Ok(all && (self.is_due(partition)? || has_names(&self.table.join(partition), files)?))
         })
     }
 
-    /// Names the files that are replaced. It is the same before and after each swap.
-    fn name_of_old_files(&self) -> io::Result<String> {
-        let mut all = 0;
-        for (partition, files) in &self.partitions {
-            let (staged, target) = (self.staged().join(partition), self.table.join(partition));
-            let old = if has_only(&staged, files)? { target } else { staged };
-            // A link's files are not deleted, and the same names have the same rows.
-            let digest = if old.is_symlink() || has_only(&old, files)? { 0 } else { digest_of_files(&old)? };
-            all = xxh3_64_with_seed(&digest.to_le_bytes(), all);
-        }
-        Ok(format!("old-{all:016x}"))
+    fn has_old_files(&self, partition: &Path) -> io::Result<bool> {
+        Ok(self.old_files.is_empty() || self.old_files.contains(&self.name_of_old_files(partition)?))
+    }
+
+    /// Names the files that a swap would take out of the table. One with a new file's name has that file's rows.
+    fn name_of_old_files(&self, partition: &Path) -> io::Result<String> {
+        let is_new = |name: &str| self.partitions[partition].contains_key(name);
+        let digest = digest_of_files(&self.table.join(partition), is_new)?;
+        Ok(format!(
+            "{OLD_PREFIX}{:016x}",
+            xxh3_64_with_seed(partition.as_os_str().as_encoded_bytes(), digest.into())
+        ))
     }
 
     /// Makes the staged partitions durable, and writes the record in the folder that they have left, so that the commit uses
@@ -168,8 +200,9 @@ impl Intent {
             chown(&draft, Some(user), None)?;
         }
         let mut leaves = Vec::from_iter(receipts.iter().map(|name| draft.join(name)));
-        leaves.extend([draft.join(self.name_of_old_files()?), draft.join(&self.staging), self.staged()]);
+        leaves.extend([draft.join(&self.staging), self.staged()]);
         for (partition, files) in &self.partitions {
+            leaves.push(draft.join(self.name_of_old_files(partition)?));
             let folder = draft.join(&self.staging).join(partition);
             leaves
                 .extend(files.iter().map(|(name, checksum)| folder.join(format!("{name}.{checksum:016x}"))));

@@ -13,7 +13,7 @@ use tidewater_export::{StagedData, StagedFile};
 use tidewater_types::Failure;
 
 use super::baseline::{self, Baseline, FolderState};
-use super::intent::{self, Intent, PartitionFiles};
+use super::intent::{self, Intent, PartitionFiles, Remainder};
 use super::owner::{Delivery, Owner};
 use super::partitions::{self, Partitions};
 use super::past_partitions::PastPartitions;
@@ -41,14 +41,17 @@ impl Replacement<'_> {
     pub fn publish(&self) -> Result<bool> {
         let failed = |error| Error::local(self.table, error);
         let lock = TableLock::acquire(self.table).map_err(failed)?;
-        let lost = intent::roll_forward(&lock, self.staging).map_err(failed)?;
+        let left = intent::roll_forward(&lock, self.staging).map_err(failed)?;
         let receipts = Receipts::list(self.table).map_err(failed)?;
         if receipts.has_published(self.owner, !self.files.is_empty())? {
             return Ok(false);
         }
+        if let Some(partition) = left.changed.as_ref().filter(|_| receipts.is_replacing(self.owner)) {
+            return Err(Error::OutputUnknown(still_half_replaced(self.table, &left, partition).message));
+        }
         let intent = self.plan(&receipts)?;
-        if let Some(partition) = lost.iter().find(|it| !intent.partitions.contains_key(*it)) {
-            return Err(still_half_replaced(self.table, partition).into());
+        if let Some(partition) = left.partitions.iter().find(|it| !intent.partitions.contains_key(*it)) {
+            return Err(still_half_replaced(self.table, &left, partition).into());
         }
         let draft = intent.prepare(&receipts.pending_with(self.owner), self.staging).map_err(failed)?;
         match intent.commit(&draft) {
@@ -61,7 +64,7 @@ impl Replacement<'_> {
     fn carry_out(&self, intent: &Intent, lock: &TableLock) -> Result<()> {
         let Err(error) = intent.apply(self.staging) else { return Ok(()) };
         if self.staging.is_needed()
-            && intent::resume(lock, self.staging).is_ok_and(|lost| lost.is_empty())
+            && intent::resume(lock, self.staging).is_ok_and(|left| left.is_empty())
             && Receipts::list(self.table).is_ok_and(|receipts| receipts.has_finished(self.owner))
         {
             return Ok(());
@@ -87,7 +90,7 @@ impl Replacement<'_> {
         }
         existing.check_padding(self.layout, self.files)?;
         let staging = self.staging.path().file_name().expect("it has a name").into();
-        let mut intent = Intent { table: self.table.into(), staging, partitions: BTreeMap::new() };
+        let mut intent = Intent::new(self.table, staging);
         let mut changed = BTreeSet::new();
         let is_unfinished = receipts.is_partly_written(self.owner);
         for (folder, files) in
@@ -168,12 +171,21 @@ pub(super) fn check_unchanged(
     refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
 }
 
-pub(super) fn still_half_replaced(table: &Path, partition: &Path) -> Failure {
+/// `partition` is one of those that are `left`.
+pub(super) fn still_half_replaced(table: &Path, left: &Remainder, partition: &Path) -> Failure {
+    let cause = match &left.changed {
+        Some(changed) => format!(
+            "{} has been changed since. To replace that too, run that export with a new request id if it has one",
+            changed.display()
+        ),
+        None => {
+            format!("its files for {} are lost or damaged. Run that export again first", partition.display())
+        }
+    };
     Failure::invalid(format!(
-        "an earlier export to {} was interrupted, and its files for {} are lost or damaged. Run that export again \
-         first, or remove {} to accept the folder as it is",
+        "an earlier export to {} was interrupted, and {cause}, or remove {} to accept the folder as it is",
         table.display(),
-        partition.display(),
         table.join(INTENT_RECORD).display()
-    )).for_now()
+    ))
+    .for_now()
 }

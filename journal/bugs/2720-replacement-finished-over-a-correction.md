@@ -1,0 +1,18 @@
+# A killed replacement was finished over a later correction
+
+Bug 2720, found by an independent model tester of request records and late deliveries.
+
+**How it showed.** A client of `--replace-partitions` was killed between its intent record and a swap. Another program rewrote that partition. The retry, or a write
+to any other partition, put the old job's rows over the correction, and the clean-up deleted its last copy.
+
+**Cause.** A request's baseline was compared only before the record was committed. The record's own digest of the old files bound only queries and clean-ups.
+
+**Fix.** The record has a digest for each partition, and whoever resumes it swaps nothing if a partition that is still due has changed. The request's retry exits with 4, also
+without a cluster. A new request may replace all the remaining partitions, or the operator removes the record.
+
+**What remains.** A record of 0.4.0 has no digests, so a writer finishes it as before. Without a cluster, a retry writes a partition again that had been swapped and has lost its new
+files since: that may be a correction, but it looks like the damage that the retry is there to repair.
+
+**Test.** `no_write_finishes_a_replacement_over_a_correction_by_hand` in `tools/reproductions/overwrites.py`.
+
+**Cost.** One more empty folder in the record for each partition. Copying a half-replaced folder, or `touch` of a large old file, now makes it need a new request id.

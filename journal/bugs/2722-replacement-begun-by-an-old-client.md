@@ -1,0 +1,10 @@
+# A new client cannot finish a replacement that a client of 0.4.0 began
+
+Bug 2722, found by an independent model tester of request records and late deliveries.
+
+**How it showed.** The retry exited with 1 although nothing had touched the output, and its message blamed a missing `--output`. The guide to upgrades said that such ids stay open.
+
+**Cause.** A client of 0.4.0 records no baseline.
+
+**Not fixed.** Without a baseline only labels and file times are left, which [lost rows](../late-deliveries.md). So the refusal stays. The message names the release, and the guide says
+to let those requests finish first. `tools/reproductions/late_deliveries.py` runs both releases' clients.
