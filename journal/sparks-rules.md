@@ -42,6 +42,6 @@ the zone, so the view was refused in another. A cast of a struct made a query of
 The sign of a zero in sets, keys and nested values (bug 1913), the types of a view's timestamps and structs (bug 2143), and the order of rows
 through UNION ALL (bug 2786).
 
-Two things go wrong between an upgrade and `cluster finalize`. 0.4.0 cannot read a table that was declared with `rules=spark` (bug 2782), and a
-plan of format 14 has no place for the rules, so its scans read lines as 0.4.0 did (bug 2783). Refusing either would stop every script that
-reads a folder for as long as the upgrade lasts. Both have expected failures in `spark_upgrades.py`.
+Between an upgrade and `cluster finalize`, 0.4.0 cannot read a table that was declared with `rules=spark` (bug 2782), which has an expected failure in
+`spark_upgrades.py`. A plan of format 14 has no place for the rules either (bug 2783). We first let such scans read as 0.4.0 did, to keep scripts running
+during an upgrade. That is a wrong answer, so [they are refused](bugs/2730-spark-rules-dropped-before-finalize.md).

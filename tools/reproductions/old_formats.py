@@ -187,5 +187,26 @@ def a_client_of_0_4_0_only_reads_and_saves_after_finalize(folder):
         expect(counts(cluster, folder, old) == [1, 1, 1], "the newer client has not made the writes")
 
 
+@case
+def a_spark_table_of_text_is_not_read_by_other_rules_before_finalize(folder):
+    """Format 14 cannot say that a scan follows Spark, so its job is refused. A table of Parquet is read.
+
+    Bug: 2730
+    """
+    (folder / "j").mkdir()
+    (folder / "j/a.json").write_text('{"n":1}\n' * 600_000 + '{"N":5}\n')
+    with local_cluster(folder, workers=1, memory="256MiB", binary=released("0.4.0")):
+        pass
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        flags = "--dialect", "spark", "--format", "csv", *cluster
+        ok(tidewater("run", f"CREATE TABLE t (n INT) USING json LOCATION '{folder}/j'", *flags))
+        ok(tidewater("run", "SELECT 1 AS n, 1 AS day", "--output", folder / "p", "--partition-by", "day"))
+        ok(tidewater("run", f"SELECT n FROM parquet.`{folder}/p`", "--save", "copied", "--dialect", "spark", *cluster))
+        done = tidewater("run", "SELECT sum(n) FROM t", *flags)
+        expect(done.returncode != 0 and "finalize" in done.stderr, f"{done.stdout}, {done.stderr}")
+        ok(tidewater("cluster", "finalize", *cluster))
+        assert ok(tidewater("run", "SELECT sum(n) FROM t", *flags)).stdout.split()[1:] == ["600000"]
+
+
 if __name__ == "__main__":
     main()

@@ -51,7 +51,7 @@ def a_table_declared_before_finalize_survives_a_rollback(folder):
         expect(done.returncode == 0, done.stderr[:200])
 
 
-@open_bug
+@case
 def a_new_csv_table_follows_spark_before_finalize(folder):
     """With a new client and new workers, a CSV table skips blank lines before `finalize` too, or is refused."""
     tables, _ = lay_out(folder)

@@ -103,7 +103,7 @@ pub struct ValueOptions {
     #[serde(with = "OptionalSince::<13>")]
     pub assumptions: Vec<(String, Assumption)>,
     /// Whether the files are a table of Spark. A scan then reads lines and values as Spark does, or fails.
-    #[serde(with = "OptionalSince::<15>")]
+    #[serde(with = "Since::<15>")]
     pub follows_spark: bool,
 }
 

@@ -16,6 +16,7 @@ use tidewater_types::{Failure, FailureKind, FileList, InputFile, InputFormat, Re
 use crate::listing::{self, Listing, SCHEMA_PART};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger, name_matching};
 use crate::open::PathOpener;
+use crate::partition_columns::partition_values;
 use crate::partition_types::FolderColumn;
 use crate::read_files::{read_footers, without_refused_objects};
 use crate::spec::TableSpec;
@@ -95,7 +96,15 @@ pub fn open_files(
     if follows_spark {
         // What the sample suggests of the files' notation is no part of Spark's rules.
         let null = inferred.options.values.null.take();
+        // A cluster that is not finalized refuses this option. In Parquet, it only keeps other folders from filling a column.
+        let is_stored = |name: &str| {
+            inferred.fields.iter().any(|it| is_same_name(it.name(), name))
+                && !partition_fields.iter().any(|it| is_same_name(it.name(), name))
+        };
+        let follows_spark = format != InputFormat::Parquet
+            || files.iter().any(|file| partition_values(&file.name()).any(|(name, _)| is_stored(&name)));
         inferred.options.values = ValueOptions { null, follows_spark, ..ValueOptions::default() };
+        inferred.checks.follows_spark = true;
     }
     inferred.options.statistics = statistics;
     inferred.checks.has_identical_files &= sampled.len() == files.len() && stated.is_empty();

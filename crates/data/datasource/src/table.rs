@@ -65,6 +65,8 @@ pub struct DeferredChecks {
     pub(crate) has_identical_files: bool,
     /// Whether the files may have columns that the table lacks, because its schema comes from a sample.
     pub(crate) may_lack_columns: bool,
+    /// Whether the files are a table of Spark. The scan's options say so only if that changes what a worker does.
+    pub(crate) follows_spark: bool,
 }
 
 impl DeferredChecks {
@@ -172,7 +174,7 @@ impl InputTable {
                 .is_ok_and(|it| matches!(it.data_type(), DataType::Timestamp(_, Some(_))))
         };
         let instants = Vec::from_iter(self.partition_columns.names.iter().filter(is_instant).cloned());
-        if self.options.values.follows_spark && !instants.is_empty() {
+        if self.checks.follows_spark && !instants.is_empty() {
             // Spark names a partition by the time in its session's zone.
             match self
                 .files
