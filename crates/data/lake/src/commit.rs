@@ -132,6 +132,7 @@ pub(crate) fn commit<T: TableHistory>(
             }
             Ok(Reply::Failed(sent, failure)) => {
                 tries.add(sent);
+                tries.has_failed_reply = true;
                 tries.count_failure(Failure::new(FailureKind::Faults, failure.message), T::RETRY_WINDOW);
             }
             Err(Rejection::Failed(failure))
@@ -151,6 +152,8 @@ struct Tries {
     /// What has been sent, and is not known to have failed for good. All such tries are for the same position.
     unsettled: Option<SentCommit>,
     was_sent: bool,
+    /// On a file system, only a conflict proves that a commit was not made. A failure may come after it, as when its table is moved.
+    has_failed_reply: bool,
     lost_races: u32,
     storage_failures: u32,
     first_failure: Option<Instant>,
@@ -191,7 +194,7 @@ impl Tries {
         if let Some(sent) = &self.unsettled {
             let is_replaced = sent.table.is_some() && sent.table != latest.uuid();
             let position = match is_replaced {
-                true if sent.is_remote => return Err(Rejection::Redefined),
+                true if sent.is_remote || self.has_failed_reply => return Err(Rejection::Redefined),
                 true => Position::OtherCommit,
                 false => latest.commit_at(sent.position, record)?,
             };
@@ -206,7 +209,9 @@ impl Tries {
                     return Err(self.final_failure.take().map_or(Rejection::Redefined, Rejection::Failed));
                 }
                 Position::Free if sent.may_be_in_flight => {}
-                Position::Free | Position::OtherCommit => self.unsettled = None,
+                Position::Free | Position::OtherCommit => {
+                    (self.unsettled, self.has_failed_reply) = (None, false)
+                }
                 Position::Forgotten => {
                     let why = "it was not confirmed, and that part of the table's history has expired since";
                     return Err(Failure::data(why).into());
