@@ -7,7 +7,7 @@ import shutil
 import subprocess
 
 from fixtures.changing import said
-from fixtures.retrying import BY_DAY, killed_at, rows, run
+from fixtures.retrying import BY_DAY, PLAIN_BY_DAY, killed_at, rows, run
 from fixtures.services import s3
 from harness import case, expect, local_cluster, main, ok, open_bug, options, released, tidewater, wait
 from output import stopped_at
@@ -403,6 +403,84 @@ def both_releases_write_safely_until_the_cluster_is_finalized(folder):
         for out in outputs:
             codes = [out.attempt(*request).returncode for request in [("done0",), ("older",), ("spanning", 2)]]
             expect((codes, out.rows()) == ([0, 1, 0], ["1,retried", "2,spanning"]), f"{out.name}: {codes}, and {out.rows()}")
+
+
+@case
+def a_late_delivery_does_not_refill_a_partition_that_has_come_and_gone(folder):
+    """The request first saw no such day. Another day that has come and gone makes no difference.
+
+    Bug: 2726
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        for kind in FORMATS:
+            for day, wanted in (2, (1, ["1,old"])), (3, (0, ["1,old", "2,late"])):
+                out = Output(folder, cluster, kind, day)
+                out.write("old", 1)
+                out.begin("late", 2)
+                out.write("fix", day)
+                if kind == "delta":
+                    ok(run(folder, f"DELETE FROM t WHERE day = {day}", f"--table=t={out.path}"))
+                else:
+                    shutil.rmtree(out.path / f"day={day}")
+                done = out.attempt("late", 2)
+                expect((done.returncode, out.rows()) == wanted, f"{out.name}: {out.rows()}, {said(done)}")
+
+
+@case
+def a_replacement_finishes_an_interrupted_one_of_a_folder_inside_its_table(folder):
+    """It corrects the day that had been swapped, or the one that had not.
+
+    Bug: 2725
+    """
+    def days(value, *numbers):
+        return " UNION ALL ".join(f"SELECT {day} AS day, '{value}' AS v" for day in numbers)
+
+    for day, wanted in (1, ["1,fix", "2,night"]), (2, ["1,night", "2,fix"]):
+        out = folder / str(day)
+        whole = "--output", out, "--partition-by", "month", *PLAIN_BY_DAY
+        ok(run(folder, f"SELECT *, 1 AS month FROM ({days('old', 1, 2)})", *whole))
+        assert killed_at(folder, "renameat2", 1, days("night", 1, 2), "--output", out / "month=1", *PLAIN_BY_DAY, path=out / "month=1/day=2")
+        ok(run(folder, f"SELECT *, 1 AS month FROM ({days('fix', day)})", *whole))
+        done = run(folder, f"SELECT day, v FROM '{out}' ORDER BY day", "--format=csv")
+        expect(done.stdout.split()[1:] == wanted, f"{done.stdout}, {said(done)}")
+
+
+@case
+def a_commit_whose_table_is_moved_just_after_it_is_not_called_unmade(folder):
+    """Nor does a retry publish it again, in a new table.
+
+    Bug: 2727
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        for name, request in ("plain", ()), ("named", ("--request-id", "night")):
+            out = folder / name
+            flags = "--output", out, "--output-format", "delta"
+            ok(run(folder, "SELECT 0 AS n", *flags))
+            words, commit = ("run", "SELECT 1 AS n", *flags, *cluster, *request), out / f"_delta_log/{1:020}.json"
+            with stopped_at(folder / f"{name}-trace", commit, "linkat", *words) as client:
+                wait(commit.exists, "the commit")
+                out.rename(folder / f"{name}-archived")
+            if request:
+                tidewater(*words)
+            expect(client.returncode in (0, 4) and not commit.parent.exists(), f"{name}: exit code {client.returncode}, {list(out.glob('*/*'))}")
+
+
+@case
+def a_replacement_whose_table_is_missing_for_now_exits_with_4(folder):
+    """It has no --output-format, and so may not create the table. Exit code 2 would say that the request never publishes.
+
+    Bug: 2728
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        sql, out = "SELECT 1 AS day, 'x' AS v", folder / "out"
+        night = sql, "--output", out, *BY_DAY, *cluster, "--request-id", "night"
+        done = run(folder, *night)
+        expect(done.returncode == 4, said(done))
+        ok(run(folder, sql, "--output", out, *PLAIN_BY_DAY))
+        failing = "strace", "-f", "-b", "execve", "-o", "/dev/null", "-e", "inject=renameat2:error=EIO"
+        done = subprocess.run(list(map(str, [*failing, options.binary, "run", *night])), capture_output=True, text=True)
+        expect(done.returncode == 4, said(done))
+        ok(run(folder, *night))
 
 
 @open_bug

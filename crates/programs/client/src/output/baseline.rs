@@ -17,10 +17,13 @@ use tidewater_types::{Cause, Failure};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::partition_key::PartitionKey;
+use super::past_partitions::{self, PastPartitions};
 use super::receipts::{entries_of, if_found};
 
 /// A file of up to this size is known by its bytes. Reading all larger ones would cost more than most jobs.
 const MAX_READ_BYTES: u64 = 64 << 10;
+
+const PARTITION_BYTES: usize = size_of::<[[u8; 4]; 2]>();
 
 type Stat = fn(&Path) -> io::Result<Metadata>;
 
@@ -42,13 +45,24 @@ pub(super) struct FolderState {
     /// Partitions whose keys differ only in so many low bits share a digest, so that the state has a bounded size.
     dropped_bits: u32,
     digests: BTreeMap<[u8; 4], [u8; 4]>,
+    /// Only a baseline has it, and only if there is room.
+    past: Option<PastPartitions>,
 }
 
 impl Baseline {
+    /// This blocks.
+    pub fn of_folder(folder: &Path) -> io::Result<Self> {
+        let past = if_found(PastPartitions::of(folder))?.flatten().unwrap_or_else(PastPartitions::none);
+        Ok(Self::Folder(FolderState { past: Some(past), ..FolderState::of(folder)? }))
+    }
+
     /// Makes it take at most about this many bytes. A change to one partition may then look like a change to another.
     pub fn within(mut self, bytes: usize) -> Self {
         if let Self::Folder(state) = &mut self {
-            while state.digests.len() > bytes / size_of::<[[u8; 4]; 2]>() {
+            if state.digests.len() * PARTITION_BYTES + past_partitions::BYTES > bytes {
+                state.past = None;
+            }
+            while state.digests.len() > bytes / PARTITION_BYTES {
                 state.drop_bits(state.dropped_bits + 1);
             }
         }
@@ -68,7 +82,7 @@ impl FolderState {
     }
 
     fn walk(folder: &Path, stat: Stat) -> io::Result<Self> {
-        let mut state = Self { identity: None, dropped_bits: 0, digests: BTreeMap::new() };
+        let mut state = Self { identity: None, dropped_bits: 0, digests: BTreeMap::new(), past: None };
         let mut level = vec![PathBuf::new()];
         while !level.is_empty() {
             let found = parallel_map_with(
@@ -100,6 +114,13 @@ impl FolderState {
         }
         now.drop_bits(self.dropped_bits);
         partitions.find(|it| self.digest_of(it) != now.digest_of(it))
+    }
+
+    /// Whether the folder, whose set is `now`, has first had this partition since. It may have been deleted again.
+    pub fn has_gained(&self, partition: &Path, now: &PastPartitions) -> bool {
+        !self.has(partition)
+            && now.may_have(partition)
+            && self.past.as_ref().is_some_and(|it| !it.may_have(partition))
     }
 
     pub fn has(&self, partition: &Path) -> bool {

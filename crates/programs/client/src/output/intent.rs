@@ -30,6 +30,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::baseline::digest_of_files;
 use super::checksums;
 use super::partitions::{rename, visible_children};
+use super::past_partitions::PastPartitions;
 use super::receipts::{Receipts, TableLock, entries_of, if_found};
 use super::staging::{REPLACING, StagingFolder};
 
@@ -116,6 +117,7 @@ pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Re
             return Ok(left);
         }
     }
+    intent.remember_partitions()?;
     due.iter().try_for_each(|partition| intent.swap(partition))?;
     intent.sync_swaps()?;
     if left.is_empty() {
@@ -222,10 +224,16 @@ impl Intent {
 
     /// Carries out a record that has just been committed.
     pub fn apply(&self, scratch: &StagingFolder) -> io::Result<()> {
+        self.remember_partitions()?;
         sync_folder(&self.table)?;
         self.partitions.keys().try_for_each(|partition| self.swap(partition))?;
         self.sync_swaps()?;
         self.finish(scratch)
+    }
+
+    /// This follows the commit, or the retry of an attempt that died before it would take them for another request's.
+    fn remember_partitions(&self) -> io::Result<()> {
+        PastPartitions::extend(&self.table, self.partitions.keys().map(PathBuf::as_path))
     }
 
     fn swap(&self, partition: &Path) -> io::Result<()> {

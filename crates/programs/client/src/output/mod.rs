@@ -498,7 +498,7 @@ fn needs_format(place: &Path) -> Failure {
          always find every partition. With --output-format parquet, another program that reads the folder during a \
          replacement can miss a partition",
         place.display()
-    ))
+    )).for_now()
 }
 
 fn changed_meanwhile(place: &Path) -> Failure {

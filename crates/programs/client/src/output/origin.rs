@@ -18,7 +18,7 @@ use tidewater_control::protocol::{MAX_FIRST_SEEN_BYTES, ReadTarget};
 use tidewater_types::JobId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::baseline::{Baseline, FolderState};
+use super::baseline::Baseline;
 use super::files::FileOutput;
 use super::owner::Delivery;
 use super::{OutputFormat, OutputLocation, OutputOptions, Storage};
@@ -163,8 +163,7 @@ impl Storage {
     fn baseline(&self) -> Result<Baseline> {
         match self {
             Self::Files(FileOutput::Folder(folder)) => {
-                let state = FolderState::of(folder.path());
-                state.map(Baseline::Folder).map_err(|error| Error::local(folder.path(), error))
+                Baseline::of_folder(folder.path()).map_err(|error| Error::local(folder.path(), error))
             }
             Self::Files(FileOutput::S3(_)) => Ok(Baseline::Unknown),
             Self::Delta(table) => Ok(Baseline::Delta(table.writer.latest_state()?)),

@@ -33,7 +33,9 @@ pub(super) fn not_atomic(output: &dyn Display, why: &str) -> Failure {
 pub(super) fn failed_probe(output: &Path, conclusion: &str, error: &io::Error) -> Failure {
     match unusable(output, error) {
         Failure { kind: FailureKind::Invalid, .. } => {
-            not_atomic(&output.display(), &format!("{conclusion} ({error})"))
+            let refusal = not_atomic(&output.display(), &format!("{conclusion} ({error})"));
+            let is_lasting = matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported);
+            if is_lasting { refusal } else { refusal.for_now() }
         }
         full => full,
     }

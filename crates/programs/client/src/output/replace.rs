@@ -17,10 +17,10 @@ use super::intent::{self, Intent, PartitionFiles, Remainder};
 use super::owner::{Delivery, Owner};
 use super::partitions::{self, Partitions};
 use super::past_partitions::PastPartitions;
-use super::receipts::{Receipts, TableLock};
+use super::receipts::{Receipts, TableLock, if_found};
 use super::staging::StagingFolder;
 use super::tasks::OutputLayout;
-use super::{access, checksums};
+use super::{access, checksums, enclosing};
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
@@ -49,6 +49,7 @@ impl Replacement<'_> {
         if let Some(partition) = left.changed.as_ref().filter(|_| receipts.is_replacing(self.owner)) {
             return Err(Error::OutputUnknown(still_half_replaced(self.table, &left, partition).message));
         }
+        self.finish_inner_replacements()?;
         let intent = self.plan(&receipts)?;
         if let Some(partition) = left.partitions.iter().find(|it| !intent.partitions.contains_key(*it)) {
             return Err(still_half_replaced(self.table, &left, partition).into());
@@ -73,6 +74,28 @@ impl Replacement<'_> {
         Err(Error::OutputUnknown(format!(
             "{table}: {error}. Run the command again to finish the replacement"
         )))
+    }
+
+    /// A folder between the table and a partition may have been the output of a replacement that was interrupted.
+    fn finish_inner_replacements(&self) -> Result<()> {
+        let nested = self.files.iter().filter(|file| file.partition.len() > 1);
+        let folders = BTreeSet::from_iter(nested.filter_map(|file| Path::new(&file.path).parent()));
+        if folders.is_empty() {
+            return Ok(());
+        }
+        let existing = Partitions::list(self.table, self.layout.partition_fields())?;
+        let mut between = BTreeSet::new();
+        for folder in folders {
+            let place = existing.place_of(folder)?;
+            between.extend(
+                place.ancestors().skip(1).filter(|it| it.file_name().is_some()).map(|it| self.table.join(it)),
+            );
+        }
+        for folder in between {
+            let resolved = if_found(folder.canonicalize()).map_err(|error| Error::local(&folder, error))?;
+            resolved.map_or(Ok(()), |it| enclosing::finish_replacement(&it))?;
+        }
+        Ok(())
     }
 
     /// Checks each partition, and moves its replacement to where the intent expects it.
@@ -110,9 +133,7 @@ impl Replacement<'_> {
             intent.partitions.insert(partition, files);
         }
         check_unchanged(self.table, self.owner, receipts, &changed)?;
-        if let Some(past) = PastPartitions::of(self.table).map_err(failed)? {
-            past.store(existing.innermost().chain(changed), self.table).map_err(failed)?;
-        }
+        PastPartitions::extend(self.table, existing.innermost()).map_err(failed)?;
         let targets = Vec::from_iter(intent.partitions.keys().map(|partition| self.table.join(partition)));
         partitions::check_not_table_format(targets.iter().map(PathBuf::as_path))?;
         Ok(intent)
@@ -154,7 +175,13 @@ pub(super) fn check_unchanged(
     let mut partitions = partitions.iter().copied();
     let refusal = match first {
         Baseline::Folder(first) => {
-            first.find_change(now, partitions).map(|it| baseline::changed(&table.join(it)))
+            // The partitions of the request's own intent record are in the set already.
+            let past = if_found(PastPartitions::of(table))
+                .map_err(failed)?
+                .flatten()
+                .filter(|_| !receipts.is_replacing(owner));
+            let gained = past.and_then(|past| partitions.clone().find(|it| first.has_gained(it, &past)));
+            first.find_change(now, partitions).or(gained).map(|it| baseline::changed(&table.join(it)))
         }
         // Whatever format the request expected, it found nothing.
         Baseline::Delta(None) => {
