@@ -53,15 +53,15 @@ def a_table_declared_before_finalize_survives_a_rollback(folder):
 
 @case
 def a_new_csv_table_follows_spark_before_finalize(folder):
-    """With a new client and new workers, a CSV table skips blank lines before `finalize` too, or is refused."""
+    """With a new client and new workers, a CSV table is refused before `finalize`, and skips blank lines after it."""
     tables, _ = lay_out(folder)
     with local_cluster(folder, workers=1, binary=released("0.4.0")):
         pass
     with local_cluster(folder, workers=1) as cluster:
-        found = answer(cluster, tables + "; SELECT count(*) FROM c")
+        done = spark(cluster, tables + "; SELECT count(*) FROM c")
         ok(tidewater("cluster", "finalize", *cluster))
         control(answer(cluster, tables + "; SELECT count(*) FROM c"), [[2]])
-        expect(found in (None, [[2]]), f"it counted {found} rows of 2")
+        expect(done.returncode == 3 and "finalize" in done.stderr, f"exit code {done.returncode}: {done.stdout}")
 
 
 if __name__ == "__main__":
