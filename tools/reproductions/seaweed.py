@@ -52,7 +52,7 @@ def the_rollup_is_exact_in_each_dialect_although_its_client_is_killed(folder):
                     "--request-id", name]
 
         overwrite = f"""
-            CREATE TABLE totals (route_id INT, depot STRING, customer_id BIGINT, scans BIGINT, weight_g BIGINT, charge DECIMAL(38, 2),
+            CREATE TABLE IF NOT EXISTS totals (route_id INT, depot STRING, customer_id BIGINT, scans BIGINT, weight_g BIGINT, charge DECIMAL(38, 2),
                 first_scan TIMESTAMP, last_scan TIMESTAMP, shipments BIGINT, level INT)
             USING parquet PARTITIONED BY (level) LOCATION '{folder}/overwrite/totals';
             INSERT OVERWRITE totals SELECT route_id, depot, customer_id, scans, weight_g, charge, first_scan, last_scan, shipments, level

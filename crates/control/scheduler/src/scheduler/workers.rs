@@ -174,8 +174,11 @@ impl JobScheduler {
     }
 
     /// Returns whether most workers keep losing the job's runs. It then ends only if it makes them faster than that.
-    pub fn keeps_losing_runs(&self) -> bool {
-        self.faults.exclusions.are_losses_widespread(&self.execution.workers)
+    /// `workers_lost` includes those under earlier leaders, since restarts in turn strike each leader too.
+    pub fn keeps_losing_runs(&self, workers_lost: usize, now: Duration) -> bool {
+        let workers = &self.execution.workers;
+        self.faults.exclusions.are_losses_widespread(workers)
+            || (self.execution.losses.expected(now) > 0 && workers_lost >= workers.usable().count())
     }
 
     /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still

@@ -180,7 +180,7 @@ pub(super) fn choose_lane(job: &mut RunningJob, age: Duration) {
 /// Call it at every tick.
 pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Duration) {
     jobs.iter_mut().for_each(|job| job.share.count_tick(job.attempts));
-    defer_jobs_that_lose_runs(jobs);
+    defer_jobs_that_lose_runs(jobs, now);
     update_pools(pools, jobs, now);
     jobs.sort_by_cached_key(|job| (job.share.pool, rank(pools, job)));
     for pool in jobs.chunk_by_mut(|a, b| a.share.pool == b.share.pool) {
@@ -215,8 +215,10 @@ pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Du
 
 /// Jobs that keep losing their runs take turns, oldest first. With a share of the slots, each might lose its runs as
 /// fast as it makes them, and none would end.
-fn defer_jobs_that_lose_runs(jobs: &mut [&mut RunningJob]) {
-    jobs.iter_mut().for_each(|job| job.share.is_deferred = job.schedule.keeps_losing_runs());
+fn defer_jobs_that_lose_runs(jobs: &mut [&mut RunningJob], now: Duration) {
+    for job in jobs.iter_mut() {
+        job.share.is_deferred = job.schedule.keeps_losing_runs(job.inherited.lost_at_s.len(), now);
+    }
     if let Some(oldest) = jobs.iter_mut().filter(|job| job.share.is_deferred).min_by_key(|job| job.accepted) {
         oldest.share.is_deferred = false;
     }
