@@ -5,6 +5,6 @@ use crate::common::{Cluster, Running, check_workers};
 #[test]
 fn spark_gets_its_own_answers_and_types_back() {
     let cluster = Cluster::start(2);
-    Running::start(&mut cluster.python("storage", "import spark")).wait().succeeded();
+    Running::start(&mut cluster.python("storage", "import spark")).wait_for_comparisons().succeeded();
     check_workers(&cluster);
 }

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, UInt32Array};
 use arrow::compute::{cast, concat, take_record_batch};
 use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit};
 use arrow::ipc::reader::FileReader;
@@ -142,10 +142,10 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef, dialect: Diale
             (_, Err(failure))
                 if dialect == (Dialect::Spark { is_ansi: false })
                     && OVERFLOWS.iter().any(|it| failure.message.contains(it)) => {}
-            // Spark rounds the value to the common type.
             (_, Err(failure))
                 if dialect == Dialect::Default
-                    && failure.message.contains("no common type that holds this value") => {}
+                    && failure.message.contains("no common type that holds this value")
+                    && has_rounded(&expected.slice(row, 1), field.name(), &input.slice(row, 1)) => {}
             (b'f', Ok(found)) => return Err(mismatch(row, describe(&found, 0), "fails".into())),
             (_, Err(failure)) => {
                 return Err(mismatch(row, format!("'{}'", failure.message), describe(expected, row)));
@@ -171,6 +171,19 @@ fn evaluate(query: &AggregateQuery, input: &RecordBatch, rows: &[u32]) -> Result
     let groups = GroupEvaluator::new(query)?;
     let slices = groups.slices(0, rows.count, rows.keys, Vec::new()).collect::<Result<Vec<_>, _>>()?;
     Ok(concat(&slices.iter().map(|slice| &**slice.rows.column(0)).collect::<Vec<_>>()).unwrap())
+}
+
+/// Whether Spark's answer is one of the expression's literals or columns, without some of that number's digits.
+fn has_rounded(spark: &ArrayRef, expression: &str, row: &RecordBatch) -> bool {
+    let DataType::Decimal128(_, scale) = *spark.data_type() else { return false };
+    let literals = expression.split([' ', ',', '(', ')']).map(String::from);
+    let columns = row.columns().iter().filter(|it| it.data_type().is_decimal()).map(|it| text(it, 0));
+    let is_longer = |number: &String| {
+        number.split_once('.').is_some_and(|(_, places)| places.trim_end_matches('0').len() > scale as usize)
+    };
+    let longer = StringArray::from_iter_values(literals.chain(columns).filter(is_longer));
+    let rounded = cast(&longer, spark.data_type()).unwrap();
+    spark.is_valid(0) && (0..rounded.len()).any(|at| text(&rounded, at) == text(spark, 0))
 }
 
 /// Whether Spark overflowed where Tidewater stores the value in a wider type.
