@@ -288,6 +288,10 @@ def a_merge_keeps_the_text_that_its_source_does_not_replace(folder):
             ok(done)
             return rows(cluster, "SELECT v FROM t")[0]
         assert merged("01234", "SW1") == "01234" and merged("01234", "02134") == "01234"
+        (path := folder / "s.csv").write_text("id,v\n1,NA\n2,1.50\n")
+        ok(run(cluster, f"""INSERT INTO t VALUES (2, 'x');
+            MERGE INTO t USING '{path}' s ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = coalesce(s.v, t.v)"""))
+        expect((found := rows(cluster, "SELECT v FROM t ORDER BY id")) == ["01234", "1.50"], f"the table has {found}")
         for old, other in ("01234", "90210"), ("+4712345678", "22334455"), ("2027-01-31 10:00:00", "2027-01-02"):
             expect((found := merged(old, other)) == old, f"{old} became {found}, with {other} in another row of the file")
         (path := folder / "s.csv").write_text("id,v\n1,\n2,7\n")

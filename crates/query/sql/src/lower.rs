@@ -170,7 +170,10 @@ impl<'a> ExprLowerer<'a> {
             return None;
         }
         for field in alternatives.into_iter().filter(|it| has_text(it)) {
-            *field = Expr::Cast(datafusion_expr::Cast::new_from_field(field.clone().into(), to.clone()));
+            let text = Expr::Cast(datafusion_expr::Cast::new_from_field(field.clone().into(), to.clone()));
+            // A marker such as NA is a missing value here, and must not replace the string.
+            *field =
+                Expr::Case(Case::new(None, vec![(field.clone().is_not_null().into(), text.into())], None));
         }
         Some(choice)
     }
