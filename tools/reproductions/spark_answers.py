@@ -286,13 +286,16 @@ def a_list_keeps_its_order_past_tied_rows_and_an_unread_window(folder):
         expect(found == [[3]] * 3, f"the first elements are {found}")
 
 
-@open_bug
+@case
 def a_list_keeps_its_order_past_a_union(folder):
     """`collect_list` keeps the order of `explode` through UNION ALL."""
     query = "SELECT collect_list(e) AS l FROM (SELECT id, explode(array(3, 1, 2)) AS e FROM range(1) {}) WHERE id = 0 GROUP BY id"
     with local_cluster(folder, workers=1) as cluster:
         control(answer(cluster, query.format("")), [[[3, 1, 2]]])
         expect((found := answer(cluster, query.format("UNION ALL SELECT 1, 5"))) == [[[3, 1, 2]]], f"it gave {found}")
+        both = "(SELECT explode(array(3, 1)) AS e UNION ALL SELECT 9 UNION ALL (SELECT id FROM range(3) ORDER BY id DESC))"
+        found = [answer(cluster, f"SELECT {call} AS a FROM {both}") for call in ("collect_list(e)", "first(e)")]
+        expect(found == [[[[3, 1, 9, 2, 1, 0]]], [[3]]], f"it gave {found}")
 
 
 @case

@@ -63,6 +63,8 @@ pub struct Translator<'a> {
     lowered_nodes: usize,
     /// Whether an aggregate of the statement makes a list in [`Rows::sequence`].
     collects_in_sequence: bool,
+    /// Whether one does that, or picks the first or the last row.
+    follows_sequence: bool,
 }
 
 /// What a statement's rows are for, which decides their types.
@@ -170,13 +172,15 @@ impl<'a> Translator<'a> {
             repeated: HashMap::new(),
             lowered_nodes: 0,
             collects_in_sequence: false,
+            follows_sequence: false,
         }
     }
 
     pub fn statement(&mut self, plan: &LogicalPlan, purpose: Purpose) -> Result<Output> {
         self.is_prerequisite = matches!(purpose, Purpose::Prerequisite);
         self.repeated = repeated_aliases(plan)?.map(|alias| (alias, None)).collect();
-        self.collects_in_sequence = ordered::collects_in_sequence(plan)?;
+        self.collects_in_sequence = ordered::follows_sequence(plan, &["first", "last"])?;
+        self.follows_sequence = ordered::follows_sequence(plan, &[])?;
         let Rows { rel, values, order, .. } = self.rows(plan)?;
         let mut definitions = Vec::new();
         let mut declared_types = Vec::new();
@@ -233,7 +237,7 @@ impl<'a> Translator<'a> {
             LogicalPlan::Distinct(Distinct::On(distinct)) => self.distinct_on(distinct),
             LogicalPlan::Union(union) => {
                 let branches = union.inputs.iter().map(|input| self.rows(input)).collect::<Result<_>>()?;
-                self.union(branches)
+                self.union_in_sequence(branches)
             }
             LogicalPlan::Join(join) => self.join(join),
             LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),

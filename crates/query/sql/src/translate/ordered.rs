@@ -193,11 +193,11 @@ impl Translator<'_> {
     }
 }
 
-/// Whether a list or a text is collected in Spark's order of the rows, and in none of its own.
-pub(super) fn collects_in_sequence(plan: &LogicalPlan) -> Result<bool> {
+/// Whether an aggregate other than the `ignored` follows Spark's order of the rows, and none of its own.
+pub(super) fn follows_sequence(plan: &LogicalPlan, ignored: &[&str]) -> Result<bool> {
     let collects = |call: &Expr| {
         matches!(call.clone().unalias(), Expr::AggregateFunction(call)
-            if !matches!(call.func.name(), "first" | "last") && call.params.args.get(2) == Some(&lit(ORDER_OF_INPUT)))
+            if !ignored.contains(&call.func.name()) && call.params.args.get(2) == Some(&lit(ORDER_OF_INPUT)))
     };
     let search = |node: &LogicalPlan| match node {
         LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(collects) => Ok(TreeNodeRecursion::Stop),

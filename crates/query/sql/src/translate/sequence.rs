@@ -1,11 +1,16 @@
 //! The order in which one of Spark's tasks has its rows, after its sorts, windows and generators.
 
+use datafusion_common::Result;
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_expr::{Expr, LogicalPlan, Projection};
+use tidewater_expr::kernels::nested::direction;
 use tidewater_expr::relation::SortColumn;
 
-use super::{Rows, Scope};
+use super::generators::ascending;
+use super::ordered::sort_key;
+use super::{Rows, Scope, Translator, Value};
 use crate::algebra::{ColumnId, Columns, Rel, Renaming, scalars};
+use crate::typed::TypedExpr;
 
 #[derive(Clone, Copy)]
 pub(super) struct SequenceKey {
@@ -44,6 +49,27 @@ impl Rows {
         let mut unread = Columns::new();
         find_unread_windows(&self.rel, &mut needed, &mut unread);
         self.sequence.retain(|it| it.window.is_none_or(|window| !unread.contains(&window)));
+    }
+}
+
+impl Translator<'_> {
+    /// Each branch of UNION ALL has tasks of its own, and keeps its order.
+    pub(super) fn union_in_sequence(&mut self, mut branches: Vec<Rows>) -> Result<Rows> {
+        if !self.follows_sequence || branches.iter().all(|it| it.order_in_spark().is_empty()) {
+            return self.union(branches);
+        }
+        for (number, branch) in (0_i64..).zip(&mut branches) {
+            let mut keys = vec![(TypedExpr::constant(number)?, direction(false, false))];
+            for SequenceKey { key, .. } in branch.order_in_spark() {
+                let value = TypedExpr::column(key.column, self.plan.data_type(key.column));
+                keys.push((value, direction(key.descending, key.nulls_first)));
+            }
+            branch.values.push(Value { typed: sort_key(keys)?, name: "place in the union".into() });
+        }
+        let mut rows = self.union(branches)?;
+        let place = rows.values.pop().expect("it was added");
+        rows.sequence = vec![ascending(self.define(&mut rows.rel, &place)).into()];
+        Ok(rows)
     }
 }
 
