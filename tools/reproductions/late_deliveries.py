@@ -9,7 +9,7 @@ import subprocess
 from fixtures.changing import said
 from fixtures.retrying import BY_DAY, PLAIN_BY_DAY, killed_at, rows, run
 from fixtures.services import s3
-from harness import case, expect, local_cluster, main, ok, open_bug, options, released, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
 from output import stopped_at
 
 FORMATS = "parquet", "delta"
@@ -483,19 +483,25 @@ def a_replacement_whose_table_is_missing_for_now_exits_with_4(folder):
         ok(run(folder, *night))
 
 
-@open_bug
+@case
 def a_request_publishes_once_to_a_second_output(folder):
-    """A retry with another --output does not fill that again after it was removed.
+    """A retry with another --output does not fill that again after it was removed. The request's own output can still be written.
 
     Bug: 2724
     """
     with local_cluster(folder, workers=1) as cluster:
-        request = "SELECT 1 AS n", *cluster, "--request-id", "night"
-        assert killed_at(folder, "fsync", 1, *request, "--output", folder / "first")
-        ok(run(folder, *request, "--output", folder / "second"))
-        shutil.rmtree(folder / "second")
-        done = run(folder, *request, "--output", folder / "second")
-        expect(not (folder / "second").exists(), said(done))
+        for kind in FORMATS:
+            request = "SELECT 1 AS n", *cluster, "--request-id", kind, "--output-format", kind, "--output"
+            first, second, third = (folder / f"{kind}-{number}" for number in range(3))
+            assert killed_at(folder, "fsync", 1, *request, first)
+            for _ in range(2):
+                ok(run(folder, *request, second))
+            shutil.rmtree(second)
+            done = run(folder, *request, second)
+            expect(done.returncode == 4 and not list(second.rglob("*.parquet")), f"{kind}: {said(done)}")
+            for out in third, first:
+                ok(run(folder, *request, out))
+                assert rows(folder, f"SELECT n FROM '{out}'") == ["1"]
 
 
 if __name__ == "__main__":

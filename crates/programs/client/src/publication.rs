@@ -89,6 +89,12 @@ impl PublicationRecord {
         self.0.lock().claim = Some(claim);
     }
 
+    /// Returns a record that only holds the [claim of a copy](RequestClaim::of_copy).
+    pub(crate) fn of_copy(&self, destination: u64) -> Self {
+        let claim = self.0.lock().claim.as_ref().and_then(|it| it.of_copy(destination));
+        Self(Arc::new(Mutex::new(Record { claim, ..Record::default() })))
+    }
+
     pub(crate) fn has_claim(&self) -> bool {
         self.0.lock().claim.is_some()
     }

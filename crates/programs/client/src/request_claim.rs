@@ -10,6 +10,7 @@ use tidewater_control::protocol::{
 use tidewater_types::JobId;
 use tidewater_types::format::FormatVersion;
 
+use crate::JobIdentity;
 use crate::error::{Error, Result, unexpected_reply};
 use crate::leader::LeaderClient;
 
@@ -34,6 +35,13 @@ pub(crate) struct RequestClaim {
 impl RequestClaim {
     pub async fn recorded(&self) -> Result<Option<RequestRecord>> {
         self.record_after(ClientRequest::RequestState(self.id)).await
+    }
+
+    /// A request's record has room for one write. So its copy to another output has a record of its own, under an id that is
+    /// derived from both. A job without a request id has none.
+    pub fn of_copy(&self, destination: u64) -> Option<Self> {
+        let id = JobIdentity::new(Some(&format!("\0copy of {} to {destination:016x}", self.id))).id;
+        self.has_request_id.then(|| Self { id, ..self.clone() })
     }
 
     pub async fn ask_to_publish(&self, staged: &[u8], replaces: Option<&[u8]>) -> Result<Permission> {

@@ -27,7 +27,7 @@ pub(super) struct Ticket {
 pub(super) struct Permit {
     record: PublicationRecord,
     destination: u64,
-    /// Whether the request's own output is another. A copy needs no ticket.
+    /// Whether the request's own output is another. A copy has no ticket, and is recorded once it has been published.
     is_copy: bool,
     is_granted: bool,
     has_taken_over: bool,
@@ -94,13 +94,16 @@ impl Permit {
             }
             (replaced, self.has_taken_over) = (Some(earlier), true);
         }
+        if self.record.of_copy(self.destination).recorded()?.is_some() {
+            return Err(published_before(output));
+        }
         self.record.ask_to_copy()
     }
 
     /// Runs the step that obtains the permit and publishes. It returns [`Error::Failed`] only if it has changed nothing.
     pub fn publish(mut self, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let outcome = self.record.clone().publish(|| step(&mut self));
-        // In both cases, the output has shown another attempt's receipt.
+        // In both cases, the output has shown another attempt's receipt, or this attempt has written a copy.
         if matches!((&outcome, self.is_granted), (Ok(()), false) | (Err(Error::AlreadyPublished(_)), true)) {
             self.confirm();
         }
@@ -109,9 +112,10 @@ impl Permit {
 
     /// Tells the cluster that the output has the request's receipt. If that fails, the next retry does it.
     pub fn confirm(&self) {
-        let is_unconfirmed =
-            |it: RequestRecord| it.phase == RequestPhase::Publishing && self.ticket_in(&it).is_some();
-        if self.is_recorded() && self.record.recorded().is_ok_and(|it| it.is_some_and(is_unconfirmed)) {
+        let Ok(Some(record)) = self.record.recorded() else { return };
+        if self.ticket_in(&record).is_none() {
+            _ = self.record.of_copy(self.destination).confirm();
+        } else if record.phase == RequestPhase::Publishing {
             _ = self.record.confirm();
         }
     }
