@@ -16,3 +16,5 @@ files since: that may be a correction, but it looks like the damage that the ret
 **Test.** `no_write_finishes_a_replacement_over_a_correction_by_hand` in `tools/reproductions/overwrites.py`.
 
 **Cost.** One more empty folder in the record for each partition. Copying a half-replaced folder, or `touch` of a large old file, now makes it need a new request id.
+
+What is left has an expected failure in `tools/reproductions/retry_limits.py`.

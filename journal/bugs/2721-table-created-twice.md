@@ -15,3 +15,5 @@ creation that was killed before its commit. So does one whose Iceberg table anot
 **Test.** `a_retry_does_not_create_its_removed_table_again` in `tools/reproductions/records.py`.
 
 **Cost.** Such a retry makes one more listing and one more entry in the log.
+
+What is left has an expected failure in `tools/reproductions/retry_limits.py`.

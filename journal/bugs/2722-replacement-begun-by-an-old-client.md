@@ -8,3 +8,5 @@ Bug 2722, found by an independent model tester of request records and late deliv
 
 **Not fixed.** Without a baseline only labels and file times are left, which [lost rows](../late-deliveries.md). So the refusal stays. The message names the release, and the guide says
 to let those requests finish first. `tools/reproductions/late_deliveries.py` runs both releases' clients.
+
+What is left has an expected failure in `tools/reproductions/retry_limits.py`.

@@ -15,3 +15,5 @@ receipt. We first thought that this needed a list of tickets in the record, and 
 **Test.** `a_request_publishes_once_to_a_second_output` in `tools/reproductions/late_deliveries.py`.
 
 **Cost.** A copy takes three more reads of the leader, one more entry in the log, and a place among the remembered request ids.
+
+What is left has an expected failure in `tools/reproductions/retry_limits.py`.

@@ -13,3 +13,5 @@ Bug 2727, found by an independent model tester of request records and late deliv
 **Test.** `a_commit_whose_table_is_moved_just_after_it_is_not_called_unmade` in `tools/reproductions/late_deliveries.py`.
 
 **Cost.** A table that is removed just before the link also gives exit code 4.
+
+What is left has an expected failure in `tools/reproductions/retry_limits.py`.
