@@ -417,7 +417,7 @@ pub fn digits_as_ids(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
 }
 
 /// Casts values that are compared with each other to their common type. That may round decimals: see
-/// [`would_round`](crate::decimal_comparison::would_round).
+/// [`would_round`].
 pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let prepare = |value: TypedExpr| match value.storage {
         DataType::Interval(_) => value.through(kernels::INTERVAL_LENGTH),
