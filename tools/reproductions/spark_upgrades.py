@@ -64,5 +64,18 @@ def a_new_csv_table_follows_spark_before_finalize(folder):
         expect(done.returncode == 3 and "finalize" in done.stderr, f"exit code {done.returncode}: {done.stdout}")
 
 
+@open_bug
+def a_view_of_a_path_that_0_4_0_made_follows_spark(folder):
+    """A view of parquet.`path` that 0.4.0 made leaves out a subfolder after the upgrade, as Spark does, or is refused."""
+    lay_out(folder)
+    view = f"CREATE VIEW NAME AS SELECT * FROM parquet.`{folder}/a`"
+    with local_cluster(folder, workers=1, binary=released("0.4.0")) as cluster:
+        ok(spark(cluster, view.replace("NAME", "old"), binary=released("0.4.0")))
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("cluster", "finalize", *cluster))
+        control(answer(cluster, view.replace("NAME", "new") + "; SELECT sum(n) FROM new"), [[1]])
+        expect((found := answer(cluster, "SELECT sum(n) FROM old")) in (None, [[1]]), f"it gave {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -321,5 +321,15 @@ def a_stored_quotient_can_be_coalesced_with_zero(folder):
         expect(found == wanted, f"it gave {found}, and not {wanted}")
 
 
+@open_bug
+def a_stored_quotient_can_be_coalesced_with_a_whole_column(folder):
+    """`coalesce(share, n)` works for a quotient that a table has stored, beside a BIGINT."""
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(cluster, """CREATE TABLE sales (price DECIMAL(7, 2), n BIGINT); INSERT INTO sales VALUES (10, 1), (20, 3);
+            CREATE TABLE stored AS SELECT n, price / sum(price * n) OVER () AS share FROM sales"""))
+        done = run(cluster, "SELECT coalesce(share, n) FROM stored")
+        expect(done.returncode == 0, done.stderr[-200:])
+
+
 if __name__ == "__main__":
     main()
