@@ -10,4 +10,4 @@ Bug 2781. It was found by an independent model tester of the Spark dialect, duri
 
 **Test.** `a_folders_table_that_0_4_0_declared_follows_spark` in `spark_upgrades.py`.
 
-**Cost.** A table that the default dialect declared with those options is also read by Spark's rules in the Spark dialect.
+**Cost.** See bug 2841. A table that the default dialect of 0.4.0 declared with those options is also read by Spark's rules in the Spark dialect.

@@ -77,5 +77,14 @@ def a_view_of_a_path_that_0_4_0_made_follows_spark(folder):
         expect((found := answer(cluster, "SELECT sum(n) FROM old")) in (None, [[1]]), f"it gave {found}")
 
 
+@case
+def a_new_table_of_the_default_dialect_keeps_its_rules(folder):
+    """A table whose options are those that 0.4.0 wrote for Spark has the same rows in both dialects, if it is new."""
+    lay_out(folder)
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("run", f"CREATE TABLE t LOCATION '{folder}/a#format=parquet&schema=n:BIGINT'", *cluster))
+        expect((found := answer(cluster, "SELECT sum(n) FROM t")) == [[2]], f"it gave {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -331,5 +331,29 @@ def a_stored_quotient_can_be_coalesced_with_a_whole_column(folder):
         expect(done.returncode == 0, done.stderr[-200:])
 
 
+def check_keeps_code(folder, *statements):
+    (path := folder / "s.csv").write_text("id,v\n1,\n2,90210\n")
+    with local_cluster(folder, workers=1) as cluster:
+        for statement in statements:
+            ok(run(cluster, "CREATE OR REPLACE TABLE t AS SELECT 1 AS id, '01234' AS v"))
+            done = run(cluster, statement.format(path))
+            assert done.returncode == 0 or "types=" in done.stderr, done.stderr
+            expect((found := column(cluster, "SELECT v FROM t WHERE id = 1")) == ["01234"], f"{statement} left {found}")
+
+
+@case
+def a_string_is_not_printed_again_from_a_files_type(folder):
+    """A function or a cast around `coalesce(s.v, t.v)` keeps the table's `01234`, or is refused."""
+    merge = "MERGE INTO t USING '{}' s ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = "
+    forms = ["trim(X)", "upper(X)", "X || ''", "CAST(X AS STRING)"]
+    check_keeps_code(folder, *(merge + it.replace("X", "coalesce(s.v, t.v)") for it in forms))
+
+
+@open_bug
+def except_keeps_the_tables_text_beside_a_files_numbers(folder):
+    """The rows that EXCEPT leaves keep their `01234`, or the statement is refused."""
+    check_keeps_code(folder, "INSERT OVERWRITE t SELECT id, v FROM t EXCEPT SELECT id, v FROM '{}'")
+
+
 if __name__ == "__main__":
     main()

@@ -263,7 +263,13 @@ impl Tracer<'_> {
                 self.note(Note::Cast, subject, to.clone());
             }
             Note::Parsed => self.record(&subject.leaves, Parsed),
-            Note::Inspected => self.record(&subject.leaves, Inspected),
+            Note::Inspected => {
+                self.record(&subject.leaves, Inspected);
+                self.record(
+                    subject.leaves.iter().filter(|it| it.contains(&Origin::CoercedText)),
+                    StoredAsText,
+                );
+            }
             Note::ReadAsDate => self.record(&subject.leaves, ReadAsDate),
             Note::CutToDay => self.record(&subject.leaves, CutToDay),
             Note::Code | Note::Tie => {}
@@ -331,6 +337,9 @@ impl Tracer<'_> {
             if from != to && !(from.is_string() && to.is_string()) {
                 self.record([origins], if to.is_string() { Printed } else { Converted });
                 self.record(to.is_floating().then_some(origins), Floated);
+                // A string that has become a number and is printed again has lost its spelling, wherever it goes.
+                let is_respelled = to.is_string() && origins.contains(&Origin::CoercedText);
+                self.record(is_respelled.then_some(origins), StoredAsText);
                 self.roundings += usize::from(to.is_floating() && is_long(from));
             }
             if is_paired && (from.is_string() || !to.is_string()) {

@@ -113,15 +113,36 @@ pub struct Insert {
     pub refusal: Option<String>,
 }
 
-/// The path by which this statement reads a remembered table. The catalog may have a table that the Spark dialect declared without
-/// naming its rules: that has its format first, and its columns.
+/// How the options begin of a table that the Spark dialect has declared without naming its rules.
+const UNMARKED_OPTIONS: [&str; 3] = [
+    "format=parquet&schema=",
+    "format=json&schema=",
+    "format=csv&header=false&totals=keep&empty_rows=keep&delimiter=",
+];
+
+fn is_unmarked(path: &str) -> bool {
+    let is_own = |option: &str| ["partitions=", "overwrite="].iter().any(|it| option.starts_with(it));
+    path.split_once('#').is_some_and(|(_, options)| {
+        UNMARKED_OPTIONS.iter().any(|it| options.starts_with(it))
+            && !options.contains("&rules=")
+            && options.split_once("&schema=").is_some_and(|(_, rest)| rest.split('&').skip(1).all(is_own))
+    })
+}
+
+/// The path by which this statement reads a remembered table.
 pub fn with_rules_of(statement: &str, path: &str) -> String {
-    let lacks_rules = path.split_once('#').is_some_and(|(_, options)| {
-        options.starts_with("format=") && options.contains("&schema=") && !options.contains("&rules=")
-    });
-    match lacks_rules && Dialect::of_statement(statement).is_spark() {
+    match is_unmarked(path) && Dialect::of_statement(statement).is_spark() {
         true => format!("{path}&rules=spark"),
         false => path.into(),
+    }
+}
+
+/// The path that a new table remembers. Its format goes last if [`with_rules_of`] would take it for a table of Spark's.
+pub fn unambiguous(path: &str) -> String {
+    let parts = path.split_once('#').and_then(|(folder, options)| Some((folder, options.split_once('&')?)));
+    match parts.filter(|_| is_unmarked(path)) {
+        Some((folder, (format, others))) => format!("{folder}#{others}&{format}"),
+        None => path.into(),
     }
 }
 

@@ -32,6 +32,7 @@ pub(crate) mod view_columns;
 pub(crate) use self::accepted::check_syntax;
 pub use self::dialect::with_time_zone;
 pub(crate) use self::dialect::{Dialect, IN_DIALECT, QUERY_MARK, time_zone_of_view};
+pub(crate) use self::folders::unambiguous;
 pub use self::folders::{
     Compression, CsvFormat, CsvSource, Export, PartitionValue, Replaced, TextFormat, with_rules_of,
 };
