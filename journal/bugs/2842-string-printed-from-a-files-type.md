@@ -6,8 +6,8 @@ Bug 2842. It was found by an independent model tester of the fix of bug 2811, du
 
 **Cause.** The refusal needed the store itself to print the value.
 
-**Fix.** A value that may be a converted string needs `types` wherever it is printed. **EXCEPT is still open:** its result is traced only to its left input. A new table from a union takes the common type, as any union does.
+**Fix.** A value that may be a converted string needs `types` wherever it is printed. The result of EXCEPT is traced only to its left input, so storing a converted string as text also counts against every column that met one. A new table from a union takes the common type, as any union does.
 
-**Test.** `a_string_is_not_printed_again_from_a_files_type` in `storing.py`. `except_keeps_the_tables_text_beside_a_files_numbers` is an expected failure.
+**Test.** `a_string_is_not_printed_again_from_a_files_type` and `except_keeps_the_tables_text_beside_a_files_numbers` in `storing.py`.
 
 **Cost.** A SELECT that prints such a value is refused too.

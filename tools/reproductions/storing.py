@@ -349,7 +349,7 @@ def a_string_is_not_printed_again_from_a_files_type(folder):
     check_keeps_code(folder, *(merge + it.replace("X", "coalesce(s.v, t.v)") for it in forms))
 
 
-@open_bug
+@case
 def except_keeps_the_tables_text_beside_a_files_numbers(folder):
     """The rows that EXCEPT leaves keep their `01234`, or the statement is refused."""
     check_keeps_code(folder, "INSERT OVERWRITE t SELECT id, v FROM t EXCEPT SELECT id, v FROM '{}'")

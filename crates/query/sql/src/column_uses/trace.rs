@@ -39,12 +39,25 @@ const PERCENTILE: &str = "percentile";
 pub fn add_uses(plan: &Plan, output: &Output, tables: &mut [ColumnUses]) -> usize {
     let operators = Vec::from_iter(plan.subplans.iter().chain([&output.rel]).flat_map(Rel::operators));
     let sources = operators.iter().flat_map(|operator| sources_in(operator)).collect();
-    let mut tracer = Tracer { plan, sources, traced: HashMap::new(), tables, roundings: 0 };
+    let mut tracer = Tracer {
+        plan,
+        sources,
+        traced: HashMap::new(),
+        tables,
+        roundings: 0,
+        beside_text: Origins::new(),
+        stores_converted_text: false,
+    };
     operators.iter().for_each(|operator| tracer.operator(operator));
     tracer.keys(&[], &output.order);
     for &column in &output.columns {
         let value = tracer.column(column);
         tracer.record(&value.leaves, Returned);
+    }
+    // EXCEPT gives only its left input's values, but in the type of both.
+    if tracer.stores_converted_text {
+        let beside_text = std::mem::take(&mut tracer.beside_text);
+        tracer.record([&beside_text], StoredAsText);
     }
     tracer.roundings
 }
@@ -136,6 +149,10 @@ struct Tracer<'a> {
     traced: HashMap<ColumnId, Traced>,
     tables: &'a mut [ColumnUses],
     roundings: usize,
+    /// The leaves that have met a converted string.
+    beside_text: Origins,
+    /// Whether a column of text gets a string that has been converted, and is printed again.
+    stores_converted_text: bool,
 }
 
 impl Tracer<'_> {
@@ -259,7 +276,9 @@ impl Tracer<'_> {
             Note::Stored => {
                 let casts = leaves(&subject.data_type).into_iter().zip(leaves(&to)).zip(&subject.leaves);
                 let printed = casts.filter(|((from, to), _)| to.is_string() && !from.is_string());
-                self.record(printed.map(|it| it.1), StoredAsText);
+                let printed = Vec::from_iter(printed.map(|it| it.1));
+                self.stores_converted_text |= printed.iter().any(|it| it.contains(&Origin::CoercedText));
+                self.record(printed, StoredAsText);
                 self.note(Note::Cast, subject, to.clone());
             }
             Note::Parsed => self.record(&subject.leaves, Parsed),
@@ -368,7 +387,9 @@ impl Tracer<'_> {
                 }
             }
         }
-        self.record(result.leaves.iter().filter(|it| it.contains(&Origin::CoercedText)), BesideText);
+        let converted = || result.leaves.iter().filter(|it| it.contains(&Origin::CoercedText));
+        self.beside_text.extend(converted().flatten().cloned());
+        self.record(converted(), BesideText);
         result
     }
 }
