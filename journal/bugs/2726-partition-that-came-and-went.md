@@ -13,6 +13,6 @@ smaller, but any other new day would then refuse the backfill of a deleted one. 
 
 **Test.** `a_late_delivery_does_not_refill_a_partition_that_has_come_and_gone` in `tools/reproductions/late_deliveries.py`.
 
-**Cost.** 2 KiB in the plan of a replacement, and in its record while that is open. Other new partitions can set a partition's last bit by chance, and so refuse its retry.
+**Cost.** 2 KiB in the plan of a replacement, and in its record while that is open. Other new partitions can set a partition's last bit by chance, and so refuse its retry. That proved common, and became [bug 2840](2840-other-days-refused-a-retry.md).
 
 What is left has an expected failure in `tools/reproductions/retry_limits.py`.

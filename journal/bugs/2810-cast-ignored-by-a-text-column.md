@@ -6,7 +6,7 @@ Bug 2810. It was found by an independent model tester of storing, during the wor
 
 **Cause.** A conversion to the inferred type lowers to the bare column, and a column's text was found by its id alone.
 
-**Fix.** A value remembers that it went through a cast or a function, also in subqueries and in a MERGE's source, and then has no text. A unary plus is dropped before that, so it still counts as the column.
+**Fix.** A value remembers that it went through a cast or a function, also in subqueries and in a MERGE's source, and then has no text. A unary plus is dropped before that, so it may still count as the column. A plain `INSERT … SELECT +v` of fractions is refused.
 
 **Test.** `a_column_of_text_stores_the_result_of_a_written_cast` in `storing.py`.
 

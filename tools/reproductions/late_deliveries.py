@@ -504,5 +504,41 @@ def a_request_publishes_once_to_a_second_output(folder):
                 assert rows(folder, f"SELECT n FROM '{out}'") == ["1"]
 
 
+@case
+def a_retry_writes_its_day_although_other_days_have_come(folder):
+    """Each day has 300 partitions, so some of them share their bits in the set of past partitions.
+
+    Bug: 2840
+    """
+    def days(first, end):
+        return f"SELECT d.range AS day, p.range AS depot, 1 AS n FROM range({first}, {end}) d, range(300) p"
+
+    with local_cluster(folder, workers=1, memory="128MiB") as cluster:
+        flags = "--output", folder / "out", *PLAIN_BY_DAY, "--partition-by=depot", *cluster
+        ok(run(folder, days(0, 4), *flags))
+        assert killed_at(folder, "fsync", 1, days(4, 5), *flags, "--request-id=night")
+        ok(run(folder, days(5, 6), *flags))
+        done = run(folder, days(4, 5), *flags, "--request-id=night")
+        expect(done.returncode == 0 and len(list(folder.glob("out/day=4/depot=*"))) == 300, said(done))
+
+
+@case
+def job_wait_does_not_write_a_removed_copy_again(folder):
+    """A request publishes only once to a second output, whether `run` or `job wait` writes it or repeats it.
+
+    Bug: 2843
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        ways = {"run": ("run", "SELECT 1 AS n"), "wait": ("job", "wait")}
+        ok(tidewater(*ways["run"], "--request-id=night", "--output", folder / "own", *cluster))
+        for first in ways:
+            for second in ways:
+                flags = "--request-id=night", "--output", (out := folder / f"{first}-{second}"), *cluster
+                ok(tidewater(*ways[first], *flags))
+                shutil.rmtree(out)
+                done = tidewater(*ways[second], *flags)
+                expect(done.returncode == 4 and not out.exists(), f"{out.name}: {said(done)}")
+
+
 if __name__ == "__main__":
     main()

@@ -86,5 +86,19 @@ def a_new_table_of_the_default_dialect_keeps_its_rules(folder):
         expect((found := answer(cluster, "SELECT sum(n) FROM t")) == [[2]], f"it gave {found}")
 
 
+@open_bug
+def a_table_of_the_default_dialect_of_0_4_0_keeps_its_rules(folder):
+    """Its options happen to be those that 0.4.0 wrote for Spark.
+
+    Bug: 2841
+    """
+    lay_out(folder)
+    with local_cluster(folder, workers=1, binary=released("0.4.0")) as cluster:
+        ok(tidewater("run", f"CREATE TABLE t LOCATION '{folder}/a#format=parquet&schema=n:BIGINT'", *cluster, binary=released("0.4.0")))
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("cluster", "finalize", *cluster))
+        expect((found := answer(cluster, "SELECT sum(n) FROM t")) in (None, [[2]]), f"it gave {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -355,5 +355,18 @@ def except_keeps_the_tables_text_beside_a_files_numbers(folder):
     check_keeps_code(folder, "INSERT OVERWRITE t SELECT id, v FROM t EXCEPT SELECT id, v FROM '{}'")
 
 
+@open_bug
+def a_table_that_is_made_again_from_a_union_keeps_its_codes(folder):
+    """A file's whole numbers do not turn the table's strings into numbers.
+
+    Bug: 2842
+    """
+    (folder / "s.csv").write_text("v\n90210\n")
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(cluster, "CREATE TABLE t AS SELECT '01234' AS v"))
+        run(cluster, f"CREATE OR REPLACE TABLE t AS SELECT v FROM t UNION ALL SELECT v FROM '{folder}/s.csv'")
+        expect("01234" in (found := column(cluster, "SELECT v FROM t")), f"it has {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -205,7 +205,8 @@ impl Attempt {
         if self.confirm_by_receipt().await? {
             return Ok(());
         }
-        if self.at_destination(|it| it.generation > 0) {
+        let was_allowed = self.state().await.record.is_some_and(|it| it.phase != RequestPhase::Open);
+        if was_allowed && self.at_destination(|it| it.generation > 0) {
             self.at_destination(|it| it.is_given_up = true);
             self.count("retries refused after a rollback");
         }
@@ -214,7 +215,7 @@ impl Attempt {
 
     /// Stands for whatever the client does before a step. A kill there is counted under this name.
     async fn work(&self, kill: &'static str) -> Result<(), Stop> {
-        self.sim.sleep_ms(if self.sim.chance(0.1) { 0..8000 } else { 0..100 }).await;
+        self.sim.sleep_ms(if self.sim.chance(0.2) { 0..8000 } else { 0..100 }).await;
         let draw = self.sim.world().random.random_range(0..20);
         match draw {
             0 | 1 => {

@@ -175,6 +175,13 @@ impl Client {
         self.record.require(self.claim_of(id, own));
     }
 
+    /// Does so for a client that only follows the job, and so has not given its request id, if it has one.
+    pub async fn require_claim_for_followed_export(&self, id: JobId, own: &StatementTracker) -> Result<()> {
+        let has_request_id = self.statement(id).await?.is_some_and(|it| it.claim.is_some());
+        self.record.require(RequestClaim { has_request_id, ..self.claim_of(id, own) });
+        Ok(())
+    }
+
     /// See [`RequestState::record`].
     pub async fn request_record(&self, id: JobId) -> Result<Option<RequestRecord>> {
         Ok(self.request_state(id).await?.record)

@@ -20,7 +20,8 @@ use tidewater_memory::WorkerBudget;
 use tidewater_planner::{PlanOverrides, PlanRequest};
 use tidewater_sql::{PlanningCatalog, StatementPlan, TableInfo};
 use tidewater_types::{
-    ByteCount, InputFormat, JobPlan, Member, OutputDestination, Partitioning, TaskError, TaskStats, WorkerId,
+    ByteCount, ColumnUses, InputFormat, JobPlan, Member, OutputDestination, Partitioning, TaskError,
+    TaskStats, WorkerId,
 };
 
 const MEMORY_CAP: ByteCount = ByteCount::mib(64);
@@ -49,7 +50,10 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
             .unwrap();
     }
     let open = |name: &str| {
-        resolve_table(folder.join(format!("{name}.csv#empty_rows=keep")).to_str().unwrap()).unwrap()
+        let path = folder.join(format!("{name}.csv#empty_rows=keep"));
+        let mut table = resolve_table(path.to_str().unwrap()).unwrap();
+        table.settle_doubts(&ColumnUses::of_copy(&["k".into(), "v".into()]));
+        table
     };
     plan_over(sql, open, Arc::new(PathOpener), overrides)
 }

@@ -10,7 +10,7 @@ use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Field, Int64Type, TimeUnit};
 use serde_json::json;
 use tidewater_datasource::{PathOpener, build_input, cast_to_schema, resolve_table, scan, scan_file};
-use tidewater_types::{ByteCount, InputFile, InputSplits};
+use tidewater_types::{ByteCount, ColumnUses, InputFile, InputSplits};
 
 use crate::csv::check_table;
 use crate::tables::{numbers, write};
@@ -316,6 +316,7 @@ fn a_column_with_a_dot_in_its_name_is_not_taken_for_a_field() {
     let read = |path: &str, name: &str| {
         let mut table = resolve_table(at(path).to_str().unwrap()).unwrap();
         table.schema = Arc::new(table.schema.project(&[table.schema.index_of(name).unwrap()]).unwrap());
+        table.settle_doubts(&ColumnUses::of_copy(&[name.into()]));
         table.check_columns(&table.schema, &PathOpener).map_err(|failure| failure.message)?;
         let scan = |file: InputFile| scan_file(&table, file, MEMORY, Arc::new(PathOpener));
         table.files.iter().flat_map(scan).try_for_each(|batch| batch.map(drop).map_err(|it| it.to_string()))

@@ -221,7 +221,7 @@ async fn deliver(
 ) -> Result<()> {
     let delivering = async {
         if monitor.has_output() {
-            client.require_claim_for_export(id, tracker);
+            client.require_claim_for_followed_export(id, tracker).await?;
         }
         monitor.deliver(client, interrupts).await
     };

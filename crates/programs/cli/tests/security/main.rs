@@ -107,7 +107,8 @@ impl RawClient {
 
     fn plan(&mut self, sql: &str, path: &str, overrides: PlanOverrides) -> JobPlan {
         let workers: Vec<_> = self.cluster().workers.into_iter().map(|worker| worker.member).collect();
-        let source = resolve_table(path).unwrap();
+        let mut source = resolve_table(path).unwrap();
+        source.settle_doubts(&Default::default());
         let query = tidewater_sql::plan(sql, &source.schema).unwrap().plan;
         let (destination, open) = (OutputDestination::new(None, 2), std::sync::Arc::new(PathOpener));
         let request = tidewater_planner::PlanRequest {
