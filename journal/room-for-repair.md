@@ -14,6 +14,10 @@ An urgent copy, and one for a drain, may take all the room as before. Any other 
 | A quarter, but only if the absent replicas need over a third of all room | Both cases of the bug passed. That one death was still rationed, and kept two replicas |
 | **The same, from half of all room** | Chosen |
 
+The case of the paused third then failed about once in three runs. The first guess was that relieved stand-ins still had their copies, and that repair made second ones elsewhere. Choosing the same workers again
+changed nothing, so that was removed. A log of the sums showed the cause: for 2 s, the suspected workers' own room counted as free, so nothing was rationed. It is now left out. One run in four still overshot, because
+workers that return and go again are not all missed in the same pass. So a ration now lasts while anything stands in.
+
 The ration ends when the absent workers are given up. Workers that share a disk share its count.
 
 ## Undoing a copy

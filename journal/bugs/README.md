@@ -1169,6 +1169,8 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2414 | [A reply to DeleteObjects aborted a worker](2414-a-reply-to-a-deletion-aborted-a-worker.md) |
 | 2415 | [An empty token never ended a listing](2415-an-empty-token-never-ended-a-listing.md) |
 | 2416 | [The deletion of a throttled key was not repeated](2416-a-throttled-key-was-not-deleted-again.md) |
+| 2418 | [The simulator emptied the disks of half of the voters](2418-the-simulator-emptied-half-of-the-voters.md) |
+| 2419 | [Jobs shared the slots while the fleet restarted in turn, and none ended](2419-jobs-shared-the-slots-and-none-ended.md) |
 | 2450 | [The example pipeline could erase every scan](2450-erasure-of-every-scan.md) |
 | 2451 | [A number was stored as a timestamp](2451-number-stored-as-a-timestamp.md) |
 | 2452 | [The codes 100 and 1E2 were one number](2452-codes-with-an-e.md) |
@@ -1206,9 +1208,43 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2700 | [A holder that returned with a failing disk could not be drained](2700-a-returned-holder-could-not-be-drained.md) |
 | 2701 | [An endpoint seemed to name two buckets](2701-an-endpoint-named-two-buckets.md) |
 | 2703 | [A store that answered only its checks held readers for ever](2703-a-store-that-answered-only-its-checks.md) |
+| 2720 | [A killed replacement was finished over a later correction](2720-replacement-finished-over-a-correction.md) |
+| 2721 | [A retry created a removed table again](2721-table-created-twice.md) |
+| 2722 | [A new client cannot finish a replacement that a client of 0.4.0 began](2722-replacement-begun-by-an-old-client.md) |
+| 2723 | [An overwrite took a relative link for another writer's change](2723-relative-link-taken-for-a-change.md) |
+| 2724 | [A second output was written again once it was removed](2724-second-output-written-again.md) |
+| 2725 | [A killed replacement of a folder inside the table undid a later one](2725-replacement-of-a-folder-inside-the-table.md) |
+| 2726 | [A retry brought back a partition that had come and gone](2726-partition-that-came-and-went.md) |
+| 2727 | [A commit was called unmade because its table was moved](2727-table-moved-just-after-a-commit.md) |
+| 2728 | [A replacement exited with 2 for causes that can pass](2728-missing-table-exits-with-2.md) |
+| 2730 | [A cluster that was not finalized dropped Spark's rules for text](2730-spark-rules-dropped-before-finalize.md) |
+| 2750 | [VACUUM and retries misread an Iceberg folder whose old metadata is pruned](2750-second-entries-and-pruned-metadata.md) |
+| 2753 | [VACUUM could not erase rows once the Delta log had been cleaned](2753-erasure-after-a-log-clean-up.md) |
+| 2754 | [A lake table dropped a user's view of the same name](2754-dbt-dropped-a-users-view.md) |
+| 2755 | [A retried CREATE TABLE IF NOT EXISTS brought a dropped table back](2755-idle-creation-brings-a-table-back.md) |
+| 2756 | [A list of erasures was passed over](2756-a-list-of-erasures-was-passed-over.md) |
+| 2757 | [A misspelled `UNDONE_STEPS` meant none](2757-a-misspelled-step-meant-none.md) |
+| 2758 | [Faults in the new VACUUM, DROP and REPLACE](2758-faults-of-the-new-vacuum.md) |
+| 2760 | [`dbt.datediff` counted an hour too many from a local time to an instant](2760-datediff-from-a-local-time-to-an-instant.md) |
+| 2780 | [Two hyphens in a variable cut a SET short](2780-hyphens-in-a-variable.md) |
+| 2781 | [Folders that 0.4.0 declared were not read by Spark's rules](2781-old-folder-tables-kept-old-rules.md) |
+| 2784 | [After two windows, a list had the order of the wrong one](2784-order-after-two-windows.md) |
+| 2785 | [A declared column took its value from the table's LOCATION](2785-value-from-a-location.md) |
+| 2786 | [A window undid the order of a generator or a sort](2786-order-past-windows.md) |
+| 2787 | [A lasting view's NULL became an integer](2787-null-of-a-lasting-view.md) |
+| 2788 | [A member of an enumeration gave a variable its name](2788-enumeration-as-a-variable.md) |
+| 2810 | [A column of text ignored a written cast](2810-cast-ignored-by-a-text-column.md) |
+| 2811 | [An upsert converted the table's own text](2811-upsert-converted-the-tables-text.md) |
+| 2812 | [A join fails if its left key overflows and the right one could](2812-one-join-key-overflows.md) |
+| 2813 | [`coalesce(share, 0)` failed for a stored quotient](2813-stored-quotient-beside-zero.md) |
+| 2840 | [Other new days refused the retry of a day that nobody had touched](2840-other-days-refused-a-retry.md) |
+| 2841 | [A table of the default dialect was taken for one of Spark's](2841-default-table-taken-for-sparks.md) |
+| 2842 | [A table's string was printed again from a file's type](2842-string-printed-from-a-files-type.md) |
+| 2843 | [`job wait` wrote a removed copy again](2843-job-wait-wrote-a-removed-copy-again.md) |
 |  | [In the Spark dialect, a model could not change between a table and a view](dbt-macros-in-the-spark-dialect.md) |
 |  | [A model that changed between a view and a lake table left stale rows behind](dbt-relation-left-behind.md) |
 |  | [Snapshots mishandled dates and local times](dbt-snapshot-times.md) |
+|  | [The stand-in for the next release stopped its leader](greeting-before-the-leader-is-finalized.md) |
 |  | [Two join keys that both overflowed did not match](join-keys-that-both-overflow.md) |
 |  | [After a RESTORE, a night skipped its refund and its merge](night-after-a-restore.md) |
 |  | [A recovery's request ids were not loaded from S3](request-ids-of-a-recovery-in-s3.md) |

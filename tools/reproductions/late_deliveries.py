@@ -1,9 +1,12 @@
 """Retries and `job wait`, which publish a request once, and only if its partitions are as it first saw them."""
 
 import contextlib
+import itertools
 import json
 import os
+import re
 import shutil
+import signal
 import subprocess
 
 from fixtures.changing import said
@@ -258,6 +261,18 @@ def kill_at_every_step(folder, kind, prepare, days=(1, 2), mode=BY_DAY):
         assert kills >= 10, kills
 
 
+def kill_after_publishing(folder, kind):
+    """Each thread counts its own calls, so `kill_at_every_step` may never get this far."""
+    (folder := folder / "published").mkdir()
+    with local_cluster(folder, workers=1) as cluster:
+        out = Output(folder, cluster, kind, "published")
+        step = (out.path / f"_delta_log/{0:020}.json", "linkat") if kind == "delta" else (out.path, "rename,renameat,renameat2")
+        with stopped_at(trace := folder / "trace", *step, "run", *out.request("new", 1, 2)):
+            os.kill(int(re.search(r"^(\d+) +--- SIGSTOP", trace.read_text(), re.M)[1]), signal.SIGKILL)
+        assert out.commits() or list(out.path.glob("day=*")), "the client has not published"
+        yield out, out.request("new", 1, 2)
+
+
 def expect_one_write_after_every_kill(folder, kind, prepare, wanted, **more):
     for out, request in kill_at_every_step(folder, kind, prepare, **more):
         done = run(folder, *request)
@@ -302,7 +317,7 @@ def no_retry_publishes_again_what_was_removed_after_a_kill_at_any_step(folder):
     for kind in FORMATS:
         (folder / kind).mkdir()
         outcomes = set()
-        for out, request in kill_at_every_step(folder / kind, kind, lambda _: None):
+        for out, request in itertools.chain(kill_at_every_step(folder / kind, kind, lambda _: None), kill_after_publishing(folder / kind, kind)):
             is_published = bool(out.commits() or list(out.path.glob("day=*")))
             if is_published:
                 shutil.rmtree(out.path)

@@ -78,6 +78,7 @@ pub(super) struct Repair {
     /// The endangered files of the current pass, by the targets of their moves.
     hurried: BTreeMap<WorkerId, Vec<FileId>>,
     stand_ins: StandIns,
+    was_rationed: bool,
     arrivals: Arrivals,
     rebalancer: Rebalancer,
 }
@@ -111,6 +112,7 @@ impl Repair {
             absences: Absences::default(),
             hurried: BTreeMap::new(),
             stand_ins: StandIns::default(),
+            was_rationed: false,
             arrivals: Arrivals::default(),
             rebalancer: Rebalancer::default(),
         }
@@ -251,7 +253,9 @@ impl Repair {
             ByteCount(file.size.0.saturating_mul(file.holders().filter(is_awaited).count() as u64))
         };
         let awaited = tables.files().map(|(_, _, file)| awaited_of(file)).sum();
-        let mut room = Room::new(cx, sessions, &standing_in, awaited, &self.arrivals, reserved);
+        let mut room =
+            Room::new(cx, sessions, &self.absences, &standing_in, awaited, &self.arrivals, reserved);
+        self.was_rationed = room.keep_rationing(self.was_rationed);
         let targets = [Need::Urgent, Need::Drain, Need::Routine].map(|need| {
             let has_time = |worker| self.has_time(&load, worker, need == Need::Urgent);
             Targets::of(cx, |worker| Some(room.of(worker, need)).filter(|_| has_time(worker)))

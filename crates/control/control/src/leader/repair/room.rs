@@ -11,6 +11,7 @@ use tidewater_types::{ByteCount, FileId, WorkerId};
 
 use crate::catalog::TableFile;
 use crate::context::ControlContext;
+use crate::leader::absences::Absences;
 use crate::leader::sessions::Sessions;
 
 /// A copy that is not urgent always leaves one part in this many of a disk, besides its reserve.
@@ -77,13 +78,15 @@ impl<'a> Room<'a> {
     pub fn new(
         cx: &'a ControlContext,
         sessions: &'a Sessions,
+        absences: &Absences,
         standing_in: &BTreeMap<WorkerId, ByteCount>,
         awaited: ByteCount,
         arrivals: &Arrivals,
         reserved: ByteCount,
     ) -> Self {
         let mut room = Self { cx, sessions, disks: BTreeMap::new(), for_jobs: 0, is_rationed: false };
-        for member in cx.catalog.members.active() {
+        // A member that is only suspected still has its session, but its disk takes nothing.
+        for member in cx.catalog.members.active().filter(|member| !absences.contains(member.id)) {
             if let Some(disk) = room.disk(member.id) {
                 disk.room = sessions
                     .get(member.id)
@@ -113,6 +116,12 @@ impl<'a> Room<'a> {
             .fold(0, u64::saturating_add);
         room.is_rationed = free.saturating_sub(awaited.0) < standing_in + awaited.0;
         room
+    }
+
+    /// Keeps up an earlier pass's rationing while anything stands in. Holders that return and go again are not all missed at once.
+    pub fn keep_rationing(&mut self, was_rationed: bool) -> bool {
+        self.is_rationed |= was_rationed && self.disks.values().any(|disk| disk.standing_in > 0);
+        self.is_rationed
     }
 
     /// A file fits if it is smaller than this.
