@@ -266,10 +266,18 @@ def kill_after_publishing(folder, kind):
     (folder := folder / "published").mkdir()
     with local_cluster(folder, workers=1) as cluster:
         out = Output(folder, cluster, kind, "published")
-        step = (out.path / f"_delta_log/{0:020}.json", "linkat") if kind == "delta" else (out.path, "rename,renameat,renameat2")
-        with stopped_at(trace := folder / "trace", *step, "run", *out.request("new", 1, 2)):
-            os.kill(int(re.search(r"^(\d+) +--- SIGSTOP", trace.read_text(), re.M)[1]), signal.SIGKILL)
-        assert out.commits() or list(out.path.glob("day=*")), "the client has not published"
+        synced = out.path / "_delta_log" if kind == "delta" else out.path.parent
+
+        def stops():
+            return re.findall(r"^(\d+) +--- SIGSTOP \{(?s:.*?)^\1 +--- stopped by SIGSTOP", (folder / "trace").read_text(), re.M)
+
+        with stopped_at(folder / "trace", synced, "fsync", "run", *out.request("new", 1, 2), nth="1+"):
+            for seen in itertools.count():
+                pid = int(wait(lambda seen=seen: stops()[seen:], "the client to stop")[0])
+                if out.commits() or list(out.path.glob("day=*")):
+                    os.kill(pid, signal.SIGKILL)
+                    break
+                os.kill(pid, signal.SIGCONT)
         yield out, out.request("new", 1, 2)
 
 
