@@ -47,6 +47,9 @@ must read every snapshot until the upgrade is finalized. So their rules stay, in
 
 ## Under the simulator
 
+An independent model tester compared this workload with the one that it replaced, and found it looser in three ways. It accepted a refusal of a request that had never been allowed to publish, and had halved the
+chance of a long pause. Both were put back, the pause to its 0.2 of 0.4.0. Still missing are the steps of format 14, which only fixed scenarios now cover. Faults are also half as likely at each of its more numerous steps.
+
 `tools/sim/src/requests.rs` runs overlapping attempts against a model of a folder and of a lake table. Each may pause, fail or be killed before each of nine steps, beside
 cancellations, rollbacks that remove the receipt, and every fault of the cluster. The test demands that each of those kills occurs, and that retries finish, take over and refuse writes.
 No request may be published twice, or be both published and reported as failed, and every attempt must learn the same first sight. Three planted bugs are caught: publishing without asking,

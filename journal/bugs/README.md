@@ -1237,7 +1237,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2811 | [An upsert converted the table's own text](2811-upsert-converted-the-tables-text.md) |
 | 2812 | [A join fails if its left key overflows and the right one could](2812-one-join-key-overflows.md) |
 | 2813 | [`coalesce(share, 0)` failed for a stored quotient](2813-stored-quotient-beside-zero.md) |
-| 2840 | [Other new days refused the retry of a day that nobody had touched](2840-other-days-refused-a-retry.md) |
+| 2840 | [Other new days refuse the retry of a day that nobody has touched](2840-other-days-refused-a-retry.md) |
 | 2841 | [A table of the default dialect was taken for one of Spark's](2841-default-table-taken-for-sparks.md) |
 | 2842 | [A table's string was printed again from a file's type](2842-string-printed-from-a-files-type.md) |
 | 2843 | [`job wait` wrote a removed copy again](2843-job-wait-wrote-a-removed-copy-again.md) |

@@ -119,7 +119,9 @@ def dbt_makes_only_the_casts_that_keep_a_value(folder):
                       for name, pair in pairs.items() for kind, settings in (("stored", SYNC), ("new", "unique_key='id'"))}
             failing = [name for name in models if run and pairs[name.split("_")[0]] in refused]
             said = project.build(models, failing)
-        expect(not (others := {name: said[name] for name in failing if "may not hold" not in said[name] and "cannot be stored" not in said[name]}), f"these failed for another reason: {others}")
+        # The engine itself refuses a new number for a timestamp column, before the adapter can.
+        reasons = dict.fromkeys(failing, "may not hold") | {f"m{refused.index(('1700000000', instant))}_new": "cannot be stored|may not hold"}
+        expect(not (others := {name: said[name] for name in failing if not any(it in said[name] for it in reasons[name].split("|"))}), f"these failed for another reason: {others}")
 
 
 @in_both_dialects

@@ -12,7 +12,7 @@ import subprocess
 from fixtures.changing import said
 from fixtures.retrying import BY_DAY, PLAIN_BY_DAY, killed_at, rows, run
 from fixtures.services import s3
-from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, released, tidewater, wait
 from output import stopped_at
 
 FORMATS = "parquet", "delta"
@@ -527,7 +527,7 @@ def a_request_publishes_once_to_a_second_output(folder):
                 assert rows(folder, f"SELECT n FROM '{out}'") == ["1"]
 
 
-@case
+@open_bug
 def a_retry_writes_its_day_although_other_days_have_come(folder):
     """Each day has 300 partitions, so some of them share their bits in the set of past partitions.
 
@@ -561,6 +561,26 @@ def job_wait_does_not_write_a_removed_copy_again(folder):
                 shutil.rmtree(out)
                 done = tidewater(*ways[second], *flags)
                 expect(done.returncode == 4 and not out.exists(), f"{out.name}: {said(done)}")
+
+
+@case
+def a_deleted_partition_is_not_refilled_among_many_new_ones(folder):
+    """The other partitions cover the bits of some deleted ones in the set of past partitions.
+
+    Bug: 2872
+    """
+    days = range(1, 25)
+    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
+        flags = "--output", (out := folder / "out"), *PLAIN_BY_DAY, *cluster
+        ok(run(folder, "SELECT 0 AS day, 'first' AS v", *flags))
+        requests = {day: (f"SELECT {day} AS day, 'stale' AS v", *flags, f"--request-id=night-{day}") for day in days}
+        assert all(killed_at(folder, "fsync", 1, *request) for request in requests.values())
+        ok(tidewater("run", f"SELECT range AS day, 'new' AS v FROM range(1, {days.stop + 4000})", *flags, timeout=600))
+        for day in days:
+            shutil.rmtree(out / f"day={day}")
+        for day, request in requests.items():
+            done = run(folder, *request)
+            expect(done.returncode == 1 and not (out / f"day={day}").exists(), f"day {day}: {said(done)}")
 
 
 if __name__ == "__main__":

@@ -368,5 +368,32 @@ def a_table_that_is_made_again_from_a_union_keeps_its_codes(folder):
         expect("01234" in (found := column(cluster, "SELECT v FROM t")), f"it has {found}")
 
 
+@open_bug
+def a_function_around_except_keeps_the_tables_text(folder):
+    """The file's numbers do not take the leading zero from a row that they do not name.
+
+    Bug: 2870
+    """
+    (path := folder / "s.csv").write_text("id,v\n2,90210\n")
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(cluster, "CREATE TABLE t AS SELECT 1 AS id, '01234' AS v"))
+        run(cluster, f"INSERT OVERWRITE t SELECT id, trim(v) FROM (SELECT id, v FROM t EXCEPT SELECT id, v FROM '{path}')")
+        expect((found := column(cluster, "SELECT v FROM t")) == ["01234"], f"it has {found}")
+
+
+@open_bug
+def a_join_key_is_not_refused_for_another_columns_text(folder):
+    """The file's numbers are only compared, and an unrelated column stores a converted string.
+
+    Bug: 2871
+    """
+    (path := folder / "s.csv").write_text("zip,kg\n90210,5\n")
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(cluster, "CREATE TABLE t AS SELECT '90210' AS zip, 1 AS kg, '2027-01-01' AS seen"))
+        ok(run(cluster, merge := f"MERGE INTO t USING '{path}' s ON t.zip = s.zip WHEN MATCHED THEN UPDATE SET kg = s.kg"))
+        done = run(cluster, f"{merge}, seen = greatest(t.seen, DATE '2027-01-03')")
+        expect(done.returncode == 0, done.stderr[-250:])
+
+
 if __name__ == "__main__":
     main()

@@ -116,16 +116,11 @@ impl FolderState {
         partitions.find(|it| self.digest_of(it) != now.digest_of(it))
     }
 
-    /// Returns the first of these partitions that has come and gone since. The folder is `now`, and its set is `set_now`.
-    pub fn find_deleted<'a>(
-        &self,
-        now: &Self,
-        set_now: &PastPartitions,
-        mut partitions: impl Iterator<Item = &'a Path>,
-    ) -> Option<&'a Path> {
-        // The bits that the present partitions have set are no sign of another.
-        let explained = self.past.clone()?.with_keys(now.digests.keys().copied().map(u32::from_be_bytes));
-        partitions.find(|it| !self.has(it) && set_now.may_have(it) && !explained.may_have(it))
+    /// Whether the folder, whose set is `now`, has first had this partition since. It may have been deleted again.
+    pub fn has_gained(&self, partition: &Path, now: &PastPartitions) -> bool {
+        !self.has(partition)
+            && now.may_have(partition)
+            && self.past.as_ref().is_some_and(|it| !it.may_have(partition))
     }
 
     pub fn has(&self, partition: &Path) -> bool {

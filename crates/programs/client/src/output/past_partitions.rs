@@ -36,20 +36,13 @@ impl PastPartitions {
     }
 
     pub fn may_have(&self, partition: &Path) -> bool {
-        bits_of(key_of(partition))
-            .all(|bit| self.0.get(bit / 8).is_some_and(|byte| byte >> (bit % 8) & 1 == 1))
-    }
-
-    pub fn with_keys(mut self, keys: impl Iterator<Item = u32>) -> Self {
-        self.0.resize(BYTES, 0);
-        keys.flat_map(bits_of).for_each(|bit| self.0[bit / 8] |= 1 << (bit % 8));
-        self
+        bits_of(partition).all(|bit| self.0.get(bit / 8).is_some_and(|byte| byte >> (bit % 8) & 1 == 1))
     }
 
     /// Gives the table this set with these further partitions, or no set if there is no room for it.
-    pub fn store<'a>(self, partitions: impl Iterator<Item = &'a Path>, table: &Path) -> io::Result<()> {
-        let set = self.with_keys(partitions.map(key_of));
-        setxattr(table, ATTRIBUTE, &set.0, XattrFlags::empty()).or_else(|_| Self::forget(table))
+    pub fn store<'a>(mut self, partitions: impl Iterator<Item = &'a Path>, table: &Path) -> io::Result<()> {
+        partitions.flat_map(bits_of).for_each(|bit| self.0[bit / 8] |= 1 << (bit % 8));
+        setxattr(table, ATTRIBUTE, &self.0, XattrFlags::empty()).or_else(|_| Self::forget(table))
     }
 
     /// Adds to the table's set, if it has one.
@@ -70,7 +63,7 @@ impl PastPartitions {
     }
 }
 
-fn bits_of(key: u32) -> impl Iterator<Item = usize> {
-    let key = key.to_le_bytes();
+fn bits_of(partition: &Path) -> impl Iterator<Item = usize> {
+    let key = key_of(partition).to_le_bytes();
     (0..BITS_PER_PARTITION).map(move |seed| xxh3_64_with_seed(&key, seed) as usize % (8 * BYTES))
 }

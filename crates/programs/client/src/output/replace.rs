@@ -180,8 +180,8 @@ pub(super) fn check_unchanged(
                 .map_err(failed)?
                 .flatten()
                 .filter(|_| !receipts.is_replacing(owner));
-            let deleted = past.and_then(|past| first.find_deleted(&now, &past, partitions.clone()));
-            first.find_change(now, partitions).or(deleted).map(|it| baseline::changed(&table.join(it)))
+            let gained = past.and_then(|past| partitions.clone().find(|it| first.has_gained(it, &past)));
+            first.find_change(now, partitions).or(gained).map(|it| baseline::changed(&table.join(it)))
         }
         // Whatever format the request expected, it found nothing.
         Baseline::Delta(None) => {
