@@ -16,7 +16,7 @@ An urgent copy, and one for a drain, may take all the room as before. Any other 
 
 The case of the paused third then failed about once in three runs. The first guess was that relieved stand-ins still had their copies, and that repair made second ones elsewhere. Choosing the same workers again
 changed nothing, so that was removed. A log of the sums showed the cause: for 2 s, the suspected workers' own room counted as free, so nothing was rationed. It is now left out. One run in four still overshot, because
-workers that return and go again are not all missed in the same pass. So a ration now lasts while anything stands in.
+workers that return and go again are not all missed in the same pass. A ration that lasted while anything stood in ended that, but kept a dead machine's files at two replicas after its rack had returned. It now outlasts its cause by 3 s.
 
 The ration ends when the absent workers are given up. Workers that share a disk share its count.
 

@@ -54,6 +54,8 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("reproductions spill_store damaged_", Demand::Own(3)),
     ("reproductions spill_store finished_ranges_", Demand::Own(3)),
     ("reproductions spill_store a_job_that_writes_", Demand::Own(3)),
+    // A worker that gets less of the processors than the others is rightly excluded as slow.
+    ("reproductions spill_store workers_without_disks_", Demand::Own(4)),
     ("reproductions spill_store ", Demand::Shared(3)),
     ("reproductions full_stores ", Demand::Shared(2)),
     ("reproductions seaweed ", Demand::Shared(4)),

@@ -78,7 +78,7 @@ pub(super) struct Repair {
     /// The endangered files of the current pass, by the targets of their moves.
     hurried: BTreeMap<WorkerId, Vec<FileId>>,
     stand_ins: StandIns,
-    was_rationed: bool,
+    rationed_until: Duration,
     arrivals: Arrivals,
     rebalancer: Rebalancer,
 }
@@ -112,7 +112,7 @@ impl Repair {
             absences: Absences::default(),
             hurried: BTreeMap::new(),
             stand_ins: StandIns::default(),
-            was_rationed: false,
+            rationed_until: Duration::ZERO,
             arrivals: Arrivals::default(),
             rebalancer: Rebalancer::default(),
         }
@@ -255,7 +255,7 @@ impl Repair {
         let awaited = tables.files().map(|(_, _, file)| awaited_of(file)).sum();
         let mut room =
             Room::new(cx, sessions, &self.absences, &standing_in, awaited, &self.arrivals, reserved);
-        self.was_rationed = room.keep_rationing(self.was_rationed);
+        room.keep_rationing(&mut self.rationed_until);
         let targets = [Need::Urgent, Need::Drain, Need::Routine].map(|need| {
             let has_time = |worker| self.has_time(&load, worker, need == Need::Urgent);
             Targets::of(cx, |worker| Some(room.of(worker, need)).filter(|_| has_time(worker)))

@@ -18,6 +18,8 @@ use crate::leader::sessions::Sessions;
 const PARTS_OF_A_DISK: u64 = 64;
 /// The room that a rationed disk keeps for each byte that stands in.
 const LEFT_PER_STAND_IN: u64 = 3;
+/// Holders that return and go again are not all missed at once, so a ration outlasts its cause by this time.
+const RATION_LINGERS: Duration = Duration::from_secs(3);
 /// A worker has measured its disk and reported it within this time.
 const MEASURING_TIME: Duration = Duration::from_secs(2);
 
@@ -118,10 +120,12 @@ impl<'a> Room<'a> {
         room
     }
 
-    /// Keeps up an earlier pass's rationing while anything stands in. Holders that return and go again are not all missed at once.
-    pub fn keep_rationing(&mut self, was_rationed: bool) -> bool {
-        self.is_rationed |= was_rationed && self.disks.values().any(|disk| disk.standing_in > 0);
-        self.is_rationed
+    /// Keeps up a ration until this time, and extends that if this pass needs one.
+    pub fn keep_rationing(&mut self, until: &mut Duration) {
+        if self.is_rationed {
+            *until = self.cx.uptime + RATION_LINGERS;
+        }
+        self.is_rationed = self.cx.uptime < *until;
     }
 
     /// A file fits if it is smaller than this.
