@@ -229,7 +229,8 @@ def damage(store: Store) -> None:
 
     def strike(number: int, name: str) -> None:
         with contextlib.suppress(FileNotFoundError):
-            content, twins = store.read(name), [it for it in names if it != name and ("/run-" in it) == ("/run-" in name)]
+            content, others = store.read(name), [it for it in names if it != name]
+            twins = [it for it in others if ("/run-" in it) == ("/run-" in name)] or others
             match number % 7:
                 case 0:
                     store.files.delete_file(name)
