@@ -1241,6 +1241,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2841 | [A table of the default dialect was taken for one of Spark's](2841-default-table-taken-for-sparks.md) |
 | 2842 | [A table's string was printed again from a file's type](2842-string-printed-from-a-files-type.md) |
 | 2843 | [`job wait` wrote a removed copy again](2843-job-wait-wrote-a-removed-copy-again.md) |
+| 2870 | [A function around EXCEPT lost a leading zero](2870-a-function-around-except.md) |
 |  | [In the Spark dialect, a model could not change between a table and a view](dbt-macros-in-the-spark-dialect.md) |
 |  | [A model that changed between a view and a lake table left stale rows behind](dbt-relation-left-behind.md) |
 |  | [Snapshots mishandled dates and local times](dbt-snapshot-times.md) |

@@ -355,7 +355,7 @@ def except_keeps_the_tables_text_beside_a_files_numbers(folder):
     check_keeps_code(folder, "INSERT OVERWRITE t SELECT id, v FROM t EXCEPT SELECT id, v FROM '{}'")
 
 
-@open_bug
+@case
 def a_table_that_is_made_again_from_a_union_keeps_its_codes(folder):
     """A file's whole numbers do not turn the table's strings into numbers.
 
@@ -368,7 +368,46 @@ def a_table_that_is_made_again_from_a_union_keeps_its_codes(folder):
         expect("01234" in (found := column(cluster, "SELECT v FROM t")), f"it has {found}")
 
 
-@open_bug
+@case
+def no_result_has_a_string_in_a_type_that_a_file_was_guessed_to_have(folder):
+    """Whatever brings a table's strings and a file's column to one type, the strings are kept or the statement asks for `types`.
+
+    Bug: 2842, 2870
+    """
+    sources = ["SELECT id, v FROM t UNION ALL SELECT id + 2, v FROM s", "SELECT id + 2 AS id, v FROM s UNION SELECT id, v FROM t",
+               "SELECT id, v FROM t EXCEPT SELECT id, v FROM s", "SELECT id, coalesce(s.v, t.v) AS v FROM t LEFT JOIN s USING (id)",
+               "SELECT t.id, v FROM t FULL JOIN s USING (v)", "SELECT id, get(array(t.v, s.v), 0) AS v FROM t JOIN s USING (id)",
+               "WITH e AS (SELECT id, v FROM t EXCEPT SELECT id, v FROM s) SELECT b.id, b.v FROM e a JOIN e b USING (id)"]
+    stores = ["CREATE OR REPLACE TABLE t AS {}", "INSERT OVERWRITE t SELECT id, upper(v) FROM ({})",
+              "MERGE INTO t USING ({}) u ON t.id = u.id WHEN MATCHED THEN UPDATE SET v = u.v"]
+    with local_cluster(folder, workers=1) as cluster:
+        for kept, other in ("01234", "90210"), ("01234", "1.5"), ("2027-01-31 10:00:00", "2027-01-02"):
+            (path := folder / "s.csv").write_text(f"id,v\n1,\n2,{other}\n")
+            for statement in (store.format(source) for store in stores for source in sources):
+                ok(run(cluster, f"CREATE OR REPLACE TABLE t AS SELECT 1 AS id, '{kept}' AS v"))
+                done = run(cluster, statement, "--table", f"s={path}")
+                assert done.returncode == 0 or "types=v:" in done.stderr, f"{statement}: {done.stderr}"
+                expect((found := column(cluster, "SELECT v FROM t WHERE id = 1")) == [kept], f"{statement} left {found}")
+                ok(run(cluster, statement, "--table", f"s={path}#types=v:VARCHAR"))
+
+
+@case
+def strings_that_are_only_compared_with_a_file_need_no_types(folder):
+    """Nor do a constant that is plainly a number, a written cast, and a column of the file's own type that stores the value."""
+    (path := folder / "s.csv").write_text("id,v,price\n1,7,\n2,90210,1.5\n")
+    wanted = {"SELECT v FROM s EXCEPT SELECT v FROM t": [90210], "SELECT v FROM s INTERSECT SELECT v FROM t": [7],
+              "SELECT t.v FROM t JOIN s ON t.v = s.v": ["07"], "SELECT v FROM t WHERE v IN (SELECT v FROM s)": ["07"],
+              "SELECT coalesce(price, '0.00') FROM s ORDER BY 1": [0, 1.5],
+              "SELECT sum(v) FROM (SELECT v FROM t UNION ALL SELECT v FROM s)": [90224],
+              "SELECT CAST(v AS INT) FROM (SELECT v FROM t UNION SELECT v FROM s) ORDER BY 1": [7, 90210],
+              "INSERT INTO u SELECT v FROM t UNION SELECT v FROM s; SELECT v FROM u ORDER BY 1": [7, 90210]}
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(cluster, "CREATE TABLE t AS SELECT '07' AS v; CREATE TABLE u (v INT)"))
+        for sql, values in wanted.items():
+            expect((found := column(cluster, sql, "--table", f"s={path}")) == values, f"{sql} gave {found}")
+
+
+@case
 def a_function_around_except_keeps_the_tables_text(folder):
     """The file's numbers do not take the leading zero from a row that they do not name.
 
@@ -381,7 +420,7 @@ def a_function_around_except_keeps_the_tables_text(folder):
         expect((found := column(cluster, "SELECT v FROM t")) == ["01234"], f"it has {found}")
 
 
-@open_bug
+@case
 def a_join_key_is_not_refused_for_another_columns_text(folder):
     """The file's numbers are only compared, and an unrelated column stores a converted string.
 

@@ -32,6 +32,8 @@ pub enum ColumnUse {
     Floated,
     /// Strings become numbers without a cast, in order to be compared or combined with it.
     BesideText,
+    /// Strings are converted to its type without a cast, and are then returned, stored or printed.
+    RetypesText,
     /// It is tested for equality as a floating-point number.
     MatchedAsFloat,
 }
@@ -65,10 +67,6 @@ impl ColumnUses {
 
     pub fn add(&mut self, path: &str, kind: ColumnUse) {
         self.by_path.entry(path.to_lowercase()).or_default().insert(kind);
-    }
-
-    pub fn add_to_all(&mut self, kind: ColumnUse) {
-        self.by_path.values_mut().for_each(|uses| _ = uses.insert(kind));
     }
 
     /// A use of a struct is a use of each of its fields.

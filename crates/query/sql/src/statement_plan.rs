@@ -152,7 +152,10 @@ impl StatementPlan {
         }
         let roundings = trace_with(Noting::AllButCodes).map_err(|error| planning_failure(&error))?;
         // Any of the codes may have become a number.
-        tables.iter_mut().for_each(|uses| uses.add_to_all(ColumnUse::BesideText));
+        for uses in tables.iter_mut().flat_map(|it| it.by_path.values_mut()) {
+            uses.insert(ColumnUse::BesideText);
+            uses.extend(uses.contains(&ColumnUse::StoredAsText).then_some(ColumnUse::RetypesText));
+        }
         Ok(roundings)
     }
 

@@ -49,7 +49,7 @@ pub(super) enum DoubtKind {
     Reprinted,
     /// Values of a type that can be written in several ways, whatever the sample has.
     Reformatted,
-    /// Values of a type with one spelling, to which a string beside them would be converted.
+    /// Values of any type but text, to which a string beside them would be converted.
     Converting,
     /// Instants that the file has in other zones than UTC, so that even their dates may be printed otherwise.
     Offsets,
@@ -83,7 +83,7 @@ impl DoubtKind {
             Self::Rewritten => has(&[Printed, Inspected, ReadAsDate, CutToDay]),
             Self::Reprinted => has(&[Inspected]),
             Self::Reformatted => has(&[StoredAsText]),
-            Self::Converting => has(&[StoredAsText]) && has(&[BesideText]),
+            Self::Converting => has(&[RetypesText]),
             Self::Offsets | Self::Utc => has(&[CutToDay]),
             Self::Quoted => has(&[BesideText]),
             Self::Long => has(&[BesideText, MatchedAsFloat]),

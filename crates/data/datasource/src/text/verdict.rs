@@ -158,9 +158,9 @@ impl Conventions {
                 "has numbers, times or Booleans, which a column of text would store as they print and not as the file has them",
             ),
             (
-                has_one_standard_form(data_type),
+                !is_text,
                 DoubtKind::Converting,
-                "has numbers or dates, to which the strings beside them would be converted on their way to a column of text",
+                "has numbers, dates or Booleans, to which the strings beside them would be converted, as '01234' is to 1234",
             ),
             (
                 matches!(data_type, DataType::Timestamp(_, Some(_))),

@@ -36,6 +36,7 @@ impl Renaming {
             Rel::Join(join) => {
                 join.terms.iter_mut().for_each(|it| it.scalar = self.scalar(&it.scalar));
                 join.mark.iter_mut().chain(join.compared.iter_mut().flatten()).for_each(column);
+                join.converted.iter_mut().flatten().for_each(column);
             }
             Rel::Aggregate(aggregate) => {
                 aggregate.keys.iter_mut().for_each(definition);

@@ -90,6 +90,8 @@ pub struct Join {
     pub mark: Option<ColumnId>,
     /// The left and the right column that a null-aware join compares.
     pub compared: Option<[ColumnId; 2]>,
+    /// Each left column that INTERSECT or EXCEPT has converted, with the right column whose type it got. Optimizing outdates it.
+    pub converted: Vec<[ColumnId; 2]>,
     /// What the ordering of joins has estimated, which knows more than the join's own terms.
     pub estimated_rows: Option<f64>,
 }
@@ -153,7 +155,16 @@ impl Default for Rel {
 
 impl Join {
     pub fn new(kind: JoinType, left: Rel, right: Rel, terms: Vec<Term>) -> Self {
-        Self { kind, left, right, terms, mark: None, compared: None, estimated_rows: None }
+        Self {
+            kind,
+            left,
+            right,
+            terms,
+            mark: None,
+            compared: None,
+            converted: Vec::new(),
+            estimated_rows: None,
+        }
     }
 
     /// Whether it only adds columns to the left rows.

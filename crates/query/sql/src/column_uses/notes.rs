@@ -76,6 +76,15 @@ impl Noting {
     }
 }
 
+/// Whether it is the note of a [code](Note::Code) that has neither a leading zero nor a plus sign, such as `'0.50'`.
+pub(super) fn is_quoted_number(scalar: &ScalarExpr) -> bool {
+    let ScalarExpr::Apply(Operation::Call(name), operands) = scalar else { return false };
+    let [_, subject, position] = &operands[..] else { return false };
+    let Some(ScalarValue::Utf8(Some(text))) = scalars::as_literal(subject) else { return false };
+    let is_code = matches!(text.trim().as_bytes(), [b'+', ..] | [b'0', b'0'..=b'9', ..]);
+    name == FIELD.name() && Note::of(position) == Some(Note::Code) && !is_code
+}
+
 /// Whether it has a string that converts to a number, but is not how a BIGINT is printed.
 fn has_code(constant: &ScalarValue) -> bool {
     let is_code = |text: &str| {

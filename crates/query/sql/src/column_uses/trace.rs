@@ -15,7 +15,7 @@ use tidewater_parquet::parts::parts;
 use tidewater_types::ColumnUse::{self, *};
 use tidewater_types::ColumnUses;
 
-use super::notes::Note;
+use super::notes::{Note, is_quoted_number};
 use crate::algebra::{ColumnId, Function, Plan, Rel, scalars};
 use crate::rules::Digits;
 use crate::translate::Output;
@@ -39,25 +39,18 @@ const PERCENTILE: &str = "percentile";
 pub fn add_uses(plan: &Plan, output: &Output, tables: &mut [ColumnUses]) -> usize {
     let operators = Vec::from_iter(plan.subplans.iter().chain([&output.rel]).flat_map(Rel::operators));
     let sources = operators.iter().flat_map(|operator| sources_in(operator)).collect();
-    let mut tracer = Tracer {
-        plan,
-        sources,
-        traced: HashMap::new(),
-        tables,
-        roundings: 0,
-        beside_text: Origins::new(),
-        stores_converted_text: false,
-    };
+    let converted = operators.iter().flat_map(|operator| match operator {
+        Rel::Join(join) => &join.converted[..],
+        _ => &[],
+    });
+    let typed_like = converted.map(|&[left, right]| (left, right)).collect();
+    let mut tracer = Tracer { plan, sources, typed_like, traced: HashMap::new(), tables, roundings: 0 };
     operators.iter().for_each(|operator| tracer.operator(operator));
     tracer.keys(&[], &output.order);
     for &column in &output.columns {
         let value = tracer.column(column);
         tracer.record(&value.leaves, Returned);
-    }
-    // EXCEPT gives only its left input's values, but in the type of both.
-    if tracer.stores_converted_text {
-        let beside_text = std::mem::take(&mut tracer.beside_text);
-        tracer.record([&beside_text], StoredAsText);
+        tracer.record_kept(&value.leaves);
     }
     tracer.roundings
 }
@@ -68,9 +61,15 @@ enum Origin {
     Scanned(usize, String),
     /// Strings that an implicit cast has converted.
     CoercedText,
+    /// Likewise, a constant such as `'0.50'`. It can only be a number, and so loses nothing until it is printed.
+    CoercedNumber,
 }
 
 type Origins = BTreeSet<Origin>;
+
+fn is_coerced(origins: &Origins) -> bool {
+    origins.contains(&Origin::CoercedText) || origins.contains(&Origin::CoercedNumber)
+}
 
 #[derive(Clone)]
 struct Traced {
@@ -146,13 +145,11 @@ struct Tracer<'a> {
     plan: &'a Plan,
     /// A column moves from here to `traced` when it is first needed.
     sources: HashMap<ColumnId, Source<'a>>,
+    /// See [`crate::algebra::Join::converted`].
+    typed_like: HashMap<ColumnId, ColumnId>,
     traced: HashMap<ColumnId, Traced>,
     tables: &'a mut [ColumnUses],
     roundings: usize,
-    /// The leaves that have met a converted string.
-    beside_text: Origins,
-    /// Whether a column of text gets a string that has been converted, and is printed again.
-    stores_converted_text: bool,
 }
 
 impl Tracer<'_> {
@@ -164,6 +161,11 @@ impl Tracer<'_> {
                 uses.add(path, kind);
             }
         }
+    }
+
+    /// Notes that the statement gives these values out, so any string that has taken their type has lost its spelling.
+    fn record_kept<'o>(&mut self, leaves: impl IntoIterator<Item = &'o Origins>) {
+        self.record(leaves.into_iter().filter(|it| it.contains(&Origin::CoercedText)), RetypesText);
     }
 
     /// Traces what decides the operator's rows. Breaking ties is no use.
@@ -193,7 +195,7 @@ impl Tracer<'_> {
 
     fn column(&mut self, column: ColumnId) -> Traced {
         let data_type = self.plan.data_type(column).clone();
-        let value = match self.sources.remove(&column) {
+        let mut value = match self.sources.remove(&column) {
             None => return self.traced.get(&column).cloned().unwrap_or_else(|| Traced::new(data_type)),
             Some(Source::Table(table)) => {
                 let parts = parts(self.plan.name(column), &data_type).into_iter();
@@ -218,6 +220,12 @@ impl Tracer<'_> {
                 self.call_over_rows(name, is_distinct, &arguments, data_type)
             }
         };
+        // The strings that EXCEPT or INTERSECT leaves have the type of the other input, though none of its values.
+        if let Some(other) = self.typed_like.remove(&column) {
+            let other = self.column(other);
+            let coerced = value.leaves.iter_mut().zip(other.leaves).filter(|(own, _)| is_coerced(own));
+            coerced.for_each(|(own, other)| own.extend(other));
+        }
         self.traced.insert(column, value.clone());
         value
     }
@@ -261,7 +269,13 @@ impl Tracer<'_> {
             _ => {
                 self.record(leaves_of(&values), Computed);
                 self.add_comparison(operation, operands, &values);
-                self.result(operation, values, to)
+                let mut result = self.result(operation, values, to);
+                if matches!(operation, Operation::Cast(_)) && is_quoted_number(&operands[0]) {
+                    for leaf in result.leaves.iter_mut().filter(|it| is_coerced(it)) {
+                        *leaf = [Origin::CoercedNumber].into();
+                    }
+                }
+                result
             }
         }
     }
@@ -275,19 +289,17 @@ impl Tracer<'_> {
             }
             Note::Stored => {
                 let casts = leaves(&subject.data_type).into_iter().zip(leaves(&to)).zip(&subject.leaves);
-                let printed = casts.filter(|((from, to), _)| to.is_string() && !from.is_string());
-                let printed = Vec::from_iter(printed.map(|it| it.1));
-                self.stores_converted_text |= printed.iter().any(|it| it.contains(&Origin::CoercedText));
-                self.record(printed, StoredAsText);
+                for ((from, to), origins) in casts {
+                    self.record((to.is_string() && !from.is_string()).then_some(origins), StoredAsText);
+                    // On its way through a DATE or a DOUBLE, a string may lose what the column would have kept.
+                    self.record_kept((from != to && !from.is_integer()).then_some(origins));
+                }
                 self.note(Note::Cast, subject, to.clone());
             }
             Note::Parsed => self.record(&subject.leaves, Parsed),
             Note::Inspected => {
                 self.record(&subject.leaves, Inspected);
-                self.record(
-                    subject.leaves.iter().filter(|it| it.contains(&Origin::CoercedText)),
-                    StoredAsText,
-                );
+                self.record(subject.leaves.iter().filter(|it| is_coerced(it)), RetypesText);
             }
             Note::ReadAsDate => self.record(&subject.leaves, ReadAsDate),
             Note::CutToDay => self.record(&subject.leaves, CutToDay),
@@ -302,7 +314,10 @@ impl Tracer<'_> {
             Operation::Binary(symbol) if EQUALITIES.contains(&&**symbol) => Matched,
             Operation::Binary(symbol) if INEQUALITIES.contains(&&**symbol) => Ordered,
             Operation::Call(name) if ORDERING.contains(&&**name) => Ordered,
-            Operation::Call(name) if ENCODING.contains(&&**name) => Returned,
+            Operation::Call(name) if ENCODING.contains(&&**name) => {
+                self.record_kept(leaves_of(values));
+                Returned
+            }
             // It may compare the parts of its operands.
             Operation::Call(name) if name != STRUCT.name() && values.iter().any(is_packed) => Matched,
             _ => return,
@@ -357,8 +372,7 @@ impl Tracer<'_> {
                 self.record([origins], if to.is_string() { Printed } else { Converted });
                 self.record(to.is_floating().then_some(origins), Floated);
                 // A string that has become a number and is printed again has lost its spelling, wherever it goes.
-                let is_respelled = to.is_string() && origins.contains(&Origin::CoercedText);
-                self.record(is_respelled.then_some(origins), StoredAsText);
+                self.record((to.is_string() && is_coerced(origins)).then_some(origins), RetypesText);
                 self.roundings += usize::from(to.is_floating() && is_long(from));
             }
             if is_paired && (from.is_string() || !to.is_string()) {
@@ -387,9 +401,7 @@ impl Tracer<'_> {
                 }
             }
         }
-        let converted = || result.leaves.iter().filter(|it| it.contains(&Origin::CoercedText));
-        self.beside_text.extend(converted().flatten().cloned());
-        self.record(converted(), BesideText);
+        self.record(result.leaves.iter().filter(|it| is_coerced(it)), BesideText);
         result
     }
 }

@@ -96,7 +96,7 @@ impl Translator<'_> {
     /// The left rows are distinct already.
     pub(super) fn intersect_or_except(&mut self, kind: JoinType, left: Rows, right: Rows) -> Result<Rows> {
         let mut sides = [left, right];
-        let mut is_converted = false;
+        let mut converted = Vec::new();
         let mut terms = Vec::new();
         for position in 0..sides[0].values.len() {
             let own_type = sides[0].values[position].typed.storage.clone();
@@ -112,18 +112,24 @@ impl Translator<'_> {
             if !keeps_types {
                 unify_column(&mut sides, position)?;
             }
-            is_converted |= sides[0].values[position].typed.storage != own_type;
+            let is_converted = sides[0].values[position].typed.storage != own_type;
             let mut keys: Vec<ColumnId> = Vec::new();
+            let mut columns: Vec<ColumnId> = Vec::new();
             for side in &mut sides {
                 let key = side.values[position].map(if keeps_types { equality_key } else { by_length })?;
                 keys.push(self.store(&mut side.rel, &key)?.0);
                 let value = &mut side.values[position];
-                *value = value.read_from(self.define(&mut side.rel, value))?;
+                let column = self.define(&mut side.rel, value);
+                *value = value.read_from(column)?;
+                columns.push(column);
             }
+            converted.extend(is_converted.then_some([columns[0], columns[1]]));
             terms.push(self.plan.comparison(keys[0], NOT_DISTINCT, keys[1]));
         }
         let [left, right] = sides;
-        let rows = Rows::unordered(Join::new(kind, left.rel, right.rel, terms).into(), left.values);
+        let is_converted = !converted.is_empty();
+        let join = Join { converted, ..Join::new(kind, left.rel, right.rel, terms) };
+        let rows = Rows::unordered(join.into(), left.values);
         // Rows that were distinct may be equal in the type that both sides have in common.
         if is_converted { self.distinct(rows) } else { Ok(rows) }
     }
