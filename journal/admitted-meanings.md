@@ -18,7 +18,7 @@ A review of the manual listed passages that admit a wrong result or a loss under
 | Strings in a JSON array, and a column of mixed kinds, are text | JSON says that they are strings. If they look like numbers or dates, ordering them is refused, and so is computing with a mixture of arrays or objects |
 | `concat(x, '!')` prints `1.50` as `1.5` | The column is a DOUBLE, and `concat` casts its arguments, as in Spark and DuckDB. The statement asks for the number's text. [Storing does not, and now keeps the field](storing-values.md) |
 | A repeated JSON key has its last value | RFC 8259 leaves it open. ECMAScript's `JSON.parse`, from which the format comes, defines it so, and Python and PostgreSQL's `jsonb` agree. This is a convention and no proof, but refusing would break files that the manual promises to read |
-| A column that only unsampled files have | A statement that names it fails as for any unknown column. One whose result would gain it fails in the scan, and a subquery's name that would mean it is searched for. `DESCRIBE` shows only the sample. One case is still open, below |
+| A column that only unsampled files have | A statement that names it fails as for any unknown column. One whose result would gain it fails in the scan, and a subquery's name that would mean it is searched for. `DESCRIBE` shows only the sample. [So is one that an alias would hide](bugs/alias-hid-an-unsampled-column.md) |
 | Spark would count a sparse bitmap wrongly | The value is BINARY, made by a function that Spark lacks and that the statement chose by name. Spark's `bitmap_count` counts the bits of any bytes, so no encoding makes it fail. The functions with Spark's names write Spark's form |
 | A local cluster's tables do not survive the loss of its disk | All its workers are given one folder, so no program can keep a copy elsewhere. `cluster up` says so |
 
@@ -32,11 +32,6 @@ The part that had a fix [has it](bugs/166-column-taken-for-null.md).
 reasoned about and not built. Copies on different machines have different inodes and change times by nature, so only stamps from one machine can be compared. If a worker first opens its copy after
 the replacement, its stamp is that of a copy which was made just before the listing, and which must be accepted. Only the bytes tell the two apart, so a complete fix reads every copy whole before the job.
 Comparing stamps would still close the case of one machine that reads both versions, at the price of a change to the task reports and the scheduler. That is left to do.
-
-**An alias with the name of a column that only unsampled files have.** In `SELECT a AS b FROM t WHERE b = 2`, a column `b` would win over the alias. It was found by trying the claim
-that such a column can only fail a statement. A fix exists, and was not built. The search that guards a subquery's names would have the client read every footer, or all of the JSON, for
-each `GROUP BY` of an alias. The guard of `SELECT *` would refuse any late column. The right one is a list in the plan of names that a scan must not meet, which changes its format.
-The expected failure is in `tools/reproductions/storing.py`.
 
 **A plain partition that another engine lists during its replacement (bug 706),** and **a late file in a store that lists no uploads (bug 140),** have proofs in
 [their](bugs/other-reader-misses-a-swapped-partition.md) [entries](bugs/slow-export-to-a-removed-folder.md).

@@ -119,20 +119,38 @@ def a_column_is_not_taken_for_null_on_the_word_of_its_footer(folder):
     expect(done.returncode != 0 and "only NULL" in done.stderr, f"exit {done.returncode}: {done.stdout}{done.stderr}")
 
 
-@open_bug
+@case
 def an_alias_does_not_hide_a_column_that_only_unsampled_files_have(folder):
-    """A name in WHERE means the table's column, or the statement fails, although the sample of the schema lacks that column.
-
-    Class: WRONG
-    Cause: the name is bound to the select list's alias, and no scan looks for a column of that name.
-    Fix: list such names in the plan, and fail a scan that meets one. See journal/admitted-meanings.md.
-    """
+    """A name in WHERE means the table's column, or the statement fails, although the sample of the schema lacks that column."""
     (table := folder / "t").mkdir()
     for number in range(5):
         pq.write_table(pa.table({"a": [1], **({"b": [2]} if number == 2 else {})}), table / f"{number}.parquet")
     whole, sampled = (tidewater("run", f"SELECT a AS b FROM '{table}#schema_files={files}' WHERE b = 2", "--format", "csv") for files in ["all", 1])
     assert ok(whole).stdout.split() == ["b", "1"]
     expect(sampled.returncode != 0 or sampled.stdout == whole.stdout, f"expected one row or a refusal, and got {sampled.stdout.split()[1:]}")
+
+
+@case
+def an_alias_hides_no_late_column_of_any_format_or_of_a_pruned_file(folder):
+    """An alias that no file has a column for keeps working, as does one that would win over the column."""
+    writers = {"parquet": lambda path, row: pq.write_table(pa.Table.from_pylist([row]), path),
+               "csv": lambda path, row: path.write_text(f"{','.join(row)}\n{','.join(map(str, row.values()))}\n"),
+               "jsonl": lambda path, row: path.write_text(json.dumps(row) + "\n")}
+    hidden = ["a AS b FROM t WHERE b = 2", "a AS b, b + 1 FROM t", "day AS b FROM t WHERE b = 4",
+              "day AS b, a + 1 AS c FROM t WHERE b = 4 GROUP BY day, c"]
+    valid = {"count(*) AS b FROM t HAVING b > 1": "5", "sum(a) AS b FROM t ORDER BY b": "5", "day AS c FROM t WHERE c = 3": "3",
+             "a + 1 AS c FROM t GROUP BY c": "2", "a AS b FROM t WHERE day = 1 AND b = 1": "1"}
+    with local_cluster(folder, workers=1) as cluster:
+        for kind, write in writers.items():
+            for day in range(5):
+                (part := folder / kind / f"day={day}").mkdir(parents=True)
+                write(part / f"f.{kind}", {"a": 1, **({"B": 4} if day == 2 else {})})
+            flags = "--table", f"t={folder / kind}#schema_files=1"
+            for query in hidden:
+                done = run(cluster, f"SELECT {query}", *flags)
+                expect(done.returncode != 0 and "rename the alias" in done.stderr, f"{kind}, {query}: {done.stdout}{done.stderr}")
+            for query, value in valid.items():
+                assert rows(cluster, f"SELECT {query}", *flags) == [value], query
 
 
 @case

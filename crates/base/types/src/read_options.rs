@@ -160,8 +160,29 @@ impl Default for CsvOptions {
 /// Starts the entry of [`ValueOptions::notations`] that marks a lenient column. A plan needs that mark before its cluster is
 /// finalized too, when a field of its own would be left out.
 const LENIENT_PREFIX: &str = "tidewater lenient column ";
+/// Likewise, for a column that no file may have.
+const ABSENT_PREFIX: &str = "tidewater absent column ";
 
 impl ReadOptions {
+    /// Makes a scan fail at a file that has a column of this name in any case. The statement has taken that name for an alias.
+    pub fn assume_absent(&mut self, column: &str) {
+        self.values.notations.push((format!("{ABSENT_PREFIX}{}", column.to_lowercase()), Notation::Standard));
+    }
+
+    /// The columns that [no file may have](Self::assume_absent), in lower case.
+    pub fn absent_columns(&self) -> impl Iterator<Item = &str> {
+        self.values.notations.iter().filter_map(|(name, _)| name.strip_prefix(ABSENT_PREFIX))
+    }
+
+    /// Fails with a message if a Parquet or CSV file may not have these columns.
+    pub fn check_columns<'a>(&self, names: impl Iterator<Item = &'a str> + Clone) -> Result<(), String> {
+        let find = |absent: &str| names.clone().find(|name| name.to_lowercase() == absent);
+        match self.absent_columns().find_map(find) {
+            Some(name) => Err(hidden_by_alias(name, "schema_files=all")),
+            None => self.allowed_columns().map_or(Ok(()), |allowed| allowed.check(names)),
+        }
+    }
+
     /// Marks a column that only breaks ties. A field of text that does not fit its type is then read as NULL, and an INT96
     /// loses its nanoseconds. Otherwise the scan fails at such a value.
     pub fn make_lenient(&mut self, column: &str) {
@@ -212,6 +233,14 @@ impl ReadOptions {
     }
 }
 
+/// Says that a file has a column that was [assumed absent](ReadOptions::assume_absent), and which option would find it.
+pub fn hidden_by_alias(column: &str, option: &str) -> String {
+    format!(
+        "it has a column \"{column}\" that the sample of its schema lacks, so the query took that name for an alias. Give \
+         PATH#{option}, or rename the alias"
+    )
+}
+
 /// The columns of a table whose schema comes from a sample, for a statement that must see all that its files have.
 pub struct AllowedColumns {
     exact: HashSet<String>,
@@ -232,7 +261,7 @@ impl AllowedColumns {
     }
 
     /// Fails with a message if a Parquet or CSV file with these columns has another than the table's.
-    pub fn check<'a>(&self, names: impl Iterator<Item = &'a str> + Clone) -> Result<(), String> {
+    fn check<'a>(&self, names: impl Iterator<Item = &'a str> + Clone) -> Result<(), String> {
         let Some(name) = self.find_other(names) else { return Ok(()) };
         Err(format!(
             "it has a column \"{name}\" that the files which the schema was taken from lack, so the result would \

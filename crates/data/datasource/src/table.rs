@@ -11,7 +11,7 @@ use tidewater_parquet::StoredAs;
 use tidewater_parquet::parts::{inner_parts, is_within};
 use tidewater_types::{
     Assumption, ByteCount, CharColumn, ColumnUse, ColumnUses, Failure, FileList, InputFile, InputFormat,
-    JobInput, PartitionColumns, ReadOptions, Spelling,
+    JobInput, PartitionColumns, ReadOptions, Spelling, hidden_by_alias,
 };
 
 use crate::logged_statistics::{FileFilter, LoggedStatistics};
@@ -272,37 +272,61 @@ impl InputTable {
         scanned: &HashSet<String>,
         open: &dyn FileOpener,
     ) -> Result<(), Failure> {
-        let is_absent =
-            |name: &&String| self.schema.fields().iter().all(|it| it.name().to_lowercase() != **name);
-        let absent = Vec::from_iter(names.iter().filter(is_absent).cloned());
-        let found = match self.format {
-            _ if absent.is_empty() => None,
-            InputFormat::Parquet => find_in_footers(&self.files.to_vec(), &absent, open)?,
-            InputFormat::Csv if !self.options.csv.has_header => None,
-            _ => {
-                let find = |are_pruned| {
-                    let files = self.files.iter().filter(|file| scanned.contains(&file.name()) != are_pruned);
-                    text::find_key(
-                        &Vec::from_iter(files),
-                        self.format,
-                        &self.options,
-                        &absent,
-                        are_pruned,
-                        open,
-                    )
-                };
-                find(false)?.or(find(true)?)
-            }
-        };
-        let Some(name) = found else { return Ok(()) };
-        let option = match self.format {
-            InputFormat::Json => format!("types={name}:VARCHAR"),
-            _ => "schema_files=all".into(),
+        let (read, pruned): (Vec<_>, Vec<_>) = self.files.iter().partition(|it| scanned.contains(&it.name()));
+        let found = self.find_absent(names, &read, false, open)?;
+        let Some((name, option)) = found.or(self.find_absent(names, &pruned, true, open)?) else {
+            return Ok(());
         };
         Err(Failure::invalid(format!(
             "a subquery's table has a column \"{name}\" that the sample of its schema lacks, so that name would mean a column \
              of the enclosing query. Give PATH#{option}, or name the enclosing query's column with an alias of its table"
         )))
+    }
+
+    /// Makes scans fail at a column that has the name of one of these aliases, although the table's schema lacks it. No scan
+    /// reads the `pruned` files, so they are searched now.
+    pub fn refuse_hidden_columns(
+        &mut self,
+        aliases: &[String],
+        pruned: &[InputFile],
+        open: &dyn FileOpener,
+    ) -> Result<(), Failure> {
+        if let Some((name, option)) = self.find_absent(aliases, pruned, true, open)? {
+            return Err(Failure::invalid(format!(
+                "a file cannot be skipped: {}",
+                hidden_by_alias(&name, &option)
+            )));
+        }
+        self.lacked(aliases).iter().for_each(|name| self.options.assume_absent(name));
+        Ok(())
+    }
+
+    fn lacked(&self, names: &[String]) -> Vec<String> {
+        let is_lacked =
+            |name: &&String| self.schema.fields().iter().all(|it| it.name().to_lowercase() != **name);
+        names.iter().filter(is_lacked).cloned().collect()
+    }
+
+    /// Returns one of these names that a file has and the schema lacks, and the option that would add it to the schema.
+    fn find_absent(
+        &self,
+        names: &[String],
+        files: &[InputFile],
+        are_pruned: bool,
+        open: &dyn FileOpener,
+    ) -> Result<Option<(String, String)>, Failure> {
+        let absent = self.lacked(names);
+        let found = match self.format {
+            _ if absent.is_empty() || files.is_empty() => None,
+            InputFormat::Parquet => find_in_footers(files, &absent, open)?,
+            InputFormat::Csv if !self.options.csv.has_header => None,
+            _ => text::find_key(files, self.format, &self.options, &absent, are_pruned, open)?,
+        };
+        let option = |name: &str| match self.format {
+            InputFormat::Json => format!("types={name}:VARCHAR"),
+            _ => "schema_files=all".into(),
+        };
+        Ok(found.map(|name| (name.clone(), option(&name))))
     }
 
     /// Makes scans fail at any column that the table's schema lacks.

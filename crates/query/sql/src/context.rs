@@ -118,6 +118,8 @@ pub struct Context {
     pub outer_aggregates: RefCell<Vec<ast::Expr>>,
     /// The names without a table that were found in an enclosing query, because no nearer table has such a column.
     pub outer_names: RefCell<std::collections::BTreeSet<String>>,
+    /// The names that were taken for aliases, because no table has such a column.
+    pub alias_names: RefCell<std::collections::BTreeSet<String>>,
     /// The dialect in which the plan is translated. A scalar operation of another one says so.
     pub dialect: Dialect,
     pub noting: std::cell::Cell<crate::column_uses::notes::Noting>,
@@ -142,6 +144,7 @@ impl Context {
             next_id: Cell::new(0),
             outer_aggregates: RefCell::default(),
             outer_names: RefCell::default(),
+            alias_names: RefCell::default(),
             dialect: Dialect::Tidewater,
             noting: Default::default(),
             char_lengths: RefCell::default(),

@@ -164,6 +164,11 @@ impl StatementPlan {
         self.statement.context.outer_names.borrow().iter().cloned().collect()
     }
 
+    /// The names, in lower case, that mean aliases only because no table has such a column.
+    pub fn alias_names(&self) -> Vec<String> {
+        self.statement.context.alias_names.borrow().iter().cloned().collect()
+    }
+
     fn update(&mut self) -> Result<()> {
         let statement = &self.statement;
         let purpose = if statement.is_stored_source { Purpose::StoredSource } else { Purpose::Result };

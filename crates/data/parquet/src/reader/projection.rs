@@ -58,9 +58,9 @@ pub(super) fn project(
     let footer = Footer::read(file, budget)?;
     check_related(&footer.columns, &options.csv.column_names)?;
     check_structs(&footer.columns, wanted, options)?;
-    if let Some(allowed) = options.allowed_columns() {
-        allowed.check(footer.columns.iter().map(|it| it.name.as_str())).map_err(ScanError::InvalidData)?;
-    }
+    options
+        .check_columns(footer.columns.iter().map(|it| it.name.as_str()))
+        .map_err(ScanError::InvalidData)?;
     let find = |field: &Field| {
         let mut matcher = Matcher { annotations: &annotations, options, leaves: Vec::new() };
         let column = find_file_column(&footer.columns, field.name(), options)?;

@@ -22,6 +22,7 @@ mod session;
 mod tail_cache;
 mod text_tables;
 mod tiny;
+mod unsampled;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -141,31 +141,7 @@ impl PlannerSession {
         change.iter().try_for_each(|change| change.add_tables(&mut catalog, &mut inputs))?;
         let plan = plan_over(&sql, &mut catalog, &mut inputs)?;
         let job_text = job_text(&sql, catalog.time_zone.as_deref(), &plan.result_schema());
-        let sampled: Vec<_> =
-            (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
-        let (names, searched) = tidewater_sql::names_assumed_absent(&sql, &plan, &catalog, &sampled);
-        for position in searched {
-            let BoundTable { table, opener, .. } = &inputs[position];
-            let left_by = |read: &TableRead| {
-                let mut pruned = table.clone();
-                prune(&mut pruned, read);
-                pruned.files.to_vec()
-            };
-            let scanned: Vec<_> = match plan.prerequisite() {
-                Some(_) => table.files.to_vec(),
-                None => plan
-                    .plan()
-                    .table_reads()
-                    .iter()
-                    .filter(|it| it.table == position)
-                    .flat_map(left_by)
-                    .collect(),
-            };
-            table.check_absent(&names, &scanned.iter().map(|file| file.name()).collect(), &**opener)?;
-        }
-        for table in tidewater_sql::tables_read_whole(&sql, &catalog, sampled)? {
-            inputs[table].table.refuse_other_columns();
-        }
+        super::unsampled::guard(&sql, &plan, &catalog, &mut inputs)?;
         let mut session = Self {
             job_text,
             plan,

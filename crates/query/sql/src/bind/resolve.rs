@@ -134,6 +134,9 @@ impl<'a> ExprBinder<'a> {
                 && !(self.prefers_outer
                     && self.scopes().skip(1).any(|it| !matches!(column_in(it, parts), Ok(None))))
             {
+                if own.is_none() && (is_in_aggregate || !self.aliases_hide_columns && self.keys.is_none()) {
+                    self.context.alias_names.borrow_mut().insert(first.to_lowercase());
+                }
                 let reading = Reading { value: self.only_meaning(first, item)?, fields: parts[1..].to_vec() };
                 own = Some((reading, item.data_type.is_some()));
                 alias = Some(item);

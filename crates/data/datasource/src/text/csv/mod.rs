@@ -126,9 +126,7 @@ impl CsvRows {
         if !names.is_empty() && !csv.column_names.iter().any(|column| find(column).is_some()) {
             return Err(ScanError::InvalidData("its header has none of the table's columns".into()));
         }
-        if let Some(allowed) = options.allowed_columns() {
-            allowed.check(names.iter().map(String::as_str)).map_err(ScanError::InvalidData)?;
-        }
+        options.check_columns(names.iter().map(String::as_str)).map_err(ScanError::InvalidData)?;
         let mut rows =
             Self::new(records, header, names.len(), columns.iter().map(find).collect(), csv, &options.values);
         rows.has_rows = slice.start > header_end + "\r\n".len() as u64;

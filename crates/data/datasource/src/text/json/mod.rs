@@ -17,7 +17,7 @@ use serde_json::value::RawValue;
 use tidewater_fileio::{ByteStream, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_nested::json::text_of;
 use tidewater_parquet::ambiguous_name;
-use tidewater_types::{AllowedColumns, ReadOptions, RowPolicy};
+use tidewater_types::{AllowedColumns, ReadOptions, RowPolicy, hidden_by_alias};
 
 use self::key_cases::KeyCases;
 use self::keys::NestedKeys;
@@ -142,6 +142,8 @@ struct KnownName {
 struct Key {
     columns: Vec<WantedColumn>,
     has_wanted_fields: bool,
+    /// See [`ReadOptions::assume_absent`].
+    is_assumed_absent: bool,
 }
 
 struct WantedColumn {
@@ -167,6 +169,9 @@ impl JsonRows {
                 keys.entry(name[..dot].into()).or_default().has_wanted_fields = true;
             }
             keys.entry(name.into()).or_default().columns.push(column);
+        }
+        for name in options.absent_columns() {
+            keys.entry(fold_case(name).into()).or_default().is_assumed_absent = true;
         }
         let (positions, keys) = keys.into_iter().zip(0..).map(|((name, key), at)| ((name, at), key)).unzip();
         // The client checks only a sample of a large table's files.
@@ -216,6 +221,9 @@ impl JsonRows {
             visited += 1;
             has_other_key |= depth == 0 && !meaning.is_allowed;
             let Some(key) = meaning.key.map(|at| &self.keys[at]) else { return Ok(false) };
+            if key.is_assumed_absent {
+                problem = Some(hidden_by_alias(name, &format!("types={name}:VARCHAR")));
+            }
             for wanted in &key.columns {
                 let column = wanted.position;
                 let earlier_depth = self.key_depths[column];
