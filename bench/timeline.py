@@ -4,6 +4,7 @@
     on every machine   export TIDEWATER_LOG=info,tidewater_worker::threads=debug TIDEWATER_LOG_FORMAT=json
                        timeline.py record FOLDER/samples.jsonl &        (and start the workers, with logs in FOLDER/*.log)
     afterwards         timeline.py table JOB_ID FOLDER...               (one folder for each machine)
+                       timeline.py waits JOB_ID FOLDER...
 
 A machine has finished a stage when its last attempt of that stage has succeeded. A stage's use of the machines is measured from the
 time when 90% of them had finished the stage before, until 90% had finished this one. The machines' clocks must agree.
@@ -16,6 +17,7 @@ import json
 import re
 import statistics
 import time
+from collections import Counter
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -24,6 +26,9 @@ INTERVAL_S = 0.5
 SECTOR_BYTES = 512
 STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 UNITS = {"s": 1.0, "ms": 1e-3, "µs": 1e-6, "ns": 1e-9}
+# crates/base/sys/src/waits.rs defines these.
+SLOT_WAITS = ["Sizes", "Window", "LastTransfers"]
+REQUEST_WAITS = ["Connection", "Answer", "Body", "SourceBuffer", "SourceDisk", "SourceLink"]
 
 Counters = dict[str, float]
 
@@ -66,6 +71,15 @@ class Attempt:
     stage: int
     started: float
     ended: float
+    waits: Counter[str]
+    """The seconds of each kind of wait since the worker's last attempt. Under `KIND count` is their number."""
+
+
+def read_waits(event: dict[str, str]) -> Counter[str]:
+    waits: dict[str, float] = {"blocked": int(event.get("blocked_ms", 0)) / 1e3, "received": int(event.get("received", 0))}
+    for kind, count, microseconds in re.findall(r"(\w+)=(\d+)/(\d+)", event.get("waits", "")):
+        waits |= {kind: int(microseconds) / 1e6, f"{kind} count": int(count)}
+    return Counter(waits)
 
 
 @dataclass
@@ -83,7 +97,7 @@ class Machine:
                 event |= event.get("fields", {})
                 number, unit = re.split(r"(?<=\d)(?=[^\d.])", event["took"])
                 ended = datetime.fromisoformat(event["timestamp"]).timestamp()
-                attempts.append(Attempt(int(event["stage"]), ended - float(number) * UNITS[unit], ended))
+                attempts.append(Attempt(int(event["stage"]), ended - float(number) * UNITS[unit], ended, read_waits(event)))
         return cls(folder.name, [json.loads(line) for line in (folder / "samples.jsonl").read_text().splitlines()], attempts)
 
     def counters_at(self, moment: float) -> Counters:
@@ -139,6 +153,20 @@ def table(args: argparse.Namespace) -> None:
     print(f"\nTimes are seconds from the first attempt's start, at {origin:.2f}.")
 
 
+def waits(args: argparse.Namespace) -> None:
+    """Print what each stage's slots waited for, as shares of their attempts' time, and what the mean request and chunk waited for."""
+    attempts = [attempt for folder in args.folders for attempt in Machine.read(folder, args.job).attempts]
+    print_row(["stage", "slot s", "MB/s a slot", "running %", *(f"{kind} %" for kind in SLOT_WAITS), "other waits %", "requests", "new connections", *(f"{kind} ms" for kind in REQUEST_WAITS)])
+    print_row(["---"] * (7 + len(SLOT_WAITS) + len(REQUEST_WAITS)))
+    for stage in sorted({attempt.stage for attempt in attempts}):
+        own = [attempt for attempt in attempts if attempt.stage == stage]
+        seconds, total = sum(it.ended - it.started for it in own), sum((it.waits for it in own), Counter[str]())
+        fetching = [total[kind] for kind in SLOT_WAITS]
+        shares = [100 * it / seconds for it in [seconds - total["blocked"], *fetching, total["blocked"] - sum(fetching)]]
+        means = [1e3 * total[kind] / max(1, total[f"{kind} count"]) for kind in REQUEST_WAITS]
+        print_row([stage, seconds, total["received"] / 1e6 / seconds, *shares, total["Answer count"], total["Connection count"], *means])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
@@ -151,6 +179,10 @@ def main() -> None:
     tabulating.add_argument("folders", type=Path, nargs="+")
     tabulating.add_argument("--last", type=int, default=3, help="how many of the last machines to show")
     tabulating.set_defaults(action=table)
+    waiting = commands.add_parser("waits", help=waits.__doc__)
+    waiting.add_argument("job")
+    waiting.add_argument("folders", type=Path, nargs="+")
+    waiting.set_defaults(action=waits)
     args = parser.parse_args()
     args.action(args)
 

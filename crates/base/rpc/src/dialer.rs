@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
+use tidewater_sys::Wait;
 use tidewater_types::{ByteCount, WorkerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -256,7 +257,10 @@ impl Dialer {
                     outcome => return outcome,
                 }
             }
-            send_request(self.dial_worker(peer, service).await?, request).await
+            let timer = (service == Service::Shuffle).then(|| Wait::Connection.start());
+            let connection = self.dial_worker(peer, service).await?;
+            drop(timer);
+            send_request(connection, request).await
         })
         .await
     }

@@ -27,6 +27,7 @@ pub mod sibling_cache;
 mod simd;
 mod tcp;
 mod uring;
+mod waits;
 
 pub use cancel::CancellationToken;
 pub use cgroup::{available_memory, cgroup_memory_limit};
@@ -49,3 +50,4 @@ pub use shared::{SharedMemory, SharedSlice};
 pub use simd::{force_portable_loops, run_vectorized};
 pub use tcp::{SendProgress, acknowledged_bytes, send_progress, set_min_retransmission_time, unanswered_for};
 pub use uring::{DirectRead, check_io_uring, read_batch};
+pub use waits::{Wait, WaitTimer, Waits};

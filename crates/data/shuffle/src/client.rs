@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_rpc::{Dialer, IO_TIMEOUT, NetError, NetErrorKind, Service};
-use tidewater_sys::CancellationToken;
+use tidewater_sys::{CancellationToken, Wait};
 use tidewater_types::{TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -125,7 +125,8 @@ impl ShuffleClient {
     ) -> Result<Result<TransferHeader, ServeError>, TaskError> {
         let request = ShuffleRequest::Transfer(selection, extent.clone());
         let in_flight = self.link_meter.start_request(holder, self.dialer.received_bytes(), Instant::now());
-        let mut connection = self.dialer.call(holder, Service::Shuffle, &request).await?;
+        let mut connection = Wait::Answer.time(self.dialer.call(holder, Service::Shuffle, &request)).await?;
+        let _timer = Wait::Body.start();
         let header = match connection
             .receive_message::<Result<TransferHeader, ServeError>>(MAX_MESSAGE_BYTES)
             .await?

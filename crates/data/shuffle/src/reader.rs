@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tidewater_sys::CancellationToken;
+use tidewater_sys::{CancellationToken, Wait};
 use tidewater_types::{RunSource, SourceList, TaskError};
 use tokio::task::JoinSet;
 
@@ -75,6 +75,7 @@ impl AttemptReader {
         sources: SourceList,
         answers: &Arc<Mutex<SizeAnswers>>,
     ) -> Result<Option<SourceSizes>, TaskError> {
+        let _timer = Wait::Sizes.start();
         // The set aborts the requests when it is dropped.
         let mut in_flight = JoinSet::new();
         in_flight.spawn_on(self.clone().describe_all(sources.clone(), answers.clone()), &self.client.runtime);

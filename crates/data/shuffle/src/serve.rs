@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_rpc::{Connection, NetError};
+use tidewater_sys::Wait;
 
 use crate::probe::{receive_zeros, send_zeros};
 use crate::protocol::{MAX_MESSAGE_BYTES, RunSelection, ServeError, ShuffleRequest, TransferExtent};
@@ -87,6 +88,7 @@ impl RunStore {
                 Ok(chunk) => chunk,
                 Err(error) => return Ok(Err(error)),
             };
+            let _timer = Wait::SourceLink.start();
             let sent = connection.send_some_vectored(&chunk.parts(), STALL_TIMEOUT).await?;
             pending.advance(sent as u64);
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_rpc::IO_TIMEOUT;
 use tidewater_run::{BlockChecker, Run, RunSlice};
-use tidewater_sys::{ALIGN, DiskStats, PageBuffer, Slab};
+use tidewater_sys::{ALIGN, DiskStats, PageBuffer, Slab, Wait};
 use tidewater_types::{AttemptId, Coverage, JobId, RunTag};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -296,7 +296,8 @@ impl RunStore {
 
     /// Reads the next bytes of a transfer, once a buffer is free.
     pub(crate) async fn read_front(self: &Arc<Self>, pending: &PendingSlices) -> Result<Chunk, ServeError> {
-        let mut chunk = self.empty_chunk().await?;
+        let mut chunk = Wait::SourceBuffer.time(self.empty_chunk()).await?;
+        let _timer = Wait::SourceDisk.start();
         let front = pending.front(self.chunk_bytes);
         on_disk_thread(move || chunk.fill(&front).map(|()| chunk)).await
     }

@@ -18,7 +18,7 @@ use tidewater_control::{ControlEvent, SavedRun, WorkerResources};
 use tidewater_data_folder::MarkedLog;
 use tidewater_executor::{AttemptHandle, ExecutorPool, TaskSlot};
 use tidewater_storage::ReplicaStore;
-use tidewater_sys::process;
+use tidewater_sys::{Waits, process};
 use tidewater_types::{
     AttemptId, ByteCount, FileId, IoLimits, JobId, JobPlan, Redirect, StoredFile, TaskDescription, TaskError,
     WorkerId,
@@ -309,8 +309,8 @@ impl ThreadContext {
                 self.spill_store.as_ref().map(|it| it.job_folder(SavedRun { job, accepted, run: attempt }));
             let result = slot.run(&plan, plans, tables, &task, &handle);
             match &result {
-                Ok(_) => {
-                    tracing::debug!(%job, %attempt, stage = task.stage.0, position = task.key().position, took = ?started.elapsed(), "an attempt succeeded")
+                Ok(output) => {
+                    tracing::debug!(%job, %attempt, stage = task.stage.0, position = task.key().position, took = ?started.elapsed(), blocked_ms = output.stats.blocked_milliseconds, received = output.stats.received_bytes.0, waits = %Waits::take(), "an attempt succeeded")
                 }
                 Err(TaskError::Cancelled) => tracing::debug!(%job, %attempt, "an attempt was cancelled"),
                 Err(TaskError::InputTooLarge { .. }) => {

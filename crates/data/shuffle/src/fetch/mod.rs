@@ -24,7 +24,7 @@ mod window;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_sys::SharedSlice;
+use tidewater_sys::{SharedSlice, Wait};
 use tidewater_types::{ByteCount, Coverage, Failure, Redirect, TaskDescription, TaskError, TaskStats};
 
 pub use self::ahead::EarlyFetcher;
@@ -148,6 +148,8 @@ impl ShuffleFetcher {
                 self.stalled_at = seen;
                 self.reader.report_stall();
             }
+            let is_last = self.queue.has_requested_all_of(self.current_span);
+            let _timer = if is_last { Wait::LastTransfers } else { Wait::Window }.start();
             if let Some(response) = self.reader.unless_redirected(self.window.next_response(), seen)? {
                 self.record(response?, stats)?;
             }
