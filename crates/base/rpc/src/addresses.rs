@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use tokio::net::{TcpSocket, TcpStream};
@@ -17,15 +18,15 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(200);
 /// a control connection is tried again on another socket this often.
 const CONTROL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Connects to `host:port`. The caller must apply a timeout.
-pub(crate) async fn connect(address: &str, service: Service) -> io::Result<TcpStream> {
+/// Connects to `host:port`, with a first receive window of `window` bytes if it is for data. The caller must apply a timeout.
+pub(crate) async fn connect(address: &str, service: Service, window: u32) -> io::Result<TcpStream> {
     match address.parse::<SocketAddr>() {
-        Ok(address) => connect_to(address, service).await,
-        Err(_) => Box::pin(connect_by_name(address, service)).await,
+        Ok(address) => connect_to(address, service, window).await,
+        Err(_) => Box::pin(connect_by_name(address, service, window)).await,
     }
 }
 
-async fn connect_by_name(address: &str, service: Service) -> io::Result<TcpStream> {
+async fn connect_by_name(address: &str, service: Service, window: u32) -> io::Result<TcpStream> {
     let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?)));
     let (host, port) =
         parts.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, "invalid socket address"))?;
@@ -33,7 +34,7 @@ async fn connect_by_name(address: &str, service: Service) -> io::Result<TcpStrea
     let mut attempts = JoinSet::new();
     loop {
         if let Some(next) = untried.next() {
-            attempts.spawn(connect_to((next, port).into(), service));
+            attempts.spawn(connect_to((next, port).into(), service, window));
         }
         let has_more = untried.len() > 0;
         tokio::select! {
@@ -46,18 +47,18 @@ async fn connect_by_name(address: &str, service: Service) -> io::Result<TcpStrea
     }
 }
 
-async fn connect_to(address: SocketAddr, service: Service) -> io::Result<TcpStream> {
-    match service {
-        Service::Control => Box::pin(hedge(|| connect_control(address))).await,
-        _ => TcpStream::connect(address).await,
-    }
-}
-
-/// The options are set first, because they must also apply to the hello exchange.
-async fn connect_control(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    configure_control(&socket)?;
-    socket.connect(address).await
+async fn connect_to(address: SocketAddr, service: Service, window: u32) -> io::Result<TcpStream> {
+    // The options are set first, because they must also apply to the handshake and the hello exchange.
+    let attempt = || async {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if service == Service::Control {
+            configure_control(&socket)?;
+        } else if service.is_data() {
+            tidewater_sys::widen_first_window(socket.as_raw_fd(), window);
+        }
+        socket.connect(address).await
+    };
+    if service == Service::Control { Box::pin(hedge(attempt)).await } else { attempt().await }
 }
 
 /// Returns the outcome of whichever attempt ends first. The first attempt is never given up, so a distant peer is reached

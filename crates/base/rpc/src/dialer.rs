@@ -346,8 +346,8 @@ impl Dialer {
     async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, PeerIdentity), NetError> {
         let Hello { service, to, .. } = hello;
         let hello_exchange = async {
-            let established =
-                hello.connect(crate::addresses::connect(address, service).await?, self.credentials()).await?;
+            let tcp = crate::addresses::connect(address, service, self.0.link.first_window()).await?;
+            let established = hello.connect(tcp, self.credentials()).await?;
             let listener = established.hello.from;
             Ok((self.wrap(service, established, None), listener))
         };

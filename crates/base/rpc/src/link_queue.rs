@@ -37,6 +37,9 @@ const MIN_SEGMENTS: u32 = 3;
 const MIN_WINDOW_BYTES: u32 = 2 << 10;
 /// The kernel's own buffers grow no larger.
 const UNLIMITED: u32 = 4 << 20;
+/// On a large cluster most connections carry one transfer, and the kernel's first window would take several round trips to grow to
+/// its size. See journal/waits-of-a-merge.md.
+const MAX_FIRST_WINDOW: u32 = 2 << 20;
 
 /// What all the connections of a process know about its link.
 #[derive(Debug)]
@@ -55,6 +58,11 @@ impl Default for LinkQueue {
 }
 
 impl LinkQueue {
+    /// Returns the receive window for a new data connection.
+    pub fn first_window(&self) -> u32 {
+        self.window.load(Ordering::Relaxed).min(MAX_FIRST_WINDOW)
+    }
+
     fn record(&self, is_late: bool, now: Instant) {
         let totals = self.totals.each_ref().map(|total| total.load(Ordering::Relaxed));
         let Some(window) = self.controller.lock().record(is_late, totals, now) else { return };

@@ -48,6 +48,9 @@ pub use private::{make_private_folder, set_private_umask};
 pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
 pub use simd::{force_portable_loops, run_vectorized};
-pub use tcp::{SendProgress, acknowledged_bytes, send_progress, set_min_retransmission_time, unanswered_for};
+pub use tcp::{
+    SendProgress, acknowledged_bytes, send_progress, set_min_retransmission_time, unanswered_for,
+    widen_first_window,
+};
 pub use uring::{DirectRead, check_io_uring, read_batch};
 pub use waits::{Wait, WaitTimer, Waits};

@@ -41,10 +41,23 @@ pub fn send_progress(socket: RawFd) -> Option<SendProgress> {
 /// Lets the kernel retransmit sooner than its usual 200 ms. This does nothing before Linux 6.15.
 pub fn set_min_retransmission_time(socket: RawFd, time: Duration) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    let micros = time.as_micros() as libc::c_int;
-    let size = size_of_val(&micros) as libc::socklen_t;
+    set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, time.as_micros() as libc::c_int);
+}
+
+/// Gives a socket that is not yet connected a first receive window of this size, in place of 64 KiB.
+///
+/// `SO_RCVBUF` would stop the kernel from enlarging the window further, and is limited to about 200 KiB by default. But the kernel
+/// also makes room for a low-water mark, and keeps that room when the mark is lowered again.
+pub fn widen_first_window(socket: RawFd, bytes: u32) {
+    set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes as libc::c_int);
+    set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
+}
+
+/// A kernel that lacks the option is only slower.
+fn set_option(socket: RawFd, level: libc::c_int, name: libc::c_int, value: libc::c_int) {
+    let size = size_of_val(&value) as libc::socklen_t;
     // SAFETY: the kernel reads `size` bytes of a local.
-    unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, (&raw const micros).cast(), size) };
+    unsafe { libc::setsockopt(socket, level, name, (&raw const value).cast(), size) };
 }
 
 fn info_of(socket: RawFd) -> Option<libc::tcp_info> {
