@@ -45,11 +45,13 @@ const PING_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Dialer(Arc<DialerState>);
 
+/// Idle connections, with the oldest first.
+type Pool = VecDeque<(Instant, Box<Connection>)>;
+
 #[derive(Debug)]
 struct DialerState {
     directory: watch::Sender<Directory>,
-    /// Idle connections, with the oldest first.
-    pool: Mutex<VecDeque<(Instant, Box<Connection>)>>,
+    pool: Mutex<Pool>,
     pool_limit: AtomicUsize,
     /// The outbound limiter and the inbound limiter.
     rate_limiters: [Option<Arc<RateLimiter>>; 2],
@@ -265,6 +267,14 @@ impl Dialer {
         .await
     }
 
+    /// Pools a connection for a call that is about to be made, unless there is one. A failure is left for that call to meet.
+    pub async fn connect_ahead(&self, peer: WorkerId, service: Service) {
+        let is_pooled = pooled_position(&mut self.0.pool.lock(), peer, service).is_some();
+        if !is_pooled && let Ok(connection) = self.dial_worker(peer, service).await {
+            self.release(connection);
+        }
+    }
+
     /// Returns a connection to the pool, unless it was left in the middle of a frame.
     pub fn release(&self, mut connection: Connection) {
         if connection.is_clean() {
@@ -279,8 +289,7 @@ impl Dialer {
 
     fn take_pooled(&self, peer: WorkerId, service: Service) -> Option<Connection> {
         let mut pool = self.0.pool.lock();
-        while pool.pop_front_if(|(since, _)| since.elapsed() > POOL_IDLE_TIMEOUT).is_some() {}
-        let at = pool.iter().rposition(|(_, pooled)| (pooled.peer(), pooled.service()) == (peer, service))?;
+        let at = pooled_position(&mut pool, peer, service)?;
         pool.remove(at).map(|(_, connection)| *connection)
     }
 
@@ -417,6 +426,12 @@ impl Ping for DialerState {
             }
         })
     }
+}
+
+/// Drops the connections that have been idle too long, and finds the newest one to a peer.
+fn pooled_position(pool: &mut Pool, peer: WorkerId, service: Service) -> Option<usize> {
+    while pool.pop_front_if(|(since, _)| since.elapsed() > POOL_IDLE_TIMEOUT).is_some() {}
+    pool.iter().rposition(|(_, pooled)| (pooled.peer(), pooled.service()) == (peer, service))
 }
 
 async fn send_request<T: Serialize + ?Sized>(

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use tidewater_rpc::{Dialer, IO_TIMEOUT, NetError, NetErrorKind, Service};
 use tidewater_sys::{CancellationToken, Wait};
 use tidewater_types::{TaskError, WorkerId};
 use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::link_meter::LinkMeter;
@@ -19,6 +21,10 @@ use crate::store::RunStore;
 
 /// How often a waiting task checks whether it has been cancelled.
 const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// This is more sources than a merge usually has, and far fewer than the pool holds.
+const MAX_CONNECTED_AHEAD: usize = 128;
+/// A TLS handshake takes memory.
+const MAX_CONNECTING_AHEAD: usize = 8;
 
 /// The client side of the shuffle protocol. It repeats a request only while its runs are pending.
 pub(crate) struct ShuffleClient {
@@ -44,6 +50,20 @@ impl ShuffleClient {
             }
             Err(TaskError::Cancelled)
         })
+    }
+
+    /// Connects to these sources in the background, until the set is dropped. A request that connects by itself holds its
+    /// buffer for two more round trips.
+    pub fn connect_ahead(&self, holders: impl Iterator<Item = WorkerId>) -> JoinSet<()> {
+        let dialer = self.dialer.clone();
+        let peers = Vec::from_iter(holders.filter(|&it| it != dialer.worker_id()).take(MAX_CONNECTED_AHEAD));
+        let connecting = async move {
+            let connect = |peer| dialer.connect_ahead(peer, Service::Shuffle);
+            futures::stream::iter(peers).for_each_concurrent(MAX_CONNECTING_AHEAD, connect).await;
+        };
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(connecting, &self.runtime);
+        tasks
     }
 
     /// Requests the sizes and the coverage of a selection.

@@ -26,6 +26,7 @@ use std::sync::Arc;
 
 use tidewater_sys::{SharedSlice, Wait};
 use tidewater_types::{ByteCount, Coverage, Failure, Redirect, TaskDescription, TaskError, TaskStats};
+use tokio::task::JoinSet;
 
 pub use self::ahead::EarlyFetcher;
 use self::ahead::Lookahead;
@@ -57,6 +58,7 @@ pub struct ShuffleFetcher {
     /// How many redirects the fetcher had followed when it last reported a stall.
     stalled_at: usize,
     lookahead: Option<Lookahead>,
+    _connecting: JoinSet<()>,
 }
 
 impl ShuffleFetcher {
@@ -93,7 +95,17 @@ impl ShuffleFetcher {
         let runs: usize = task.sources.iter().map(|source| source.runs.len()).sum();
         let projection = task.max_input_bytes.map(|limit| SizeProjection::new(limit, runs));
         let queue = RequestQueue::new(memory.len(), task.input_bytes.0 as f64 / runs.max(1) as f64);
-        Self::start(reader, projection, SourceSet::new(task), queue, vec![buckets], BufferPool::new(memory))
+        let mut fetcher = Self::start(
+            reader,
+            projection,
+            SourceSet::new(task),
+            queue,
+            vec![buckets],
+            BufferPool::new(memory),
+        );
+        let holders = fetcher.queue.pending_sources().map(|source| fetcher.sources[source].source.holder);
+        fetcher._connecting = fetcher.reader.client.connect_ahead(holders);
+        fetcher
     }
 
     fn start(
@@ -117,6 +129,7 @@ impl ShuffleFetcher {
             continuation: None,
             delivered: None,
             lookahead: None,
+            _connecting: JoinSet::new(),
         };
         fetcher.request_more();
         fetcher

@@ -10,7 +10,7 @@ const MAX_TRANSFER_BYTES: usize = 4 << 20;
 /// One transfer is in use while at least two more are in flight.
 const MIN_TRANSFERS_IN_MEMORY: usize = 3;
 /// Runs differ in size, so a source is offered this much more than the mean run would need.
-const ESTIMATE_MARGIN: f64 = 1.5;
+const ESTIMATE_MARGIN: f64 = 1.2;
 const MIN_OFFER_BYTES: u64 = 16 << 10;
 
 /// Identifies a transfer by its span, its source's position, and its offset in what that source holds of the span.
@@ -104,6 +104,11 @@ impl RequestQueue {
             let buffer_bytes = size.div_ceil(size.div_ceil(self.max_transfer_bytes));
             self.pending.push_back(PendingBytes { source, bytes: Some(0..size), buffer_bytes });
         }
+    }
+
+    /// Returns the sources that have yet to be asked, in order.
+    pub fn pending_sources(&self) -> impl Iterator<Item = usize> {
+        self.pending.iter().map(|pending| pending.source)
     }
 
     pub fn has_requested_all_of(&self, span: usize) -> bool {
