@@ -268,3 +268,41 @@ fn table_of_late_slowdowns() {
         println!("{weak:4?} {weak_from_s:2} | {:5.1} | {ends:.1?}", night.seconds);
     }
 }
+
+#[test]
+#[ignore = "prints a table, and checks nothing"]
+fn table_of_shared_hosts() {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().expect("a number"));
+    let (workers, seeds) = (number("WORKERS", 800), number("SEEDS", 6));
+    println!("night | mean seconds, busy seconds and ends of the stages | each seed");
+    let cases = [
+        ("steady", None, None, None),
+        ("clean", Some(40.0), None, None),
+        ("two hosts lost at 20 s", Some(40.0), Some((2, 20.0)), None),
+        ("two hosts lost at 35 s", Some(40.0), Some((2, 35.0)), None),
+        ("the leader lost at 25 s", Some(40.0), Some((1, 25.0)), Some(25.0)),
+    ];
+    for (name, mean_spell_s, loss, leader_lost_s) in cases {
+        let night = |seed: u32| NightModel {
+            mean_spell_s,
+            leader_lost_s,
+            ..NightModel::on_shared_hosts(workers, seed.into())
+        };
+        let nights: Vec<_> = std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..seeds).map(|seed| scope.spawn(move || night(seed).run(loss))));
+            threads.into_iter().map(|thread| thread.join().expect("the night ends")).collect()
+        });
+        let mean = |of: &dyn Fn(&NightResult) -> f64| nights.iter().map(of).sum::<f64>() / f64::from(seeds);
+        // A new leader counts from its own start.
+        let end = |it: &NightResult, at: usize| {
+            it.seconds - it.report.stages[4].ended_s + it.report.stages[at].ended_s
+        };
+        let ends = [0, 1, 2, 3].map(|stage| mean(&|it| end(it, stage)));
+        let each = Vec::from_iter(nights.iter().map(|it| it.seconds));
+        println!(
+            "{name:24} | {:.1} {:.1} {ends:.1?} | {each:.1?}",
+            mean(&|it| it.seconds),
+            mean(&|it| it.busy_s)
+        );
+    }
+}

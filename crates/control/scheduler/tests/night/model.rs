@@ -14,7 +14,8 @@ use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, Exchange, FileLocation, Fragment, InputFile, JobId, JobPlan, JobReport,
-    Redirect, SourceList, StageKind, TaskDescription, TaskError, TaskStats, WorkerId,
+    Member, OngoingAttempt, Redirect, SourceList, StageKind, TaskDescription, TaskError, TaskOutput,
+    TaskStats, WorkerId,
 };
 
 use crate::common::{exchange, member, plan, succeed, table};
@@ -24,8 +25,6 @@ const STEPS_PER_TICK: u32 = 10;
 const ROWS_PER_WORKER: u64 = 48_000_000;
 const INPUT_BYTES_PER_ROW: u64 = 29;
 const WIRE_BYTES_PER_ROW: f64 = 24.0;
-/// The share of rows that goes on to the second exchange.
-const REDUCTION: f64 = 0.1;
 /// A range that spreads its values leaves this share of its rows as pairs, and each row takes this much longer.
 const PAIRS_PER_ROW: f64 = 0.3;
 const SPREAD_ROW_S: f64 = 200e-9;
@@ -39,6 +38,7 @@ const SERVING_SHARE: f64 = 0.9;
 const COPYING_SHARE: f64 = 0.3;
 /// A reader proceeds while its source's backlog is below this, which models the socket buffers.
 const MAX_BACKLOG_S: f64 = 0.05;
+const ELECTION_S: f64 = 2.5;
 
 /// Costs in seconds of an average core. The cost of a request is paid at each end.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +65,14 @@ pub struct NightModel {
     pub weak: (usize, f64),
     /// When they become weak.
     pub weak_from_s: f64,
+    /// So many workers share a host, with its speed and its failure domain.
+    pub workers_per_host: usize,
+    /// The mean time after which a host's neighbours change, and with them its speed.
+    pub mean_spell_s: Option<f64>,
+    /// When the leader is lost. Its workers are not, unless a [`Loss`] says so.
+    pub leader_lost_s: Option<f64>,
+    /// The share of rows that goes on to the second exchange.
+    pub reduction: f64,
     /// If above 0, the first exchange is a reduce-side merge with this many source sets.
     pub source_sets: u32,
     pub is_splittable: bool,
@@ -114,6 +122,7 @@ struct SimAttempt {
     /// The error that the attempt reports if its input is too large.
     oversize: Option<TaskError>,
     stats: TaskStats,
+    elapsed_s: f64,
     own_s: f64,
     sources: Vec<(usize, f64)>,
     left: f64,
@@ -130,13 +139,20 @@ struct SimCopy {
 #[derive(Default)]
 struct Machine {
     speed: f64,
+    /// Its speed while its host has the usual neighbours.
+    usual_speed: f64,
     is_dead: bool,
     attempts: VecDeque<SimAttempt>,
+    outputs: BTreeMap<AttemptId, TaskOutput>,
 }
 
 struct Cluster {
     plan: Arc<JobPlan>,
+    members: Vec<Member>,
     scheduler: JobScheduler,
+    has_leader: bool,
+    /// It is apart from `random`, so that the hosts behave alike under any schedule.
+    weather: StdRng,
     random: StdRng,
     machines: Vec<Machine>,
     serving_backlog_s: Vec<f64>,
@@ -161,6 +177,10 @@ impl NightModel {
             spread: 2.0,
             weak: (0, 1.0),
             weak_from_s: 0.0,
+            workers_per_host: 1,
+            mean_spell_s: None,
+            leader_lost_s: None,
+            reduction: 0.1,
             source_sets: 0,
             is_splittable: false,
             has_external_input: false,
@@ -185,38 +205,56 @@ impl NightModel {
         }
     }
 
+    /// Four workers on each of many shared hosts, with the plan and the costs of such a night on 800 workers. Its merges wait
+    /// for their sources, which counts as their own time.
+    pub fn on_shared_hosts(workers: u32, seed: u64) -> Self {
+        let night = Self::as_planned(800, seed);
+        Self {
+            workers,
+            source_sets: 22,
+            ranges: [20.0, 0.6],
+            batches: [22, 2],
+            costs: Costs { merge_row_s: 200e-9, ..night.costs },
+            spread: 1.6,
+            workers_per_host: 4,
+            mean_spell_s: Some(40.0),
+            reduction: 0.025,
+            ..night
+        }
+    }
+
     /// `loss` is how many workers go silent, and when.
     pub fn run(&self, loss: Option<(usize, f64)>) -> NightResult {
         let (count, at_s) = loss.unwrap_or_default();
         self.run_with(&vec![Loss { at_s, notice_s: None, replaced_s: None }; count])
     }
 
-    /// Each loss strikes another worker, until all have had their turn.
+    /// Each loss strikes another host, until all have had their turn.
     pub fn run_with(&self, losses: &[Loss]) -> NightResult {
         let mut cluster = self.cluster();
-        let count = losses.len().min(self.workers as usize);
-        let victims = sample(&mut StdRng::seed_from_u64(self.seed), self.workers as usize, count).into_vec();
+        let hosts = self.workers as usize / self.workers_per_host;
+        let victims =
+            sample(&mut StdRng::seed_from_u64(self.seed), hosts, losses.len().min(hosts)).into_vec();
         let (mut progress, mut reports) = (Vec::new(), Vec::new());
         (0..cluster.machines.len()).for_each(|worker| cluster.request_tasks(worker));
         for step in 1.. {
             cluster.now = Duration::from_secs_f64(f64::from(step) * STEP_S);
             for (&victim, &loss) in victims.iter().cycle().zip(losses) {
-                cluster.advance_loss(victim, loss, step);
+                let workers = victim * self.workers_per_host..(victim + 1) * self.workers_per_host;
+                workers.for_each(|worker| cluster.advance_loss(worker, loss, step));
             }
+            cluster.change_speeds();
+            cluster.advance_election();
             if cluster.now.as_secs_f64() >= self.weak_from_s {
                 cluster.machines[..self.weak.0].iter_mut().for_each(|machine| machine.speed = self.weak.1);
             }
             cluster.end_copies();
             // Reports arrive a step late, so a worker with nothing queued idles for a round trip.
-            for (worker, SimAttempt { task, oversize, stats, .. }) in
-                std::mem::replace(&mut reports, cluster.work())
-            {
-                let id = WorkerId(worker as u64);
-                match oversize {
-                    Some(error) => cluster.scheduler.attempt_failed(id, task.attempt, error, cluster.now),
-                    None => cluster.scheduler.attempt_succeeded(id, succeed(id, task, stats), cluster.now),
-                }
-                cluster.request_tasks(worker);
+            for (worker, attempt) in std::mem::replace(&mut reports, cluster.work()) {
+                cluster.report(worker, attempt);
+            }
+            if !cluster.has_leader {
+                continue;
             }
             if step % STEPS_PER_TICK == 0 {
                 cluster.scheduler.set_slow_workers(&[], cluster.now);
@@ -241,9 +279,13 @@ impl NightModel {
         }
     }
 
+    fn host_of(&self, worker: u64) -> u64 {
+        worker / self.workers_per_host as u64
+    }
+
     fn cluster(&self) -> Cluster {
         let mut random = StdRng::seed_from_u64(self.seed);
-        let members: Vec<_> = (0..self.workers.into()).map(|id| member(id, id, 1)).collect();
+        let members: Vec<_> = (0..self.workers.into()).map(|id| member(id, self.host_of(id), 1)).collect();
         let split_size = ByteCount(ROWS_PER_WORKER * INPUT_BYTES_PER_ROW / u64::from(self.splits));
         let splits_per_file = self.splits / 12;
         let mut input = table(&members, (self.workers * 12).into(), splits_per_file.into(), split_size);
@@ -264,12 +306,17 @@ impl NightModel {
         });
         let plan = Arc::new(plan(input, exchanges.collect()));
         let slowest = 2.0 / (1.0 + self.spread);
-        let machine =
-            |_| Machine { speed: random.random_range(slowest..=2.0 - slowest), ..Machine::default() };
+        let hosts = members.chunks(self.workers_per_host);
+        let speeds = hosts.flat_map(|host| vec![random.random_range(slowest..=2.0 - slowest); host.len()]);
+        let machines =
+            speeds.map(|speed| Machine { speed, usual_speed: speed, ..Machine::default() }).collect();
         Cluster {
             scheduler: JobScheduler::new(JobId(self.seed), 1, plan.clone(), &members, Duration::ZERO),
-            machines: (0..members.len()).map(machine).collect(),
+            has_leader: true,
+            weather: StdRng::seed_from_u64(!self.seed),
+            machines,
             serving_backlog_s: vec![0.0; members.len()],
+            members,
             night: *self,
             runs: BTreeMap::new(),
             coverage: BTreeMap::new(),
@@ -288,6 +335,65 @@ fn wire_bytes(rows: f64) -> ByteCount {
 }
 
 impl Cluster {
+    /// Of the hosts whose neighbours change, most stay within a tenth of their usual speed, and one in twenty falls to 0.4 to 0.7.
+    fn change_speeds(&mut self) {
+        let Some(mean_spell_s) = self.night.mean_spell_s else { return };
+        for host in self.machines.chunks_mut(self.night.workers_per_host) {
+            if self.weather.random_bool(STEP_S / mean_spell_s) {
+                let range = match self.weather.random_range(0..20) {
+                    0 => 0.4..0.7,
+                    1..4 => 0.7..0.9,
+                    _ => 0.9..1.1,
+                };
+                let factor = self.weather.random_range(range);
+                host.iter_mut().for_each(|machine| machine.speed = machine.usual_speed * factor);
+            }
+        }
+    }
+
+    /// The new leader knows only what the live workers hold and run.
+    fn advance_election(&mut self) {
+        let Some(lost_s) = self.night.leader_lost_s else { return };
+        let has_leader = !(lost_s..lost_s + ELECTION_S).contains(&self.now.as_secs_f64());
+        if std::mem::replace(&mut self.has_leader, has_leader) || !has_leader {
+            return;
+        }
+        self.scheduler =
+            JobScheduler::new(JobId(self.night.seed), 2, self.plan.clone(), &self.members, self.now);
+        for (id, machine) in (0..).map(WorkerId).zip(&self.machines) {
+            if machine.is_dead {
+                self.scheduler.worker_lost(id, self.now);
+                continue;
+            }
+            machine.outputs.values().for_each(|output| self.scheduler.adopt(id, output.clone(), self.now));
+        }
+        for worker in 0..self.machines.len() {
+            let can_go_on =
+                |it: &SimAttempt| it.sources.iter().all(|&(source, _)| !self.machines[source].is_dead);
+            let first = self.machines[worker].attempts.front().filter(|it| can_go_on(it));
+            let ongoing = first.and_then(|it| OngoingAttempt::of(&it.task));
+            self.machines[worker].attempts.truncate(usize::from(ongoing.is_some()));
+            ongoing.into_iter().for_each(|it| self.scheduler.resume(WorkerId(worker as u64), it, self.now));
+        }
+        (0..self.machines.len()).for_each(|worker| self.request_tasks(worker));
+    }
+
+    fn report(&mut self, worker: usize, SimAttempt { task, oversize, mut stats, elapsed_s, .. }: SimAttempt) {
+        let (id, attempt) = (WorkerId(worker as u64), task.attempt);
+        // Only a new leader needs a worker's own timing.
+        stats.milliseconds = self.night.leader_lost_s.map_or(0, |_| (elapsed_s * 1e3) as u32);
+        let outcome = oversize.map_or_else(|| Ok(succeed(id, task, stats)), Err);
+        if let (Ok(output), Some(_)) = (&outcome, self.night.leader_lost_s) {
+            self.machines[worker].outputs.insert(attempt, output.clone());
+        }
+        match outcome {
+            _ if !self.has_leader => return,
+            Ok(output) => self.scheduler.attempt_succeeded(id, output, self.now),
+            Err(error) => self.scheduler.attempt_failed(id, attempt, error, self.now),
+        }
+        self.request_tasks(worker);
+    }
+
     fn apply_actions(&mut self) {
         while let Some(action) = self.scheduler.poll_action() {
             match action {
@@ -315,7 +421,10 @@ impl Cluster {
                 SchedulerAction::FetchFile(target, file) => {
                     self.scheduler.fetch_ended(target, file.id, !self.machines[target.0 as usize].is_dead)
                 }
-                SchedulerAction::DropRun(..) | SchedulerAction::CheckRuns(_) => {}
+                SchedulerAction::DropRun(worker, run) => {
+                    _ = self.machines[worker.0 as usize].outputs.remove(&run)
+                }
+                SchedulerAction::CheckRuns(_) => {}
             }
         }
     }
@@ -336,9 +445,10 @@ impl Cluster {
             self.scheduler.worker_lost(id, self.now);
         }
         if loss.replaced_s.is_some_and(is_now) {
-            self.machines[victim] = Machine { speed: self.machines[victim].speed, ..Machine::default() };
+            let Machine { speed, usual_speed, .. } = self.machines[victim];
+            self.machines[victim] = Machine { speed, usual_speed, ..Machine::default() };
             self.scheduler.worker_lost(id, self.now);
-            self.scheduler.worker_up(&member(id.0, id.0, 1), self.now);
+            self.scheduler.worker_up(&self.members[victim], self.now);
         }
     }
 
@@ -365,7 +475,7 @@ impl Cluster {
         else {
             return;
         };
-        let SimAttempt { mut task, left, .. } =
+        let SimAttempt { mut task, left, elapsed_s, .. } =
             self.machines[worker].attempts.remove(position).expect("just found");
         match redirect {
             Redirect::Moved(moves) => task.sources = task.sources.redirected(moves),
@@ -382,7 +492,7 @@ impl Cluster {
             Redirect::DropTarget(target) => task.replica_targets.retain(|other| other != target),
             Redirect::Wait(_) => self.scheduler.attempt_stalled(WorkerId(worker as u64), id, self.now),
         }
-        let attempt = SimAttempt { left, ..self.estimate_cost(worker, task) };
+        let attempt = SimAttempt { left, elapsed_s, ..self.estimate_cost(worker, task) };
         self.machines[worker].attempts.insert(position, attempt);
     }
 
@@ -400,6 +510,7 @@ impl Cluster {
             task,
             oversize: None,
             stats: TaskStats::default(),
+            elapsed_s: 0.0,
             own_s: TASK_S,
             sources: Vec::new(),
             left: 1.0,
@@ -424,7 +535,7 @@ impl Cluster {
             }
             (_, Some(Fragment::Repartition(_))) => (costs.merge_row_s, evenly(rows, 1)),
             (StageKind::Reduce { .. }, _) => {
-                (costs.reduce_row_s, evenly(rows * REDUCTION, self.plan.exchanges[1].ranges))
+                (costs.reduce_row_s, evenly(rows * self.night.reduction, self.plan.exchanges[1].ranges))
             }
         };
         self.runs.insert(attempt.task.attempt, made);
@@ -497,6 +608,7 @@ impl Cluster {
         {
             let share = if machine.attempts.is_empty() { 1.0 } else { SERVING_SHARE };
             self.busy_s += if machine.attempts.is_empty() { 0.0 } else { STEP_S };
+            machine.attempts.front_mut().into_iter().for_each(|attempt| attempt.elapsed_s += STEP_S);
             let served_s = self.serving_backlog_s[worker].min(machine.speed * STEP_S * share);
             self.serving_backlog_s[worker] -= served_s;
             let mut free_s = machine.speed * STEP_S - served_s;
