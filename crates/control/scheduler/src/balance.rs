@@ -54,7 +54,8 @@ impl LoadBalancer {
             }
         }
         let is_orphaned = |it: &&OverloadedGroup| {
-            execution.workers.has_lost_any()
+            (execution.workers.has_lost_any()
+                || reduce_side::is_disowned(&execution.graph, it.stage, it.group))
                 && reduce_side::is_orphaned(&execution.graph, execution.runs(), it.stage, it.group)
         };
         self.orphaned = overloaded.iter().filter(is_orphaned).map(|it| (it.stage, it.group)).collect();
@@ -111,6 +112,7 @@ impl LoadBalancer {
         }
         let is_eligible = |worker| {
             !execution.workers[worker].is_in(stage, group)
+                && !execution.leaves_to_helpers(worker, stage)
                 && (is_map || execution.workers[worker].is_idle())
                 && (is_open || has_finished_stage(execution, worker, stage))
         };

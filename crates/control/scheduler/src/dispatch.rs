@@ -11,6 +11,8 @@
 //! 7. a merge stolen from a member of its row that has fallen behind;
 //! 8. any other task of the group that it has been assigned to help;
 //! 9. a task that may start although an input is missing.
+//!
+//! Around a reduce-side merge, an owner that is late or slow takes no task of another part.
 
 use std::time::Duration;
 
@@ -129,7 +131,8 @@ impl Dispatcher<'_> {
 
     fn take_orphan(&mut self) -> Option<TaskId> {
         let (stage, group) = self.balancer.orphaned_part(&self.execution.graph, self.open_stages)?;
-        self.execution.pop_any(stage, group)
+        (!self.execution.leaves_to_helpers(self.worker, stage))
+            .then(|| self.execution.pop_any(stage, group))?
     }
 
     fn take_remote(&mut self) -> Option<TaskId> {
@@ -169,6 +172,9 @@ impl Dispatcher<'_> {
     fn take_fragment(&self) -> Option<TaskId> {
         let ready = self.execution.graph.fragments().ready();
         let fragment = *ready.first().filter(|fragment| fragment.stage < self.open_stages)?;
+        if self.execution.leaves_to_helpers(self.worker, fragment.stage) {
+            return None;
+        }
         let worker = &self.execution.workers[self.worker];
         let is_working =
             |task: TaskId| task.is_fragment() && !self.execution.attempts.get(task, self.worker).is_waiting();
@@ -257,6 +263,8 @@ impl Dispatcher<'_> {
         };
         let group = execution.graph.group(membership);
         if !has_room
+            || (execution.leaves_to_helpers(self.worker, stage)
+                && reduce_side::is_disowned(&execution.graph, stage, membership.group as usize))
             || capacity::leaves_to(
                 execution,
                 self.worker,

@@ -75,7 +75,9 @@ impl JobMetrics {
     /// Counts the start of an attempt. Call this before the attempt changes its task's state.
     pub fn count_start(&mut self, job: &JobInfo, execution: &mut Execution, task: TaskId, now: Duration) {
         let graph = &execution.graph;
-        let is_speculative = graph.state(task) == TaskState::Running;
+        let is_speculative = graph.state(task) == TaskState::Running
+            || (graph.was_started(task)
+                && reduce_side::is_repeated_for_relief(graph, execution.runs(), task));
         let bytes = ByteCount(if graph[task.stage].node().first_split.is_some() {
             job.split_bytes(graph, task)
         } else {

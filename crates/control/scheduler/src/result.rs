@@ -199,7 +199,8 @@ impl ResultTracker {
             it.is_usable() && !it.is_disk_full(now) && it.free_disk.is_none_or(|free| free > bytes)
         };
         let wanted = if self.is_short_of_space { self.replicas_wanted.min(2) } else { self.replicas_wanted };
-        add(wanted, &|it| has_room(&workers[it]) && !execution.speed(it).has_weak_link());
+        let is_weak = |it| execution.speed(it).has_weak_link() || execution.speeds.was_weak_as_owner(it);
+        add(wanted, &|it| has_room(&workers[it]) && !is_weak(it));
         add(wanted, &|it| has_room(&workers[it]));
         add(wanted, &|it| workers[it].is_usable() && workers[it].filled_disk_at.is_none());
         add(wanted, &|worker| exclusions.may_have_recovered(workers, worker));

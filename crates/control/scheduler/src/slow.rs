@@ -1,4 +1,4 @@
-//! Excluding the workers that the caller has detected as slow, and the owners that are [`Laggards`].
+//! Excluding the workers that the caller has detected as slow.
 //!
 //! A slow worker is [`WorkerState::Excluded`]. Its runs are recomputed only if that is expected to be faster than
 //! fetching what is still needed of them. The comparison is repeated, because a later loss can make more of them needed.
@@ -13,7 +13,6 @@ use crate::execution::{Execution, lineage, transitions};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
-use crate::reduce_side::Laggards;
 use crate::speculation;
 use crate::workers::WorkerState;
 
@@ -28,7 +27,6 @@ const MAX_RECOMPUTING_WORKERS: usize = 8;
 pub struct SlowExclusions {
     /// Each with the time of its next cost comparison.
     excluded: BTreeMap<WorkerIdx, Duration>,
-    pub laggards: Laggards,
 }
 
 impl SlowExclusions {
@@ -41,14 +39,10 @@ impl SlowExclusions {
         slow: &[(WorkerId, Slowdown)],
         now: Duration,
     ) {
-        self.laggards.review(execution, now);
         let workers = &execution.workers;
-        // Without its tasks, a laggard is taken to serve its runs fast enough.
-        let laggards = self.laggards.iter().map(|worker| (worker, u64::MAX));
         let detected =
             slow.iter().filter_map(|&(id, it)| Some((workers.find(id)?, it.serving_bytes_per_second)));
-        let mut slow = BTreeMap::from_iter(laggards);
-        slow.extend(detected);
+        let mut slow = BTreeMap::from_iter(detected);
         if slow.is_empty() && self.excluded.is_empty() {
             return;
         }

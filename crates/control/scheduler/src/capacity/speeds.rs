@@ -21,6 +21,10 @@ const MAX_RUN_OVER_MEAN: u64 = 2;
 const MIN_TIME_TO_BE_WEAK: Duration = Duration::from_secs(2);
 /// Reducing a byte takes about this many times as long as producing it.
 const REDUCE_OVER_MAP: f64 = 2.0;
+/// With each further task, the weight of the earlier ones falls to this share.
+const RECENT_DECAY: f32 = 0.85;
+/// A worker is presumed to have had the usual speed for this long, so that one short task decides nothing.
+const PRESUMED_USUAL_S: f32 = 0.3;
 const PACE_OPERATIONS: usize = 4;
 
 /// What the leader knows of a worker that is slower than most.
@@ -58,6 +62,10 @@ impl Speed {
 pub struct Speeds {
     /// By worker, for the latest stage in which it was timed.
     timings: Vec<Timing>,
+    /// By worker, for its latest tasks as an owner.
+    recent: Vec<RecentTiming>,
+    /// The workers that were weak when they left their parts, whatever their pace in the map.
+    weak_owners: BTreeMap<WorkerIdx, f64>,
     known: BTreeMap<WorkerIdx, Weakness>,
     /// The workers with an attempt that has needed a speculative one.
     stragglers: BTreeSet<WorkerIdx>,
@@ -73,7 +81,46 @@ struct Timing {
     seconds: f32,
 }
 
+/// How long some tasks took, and how long they would usually have taken. Older tasks weigh less.
+#[derive(Clone, Copy, Debug, Default)]
+struct RecentTiming {
+    seconds: f32,
+    usual_s: f32,
+}
+
 impl Speeds {
+    /// Records how long a worker has taken for a task of a reduce-side merge, or for one of its ranges.
+    pub fn record_recent(&mut self, worker: WorkerIdx, usual: Duration, time: Duration) {
+        self.recent.resize(self.recent.len().max(usize::from(worker) + 1), RecentTiming::default());
+        let recent = &mut self.recent[usize::from(worker)];
+        recent.seconds = recent.seconds * RECENT_DECAY + time.as_secs_f32();
+        recent.usual_s = recent.usual_s * RECENT_DECAY + usual.as_secs_f32();
+    }
+
+    /// Returns how many times longer than usual a worker has lately taken for those. A `running` one, with its usual time
+    /// and its time so far, can only raise that.
+    pub fn recent_slowdown(&self, worker: WorkerIdx, running: Option<(Duration, Duration)>) -> f64 {
+        let RecentTiming { seconds, usual_s } =
+            self.recent.get(usize::from(worker)).copied().unwrap_or_default();
+        let with = |(usual, time): (Duration, Duration)| {
+            (seconds + time.as_secs_f32() + PRESUMED_USUAL_S)
+                / (usual_s + usual.as_secs_f32() + PRESUMED_USUAL_S)
+        };
+        with(Default::default()).max(running.map_or(0.0, with)).into()
+    }
+
+    /// Records the pace of an owner that has finished or lost its part, for the stages after that.
+    pub fn record_pace_as_owner(&mut self, worker: WorkerIdx, pace: f64) {
+        match pace < WEAK {
+            true => self.weak_owners.insert(worker, pace),
+            false => self.weak_owners.remove(&worker),
+        };
+    }
+
+    pub fn was_weak_as_owner(&self, worker: WorkerIdx) -> bool {
+        self.weak_owners.contains_key(&worker)
+    }
+
     pub fn set_known(&mut self, known: BTreeMap<WorkerIdx, Weakness>) {
         self.known = known;
     }
@@ -91,6 +138,7 @@ impl Speeds {
         let mean = stage.metrics.mean_run_bytes();
         if stage.is_map() && run_bytes / MAX_RUN_OVER_MEAN <= mean && mean / MAX_RUN_OVER_MEAN <= run_bytes {
             self.record(task.stage, worker, run_bytes, time);
+            self.weak_owners.remove(&worker);
             let mean_time = stage.metrics.mean_task_time().filter(|time| mean > 0 && !time.is_zero());
             self.slot_rate = mean_time.map(|time| mean as f64 / time.as_secs_f64() / REDUCE_OVER_MAP);
         }
@@ -121,6 +169,10 @@ impl Speeds {
 
     /// Returns the pace that this job has measured, if it has seen enough.
     fn pace(&self, graph: &TaskGraph, worker: WorkerIdx) -> Option<f64> {
+        self.weak_owners.get(&worker).copied().or_else(|| self.pace_of_map(graph, worker))
+    }
+
+    fn pace_of_map(&self, graph: &TaskGraph, worker: WorkerIdx) -> Option<f64> {
         let timing = self.timings.get(usize::from(worker)).filter(|timing| timing.seconds > 0.0)?;
         let metrics = &graph[timing.stage as usize].metrics;
         work::count(PACE_OPERATIONS);
@@ -131,10 +183,10 @@ impl Speeds {
         is_enough.then(|| if seconds < MIN_TIME_TO_BE_WEAK.as_secs_f64() { pace.max(WEAK) } else { pace })
     }
 
-    /// Returns the workers whose pace this job has found weak.
+    /// Returns the workers whose pace this job's maps have found weak.
     pub fn weak_paces(&self, graph: &TaskGraph) -> impl Iterator<Item = (WorkerIdx, f64)> {
         (0..self.timings.len() as WorkerIdx)
-            .filter_map(|it| Some((it, self.pace(graph, it).filter(|&pace| pace < WEAK)?)))
+            .filter_map(|it| Some((it, self.pace_of_map(graph, it).filter(|&pace| pace < WEAK)?)))
     }
 
     pub fn of(&self, graph: &TaskGraph, worker: WorkerIdx) -> Speed {

@@ -30,6 +30,7 @@ use tidewater_types::{AttemptId, JobPlan, OngoingAttempt, Pass, Redirect, Stored
 pub use self::attempts::{Attempts, RunningAttempt};
 use crate::action::SchedulerAction;
 use crate::capacity::{Speed, Speeds};
+use crate::containers::BitSet;
 use crate::graph::{QueueKind, SplitPlan, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::loss_series::LossSeries;
@@ -55,6 +56,8 @@ pub struct State {
     pub losses: LossSeries,
     /// The tasks that will be split for idle slots once their input has been measured, and into how many fragments.
     pub planned_splits: BTreeMap<TaskId, u32>,
+    /// The workers that are too late or too slow to take on the work of a part that has no owner.
+    pub spared: BitSet,
     /// How often a worker has changed its state.
     pub worker_changes: u64,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
@@ -91,6 +94,7 @@ impl Execution {
             speeds: Speeds::default(),
             attempts: Attempts::new(term),
             planned_splits: BTreeMap::new(),
+            spared: BitSet::default(),
             has_started: false,
             worker_changes: 0,
             losses: LossSeries::default(),
@@ -314,6 +318,21 @@ impl Execution {
         let member = *group.owners().get((task.index % stage.shape().width) as usize)?;
         let worker = group.members().get(member as usize)?.worker;
         self.state.workers[worker].is_usable().then_some((member, worker))
+    }
+
+    /// Takes a part of a reduce-side merge from its owner, which keeps only the ranges that it has begun.
+    pub fn disown(&mut self, stage: usize, part: u32, now: Duration) {
+        let Some((_, owner)) = self.owner_of(TaskId::whole(stage, part)) else { return };
+        self.state.graph[stage].groups[0].disown(part as usize);
+        let reduce = self.graph.consumer(stage);
+        let is_given_up = |&task: &TaskId| {
+            task.stage == stage || (task.stage == reduce && self.attempts.get(task, owner).is_queued)
+        };
+        for task in Vec::from_iter(self.attempts.tasks_on(owner).filter(is_given_up)) {
+            self.cancel(task, owner, now);
+            self.requeue_if_stopped(task, now);
+        }
+        self.wake_group(stage, 0, now);
     }
 
     pub fn requeue(&mut self, task: TaskId, now: Duration) {

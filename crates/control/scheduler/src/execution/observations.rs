@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use tidewater_types::{AttemptId, ByteCount, TaskStats, WorkerId};
 
-use super::Execution;
+use super::{Execution, State};
 use crate::capacity::Weakness;
+use crate::containers::BitSet;
 use crate::graph::StageMetrics;
 use crate::ids::{TaskId, WorkerIdx};
+use crate::reduce_side;
 
 impl Execution {
     pub fn stage_metrics(&mut self, stage: usize) -> &mut StageMetrics {
@@ -29,7 +31,19 @@ impl Execution {
     }
 
     pub fn record_pace(&mut self, task: TaskId, worker: WorkerIdx, run_bytes: u64, time: Duration) {
-        self.state.speeds.record_run(&self.state.graph, task, worker, run_bytes, time);
+        let State { graph, speeds, .. } = &mut self.state;
+        speeds.record_run(graph, task, worker, run_bytes, time);
+        if let Some(usual) = reduce_side::usual_time_at_owner(graph, task) {
+            speeds.record_recent(worker, usual, time);
+        }
+    }
+
+    pub fn record_pace_as_owner(&mut self, worker: WorkerIdx, pace: f64) {
+        self.state.speeds.record_pace_as_owner(worker, pace);
+    }
+
+    pub fn set_spared(&mut self, spared: BitSet) {
+        self.state.spared = spared;
     }
 
     pub fn record_overtaken(&mut self, task: TaskId, worker: WorkerIdx, time: Duration) {

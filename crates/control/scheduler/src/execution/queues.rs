@@ -18,8 +18,16 @@ impl Execution {
         Some(TaskId::whole(stage, self.state.graph[stage].pop_any(group)?))
     }
 
+    /// Whether a worker takes only the tasks of its own part in this stage.
+    pub fn leaves_to_helpers(&self, worker: WorkerIdx, stage: usize) -> bool {
+        self.spared.contains(worker.into()) && reduce_side::stays_with_owners(&self.graph, stage)
+    }
+
     /// Takes a task to recompute from one of a worker's groups.
     pub fn pop_recovery(&mut self, worker: WorkerIdx, stage: usize) -> Option<TaskId> {
+        if self.leaves_to_helpers(worker, stage) {
+            return None;
+        }
         let tasks = &mut self.state.graph[stage];
         let mut memberships = self.state.workers[worker].memberships_in(stage);
         let index = memberships.find_map(|it| tasks.pop(it.group as usize, QueueKind::Recovery))?;
@@ -28,10 +36,11 @@ impl Execution {
 
     /// Takes a merge that a worker owns, or else one that has no owner. See [`reduce_side::pop_own_merge`].
     pub fn pop_merge(&mut self, worker: WorkerIdx, stage: usize, can_wait: bool) -> Option<TaskId> {
+        let helps = !self.leaves_to_helpers(worker, stage);
         let tasks = &mut self.state.graph[stage];
         let index = self.state.workers[worker].memberships_in(stage).find_map(|membership| {
             reduce_side::pop_own_merge(tasks, membership, can_wait)
-                .or_else(|| tasks.pop(membership.group as usize, QueueKind::Shared))
+                .or_else(|| helps.then(|| tasks.pop(membership.group as usize, QueueKind::Shared))?)
         })?;
         Some(TaskId::whole(stage, index))
     }

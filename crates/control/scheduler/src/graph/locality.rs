@@ -14,6 +14,8 @@ use std::ops::Range;
 use crate::containers::TaskQueue;
 use crate::ids::WorkerIdx;
 
+const NO_OWNER: u32 = u32::MAX;
+
 #[derive(Debug, Default)]
 pub struct LocalityGroup {
     /// The part of the previous level that its batches read.
@@ -119,6 +121,18 @@ impl LocalityGroup {
     pub fn set_owners(&mut self, owners: Vec<u32>) {
         self.next_groups = vec![0; owners.len()];
         self.owners = owners;
+    }
+
+    /// Leaves a slice without an owner, and gives the tasks that wait for it to all the members.
+    pub fn disown(&mut self, slice: usize) {
+        let owner = std::mem::replace(&mut self.owners[slice], NO_OWNER);
+        if let Some(owner) = self.members.get_mut(owner as usize) {
+            self.shared.append(std::mem::take(&mut owner.queue));
+        }
+    }
+
+    pub fn is_disowned(&self, slice: usize) -> bool {
+        self.owners.get(slice) == Some(&NO_OWNER)
     }
 
     pub fn next_group(&self, slice: usize) -> usize {

@@ -216,6 +216,21 @@ impl StageState {
         (u128::from(batch.bytes) * u128::from(self.ranges_of(task).count()) / u128::from(batch_ranges)) as u64
     }
 
+    /// Returns how long the usual slot takes for a task of this one's size, once some have been timed.
+    pub fn usual_task_s(&self, task: u32) -> Option<f64> {
+        /// A merge spends about this share of the mean time on its requests, however little they bring.
+        const FIXED_SHARE: f64 = 0.2;
+        let mean_size = self.metrics.pieces() as f64 / f64::from(self.metrics.accepted());
+        let scale = if self.metrics.accepted() == 0 { 1.0 } else { self.size_of(task) as f64 / mean_size };
+        Some(self.metrics.mean_task_s()? * (FIXED_SHARE + (1.0 - FIXED_SHARE) * scale))
+    }
+
+    /// The pieces that a task covers, in a merge once for each range, because its parts may be unequal.
+    fn size_of(&self, task: u32) -> u64 {
+        let ranges = if self.is_merge() { self.ranges_of(task).count() } else { 1 };
+        u64::from(self.pieces_of(task)) * u64::from(ranges)
+    }
+
     pub fn reader_of(&self, task: u32) -> Option<u32> {
         Some(self.readers[task as usize]).filter(|&batch| batch != NO_BATCH)
     }
@@ -346,9 +361,7 @@ impl StageState {
 
     /// Counts a task's first acceptance, and returns whether this was the first.
     pub fn count_acceptance(&mut self, task: u32, run_bytes: u64) -> bool {
-        // The parts of a merge stage may be unequal.
-        let ranges = if self.is_merge() { self.ranges_of(task).count() } else { 1 };
-        self.metrics.record_acceptance(task, u64::from(self.pieces_of(task)) * u64::from(ranges), run_bytes)
+        self.metrics.record_acceptance(task, self.size_of(task), run_bytes)
     }
 
     /// Estimates how many tasks the stage will have, including those of the batches that are yet to be created.

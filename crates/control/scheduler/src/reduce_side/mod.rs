@@ -4,21 +4,23 @@
 //! the part's reduce tasks find their input on its own disk. Work that leaves its owner crosses the network
 //! twice, so it cannot be evened out afterwards. The parts are instead sized by their owners' speeds, just before
 //! the first merge. The merged runs name their ranges, so a new leader learns the sizes from them. An owner that
-//! then falls far behind [loses its part](laggards).
+//! would still end long after the others [loses its part](relief).
 //!
 //! The workers are also divided into *source sets*, and a batch takes runs from one set only. A merge therefore
 //! asks few sources for much each, and a lost source holds up only its own set's batches.
 
 mod bounds;
-mod laggards;
+mod outlook;
+mod relief;
 mod sizing;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidewater_types::{Exchange, HashRanges};
 
-pub use self::laggards::Laggards;
+pub use self::relief::Relief;
 pub use self::sizing::PartSizer;
 use crate::containers::splitmix64;
 use crate::graph::{MemberQueue, QueueKind, StageShape, StageState, TaskGraph};
@@ -81,12 +83,15 @@ fn follows_owners(graph: &TaskGraph, stage: usize) -> Option<usize> {
     graph.level_before(stage).filter(|&level| graph[level].shape().is_reduce_side)
 }
 
-/// Whether a part's merged runs are mostly not with its owner, because its merges were split. Any worker can
+/// Whether a part's merged runs are mostly not with its owner, because its merges were split or taken from it. Any worker can
 /// then reduce it as cheaply as the owner.
 pub fn has_moved_from_owner(graph: &TaskGraph, runs: &RunTable, stage: usize, part: usize) -> bool {
     let Some((merges, batch)) = follows_owners(graph, stage).zip(graph[stage].batches().get(part)) else {
         return false;
     };
+    if graph[merges].groups[0].is_disowned(part) {
+        return true;
+    }
     // A merge that has ended without its lost inputs has two fragments, and the large one is with the owner.
     let is_spread = |&&merge: &&u32| {
         let mut fragments = graph.fragments().of(TaskId::whole(merges, merge));
@@ -99,6 +104,35 @@ pub fn has_moved_from_owner(graph: &TaskGraph, runs: &RunTable, stage: usize, pa
     };
     let split = batch.inputs.iter().filter(is_spread);
     2 * split.count() > batch.inputs.len()
+}
+
+/// Whether a part that this stage reduces has been taken from its owner.
+pub fn is_disowned(graph: &TaskGraph, stage: usize, part: usize) -> bool {
+    follows_owners(graph, stage).is_some_and(|merges| graph[merges].groups[0].is_disowned(part))
+}
+
+/// Whether a task that has been started before runs again only because its part has been taken from a late owner.
+pub fn is_repeated_for_relief(graph: &TaskGraph, runs: &RunTable, task: TaskId) -> bool {
+    let merges = &graph[task.stage];
+    let is_lost = |batch| {
+        let stale = runs.stale().get(&(graph.consumer(task.stage), batch));
+        stale.is_some_and(|stale| stale.lost_run_of(task).is_some())
+    };
+    merges.shape().is_reduce_side
+        && merges.groups[0].is_disowned((task.index % merges.shape().width) as usize)
+        && !merges.reader_of(task.index).is_some_and(is_lost)
+}
+
+/// Returns the usual time of a whole merge, or of a whole range that is read from its owner's disk, once some have been timed.
+pub fn usual_time_at_owner(graph: &TaskGraph, task: TaskId) -> Option<Duration> {
+    let is_comparable = !task.is_fragment()
+        && stays_with_owners(graph, task.stage)
+        && !is_disowned(graph, task.stage, graph.group_of(task));
+    is_comparable.then(|| graph[task.stage].usual_task_s(task.index))?.map(Duration::from_secs_f64)
+}
+
+fn merges_of(merges: &StageState, part: u32) -> impl Iterator<Item = u32> + use<> {
+    (part..merges.tasks().end).step_by(merges.shape().width as usize)
 }
 
 /// Whether a part that this stage reduces has no owner that holds its runs.

@@ -28,6 +28,7 @@ use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
 use crate::metrics::JobMetrics;
 use crate::passes::DiskSpace;
+use crate::reduce_side::Relief;
 use crate::remapping::Remapper;
 use crate::restoring::ReplicaRestorer;
 use crate::result::ResultTracker;
@@ -38,7 +39,7 @@ use crate::work::StepBudget;
 use crate::{preemption, redirects};
 
 /// The parts of a tick. Each may look at every attempt or run, so a very large job takes several ticks for them all.
-const REVIEWS: [fn(&mut JobScheduler, Duration); 9] = [
+const REVIEWS: [fn(&mut JobScheduler, Duration); 10] = [
     JobScheduler::review_attempts,
     JobScheduler::make_room,
     |it, now| it.remapper.tick(&mut it.execution, now),
@@ -46,6 +47,7 @@ const REVIEWS: [fn(&mut JobScheduler, Duration); 9] = [
     |it, now| it.restorer.start_fetches(&mut it.execution, &mut it.result, now),
     |it, now| redirects::update_all(&mut it.execution, now),
     |it, now| preemption::preempt_waiting_readers(&mut it.execution, now),
+    |it, now| it.relief.review(&mut it.execution, now),
     JobScheduler::review_idle_workers,
     |it, now| it.metrics.update_progress(&it.job, &it.execution, now),
 ];
@@ -72,6 +74,7 @@ pub struct JobScheduler {
     layout: GridLayout,
     adoption: Adoption,
     balancer: LoadBalancer,
+    relief: Relief,
     remapper: Remapper,
     copier: Copier,
     space: DiskSpace,
@@ -115,6 +118,7 @@ impl JobScheduler {
             layout: GridLayout::default(),
             adoption: Adoption::default(),
             balancer: LoadBalancer::default(),
+            relief: Relief::default(),
             remapper: Remapper::default(),
             copier: Copier::new(limits.copies),
             space: DiskSpace::new(term),

@@ -137,9 +137,9 @@ impl JobScheduler {
         }
     }
 
-    /// Returns the workers that get no tasks for now, because they fell far behind in a reduce-side merge.
-    pub fn laggards(&self) -> impl Iterator<Item = WorkerId> {
-        self.slow.laggards.iter().map(|worker| self.execution.workers[worker].id)
+    /// Returns the workers that have lost a part of a reduce-side merge because they were late, in that order.
+    pub fn late_owners(&self) -> impl ExactSizeIterator<Item = WorkerId> {
+        self.relief.relieved().iter().map(|&worker| self.execution.workers[worker].id)
     }
 
     /// Sets the complete list of the workers that are known to be slower than most.

@@ -53,6 +53,8 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Health {
     Healthy,
+    /// Its tasks take four times as long, or with `Slow` forty times.
+    Weak,
     Slow,
     FullDisk,
     /// Its tasks never end, even when cancelled, and its runs cannot be read.
@@ -527,6 +529,7 @@ impl SimCluster {
             (Health::FullDisk, _) => 1,
             (_, Some(peer)) if self.machines[peer].refuses => 1,
             (_, Some(_)) => NETWORK_TIMEOUT_MS,
+            (Health::Weak, None) => usual * 4,
             (Health::Slow, None) => usual * 40,
             (Health::Healthy, None) => usual,
         };

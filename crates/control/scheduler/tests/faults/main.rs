@@ -203,6 +203,55 @@ fn faults_during_a_reduce_side_merge_never_change_the_answer() {
     }
 }
 
+/// The faults come later than usual, since owners are relieved only near the end of an exchange.
+#[test]
+fn faults_while_late_owners_are_relieved_never_change_the_answer() {
+    let mut with_relief = 0;
+    let seeds = seeds(if cfg!(feature = "slow-tests") { 150 } else { 20 });
+    for seed in seeds.clone() {
+        println!("seed {seed}");
+        let mut random = StdRng::seed_from_u64(seed);
+        let workers = random.random_range(34..60);
+        let members = Vec::from_iter((0..workers).map(|id| member(id, id / 2, 1 + (seed % 4 / 3) as u32)));
+        let mut shape = || {
+            let shape = reduce_side_exchange(&mut random, workers as u32);
+            Exchange { ranges: shape.merges[0].parts * 4, is_splittable: seed % 3 > 0, ..shape }
+        };
+        let plan = plan(table(&members, 2 * workers, 3, ByteCount::mib(1)), vec![shape(), shape()]);
+        let weak = Vec::from_iter((0..3).map(|_| random.random_range(0..members.len())));
+        let simulation = || {
+            let mut cluster = SimCluster::new(seed, &members, plan.clone());
+            weak.iter().for_each(|&it| cluster.plan_fault(2_000, Fault::Degrade(it, Health::Weak)));
+            cluster
+        };
+        let mut clean = simulation();
+        clean.run().unwrap();
+        with_relief += usize::from(clean.scheduler.late_owners().len() > 0);
+
+        let mut cluster = simulation();
+        for _ in 0..random.random_range(1..5) {
+            let worker = if random.random() { weak[0] } else { random.random_range(0..members.len()) };
+            let fault = match random.random_range(0..7) {
+                0 => Fault::Death { worker, silent: random.random() },
+                1 => Fault::Restart(worker),
+                2 => Fault::Notice(worker, 2_000),
+                3 => Fault::FalseDeath(worker, 1_500),
+                4 => Fault::Corruption(worker),
+                5 => Fault::Suspicion(worker, 1_000),
+                _ => Fault::NewLeader,
+            };
+            cluster.plan_fault(random.random_range(clean.now_ms / 3..clean.now_ms), fault);
+        }
+        if let Err(failure) = cluster.run() {
+            assert!(
+                cluster.has_lost_input() && failure.message.contains("table file"),
+                "seed {seed}: {failure}"
+            );
+        }
+    }
+    assert!(2 * with_relief >= seeds.count(), "{with_relief} jobs relieved an owner");
+}
+
 #[test]
 fn a_clean_run_does_nothing_twice() {
     for seed in seeds(500) {

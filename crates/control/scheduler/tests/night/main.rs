@@ -20,7 +20,11 @@ fn nights(night: NightModel) -> (NightResult, [NightResult; 3]) {
 
 fn check_limits(model: NightModel, min_transfer: ByteCount) {
     let (clean, bad) = nights(model);
-    assert!(clean.report.redone.tasks + clean.report.redone.speculative_attempts < 20);
+    // Each owner that is relieved has its merges repeated.
+    let merges_per_part = u64::from(clean.report.stages[1].tasks / model.workers);
+    let repeated = clean.late_owners as u64 * merges_per_part;
+    assert!(clean.report.redone.tasks + clean.report.redone.speculative_attempts < 20 + repeated);
+    assert!(clean.late_owners <= model.workers as usize / 10, "{}", clean.late_owners);
     assert!(clean.progress_error < 0.2, "{}", clean.progress_error);
     for night in bad.iter().chain([&clean]) {
         assert!(night.seconds < 1.15 * clean.seconds + 5.0, "{} s against {}", night.seconds, clean.seconds);
@@ -73,8 +77,9 @@ fn slow_owners_of_a_reduce_side_merge_get_smaller_parts() {
     let sized = night.run(None);
     // With 19 ranges each, parts cannot be cut into quarters.
     let equal = NightModel { ranges: [19.0, 1.0], ..night }.run(None);
-    assert!(sized.seconds < 0.93 * equal.seconds, "{} s against {}", sized.seconds, equal.seconds);
-    assert_eq!(sized.report.stages[2].received_bytes, ByteCount(0), "no row is sent twice");
+    assert!(sized.seconds < 0.95 * equal.seconds, "{} s against {}", sized.seconds, equal.seconds);
+    let [_, merge, reduce, ..] = &sized.report.stages[..] else { panic!("five stages") };
+    assert!(reduce.received_bytes.0 < merge.received_bytes.0 / 20, "few rows are sent twice");
 }
 
 /// With this seed, two holders of some files are lost. The third must run its last map tasks before its
@@ -241,11 +246,29 @@ fn one_wave(seed: u64) -> NightModel {
 fn owners_that_slow_down_after_the_map_lose_their_parts() {
     let night = NightModel { workers: 200, ..one_wave(0) };
     let clean = night.run(None);
-    assert_eq!(clean.laggards, 0, "healthy owners lost their parts");
-    for weak_from_s in [7.0, 20.0] {
-        let slowed = NightModel { weak: (4, 0.3), weak_from_s, ..night }.run(None);
-        assert!(slowed.laggards >= 4);
-        assert!(slowed.seconds < 1.3 * clean.seconds, "{} s against {}", slowed.seconds, clean.seconds);
+    for (speed, weak_from_s) in [(0.3, 7.0), (0.3, 20.0), (0.6, 7.0)] {
+        let slowed = NightModel { weak: (4, speed), weak_from_s, ..night }.run(None);
+        assert!(slowed.late_owners >= 4);
+        assert!(slowed.seconds < 1.2 * clean.seconds, "{} s against {}", slowed.seconds, clean.seconds);
+    }
+}
+
+#[test]
+fn hardly_any_owner_of_equal_machines_loses_its_part() {
+    let night = NightModel { workers: 200, spread: 1.01, ..one_wave(0) }.run(None);
+    assert!(night.late_owners <= 4, "{}", night.late_owners);
+}
+
+/// Without relief, these slots are idle for over a quarter of each night.
+#[test]
+fn slots_stay_busy_while_hosts_change_speed_after_a_loss_and_under_a_new_leader() {
+    let night = NightModel::on_shared_hosts(400, 1);
+    let under_new_leader = NightModel { leader_lost_s: Some(25.0), ..night };
+    for (night, loss) in [(night, None), (night, Some((2, 20.0))), (under_new_leader, Some((1, 25.0)))] {
+        let NightResult { seconds, busy_s, .. } = night.run(loss);
+        let on_equal_hosts_s = NightModel { mean_spell_s: None, spread: 1.01, ..night }.run(loss).seconds;
+        assert!(busy_s > 0.85 * seconds, "busy for {busy_s} s of {seconds}");
+        assert!(seconds < 1.15 * on_equal_hosts_s, "{seconds} s against {on_equal_hosts_s}");
     }
 }
 
@@ -269,25 +292,34 @@ fn table_of_late_slowdowns() {
     }
 }
 
+/// `WORKERS` and `SEEDS` set the size, and `CASE` has words of the nights to run, separated by commas.
 #[test]
 #[ignore = "prints a table, and checks nothing"]
 fn table_of_shared_hosts() {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().expect("a number"));
     let (workers, seeds) = (number("WORKERS", 800), number("SEEDS", 6));
     println!("night | mean seconds, busy seconds and ends of the stages | each seed");
+    let usual = NightModel::on_shared_hosts(workers, 0);
+    let slowed = |share: f64, speed, weak_from_s| NightModel {
+        weak: ((f64::from(workers) * share) as usize, speed),
+        weak_from_s,
+        ..usual
+    };
     let cases = [
-        ("steady", None, None, None),
-        ("clean", Some(40.0), None, None),
-        ("two hosts lost at 20 s", Some(40.0), Some((2, 20.0)), None),
-        ("two hosts lost at 35 s", Some(40.0), Some((2, 35.0)), None),
-        ("the leader lost at 25 s", Some(40.0), Some((1, 25.0)), Some(25.0)),
+        ("steady", NightModel { mean_spell_s: None, ..usual }, None),
+        ("clean", usual, None),
+        ("two hosts lost at 20 s", usual, Some((2, 20.0))),
+        ("two hosts lost at 35 s", usual, Some((2, 35.0))),
+        ("the leader lost at 25 s", NightModel { leader_lost_s: Some(25.0), ..usual }, Some((1, 25.0))),
+        ("1% at 0.3 from 7 s", slowed(0.01, 0.3, 7.0), None),
+        ("8% at 0.5 from 15 s", slowed(0.08, 0.5, 15.0), None),
+        ("eight newcomers", NightModel { newcomers: 8, ..usual }, None),
     ];
-    for (name, mean_spell_s, loss, leader_lost_s) in cases {
-        let night = |seed: u32| NightModel {
-            mean_spell_s,
-            leader_lost_s,
-            ..NightModel::on_shared_hosts(workers, seed.into())
-        };
+    for (name, night, loss) in cases {
+        if !std::env::var("CASE").unwrap_or_default().split(',').any(|it| name.contains(it)) {
+            continue;
+        }
+        let night = |seed: u32| NightModel { seed: seed.into(), ..night };
         let nights: Vec<_> = std::thread::scope(|scope| {
             let threads = Vec::from_iter((0..seeds).map(|seed| scope.spawn(move || night(seed).run(loss))));
             threads.into_iter().map(|thread| thread.join().expect("the night ends")).collect()

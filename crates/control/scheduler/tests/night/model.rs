@@ -69,6 +69,10 @@ pub struct NightModel {
     pub workers_per_host: usize,
     /// The mean time after which a host's neighbours change, and with them its speed.
     pub mean_spell_s: Option<f64>,
+    /// By up to this share, a task takes more or less time than its rows explain.
+    pub jitter: f64,
+    /// The workers that join once the job has been planned.
+    pub newcomers: u32,
     /// When the leader is lost. Its workers are not, unless a [`Loss`] says so.
     pub leader_lost_s: Option<f64>,
     /// The share of rows that goes on to the second exchange.
@@ -106,7 +110,7 @@ pub struct NightResult {
     /// The mean time for which a worker had a task.
     pub busy_s: f64,
     /// The owners that had lost their parts by the end.
-    pub laggards: usize,
+    pub late_owners: usize,
 }
 
 /// A run's rows, which are spread evenly over so many ranges, and its hot rows, which are all in range 0.
@@ -179,6 +183,8 @@ impl NightModel {
             weak_from_s: 0.0,
             workers_per_host: 1,
             mean_spell_s: None,
+            jitter: 0.1,
+            newcomers: 0,
             leader_lost_s: None,
             reduction: 0.1,
             source_sets: 0,
@@ -218,6 +224,7 @@ impl NightModel {
             spread: 1.6,
             workers_per_host: 4,
             mean_spell_s: Some(40.0),
+            jitter: 0.4,
             reduction: 0.025,
             ..night
         }
@@ -274,7 +281,7 @@ impl NightModel {
             seconds: cluster.now.as_secs_f64(),
             report: cluster.scheduler.report(),
             progress_error,
-            laggards: cluster.scheduler.laggards().count(),
+            late_owners: cluster.scheduler.late_owners().len(),
             busy_s: cluster.busy_s / f64::from(self.workers),
         }
     }
@@ -285,10 +292,16 @@ impl NightModel {
 
     fn cluster(&self) -> Cluster {
         let mut random = StdRng::seed_from_u64(self.seed);
-        let members: Vec<_> = (0..self.workers.into()).map(|id| member(id, self.host_of(id), 1)).collect();
+        let members: Vec<_> =
+            (0..(self.workers + self.newcomers).into()).map(|id| member(id, self.host_of(id), 1)).collect();
         let split_size = ByteCount(ROWS_PER_WORKER * INPUT_BYTES_PER_ROW / u64::from(self.splits));
         let splits_per_file = self.splits / 12;
-        let mut input = table(&members, (self.workers * 12).into(), splits_per_file.into(), split_size);
+        let mut input = table(
+            &members[..self.workers as usize],
+            (self.workers * 12).into(),
+            splits_per_file.into(),
+            split_size,
+        );
         if self.has_external_input {
             let location = || FileLocation::Path { path: "scans".into(), modified_ns: 0 };
             input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
@@ -542,7 +555,8 @@ impl Cluster {
         self.coverage
             .insert(attempt.task.attempt, attempt.task.output_coverage(stage, &attempt.task.coverage));
         attempt.stats.run_bytes = wire_bytes(made.rows + made.hot_rows);
-        attempt.own_s = (attempt.own_s + rows * row_s) * self.random.random_range(0.9..1.1);
+        let jitter = 1.0 - self.night.jitter..1.0 + self.night.jitter;
+        attempt.own_s = (attempt.own_s + rows * row_s) * self.random.random_range(jitter);
         attempt
     }
 

@@ -49,7 +49,8 @@ pub(super) struct RunningJob {
     pub earlier_timeline: Timeline,
     pub share: Share,
     pub slow_workers: Vec<SlowWorkerReport>,
-    laggards: Vec<WorkerId>,
+    /// How many of the job's late owners have been logged.
+    late_owners: usize,
     pub crowding: Crowding,
     /// The time that the job has lost because other jobs had slots that its tasks were ready for.
     pub time_behind_others: Duration,
@@ -81,7 +82,7 @@ impl RunningJob {
             earlier_counts: AttemptCounts::default(),
             earlier_timeline: Timeline::default(),
             slow_workers: Vec::new(),
-            laggards: Vec::new(),
+            late_owners: 0,
             crowding: Crowding::default(),
             time_behind_others: Duration::ZERO,
         };
@@ -121,9 +122,9 @@ impl RunningJob {
     pub fn sync_slow_workers(&mut self, cx: &ControlContext, sessions: &Sessions, age_s: f64) {
         let slow: Vec<_> = sessions.slow.iter().collect();
         self.schedule.set_slow_workers(&slow, cx.uptime);
-        let earlier = std::mem::replace(&mut self.laggards, self.schedule.laggards().collect());
-        for worker in self.laggards.iter().filter(|worker| !earlier.contains(worker)) {
-            tracing::info!(%worker, "is far behind in a shuffle, so the others take its part");
+        let logged = std::mem::replace(&mut self.late_owners, self.schedule.late_owners().len());
+        for worker in self.schedule.late_owners().skip(logged) {
+            tracing::info!(%worker, "is late in a shuffle, so idle workers take its part");
         }
         for (worker, slowness) in slow {
             let id = worker.to_string();

@@ -1,0 +1,100 @@
+//! Relieving the owners that would end their parts long after the others.
+//!
+//! Parts are sized by the pace of the map, which says nothing about a machine that slows down later. Taking some of its ranges gains
+//! little, because serving a merged row costs its owner as much as reducing it. So a late owner loses its whole part. The others merge
+//! that again from the runs of the map, which come from the whole cluster at once, and then share its ranges.
+//!
+//! This repeats work, so it begins only when some workers have finished their own parts, and goes on only as fast as they run out of
+//! tasks. The owner with the most left to do is relieved first. See `journal/late-owners.md`.
+
+use std::time::Duration;
+
+use super::outlook::{Outlook, Part};
+use crate::containers::BitSet;
+use crate::execution::{Execution, lineage};
+use crate::ids::{TaskId, WorkerIdx};
+
+/// With fewer owners, too few are idle at once to redo a part faster than its owner can finish it.
+const MIN_OWNERS: u32 = 32;
+/// At most one owner in this many is relieved, which bounds the repeated work whatever the estimates say.
+const OWNERS_PER_RELIEVED: usize = 5;
+/// An owner that would gain less than this may only have paused.
+const MIN_GAIN_S: f64 = 0.3;
+/// A review reads the state of every merge and range.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Default)]
+pub struct Relief {
+    relieved: Vec<WorkerIdx>,
+    next_review: Duration,
+    /// How many attempts the job had started at the last review, and since when it has started no other.
+    last_start: (u64, Duration),
+}
+
+impl Relief {
+    /// Returns the owners that have lost a part, in that order.
+    pub fn relieved(&self) -> &[WorkerIdx] {
+        &self.relieved
+    }
+
+    pub fn review(&mut self, execution: &mut Execution, now: Duration) {
+        if !execution.has_started || now < self.next_review {
+            return;
+        }
+        self.next_review = now + REVIEW_INTERVAL;
+        if execution.attempts.started() != self.last_start.0 {
+            self.last_start = (execution.attempts.started(), now);
+        }
+        // The helpers may be unable to take the tasks that are left to them.
+        let is_moving = now < self.last_start.1 + execution.absence_timeout();
+        let mut spared = BitSet::default();
+        for stage in 0..execution.graph.stage_count() {
+            if execution.graph[stage].shape().width >= MIN_OWNERS
+                && let Some(outlook) = Outlook::of(execution, stage, now)
+            {
+                outlook.spared().filter(|_| is_moving).for_each(|worker| _ = spared.insert(worker.into()));
+                outlook.final_paces().for_each(|(worker, pace)| execution.record_pace_as_owner(worker, pace));
+                for (part, owner) in late_parts(execution, stage, &outlook) {
+                    self.relieved.push(owner);
+                    execution.disown(stage, part, now);
+                    merge_again(execution, stage, part, owner, now);
+                }
+            }
+        }
+        execution.set_spared(spared);
+    }
+}
+
+/// Returns the parts that the helpers would finish before their owners, as far as there are idle slots to begin with.
+fn late_parts(execution: &Execution, stage: usize, outlook: &Outlook) -> Vec<(u32, WorkerIdx)> {
+    let row = &execution.graph[stage].groups[0];
+    let disowned = (0..row.owners().len()).filter(|&part| row.is_disowned(part)).count();
+    let allowed = (row.owners().len() / OWNERS_PER_RELIEVED).saturating_sub(disowned);
+    let ownerless = outlook.parts.iter().filter(|part| part.owner.is_none());
+    let mut waiting_merges: u32 = ownerless.clone().map(|part| part.unstarted_merges).sum();
+    let mut work_s: f64 = ownerless.map(|part| part.merges_left_s + part.remote_ranges_s()).sum();
+
+    let with_owner = |part| Some((part, Part::owner_if_unfinished(part)?));
+    let mut owned = Vec::from_iter(outlook.parts.iter().filter_map(with_owner));
+    owned.sort_by(|a, b| outlook.left_s(b.1).total_cmp(&outlook.left_s(a.1)));
+    let late = owned.into_iter().take(allowed).take_while(|&(part, owner)| {
+        work_s += part.merges_s + part.remote_ranges_s();
+        let has_idle_slots = waiting_merges < outlook.idle_slots;
+        waiting_merges += part.merges;
+        has_idle_slots
+            && outlook.left_s(owner) > outlook.time_to_help(work_s) + part.min_redo_s() + MIN_GAIN_S
+    });
+    late.map(|(part, owner)| (part.number, owner)).collect()
+}
+
+/// Has the others repeat the merges whose runs a part's former owner holds, unless a split would have to be mapped again for that.
+fn merge_again(execution: &mut Execution, stage: usize, part: u32, owner: WorkerIdx, now: Duration) {
+    let merges = &execution.graph[stage];
+    let tasks = super::merges_of(merges, part);
+    let tasks = tasks.filter(|&task| merges.batch_of(task).is_some_and(|batch| batch.missing == 0));
+    let runs = tasks.flat_map(|task| execution.graph.fragments().outputs(TaskId::whole(stage, task)));
+    let is_held = |&task: &TaskId| execution.runs().accepted(task).is_some_and(|(holder, _)| holder == owner);
+    for task in Vec::from_iter(runs.filter(is_held)) {
+        lineage::retire(execution, task, now);
+    }
+}
