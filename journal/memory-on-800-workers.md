@@ -44,7 +44,7 @@ the election took almost three minutes. An announcement that sends only the work
 
 ## Merges of a compact shuffle that ran out of memory
 
-With `--merge-on-reducers true`, 3,042 attempts of the same cluster were retried with smaller buffers, where 0.3.1 had 3. This is not fixed.
+With `--merge-on-reducers true`, 3,042 attempts of the same cluster were retried with smaller buffers, where 0.3.1 had 3. [It has since been fixed](bugs/compact-merges-out-of-memory.md).
 
 **Wrong guess:** that the map keeps memory for each bucket. The retries came only while the map stage ran, but all 3,017 that succeeded were merges. They were 37% of
 the merges that followed a map in their executor, and 1% of those that followed a merge. Local maps with 789 parts never ran out of memory.

@@ -1250,3 +1250,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 |  | [After a RESTORE, a night skipped its refund and its merge](night-after-a-restore.md) |
 |  | [A recovery's request ids were not loaded from S3](request-ids-of-a-recovery-in-s3.md) |
 |  | [An alias hid a column that only unsampled files have](alias-hid-an-unsampled-column.md) |
+| 1922 | [Merges of a compact shuffle ran out of memory](compact-merges-out-of-memory.md) |

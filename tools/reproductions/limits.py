@@ -612,5 +612,34 @@ def a_rollup_ends_while_workers_keep_restarting_without_their_runs(folder):
         expect(report["state"] == "succeeded", f"expected a job of {clean:.0f} s to succeed, but after {restarts} restarts: {report.get('error')}")
 
 
+@case
+def the_merges_of_a_compact_shuffle_fit_in_their_memory(folder):
+    """No task of the rollup runs out of memory because its shuffle is compact and merged.
+
+    Bug: 1922
+    Class: CRASH
+    Promise: 3.5, 33.4
+    Trigger: a compact shuffle with a merge level, on small workers whose merges fill their buffers. Three workers and
+        20 million scans are enough. It also happens at 64 MiB with `--compress true --levels 2`.
+    Symptom: expected no executor to run out of memory, as with a plain shuffle. Many merges did, and were run again.
+    """
+    ok(tidewater("scans", "write", folder / "scans", "--rows", 20_000_000, "--rows-per-file", 2_000_000, timeout=300))
+    table = ("--table", f"scans={folder / 'scans'}")
+    with local_cluster(folder, memory="48MiB") as cluster:
+
+        def retries(compress):
+            words = "--save", "totals", "--merge-on-reducers", "true", "--compress", compress, "--report", folder / "report.json"
+            ok(tidewater("run", rollup(), *table, *words, *cluster, timeout=300))
+            job = json.loads((folder / "report.json").read_text())["id"]
+            lines = [line for log in (folder / "cluster").rglob("*.log") for line in log.read_text(errors="replace").splitlines()]
+            assert any(job in line for line in lines), "the logs do not name the job"
+            return sum("ran out of memory" in line and job in line for line in lines)
+
+        assert retries("false") == 0
+        for _ in range(2):
+            count = retries("true")
+            expect(count == 0, f"expected no task to run out of memory, as with a plain shuffle, but {count} did")
+
+
 if __name__ == "__main__":
     main()

@@ -25,37 +25,6 @@ def run_file(folder, sql, *flags, timeout=240):
 
 
 @open_bug
-def the_merges_of_a_compact_shuffle_fit_in_their_memory(folder):
-    """No task of the rollup runs out of memory because its shuffle is compact and merged.
-
-    Bug: 1922
-    Class: CRASH
-    Promise: 3.5, 33.4
-    Trigger: a compact shuffle with a merge level, on small workers whose merges fill their buffers. Three workers and
-        20 million scans are enough. It also happens at 64 MiB with `--compress true --levels 2`.
-    Symptom: expected no executor to run out of memory, as with a plain shuffle. Many merges did, and were run again.
-    Cause: `TaskBudget::merge` in crates/base/memory/src/task.rs gives the buffer all the memory but a slack of 9%. That does not
-        cover what a compact plan keeps in the heap. This is inferred, since only a compact shuffle with merges shows it.
-    Fix: take the compact plan's heap from the merge's buffer, or measure the heap before the buffer is made.
-    """
-    table = many_scans(folder, 20_000_000, 2_000_000)
-    with local_cluster(folder, memory="48MiB") as cluster:
-
-        def retries(compress):
-            words = "--save", "totals", "--merge-on-reducers", "true", "--compress", compress, "--report", folder / "report.json"
-            ok(tidewater("run", rollup(), *table, *words, *cluster, timeout=300))
-            job = json.loads((folder / "report.json").read_text())["id"]
-            lines = [line for log in (folder / "cluster").rglob("*.log") for line in log.read_text(errors="replace").splitlines()]
-            assert any(job in line for line in lines), "the logs do not name the job"
-            return sum("ran out of memory" in line and job in line for line in lines)
-
-        assert retries("false") == 0
-        for _ in range(2):
-            count = retries("true")
-            expect(count == 0, f"expected no task to run out of memory, as with a plain shuffle, but {count} did")
-
-
-@open_bug
 def the_leader_stays_within_its_cap_while_workers_join_beside_many_jobs(folder):
     """A leader of 64 MiB stays within that while elastic workers come and go beside 180 running jobs.
 

@@ -65,11 +65,7 @@ pub struct ResidentMemory {
 impl ResidentMemory {
     /// Returns zeros if the process has exited.
     pub fn of(pid: u32) -> Self {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-        let bytes = |name| {
-            let line = status.lines().find_map(|line| line.strip_prefix(name));
-            line.and_then(|line| line.trim().trim_end_matches(" kB").parse::<u64>().ok()).unwrap_or(0) << 10
-        };
+        let bytes = sizes_of(pid);
         Self {
             anonymous: bytes("RssAnon:"),
             shared: bytes("RssShmem:"),
@@ -81,6 +77,20 @@ impl ResidentMemory {
     pub fn total(&self) -> u64 {
         self.anonymous + self.shared + self.file
     }
+}
+
+/// Reads a process's status, and looks sizes up in it. They are zero if it has exited.
+fn sizes_of(pid: u32) -> impl Fn(&str) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    move |name| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name));
+        line.and_then(|line| line.trim().trim_end_matches(" kB").parse::<u64>().ok()).unwrap_or(0) << 10
+    }
+}
+
+/// The bytes of a process that count against [`limit_private_memory`].
+pub fn private_memory(pid: u32) -> u64 {
+    sizes_of(pid)("VmData:")
 }
 
 /// The processor time that all threads of a process have used.

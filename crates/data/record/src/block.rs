@@ -40,6 +40,9 @@ pub struct BlockCodec {
 }
 
 impl BlockCodec {
+    /// About the most scratch space that the blocks of a run's writer take.
+    pub const MEMORY: usize = 1 << 20;
+
     /// Returns the dense form of some whole rows, or `None` if they have none that is shorter.
     pub fn pack(&mut self, layout: &RowLayout, rows: &[u8]) -> Option<&[u8]> {
         match layout.words() {

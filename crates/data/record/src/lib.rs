@@ -37,7 +37,7 @@ mod words;
 
 pub use block::BlockCodec;
 pub use block::{CorruptBlock, RowBlock};
-pub use buffer::BucketBuffer;
+pub use buffer::{BlockSizes, BucketBuffer};
 pub use decode::RowDecoder;
 pub use encode::encoded_bytes;
 pub use layout::{RowLayout, width_of};

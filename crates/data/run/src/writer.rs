@@ -165,12 +165,12 @@ impl<S: SpillSink> RunWriter<S> {
     }
 
     fn write(&mut self, buffer: &BucketBuffer) -> Result<(), TaskError> {
-        let sizes = buffer.block_sizes().map(|bytes| HEADER_BYTES + bytes + CHECKSUM_BYTES);
-        let (all_extents, largest_extent) =
-            sizes.fold((0, 0), |(sum, max), size| (sum + size, size.max(max)));
-        if all_extents == 0 {
+        let sizes = buffer.block_sizes();
+        if sizes.count == 0 {
             return Ok(());
         }
+        let all_extents = sizes.bytes + sizes.count * (HEADER_BYTES + CHECKSUM_BYTES);
+        let largest_extent = sizes.largest + HEADER_BYTES + CHECKSUM_BYTES;
         let buckets = buffer.buckets().span.clone();
         let index_bytes = size_of::<u32>() * (buckets.len() / self.sub_buckets as usize) + CHECKSUM_BYTES;
         let max_bytes = all_extents + index_bytes;

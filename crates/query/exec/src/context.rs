@@ -37,6 +37,8 @@ pub struct JobContext {
     pub footers: RefCell<tidewater_datasource::FooterCache>,
     pub output_access: OutputAccess,
     pub program_text: ByteCount,
+    /// What the job's compact shuffles keep in the process between tasks.
+    pub compact_bytes: usize,
 }
 
 /// One aggregation of a job. It numbers its own exchanges from zero, so its tasks are the same wherever in the job it lies.
@@ -62,7 +64,7 @@ impl JobContext {
     pub fn prepare(plan: Arc<JobPlan>, mut physical: PhysicalPlan, task_memory: ByteCount) -> Self {
         physical.broadcast_bytes =
             physical.broadcast_bytes.min(physical.overhead().max_broadcast_bytes(task_memory));
-        let overhead = physical.overhead();
+        let (overhead, compact_bytes) = (physical.overhead(), physical.compact_bytes());
         let available = overhead.task_budget(task_memory, physical.reads_object_store).available;
         let aggregations = std::mem::take(&mut physical.aggregations).into_iter().enumerate();
         let aggregations = Vec::from_iter(aggregations.map(|(position, aggregation)| {
@@ -90,6 +92,7 @@ impl JobContext {
             footers: RefCell::default(),
             output_access: OutputAccess::default(),
             program_text: overhead.program_text(),
+            compact_bytes,
         }
     }
 
@@ -226,6 +229,13 @@ impl<'a> TaskContext<'a> {
 
     pub fn edges(&self) -> &StagePlan {
         &self.job.plan.stages[self.job.plan.position_of(self.task.stage)]
+    }
+
+    /// Lowers a budget to what the process really has left, beside the job's state and the heap of its earlier tasks. This is for
+    /// merges, which only spill sooner with less. Call it before the task allocates.
+    pub fn within_unused_memory(&self, planned: TaskBudget) -> TaskBudget {
+        let least = ByteCount(planned.available.0 / 2);
+        self.services.unused_memory().map_or(planned, |unused| planned.limited_to(unused.max(least)))
     }
 
     /// The resources of a join, a sort or a window with this much memory.

@@ -76,10 +76,10 @@ impl ExecutableJob {
         self.0.program_text
     }
 
-    /// The memory of the broadcasts and the downloads that are kept for the job's later tasks.
+    /// The memory of the broadcasts, the downloads and the dictionaries that are kept for the job's later tasks.
     pub fn cached_bytes(&self) -> usize {
         let downloads = self.0.read_ahead.borrow().as_ref().map_or(0, |(_, it)| it.memory_bytes());
-        self.0.broadcasts.borrow().memory_bytes() + downloads
+        self.0.broadcasts.borrow().memory_bytes() + downloads + self.0.compact_bytes
     }
 
     /// Runs one attempt on this thread. Its temporary files go in the folder `temp_dir`.

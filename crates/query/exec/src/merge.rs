@@ -12,7 +12,8 @@ use crate::writer::ShuffleWriter;
 pub fn run(attempt: &AggregationTask, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
     let aggregation = attempt.aggregation;
     let kind = aggregation.physical.exchanges[exchange].kind;
-    let budget = aggregation.physical.merge_budget(kind);
+    let budget =
+        aggregation.physical.merge_budget(kind, attempt.within_unused_memory(aggregation.physical.budget));
     let spans = [aggregation.exchanges[exchange].buckets(level, Some(attempt.task.ranges)).span];
     let mut reader =
         ShuffleReader::new(attempt, &aggregation.exchanges[exchange], level, &spans, budget.input)?;

@@ -18,9 +18,10 @@ pub fn run(
     partitioning: Partitioning,
 ) -> Result<TaskStats, TaskError> {
     let AggregationContext { exchanges, physical, grouping, .. } = attempt.aggregation;
+    let memory = attempt.within_unused_memory(physical.budget);
     let budget = match partitioning.spreads_values {
-        true => physical.budget.merge(false),
-        false => physical.merge_budget(physical.exchanges[exchange].kind),
+        true => memory.merge(false),
+        false => physical.merge_budget(physical.exchanges[exchange].kind, memory),
     };
     let level = exchanges[exchange].reduce_level();
     let spans = [attempt.input_buckets(&exchanges[exchange], level).0.span];

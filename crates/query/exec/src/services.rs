@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewater_datasource::{AllowedPaths, FileOpener};
 use tidewater_run::{Buckets, SpillSink};
-use tidewater_types::{AttemptId, TaskDescription, TaskError, WorkerId};
+use tidewater_types::{AttemptId, ByteCount, TaskDescription, TaskError, WorkerId};
 
 /// The services for one attempt.
 pub trait WorkerServices {
@@ -47,6 +47,11 @@ pub trait WorkerServices {
     /// Returns the task of the same job that this executor is likely to run next, if one is queued yet. It is only a
     /// hint for reading ahead: that task may be cancelled, or may run in another slot.
     fn next_task(&self) -> Option<TaskDescription> {
+        None
+    }
+
+    /// How much more the task's process may allocate, if it has a limit.
+    fn unused_memory(&self) -> Option<ByteCount> {
         None
     }
 

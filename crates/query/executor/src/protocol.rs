@@ -90,7 +90,7 @@ pub enum ExecutorCall {
     /// `()`.
     SaveResultFile { rows: u64 },
     /// This call has no answer. `spare_bytes` counts the pages that the executor keeps for any next task. `job_bytes` is
-    /// what it keeps that only this job's tasks have a budget for: dimension tables and the S3 client.
+    /// what it keeps that only this job's tasks have a budget for: dimension tables, a compact shuffle's tables and the S3 client.
     Finished { outcome: Result<TaskStats, TaskError>, spare_bytes: u64, job_bytes: u64 },
     /// This call has no answer. It has the encoded outcome for the client.
     Exported(Result<Vec<u8>, TaskError>),

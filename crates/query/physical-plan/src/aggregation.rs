@@ -246,11 +246,11 @@ impl AggregationPlan {
         (buffer / 4).clamp(expected, expected.saturating_mul(2)).min(spare)
     }
 
-    pub fn merge_budget(&self, kind: ExchangeKind) -> OperatorBudgets {
+    pub fn merge_budget(&self, kind: ExchangeKind, memory: TaskBudget) -> OperatorBudgets {
         match kind {
-            ExchangeKind::Distinct => self.budget.merge(self.sends_only_rows()),
-            ExchangeKind::Group => self.budget.merge(false),
-            ExchangeKind::Order | ExchangeKind::Rows => self.budget.merge_to_order(),
+            ExchangeKind::Distinct => memory.merge(self.sends_only_rows()),
+            ExchangeKind::Group => memory.merge(false),
+            ExchangeKind::Order | ExchangeKind::Rows => memory.merge_to_order(),
         }
     }
 

@@ -1,8 +1,10 @@
 //! The physical plan of a whole job.
 
 use serde::{Deserialize, Serialize};
+use tidewater_aggregate::KeyDictionary;
 use tidewater_expr::ColumnDef;
 use tidewater_memory::TaskBudget;
+use tidewater_record::BlockCodec;
 use tidewater_types::format::{self, decode_untrusted};
 use tidewater_types::{ByteCount, Failure, JobPlan};
 
@@ -86,8 +88,17 @@ impl PhysicalPlan {
             shuffled_columns: sides.map(|side| side.columns.len()).max(),
             result_columns: self.output_columns(self.stages.len() - 1).len(),
         };
+        QueryOverhead::of(&shape)
+            .with_compact_shuffles(self.compact_bytes())
+            .with_broadcasts(self.broadcast_bytes)
+    }
+
+    /// The memory that its compact shuffles take in every task: their dictionaries, and the heap for packing blocks of columns.
+    pub fn compact_bytes(&self) -> usize {
         let compact = self.aggregations.iter().filter(|aggregation| aggregation.compact.is_some());
-        let dictionaries = compact.flat_map(|it| &it.key_dictionaries).map(|dictionary| dictionary.memory());
-        QueryOverhead::of(&shape).with_dictionaries(dictionaries.sum()).with_broadcasts(self.broadcast_bytes)
+        let dictionaries =
+            compact.map(|it| it.key_dictionaries.iter().map(KeyDictionary::memory).sum::<usize>());
+        // A task reads one exchange and writes another.
+        dictionaries.reduce(|sum, bytes| sum + bytes).map_or(0, |bytes| bytes + 2 * BlockCodec::MEMORY)
     }
 }

@@ -97,9 +97,9 @@ impl QueryOverhead {
         }
     }
 
-    /// A task's working memory has room for ordinary dictionaries, but not for those of a compact shuffle.
-    pub fn with_dictionaries(self, bytes: usize) -> Self {
-        Self { aggregates: self.aggregates + bytes.saturating_sub(FREE_BYTES), ..self }
+    /// A task's working memory has room for ordinary dictionaries, but not for what a compact shuffle needs.
+    pub fn with_compact_shuffles(self, bytes: usize) -> Self {
+        Self { aggregates: self.aggregates + bytes, ..self }
     }
 
     pub fn with_broadcasts(self, bytes: ByteCount) -> Self {

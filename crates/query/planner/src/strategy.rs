@@ -260,7 +260,7 @@ fn flows(
     let result = if physical.query.is_ordered() { vec![result] } else { Vec::new() };
     let mut producer = physical.map_budget();
     let flow = |(kind, parts)| {
-        let (merger, reducer) = (physical.merge_budget(kind), physical.reduce_budget(kind));
+        let (merger, reducer) = (physical.merge_budget(kind, physical.budget), physical.reduce_budget(kind));
         let max_ranges = if kind == ExchangeKind::Order { sample.sort_keys.max_ranges() } else { u32::MAX };
         ExchangeFlow {
             kind,

@@ -30,7 +30,7 @@ pub fn merge(
     exchange: &ExchangeContext,
     level: usize,
 ) -> Result<TaskStats, TaskError> {
-    let budget = attempt.job.physical.budget.merge_to_order();
+    let budget = attempt.within_unused_memory(attempt.job.physical.budget).merge_to_order();
     let ranges = Some(attempt.task.ranges);
     let spans = [exchange.buckets(level, ranges).span];
     let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;

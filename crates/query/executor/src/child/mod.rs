@@ -126,6 +126,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
             None => job.prepare(&memory, budget).and_then(|job| {
                 process::limit_private_memory(job.allocation_limit(limit).0)
                     .expect("a soft limit can be changed");
+                services.allocation_limit.set(job.allocation_limit(limit));
                 let has_much_code = memory.must_unmap_code && job.program_text() > MUCH_PROGRAM_TEXT;
                 if memory.must_unmap_code {
                     process::halve_fault_around();

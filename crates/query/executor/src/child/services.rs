@@ -17,8 +17,8 @@ use tidewater_datasource::{AllowedPaths, FileOpener, PathOpener, ReadAt};
 use tidewater_exec::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 use tidewater_run::{Buckets, SpillSink, SpillSummary};
 use tidewater_storage::{LocalReplica, ReplicaReader};
-use tidewater_sys::{DirectFile, PageBuffer, SharedSlice, align_down, process};
-use tidewater_types::{FileLocation, InputFile, TaskDescription, TaskError};
+use tidewater_sys::{DirectFile, PageBuffer, SharedSlice, align_down, process, retained_page_bytes};
+use tidewater_types::{ByteCount, FileLocation, InputFile, TaskDescription, TaskError};
 
 use super::channel::WorkerChannel;
 use crate::protocol::{Delivery, ExecutorCall};
@@ -37,6 +37,8 @@ pub struct RemoteServices {
     max_span_bytes: Cell<Option<u64>>,
     /// Whether the current task unmaps the code that built its expressions, before it runs them.
     pub unmaps_setup_code: Cell<bool>,
+    /// What the kernel lets this process allocate during the current task.
+    pub allocation_limit: Cell<ByteCount>,
 }
 
 impl RemoteServices {
@@ -49,6 +51,7 @@ impl RemoteServices {
             last_progress: Cell::new(Instant::now()),
             max_span_bytes: Cell::new(None),
             unmaps_setup_code: Cell::new(false),
+            allocation_limit: Cell::new(ByteCount(u64::MAX)),
         }
     }
 }
@@ -110,6 +113,11 @@ impl WorkerServices for RemoteServices {
 
     fn next_task(&self) -> Option<TaskDescription> {
         self.channel.call(&ExecutorCall::NextTask).ok()?
+    }
+
+    fn unused_memory(&self) -> Option<ByteCount> {
+        let used = process::private_memory(std::process::id()).saturating_sub(retained_page_bytes() as u64);
+        Some(ByteCount(self.allocation_limit.get().0.saturating_sub(used)))
     }
 
     fn report_progress(&self) {

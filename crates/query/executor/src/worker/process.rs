@@ -112,11 +112,8 @@ impl Executor {
     /// The heap can shrink only from its top, so one small allocation can keep all of it mapped. Those pages count
     /// against the limit, and are of no use for a task's large buffers, which are mappings of their own.
     pub fn is_bloated(&self, plan: Option<&Arc<JobPlan>>) -> bool {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
-        let field = status.lines().find_map(|line| line.strip_prefix("VmData:"));
-        let kib = field.and_then(|field| field.trim().trim_end_matches(" kB").parse().ok()).unwrap_or(0);
         let job_bytes = if plan.is_some_and(|plan| self.holds(plan)) { self.job_bytes } else { 0 };
-        ByteCount::kib(kib).0.saturating_sub(self.spare_bytes).saturating_sub(job_bytes)
+        process::private_memory(self.child.id()).saturating_sub(self.spare_bytes).saturating_sub(job_bytes)
             > self.memory.max_leftover().0
     }
 
