@@ -270,6 +270,7 @@ impl StagedJob {
             feared_groups: 0.0,
             max_ranges: exchange.max_partitions,
             is_final,
+            has_sorted_rows: false,
             producer: stage_budget(budget, if scans { scan } else { SourceKind::Rows }, SinkKind::Rows),
             merger: budget.merge_to_order(),
             reducer: stage_budget(budget, SourceKind::Rows, sink),

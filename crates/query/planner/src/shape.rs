@@ -432,8 +432,9 @@ impl<'a> ExchangePlanner<'a> {
         let finer = parts * Exchange::BUCKETS_PER_UNEQUAL_PART;
         let ranges = wanted_ranges.next_multiple_of(if wanted_ranges >= finer { finer } else { parts });
         let (buckets_per_range, is_one_pass) = self.buckets_for(merged, ranges, parts);
-        let sub_buckets =
-            if is_one_pass { self.sub_buckets_for(ranges * buckets_per_range, parts) } else { 1 };
+        // A reducer cuts a sorted block into its partitions with a few copies. Sub-buckets would only make the blocks short.
+        let presorts = is_one_pass && !flow.has_sorted_rows;
+        let sub_buckets = if presorts { self.sub_buckets_for(ranges * buckets_per_range, parts) } else { 1 };
 
         // Merged runs are written and read by one worker.
         let merged = RunEstimate { stored_bytes: merged.bytes, ..merged };

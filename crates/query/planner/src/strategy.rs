@@ -40,6 +40,8 @@ pub struct ExchangeFlow {
     pub max_ranges: u32,
     /// Whether its reduce tasks write the result, or sort it.
     pub is_final: bool,
+    /// Whether its rows are sorted by hash within each block, as those of a compact shuffle are.
+    pub has_sorted_rows: bool,
     /// The budgets of the tasks that write the exchange, merge it and reduce it.
     pub producer: OperatorBudgets,
     pub merger: OperatorBudgets,
@@ -268,6 +270,7 @@ fn flows(
             feared_groups: 0.0,
             max_ranges,
             is_final: physical.is_last && kind != ExchangeKind::Distinct,
+            has_sorted_rows: physical.has_word_rows() && kind == ExchangeKind::Distinct,
             producer: std::mem::replace(&mut producer, reducer),
             merger,
             reducer,
