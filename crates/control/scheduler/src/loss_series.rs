@@ -6,6 +6,10 @@ use std::time::Duration;
 const MIN_GAP_BETWEEN_LOSSES: Duration = Duration::from_millis(300);
 /// A series of losses is over after this many times its mean gap without one.
 const QUIET_GAPS: u32 = 3;
+/// Two losses may be chance.
+const MIN_STEADY_LOSSES: u32 = 3;
+/// However slow a series is, its losses are no longer steady after this long without one.
+const MAX_STEADY_GAP: Duration = Duration::from_secs(300);
 
 /// The latest losses of workers, as far back as they have followed each other without a long break.
 #[derive(Debug, Default)]
@@ -34,8 +38,25 @@ impl LossSeries {
         (now <= self.last + mean_gap * QUIET_GAPS).then_some(mean_gap)
     }
 
+    /// Whether the losses are many and recent enough to be worth making other jobs wait.
+    pub fn is_steady(&self, now: Duration) -> bool {
+        self.count >= MIN_STEADY_LOSSES && self.mean_gap(now).is_some() && now <= self.last + MAX_STEADY_GAP
+    }
+
     /// Returns how many more losses to expect.
     pub fn expected(&self, now: Duration) -> u32 {
         self.mean_gap(now).map_or(0, |_| self.count - 1)
     }
+}
+
+#[test]
+fn losses_are_steady_from_the_third_until_a_bounded_time_after_the_last() {
+    let minutes = |count: u64| Duration::from_secs(60 * count);
+    let mut series = LossSeries::default();
+    let steady_after = [0, 20, 40].map(|at| {
+        series.record(minutes(at));
+        series.is_steady(minutes(at + 1))
+    });
+    assert_eq!(steady_after, [false, false, true]);
+    assert!(!series.is_steady(minutes(46)));
 }

@@ -116,3 +116,46 @@ fn more_jobs_run_on_a_larger_cluster() {
     let states = jobs.map(|job| cluster.report(ClientRequest::Job(job)).state);
     assert_eq!(states.iter().filter(|&&state| state == JobState::Running).count(), 45);
 }
+
+/// Restarts the followers in turn until the running jobs have lost as many workers as they have, and then returns each job's part of
+/// the map tasks that start in the next seconds. `later` is submitted after the losses.
+fn parts_after_losses<const N: usize>(earlier: &[JobMetadata], later: &[JobMetadata]) -> [f64; N] {
+    let mut cluster = cluster_of(9);
+    let submit = |cluster: &mut TestCluster, metadata: &JobMetadata| {
+        submit_with(cluster, plan(20_000, 200, None), metadata.clone())
+    };
+    let mut jobs = Vec::from_iter(earlier.iter().map(|it| submit(&mut cluster, it)));
+    let leader = cluster.leader().unwrap();
+    let followers = Vec::from_iter((0..9).filter(|&index| index != leader));
+    for &index in &followers {
+        cluster.run_for(20 * SECOND);
+        cluster.restart(index);
+    }
+    cluster.run_for(20 * SECOND);
+    cluster.crash(followers[0]);
+    cluster.run_for(5 * SECOND);
+    jobs.extend(later.iter().map(|it| submit(&mut cluster, it)));
+    cluster.run_for(10 * SECOND);
+    cluster.started.clear();
+    cluster.run_for(20 * SECOND);
+    std::array::from_fn(|at| maps_started(&cluster, jobs[at]) as f64 / cluster.started.len() as f64)
+}
+
+/// Bug 3000.
+#[test]
+fn jobs_that_keep_losing_workers_keep_their_priorities_and_deadlines() {
+    let due_in = |seconds: u64| JobMetadata { due_ms: Some(1000 * seconds), ..JobMetadata::default() };
+    let [low, high] = parts_after_losses(&[at(Priority::Low), at(Priority::High)], &[]);
+    assert!(high > 0.9 && low > 0.03, "{low} {high}");
+    let [_, urgent] = parts_after_losses(&[at(Priority::Normal), due_in(300)], &[]);
+    assert!(urgent > 0.9, "{urgent}");
+    let [_, sooner] = parts_after_losses(&[due_in(400), due_in(300)], &[]);
+    assert!(sooner > 0.9, "{sooner}");
+}
+
+#[test]
+fn jobs_that_take_turns_leave_their_shares_to_each_other_and_not_to_a_new_job() {
+    let normal = || at(Priority::Normal);
+    let [oldest, second, third, new] = parts_after_losses(&[normal(), normal(), normal()], &[normal()]);
+    assert!(oldest > 0.6 && second + third < 0.05 && new > 0.1, "{oldest} {second} {third} {new}");
+}

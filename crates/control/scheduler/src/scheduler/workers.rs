@@ -178,7 +178,7 @@ impl JobScheduler {
     pub fn keeps_losing_runs(&self, workers_lost: usize, now: Duration) -> bool {
         let workers = &self.execution.workers;
         self.faults.exclusions.are_losses_widespread(workers)
-            || (self.execution.losses.expected(now) > 0 && workers_lost >= workers.usable().count())
+            || (self.execution.losses.is_steady(now) && workers_lost >= workers.usable().count())
     }
 
     /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still

@@ -71,21 +71,25 @@ pub(super) struct Share {
     has_claim: bool,
     /// How often the job has given up its only slot since one of its attempts last succeeded.
     last_slots_yielded: u32,
-    /// Whether the job gets only the slots that no other job wants.
+    /// Whether the job waits for its turn, and so gets only the slots that no other job of its pool wants.
     is_deferred: bool,
+    /// Whether the job has the shares of its pool's deferred jobs, besides its own.
+    has_turn: bool,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Deadline {
     /// The age at which the job is due.
     allowed: Duration,
+    due_ms: u64,
     expected: Duration,
 }
 
 impl Deadline {
     pub fn of(metadata: &JobMetadata, plan: &JobPlan) -> Option<Self> {
-        let allowed = Duration::from_millis(metadata.due_ms?.saturating_sub(metadata.submitted_ms));
-        Some(Self { allowed, expected: Duration::from_millis(plan.estimates.time_ms) })
+        let due_ms = metadata.due_ms?;
+        let allowed = Duration::from_millis(due_ms.saturating_sub(metadata.submitted_ms));
+        Some(Self { allowed, due_ms, expected: Duration::from_millis(plan.estimates.time_ms) })
     }
 
     pub fn is_near(self, age: Duration, progress: f64, was_near: bool) -> bool {
@@ -110,6 +114,7 @@ impl Share {
             has_claim: false,
             last_slots_yielded: 0,
             is_deferred: false,
+            has_turn: false,
         }
     }
 
@@ -145,9 +150,9 @@ pub(super) fn rank(pools: &Pools, job: &RunningJob) -> impl Ord + use<> {
     let excess = job.attempts as isize - slots as isize;
     let turn = if pool.lane == Lane::Short { started_at + SHORT_JOB_PENALTY * slot_time } else { served_at };
     (
-        is_deferred,
         pools.rank(pool),
         Reverse(pool.priority),
+        is_deferred,
         excess,
         job.attempts,
         !has_claim,
@@ -180,7 +185,8 @@ pub(super) fn choose_lane(job: &mut RunningJob, age: Duration) {
 /// Call it at every tick.
 pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Duration) {
     jobs.iter_mut().for_each(|job| job.share.count_tick(job.attempts));
-    defer_jobs_that_lose_runs(jobs, now);
+    jobs.sort_by_key(|job| job.share.pool);
+    jobs.chunk_by_mut(|a, b| a.share.pool == b.share.pool).for_each(|pool| take_turns(pool, now));
     update_pools(pools, jobs, now);
     jobs.sort_by_cached_key(|job| (job.share.pool, rank(pools, job)));
     for pool in jobs.chunk_by_mut(|a, b| a.share.pool == b.share.pool) {
@@ -213,28 +219,35 @@ pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Du
     }
 }
 
-/// Jobs that keep losing their runs take turns, oldest first. With a share of the slots, each might lose its runs as
-/// fast as it makes them, and none would end.
-fn defer_jobs_that_lose_runs(jobs: &mut [&mut RunningJob], now: Duration) {
+/// The jobs of one pool that keep losing their runs take turns: oldest first, or if they are urgent, by their deadlines. With a
+/// share of the slots, each might lose its runs as fast as it makes them, and none would end. Between pools the shares are
+/// unequal enough for that.
+fn take_turns(jobs: &mut [&mut RunningJob], now: Duration) {
     for job in jobs.iter_mut() {
         job.share.is_deferred = job.schedule.keeps_losing_runs(job.inherited.lost_at_s.len(), now);
+        job.share.has_turn = false;
     }
-    if let Some(oldest) = jobs.iter_mut().filter(|job| job.share.is_deferred).min_by_key(|job| job.accepted) {
-        oldest.share.is_deferred = false;
+    let due = |share: &Share| share.deadline.filter(|_| share.pool.lane == Lane::Urgent).map(|it| it.due_ms);
+    let waiting = jobs.iter_mut().filter(|job| job.share.is_deferred);
+    if let Some(first) = waiting.min_by_key(|job| (due(&job.share), job.accepted)) {
+        (first.share.is_deferred, first.share.has_turn) = (false, true);
     }
 }
 
 fn divide_slots(slots: f64, jobs: &mut [&mut RunningJob]) {
     jobs.iter_mut().for_each(|job| job.share.slots = 0);
     let has_work = |job: &RunningJob| job.attempts > 0 || job.schedule.has_ready_tasks();
-    let has_share = |job: &RunningJob| job.share.pool.lane != Lane::Short && !job.share.is_deferred;
+    let has_share = |job: &RunningJob| job.share.pool.lane != Lane::Short;
     let sharing = Vec::from_iter(jobs.iter_mut().filter(|job| has_share(job) && has_work(job)));
     let sizes = Vec::from_iter(sharing.iter().map(|job| size_in_slot_seconds(job)));
     let mean_size = sizes.iter().sum::<f64>() / sizes.len() as f64;
     let size_weight = SIZE_WEIGHT_PER_JOB * sizes.len().saturating_sub(1) as f64;
     let weights = Vec::from_iter(sizes.iter().map(|size| 1.0 + size_weight * size / mean_size));
     let total_weight: f64 = weights.iter().sum();
-    for (job, weight) in sharing.into_iter().zip(weights) {
+    let deferred = sharing.iter().zip(&weights).filter(|(job, _)| job.share.is_deferred);
+    let deferred_weight: f64 = deferred.map(|(_, weight)| weight).sum();
+    for (job, weight) in sharing.into_iter().zip(weights).filter(|(job, _)| !job.share.is_deferred) {
+        let weight = if job.share.has_turn { weight + deferred_weight } else { weight };
         job.share.slots = (slots.min(job.share.usable_slots.into()) * weight / total_weight) as usize;
     }
 }
