@@ -136,6 +136,10 @@ impl Definition {
         self
     }
 
+    pub fn append_columns(&mut self, columns: &delta_kernel::schema::StructType) {
+        self.fields.extend(columns.fields().map(|column| json!(column)));
+    }
+
     pub fn into_action(mut self) -> Value {
         self.rest["schemaString"] = json!({"type": "struct", "fields": self.fields}).to_string().into();
         self.rest["configuration"] = json!(self.properties);

@@ -1,7 +1,8 @@
 //! A dropped Delta table is one that a commit has emptied and marked.
 //!
 //! It stays dropped until CREATE or RESTORE removes the mark. Other engines see an empty table, and keep the mark in their commits.
-//! If one of them adds rows, the table is in use again, since hiding it would lose those.
+//! If one of them adds rows, the table is in use again, since hiding it would lose those. The commits that show this
+//! are cleaned up in time, so our next commit removes the mark.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use delta_kernel::snapshot::SnapshotRef;
 use tidewater_types::Failure;
 
 use super::DeltaWriter;
+use super::definition::Definition;
 use super::engine::DeltaEngine;
 use super::redefine::as_json;
 use super::vacuum::FENCE_ID;
@@ -22,6 +24,11 @@ use super::vacuum::FENCE_ID;
 pub(super) const DROPPED: &str = "tidewater.droppedInVersion";
 /// Spark has this version for a transaction id that it has never seen.
 pub(super) const NO_TRANSACTION: i64 = -1;
+
+/// For a commit to a table that is not dropped. If that still has the mark, returns its definition without it.
+pub(super) fn without_stale_mark(snapshot: &SnapshotRef) -> Option<Definition> {
+    snapshot.metadata_configuration().contains_key(DROPPED).then(|| Definition::of(snapshot))
+}
 
 impl DeltaEngine {
     /// Returns the transaction ids of other engines. Their loaders skip each batch up to the recorded number, so a new table must

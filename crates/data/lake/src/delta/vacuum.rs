@@ -17,7 +17,7 @@ use super::LOG_FOLDER;
 use super::checkpoint::interval_seconds;
 use super::committer::CountingCommitter;
 use super::definition::Definition;
-use super::dropped::DROPPED;
+use super::dropped::{DROPPED, without_stale_mark};
 use super::features::{with_definition, without_unused_features};
 use super::named_files::NamedFile;
 use super::redefine::as_json;
@@ -210,6 +210,9 @@ impl DeltaVacuum {
             definition.properties.insert(DROPPED.into(), latest.next_version().to_string());
             latest.begin_redefinition(&snapshot, definition, Vec::new(), operation, &committer)
         } else {
+            if let Some(unmarked) = without_stale_mark(&snapshot) {
+                committer.set_metadata(unmarked.into_action());
+            }
             let begin = || {
                 let metadata = serde_json::from_value(definition.without_rules_for_rows().into_action())?;
                 let shown =

@@ -23,6 +23,7 @@ use tidewater_types::{Failure, TableOperation};
 use super::add_actions::{NewFiles, is_lost_by_vacuum};
 use super::committer::CountingCommitter;
 use super::definition::Definition;
+use super::dropped::without_stale_mark;
 use super::engine::DeltaEngine;
 use super::features::{needs_local_times, protocol_with, unsupported_feature, with_protocol};
 use super::late_delivery::LateDelivery;
@@ -416,11 +417,16 @@ impl DeltaWriter {
             snapshot =
                 with_protocol(&snapshot, protocol_with(snapshot.table_configuration(), &LOCAL_TIMES)?)?;
         }
+        let missing = kernel_schema(&Schema::new(missing))?;
+        let unmarked = without_stale_mark(&snapshot);
         let mut builder = snapshot.update_table(kind.operation, ENGINE_INFO, changes_rows);
-        if kind.is_blind_append && missing.is_empty() {
+        if let Some(mut definition) = unmarked {
+            definition.append_columns(&missing);
+            committer.set_metadata(definition.into_action());
+        } else if kind.is_blind_append && missing.num_fields() == 0 {
             builder = builder.with_blind_append();
         }
-        for column in kernel_schema(&Schema::new(missing))?.fields() {
+        for column in missing.fields() {
             builder = builder.add_column(column.clone());
         }
         builder.build(&*self.table.engine, Box::new(committer.clone()))

@@ -73,7 +73,7 @@ fn partition_source_named<'a>(table: &'a TableMetadata, name: &str) -> Option<&'
 }
 
 /// The specification's promotions. The parts of a nested type are judged by themselves.
-fn keeps_values(old: &Type, new: &Type) -> bool {
+pub(super) fn keeps_values(old: &Type, new: &Type) -> bool {
     use PrimitiveType::{Decimal, Double, Float, Int, Long};
     match (old, new) {
         (Type::Primitive(Int), Type::Primitive(Long)) | (Type::Primitive(Float), Type::Primitive(Double)) => {

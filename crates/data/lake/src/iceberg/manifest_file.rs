@@ -86,10 +86,7 @@ struct OpenManifest<'a> {
 
 impl<'a> OpenManifest<'a> {
     fn new(bytes: &'a [u8], spec: &PartitionSpec) -> Result<Self> {
-        let mut blocks = bytes.strip_prefix(AVRO_MAGIC).ok_or("it is not an Avro file")?;
-        let Value::Map(header) = from_avro_datum(&Schema::map(Schema::Bytes), &mut blocks, None)? else {
-            return Err("it has no header".into());
-        };
+        let (header, blocks) = decode_header(bytes)?;
         let mut prepared = header.clone();
         let Some(Value::Bytes(schema)) = prepared.get_mut(AVRO_SCHEMA_KEY) else {
             return Err("it has no schema".into());
@@ -98,6 +95,21 @@ impl<'a> OpenManifest<'a> {
         let file: Box<dyn Read> = Box::new(Cursor::new(encode_header(prepared)?).chain(blocks));
         Ok(Self { header, positions, entries: Reader::new(file)? })
     }
+}
+
+/// Also returns the rest of the file.
+fn decode_header(bytes: &[u8]) -> Result<(HashMap<String, Value>, &[u8])> {
+    let mut blocks = bytes.strip_prefix(AVRO_MAGIC).ok_or("it is not an Avro file")?;
+    match from_avro_datum(&Schema::map(Schema::Bytes), &mut blocks, None)? {
+        Value::Map(header) => Ok((header, blocks)),
+        _ => Err("it has no header".into()),
+    }
+}
+
+/// Returns the table's schema as the manifest's writer knew it, unless that has left it out or has a type that the library lacks.
+pub(super) fn written_schema(bytes: &[u8]) -> Result<Option<iceberg::spec::Schema>> {
+    let Some(Value::Bytes(json)) = decode_header(bytes)?.0.remove("schema") else { return Ok(None) };
+    Ok(serde_json::from_slice(&json).ok())
 }
 
 fn encode_header(header: HashMap<String, Value>) -> Result<Vec<u8>> {

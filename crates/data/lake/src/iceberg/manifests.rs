@@ -12,7 +12,7 @@ use iceberg::spec::{
 use tidewater_datasource::{AllowedPaths, FileStatistics, parallel_map_with};
 use tidewater_types::{Failure, InputFile};
 
-use super::manifest_file::{ContentFile, live_entries};
+use super::manifest_file::{ContentFile, live_entries, written_schema};
 use super::schema::IcebergColumns;
 use crate::storage;
 
@@ -70,6 +70,21 @@ impl Manifests {
             mapped.into_iter().flatten().for_each(&mut consume);
         }
         Ok(())
+    }
+
+    /// Calls `map` with the schema that the table had when each manifest of live data files was written.
+    pub fn map_written_schemas<T: Send>(
+        &self,
+        map: impl Fn(&iceberg::spec::Schema) -> T + Sync,
+    ) -> Result<Vec<T>, Failure> {
+        let live = self.files.iter().filter(|it| it.has_added_files() || it.has_existing_files());
+        let data = live.filter(|it| it.content == ManifestContentType::Data);
+        let read = |location: &&String, (): &mut ()| {
+            let schema = written_schema(&storage::read(&self.allowed, location, None)?);
+            Ok::<_, Failure>(schema.map_err(|error| unreadable(location, error))?.as_ref().map(&map))
+        };
+        let mapped = parallel_map_with(&Vec::from_iter(data.map(|it| &it.manifest_path)), || (), read)?;
+        Ok(mapped.into_iter().flatten().collect())
     }
 
     fn map_manifest<T>(

@@ -16,9 +16,11 @@ mod manifests;
 mod metadata_file;
 mod new_snapshot;
 mod other_entries;
+mod past_definition;
 mod redefine;
 mod rest;
 mod rest_catalog;
+mod retyped;
 mod schema;
 mod vacuum;
 mod versions;
@@ -94,13 +96,20 @@ pub(crate) fn open_table(
         uuid: metadata.uuid().to_string(),
         snapshot: snapshot.map(|it| it.snapshot_id()),
     });
-    let refusal = |name: &String| {
-        let message = format!("column \"{name}\" has an initial default value, which is not supported");
-        (name.clone(), spec.invalid(message))
+    let misread = retyped::misread_ids(&metadata, &schema, &manifests)?;
+    let refusal = |column: &schema::IcebergColumn| {
+        let why = match column.has_initial_default {
+            true => "has an initial default value, which is not supported",
+            false if misread.contains(&column.id) => {
+                "had another type when some of these files were written, as after a rollback of CREATE OR REPLACE: use RESTORE, \
+                 which brings the old columns back too"
+            }
+            false => return None,
+        };
+        let name = column.field.name();
+        Some((name.clone(), spec.invalid(format!("column \"{name}\" {why}"))))
     };
-    let with_default = columns.iter().filter(|column| column.has_initial_default);
-    table.checks =
-        DeferredChecks::refusing(with_default.map(|column| refusal(column.field.name())).collect()).into();
+    table.checks = DeferredChecks::refusing(columns.iter().filter_map(refusal).collect()).into();
     table.statistics = Some(LoggedStatistics::new(manifests, open));
     Ok(table)
 }

@@ -4,11 +4,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use iceberg::spec::{PartitionSpec, Schema, SnapshotRef, SortOrder, TableMetadata, Transform};
+use iceberg::spec::{Schema, TableMetadata, Transform};
 use serde_json::{Value, json};
 use tidewater_types::{Alteration, TableDescription};
 
 use super::kept_ids::kept_ids;
+use super::past_definition::PastDefinition;
+use super::retyped::check_branches;
 use super::schema::NAME_MAPPING;
 use super::written_schema::{self, FIRST_PARTITION_FIELD_ID};
 use crate::description::OWN_PROPERTIES;
@@ -124,23 +126,17 @@ impl Redefinition {
         self.set_schema(table, schema)
     }
 
-    /// Goes back to the columns that a snapshot has, and to the partitioning and the sort order of its time.
-    pub fn restore(
-        &mut self,
-        table: &TableMetadata,
-        snapshot: &SnapshotRef,
-        spec: &PartitionSpec,
-        order: Option<&SortOrder>,
-    ) -> Result<(), String> {
-        let schema = snapshot.schema(table).map_err(|error| format!("cannot be restored: {error}"))?;
+    pub fn restore(&mut self, table: &TableMetadata, past: PastDefinition) -> Result<(), String> {
+        let PastDefinition { schema, spec, order } = past;
+        check_branches(table, &schema)?;
         self.set_schema(table, json!(*schema))?;
-        self.set_default(["partition-specs", "spec-id", "spec"], json!({"fields": json!(spec)["fields"]}));
+        self.set_default(["partition-specs", "spec-id", "spec"], json!({"fields": json!(*spec)["fields"]}));
         let is_unchanged = |id| {
             let type_in = |schema: &Schema| schema.field_by_id(id).map(|it| it.field_type.clone());
             type_in(&schema) == type_in(table.current_schema())
         };
         if let Some(order) = order {
-            self.set_default(["sort-orders", "order-id", "sort-order"], json!(order));
+            self.set_default(["sort-orders", "order-id", "sort-order"], json!(*order));
         } else if !table.default_sort_order().fields.iter().all(|field| is_unchanged(field.source_id)) {
             self.set_default(["sort-orders", "order-id", "sort-order"], json!({"order-id": 0, "fields": []}));
         }

@@ -1,12 +1,9 @@
 //! The snapshots of an Iceberg table, and their times.
 
-use iceberg::spec::{ManifestContentType, PartitionSpecRef, SnapshotRef, SortOrderRef, TableMetadata};
+use iceberg::spec::{SnapshotRef, TableMetadata};
 use serde_json::json;
-use tidewater_datasource::AllowedPaths;
 use tidewater_types::{Failure, Moment};
 
-use super::manifests::read_list;
-use super::metadata_file;
 use crate::HistoryEntry;
 use crate::description::{parse_time_ms, time_text};
 
@@ -66,44 +63,4 @@ pub(super) fn history(table: &TableMetadata, limit: usize) -> Vec<HistoryEntry> 
         })
     };
     (0..log.len()).rev().filter(|&at| !is_passed(at)).filter_map(|at| entry(&log[at])).take(limit).collect()
-}
-
-/// Returns the partitioning that the table had when a snapshot was committed, and its sort order if that is still known.
-///
-/// A snapshot records neither. The metadata file that added it does, and once that is gone, the manifests of its latest files do.
-pub(super) fn layout_at(
-    table: &TableMetadata,
-    snapshot: &SnapshotRef,
-    allowed: &AllowedPaths,
-) -> Result<Option<(PartitionSpecRef, Option<SortOrderRef>)>, Failure> {
-    let layout_of = |it: &TableMetadata| {
-        Some((it.default_partition_spec().clone(), Some(it.default_sort_order().clone())))
-    };
-    if table.partition_specs_iter().len() == 1 && table.sort_orders_iter().len() == 1 {
-        return Ok(layout_of(table));
-    }
-    let mut has_missed_it = false;
-    for logged in table.metadata_log().iter().filter(|it| it.timestamp_ms >= snapshot.timestamp_ms()) {
-        match metadata_file::read_if_kept(allowed, &logged.metadata_file)? {
-            Some(earlier) if earlier.snapshot_by_id(snapshot.snapshot_id()).is_none() => {}
-            Some(earlier) if earlier.last_sequence_number() == snapshot.sequence_number() => {
-                return Ok(layout_of(&earlier));
-            }
-            _ => {
-                has_missed_it = true;
-                break;
-            }
-        }
-    }
-    if !has_missed_it && table.last_sequence_number() == snapshot.sequence_number() {
-        return Ok(layout_of(table));
-    }
-    let manifests = read_list(allowed, snapshot, table)?;
-    let data = manifests.iter().filter(|it| it.content == ManifestContentType::Data);
-    let latest = data.max_by_key(|it| (it.has_added_files(), it.sequence_number));
-    let only = table.partition_specs_iter().next().filter(|_| table.partition_specs_iter().len() == 1);
-    Ok(latest
-        .and_then(|it| table.partition_spec_by_id(it.partition_spec_id))
-        .or(only)
-        .map(|it| (it.clone(), None)))
 }

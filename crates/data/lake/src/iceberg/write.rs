@@ -13,10 +13,11 @@ use tidewater_types::{Alteration, Cause, Failure, TableOperation};
 
 use super::manifests::{LiveFile, Manifests};
 use super::new_snapshot::NewSnapshot;
+use super::past_definition::PastDefinition;
 use super::redefine::{LAST_ADDED, Redefinition};
 use super::rest::{CommitReply, RestTable};
 use super::schema::IcebergColumns;
-use super::versions::{OPERATION_KEY, RESTORED_FROM_KEY, layout_at, snapshot_at};
+use super::versions::{OPERATION_KEY, RESTORED_FROM_KEY, snapshot_at};
 use super::written_schema;
 use crate::change::SwapTarget;
 use crate::commit::{CommitRecord, Position, Rejection, Reply, SentCommit, TableHistory, commit};
@@ -141,13 +142,9 @@ impl IcebergWriter {
                 }
                 redefinition.replace(table, intent).map_err(refused)?
             }
-            (Some(Alteration::Restore(_)), Some(snapshot)) => {
-                let (spec, order) = layout_at(table, snapshot, &self.allowed)?.ok_or_else(|| {
-                    self.refuse(
-                        "cannot be restored: its metadata no longer shows how that snapshot was partitioned",
-                    )
-                })?;
-                redefinition.restore(table, snapshot, &spec, order.as_deref()).map_err(refused)?
+            (Some(Alteration::Restore(moment)), Some(snapshot)) => {
+                let past = PastDefinition::find(table, moment, snapshot, &self.allowed)?;
+                past.and_then(|it| redefinition.restore(table, it)).map_err(refused)?
             }
             (Some(alteration), _) => {
                 self.check_not_keys(table, &redefinition.alter(table, intent, alteration).map_err(refused)?)?

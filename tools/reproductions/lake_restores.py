@@ -1,0 +1,125 @@
+"""What RESTORE and other engines' rollbacks make of an Iceberg table's columns and partitioning, and Delta tables after a DROP."""
+
+import datetime
+import time
+
+import pyarrow as pa
+from fixtures.keeping import Lake, said, snapshot_of
+from fixtures.sharing import rest_catalog, spark_session
+from harness import case, expect, main, ok, tidewater
+
+
+def short_log(deletes_files):
+    return f"TBLPROPERTIES ('write.metadata.previous-versions-max' = '2', 'write.metadata.delete-after-commit.enabled' = '{deletes_files}')"
+
+
+def shape(catalog, name):
+    table = catalog.load_table(f"db.{name}")
+    return table.schema().column_names, [str(field.transform) for field in table.spec().fields]
+
+
+@case
+def restore_does_not_guess_the_partitioning_of_an_old_snapshot(folder):
+    """The snapshot's metadata file has left the log. RESTORE finds it if it exists, and otherwise needs files that the snapshot has added.
+
+    Bug: 3060
+    """
+    with rest_catalog(folder) as (url, catalog), spark_session(folder, url) as spark:
+        lake = Lake(url, "db")
+        for name, deletes_files in ("kept", "false"), ("pruned", "true"):
+            lake.run(f"CREATE TABLE {name} PARTITIONED BY (months(day)) {short_log(deletes_files)} AS SELECT 0 AS n, DATE '2026-12-01' AS day")
+            spark(f"ALTER TABLE rest.db.{name} REPLACE PARTITION FIELD day_month WITH days(day)")
+            lake.run(f"COMMENT ON TABLE {name} IS 'by days'")
+            without_files = snapshot_of(catalog, name)
+            lake.run(f"INSERT INTO {name} VALUES (1, DATE '2027-01-01');" * 2)
+            with_files = snapshot_of(catalog, name)
+            spark(f"CALL rest.system.rewrite_manifests('db.{name}')")
+            rewritten = snapshot_of(catalog, name)
+            for snapshot in rewritten, without_files, with_files:
+                lake.run(f"CREATE OR REPLACE TABLE {name} AS SELECT 2 AS n, DATE '2027-01-02' AS day;" * 6)
+                done = lake.attempt(f"RESTORE {name} VERSION AS OF {snapshot}")
+                is_known = name == "kept" or snapshot == with_files
+                found = done.returncode, shape(catalog, name)[1]
+                expect(found == ((0, ["day"]) if is_known else (2, [])), f"`{name}` has {found[1]}, and RESTORE gave {said(done)}")
+
+
+@case
+def restore_to_a_time_keeps_what_was_altered_before_it(folder):
+    """Spark's ALTER TABLE makes no snapshot. If the metadata file of that time is gone, RESTORE is refused.
+
+    Bug: 3063
+    """
+    with rest_catalog(folder) as (url, catalog), spark_session(folder, url) as spark:
+        lake = Lake(url, "db")
+        for name, deletes_files, writes in ("idle", "false", 0), ("recent", "true", 1), ("kept", "false", 6), ("pruned", "true", 6):
+            lake.run(f"CREATE TABLE {name} PARTITIONED BY (months(day)) {short_log(deletes_files)} AS SELECT DATE '2026-12-01' AS day, '555' AS phone")
+            for change in "REPLACE PARTITION FIELD day_month WITH days(day)", "DROP COLUMN phone", "ADD COLUMN note STRING":
+                spark(f"ALTER TABLE rest.db.{name} {change}")
+            then = datetime.datetime.now(datetime.UTC).isoformat(" ")
+            for _ in range(writes):
+                lake.run(f"INSERT INTO {name} VALUES (DATE '2027-01-01', 'bad'); ALTER TABLE {name} ADD COLUMNS (late INT); ALTER TABLE {name} DROP COLUMN late"
+                         if name == "kept" else f"INSERT INTO {name} VALUES (DATE '2027-01-01', 'bad')")
+            done = lake.attempt(f"RESTORE {name} TIMESTAMP AS OF '{then}'")
+            found = done.returncode, shape(catalog, name), lake.rows(f"SELECT count(*) FROM {name}")
+            code, rows = (2, "7") if name == "pruned" else (0, "1")
+            expect(found == (code, (["day", "note"], ["day"]), [rows]), f"`{name}` has {found[1:]}, and RESTORE gave {said(done)}")
+
+
+@case
+def files_of_a_retyped_partition_column_are_not_misread(folder):
+    """RESTORE is refused beside a branch of the replacement. After another engine's rollback, the column is refused until a RESTORE.
+
+    Bug: 3061
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake = Lake(url, "db")
+
+        def replaced(name, clause):
+            lake.run(f"CREATE TABLE {name} {clause} AS SELECT 1 AS n, CAST(7 AS DECIMAL(9, 0)) AS p")
+            first = snapshot_of(catalog, name)
+            lake.run(f"CREATE OR REPLACE TABLE {name} PARTITIONED BY (p) AS SELECT 2 AS n, CAST(1.55 AS DECIMAL(9, 2)) AS p")
+            expect((found := lake.rows(f"SELECT p FROM {name}")) == ["1.55"], f"the replacement has {found}")
+            return first, catalog.load_table(f"db.{name}").manage_snapshots()
+
+        first, snapshots = replaced("branched", "PARTITIONED BY (p)")
+        snapshots.create_branch(snapshot_of(catalog, "branched"), "audit").commit()
+        done = lake.attempt(f"RESTORE branched VERSION AS OF {first}")
+        found = lake.rows("SELECT p FROM branched VERSION AS OF 'audit'")
+        expect(found == ["1.55"] and "would misread" in said(done), f"RESTORE gave {said(done)}, and the branch {found}")
+
+        for name, clause in ("parted", "PARTITIONED BY (p)"), ("plain", ""):
+            first, snapshots = replaced(name, clause)
+            snapshots.set_current_snapshot(snapshot_id=first).commit()
+            for sql in f"SELECT p FROM {name}", f"INSERT INTO {name} VALUES (3, 2.5); SELECT n FROM {name} WHERE p = 7", f"OPTIMIZE {name}; DELETE FROM {name} WHERE p < 1":
+                expect("had another type" in said(done := lake.attempt(sql)), f"{sql} gave {said(done)} {done.stdout}")
+            expect((found := lake.rows(f"SELECT n FROM {name}")) == ["1", "3"], f"the other column has {found}")
+            expect((found := lake.rows(f"RESTORE {name} VERSION AS OF {first}; SELECT p FROM {name}")) == ["7"], f"the restored table has {found}")
+
+
+@case
+def a_delta_table_that_is_in_use_again_outlasts_its_old_commits(folder):
+    """Another engine has brought it back after a DROP. Once Tidewater has committed to it, no clean-up of its log drops it again.
+
+    Bug: 3062
+    """
+    from deltalake import DeltaTable, write_deltalake
+
+    lake = Lake(folder)
+    uses = {"inserted": lambda: lake.run("INSERT INTO inserted VALUES (3)"), "truncated": lambda: lake.run("TRUNCATE truncated"),
+            "widened": lambda: ok(tidewater("run", "SELECT 3 AS n, 4 AS more", "--output", folder / "widened", "--add-columns"))}
+    for name, use in uses.items():
+        lake.run(f"CREATE TABLE {name} TBLPROPERTIES ('delta.logRetentionDuration' = 'interval 1 seconds') AS SELECT 1 AS n; DROP TABLE {name}")
+        write_deltalake(folder / name, pa.table({"n": [2]}), mode="append")
+        use()
+        DeltaTable(folder / name).delete()
+        time.sleep(2)
+        (table := DeltaTable(folder / name)).alter.set_table_properties({"delta.checkpointInterval": "10"})
+        table.create_checkpoint()
+        table.cleanup_metadata()
+        assert not (folder / name / f"_delta_log/{3:020}.json").exists()
+        done = lake.attempt(f"SELECT {'more' if name == 'widened' else 'n'} FROM {name}")
+        expect(done.returncode == 0, f"`{name}` gave {said(done)}")
+
+
+if __name__ == "__main__":
+    main()
