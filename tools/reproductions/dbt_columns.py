@@ -205,5 +205,27 @@ os.execv("{options.binary}", ["tidewater", *sys.argv[1:]])
         project.expect_rows("SELECT * FROM m0", "1,kept,", "2,,3")
 
 
+@in_both_dialects
+@case
+def dbt_compares_new_rows_in_the_tables_types(folder):
+    """A model that now gives the number 7 does not match the key '007', and a snapshot sees a change from '01' to 1.
+
+    Bug: 3035
+    """
+    with projects(folder, "cluster", "delta") as places:
+        for project in places:
+            for rows in "('007', 'a'), ('12', '01')", "(7, 2), (12, 1)":
+                sql = values(rows, "id, depot")
+                project.build({"m": incremental(sql, "unique_key='id'"), "history": snapshot("history", sql)})
+            project.expect_rows("SELECT id, depot FROM m", "007,a", "7,2", "12,1")
+            project.expect_rows("SELECT id, depot, dbt_valid_to IS NULL FROM history", "007,a,true", "7,2,true", "12,01,false", "12,1,true")
+        # A field of a CSV file is stored as it is written, which no cast of its inferred type gives.
+        (folder / "night.csv").write_text("id,depot\n12,1.10\n")
+        project.rows(f"CREATE TABLE tidewater.public.night LOCATION '{folder}/night.csv'")
+        project.build({"m": incremental("SELECT * FROM tidewater.public.night", "unique_key='id'")})
+        project.build({"m": incremental("SELECT * FROM tidewater.public.night", "unique_key='depot'")}, failing=["m"])
+        project.expect_rows("SELECT id, depot FROM m", "007,a", "7,2", "12,1.10")
+
+
 if __name__ == "__main__":
     main()

@@ -2,8 +2,10 @@
 
 import functools
 import os
+import shutil
 import signal
 import sys
+from unittest import mock
 
 from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, in_both_dialects, package_variables, pause_during_the_first_job, rows
 from fixtures.projects import Project, incremental, projects, snapshot, values
@@ -121,6 +123,25 @@ def dbt_retry_does_not_repeat_a_write_whose_hook_failed(folder):
             project.expect_rows("SELECT day FROM appended", "1", "2", "2")
 
 
+@case
+def dbt_retry_finds_the_failed_run_however_that_is_named(folder):
+    """Its results are kept in another folder, which a flag before or after the command names, or the environment. `target` has another run's.
+
+    Bug: 3031
+    """
+    ways = [(["retry", "--state", "saved"], {}), (["--state", "saved", "retry"], {}), (["retry"], {"DBT_STATE": "saved"}), (["retry", "--target-path", "saved"], {})]
+    with projects(folder, "cluster") as [project]:
+        for day, (words, variables) in enumerate(ways):
+            rows(project.cluster, "DROP TABLE IF EXISTS gate")
+            project.build({"m": incremental(f"SELECT {day} AS day", "post_hook='SELECT * FROM gate'")}, failing=["m"])
+            shutil.copytree(project.folder / "project/target", project.folder / "project/saved", dirs_exist_ok=True)
+            rows(project.cluster, "CREATE TABLE gate (a INT)")
+            project.build({"m": incremental(f"SELECT {day} AS day"), "other": "SELECT 1 AS n"}, words=["run", "--select", "other"])
+            with mock.patch.dict(os.environ, variables):
+                project.retry(words=words)
+            project.expect_rows("SELECT day FROM m", *map(str, range(day + 1)))
+
+
 @in_both_dialects
 @case
 def dbt_writes_once_although_the_cluster_stops_answering(folder):
@@ -153,7 +174,7 @@ def dbt_retry_writes_once_wherever_the_first_run_lost_contact(folder):
             for day, moment in enumerate(["succeeded", "", "progress", "succeeded"]):
                 (project.folder / "writer").unlink(missing_ok=True)
                 os.environ["KILLED_AT"] = moment
-                said = project.build({"m": incremental(f"SELECT {day} AS day")}, failing=["m"])["m"]
+                said = project.build({"m": incremental(f"SELECT {day} AS day, '{{{{ invocation_id }}}}' AS run")}, failing=["m"])["m"]
                 del os.environ["KILLED_AT"]
                 expect("may have been written" in said, said)
                 project.retry()
@@ -168,7 +189,7 @@ def dbt_retry_writes_once_after_a_kill_during_a_lake_commit(folder):
     Bug: 2261
     """
     clearing = "pre_hook='{% if is_incremental() %} DELETE FROM {{ this }} WHERE day = {{ var(\"day\") }} {% endif %}'"
-    model = {"m": incremental("SELECT {{ var('day') }} AS day", clearing)}
+    model = {"m": incremental("SELECT {{ var('day') }} AS day, '{{ invocation_id }} {{ run_started_at }}' AS run", clearing)}
     with s3(folder) as store, local_cluster(folder, workers=1, memory="256MiB") as cluster:
         project = Project(folder, cluster, "s3://lake/warehouse")
         lose_contact(project)
@@ -284,6 +305,63 @@ def dbts_datediff_takes_a_local_time_beside_an_instant_for_an_instant(folder):
     with projects(folder, "cluster", profile=", time_zone: America/New_York") as [project]:
         project.build({"m": "{{ config(materialized='table') }} SELECT " + ", ".join(items)})
         project.expect_rows("SELECT * FROM m", ",".join(str(span[-1]) for span in spans))
+
+
+@in_both_dialects
+@case
+def dbts_dates_count_whole_days_from_a_skipped_midnight(folder):
+    """In Asuncion, Sunday 1 October 2023 began at 01:00.
+
+    Bug: 3030
+    """
+    day = "DATE '2023-10-01'"
+    spans = [(f"CAST('2023-10-01 12:00:00' AS {kind})", f"CAST('2025-01-01 00:00:00' AS {kind})", unit, count) for kind in ("DATE", "TIMESTAMP_NTZ", "TIMESTAMP")
+             for unit, count in [("day", 458), ("week", 66), ("months", 15), ("quarter", 5), ("year", 2)]]
+    spans += [(day, "DATE '2023-10-02'", "hour", 24), ("DATE '1969-12-29'", "DATE '1969-12-28'", "week", -1), (day, "CAST(NULL AS DATE)", "day", "")]
+    items = (f"""{{{{ dbt.datediff("{start}", "{end}", '{unit}') }}}} AS c{n}""" for n, (start, end, unit, _) in enumerate(spans))
+    table = "{{ config(materialized='table') }} "
+    with projects(folder, "cluster", profile=", time_zone: America/Asuncion") as [project]:
+        project.build({"m": f"{table} SELECT " + ", ".join(items), "spine": f"""{table} {{{{ dbt.date_spine('day', "{day}", "DATE '2023-10-04'") }}}}""",
+                       "later": table + """SELECT {{ dbt.dateadd('day', 1, "TIMESTAMP_NTZ '2023-09-30 00:30:00'") }} AS time"""})
+        project.expect_rows("SELECT * FROM m", ",".join(str(span[-1]) for span in spans))
+        # These hours are in UTC.
+        project.expect_rows("SELECT day(date_day), hour(date_day) FROM spine", "1,4", "2,3", "3,3")
+        project.expect_rows("SELECT CAST(time AS STRING) FROM later", "2023-10-01 00:30:00")
+
+
+@in_both_dialects
+@case
+def dbts_hours_from_a_date_reach_the_end_that_is_given(folder):
+    """A string keeps its time of day beside a date, and a spine of hours has all of a day on which the clocks change.
+
+    Bug: 3036, 3037
+    """
+    def spine(start, end):
+        return f"""{table} {{{{ dbt.date_spine('hour', "DATE '{start}'", "DATE '{end}'") }}}}"""
+
+    table, row = "{{ config(materialized='table') }}", values("(DATE '2027-01-01', '2027-01-02 23:30:00')", "d, s")
+    spans = """{{ dbt.datediff('d', "'2027-01-02 23:30:00'", 'hour') }} AS a, {{ dbt.datediff('s', 'd', 'hour') }} AS b"""
+    with projects(folder, "cluster", profile=", time_zone: America/New_York") as [project]:
+        project.build({"m": f"{table} SELECT {spans} FROM ({row})", "autumn": spine("2026-11-01", "2026-11-02"), "spring": spine("2026-03-08", "2026-03-09")})
+        project.expect_rows("SELECT * FROM m", "47,-47")
+        project.expect_rows("SELECT count(*) FROM autumn UNION ALL SELECT count(*) FROM spring", "25", "23")
+
+
+@case
+def dbt_retry_does_not_repeat_the_first_write_of_a_table_that_reads_itself(folder):
+    """The first run's SQL cannot name the table, but that of its retry does.
+
+    Bug: 3038
+    """
+    model = "{{ config(materialized='table', post_hook='SELECT * FROM gate') }} SELECT 1 AS day" \
+            "{% if load_relation(this) %} UNION ALL SELECT * FROM {{ this }} {% endif %}"
+    with projects(folder, "cluster", "delta") as places:
+        for project in places:
+            rows(project.cluster, "DROP TABLE IF EXISTS gate")
+            project.build({"m": model}, failing=["m"])
+            rows(project.cluster, "CREATE TABLE gate (a INT)")
+            project.retry()
+            project.expect_rows("SELECT day FROM m", "1")
 
 
 if __name__ == "__main__":

@@ -225,15 +225,6 @@ class TidewaterAdapter(SQLAdapter):
         return Increment(self.dialect, str(target), stored.names, query, plan_columns(str(target), stored, given, policy, has_path), others)
 
     @available
-    def spelled_like(self, target: BaseRelation, query: str) -> str:
-        """Gives a query's columns the case that they have in a table."""
-        stored = {name.lower(): name for name in self.schema_of(f"SELECT * FROM {target}").names}
-        given = self.schema_of(query).names
-        names = [stored.get(name.lower(), name) for name in given]
-        items = (f"{self.quote(old)} AS {self.quote(new)}" for old, new in zip(given, names, strict=True))
-        return query if names == given else f"SELECT {', '.join(items)} FROM (\n{query}\n)"
-
-    @available
     def type_of(self, expression: str, query: str) -> str | None:
         return self.dialect.type_name(self.schema_of(f"SELECT {expression} FROM (\n{query}\n)").types[0])
 

@@ -38,6 +38,11 @@ def is_same_type(given: pa.DataType, stored: pa.DataType, is_in_lake: bool) -> b
     return given == stored or _both(types.is_time, given, stored) or is_in_lake and stored in LAKE_TYPES.get(given, [])
 
 
+def has_one_spelling(given: pa.DataType, stored: pa.DataType) -> bool:
+    """Whether a cast gives what an INSERT would store. That keeps a CSV or JSON field as it is written, such as 1.10, which a cast prints as 1.1."""
+    return not types.is_string(stored) or _is_exact(given) and not _scale(given) or types.is_date(given) or types.is_null(given) or _is_bytes(given)
+
+
 def loss_condition(dialect: Dialect, value: str, given: pa.DataType, stored: pa.DataType) -> str:
     """Returns SQL that is true where a cast changes `value`. It is empty if no value can change."""
     return _at_any_leaf(_loss_of_leaf, dialect, value, given, stored)

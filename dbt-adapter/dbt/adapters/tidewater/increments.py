@@ -4,6 +4,7 @@ If the columns stay, the rows go in by INSERT or MERGE. Otherwise one statement 
 rows and the new ones, so that a failure changes neither. Each check of a value is part of the statement that writes it.
 """
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -72,8 +73,8 @@ class Increment:
     def quoted_names(self) -> list[str]:
         return list(map(self.dialect.quote, self.written_names))
 
-    def source(self) -> str:
-        """The new rows, as a subquery that fails at any value which its column would not hold."""
+    def source(self, keys: Sequence[str] = ()) -> str:
+        """The new rows, as a subquery that fails at any value which its column would not hold. `keys` are compared with the table's."""
         items, assertions, drifts = [], [], []
         for column in (it for it in self.columns if it.given is not None):
             name = self.dialect.quote(column.name)
@@ -83,8 +84,12 @@ class Increment:
             )
             assertions += self._lossless(name, column.given, column.planned, problem)
             drifts.append(casts.drift_condition(self.dialect, name, column.given, column.planned))
-            # INSERT and MERGE cast by themselves, whereas a UNION would find a common type.
-            items.append(self._cast(name, column.given, column.planned) if self.changes_columns else name)
+            # A comparison would find a common type, in which 7 equals '007', and so would a UNION. INSERT and MERGE cast what they store.
+            is_compared = re.search(rf"(?<!\w){re.escape(column.name)}(?!\w)", " ".join(keys), re.IGNORECASE)
+            needs_cast = is_compared and not casts.is_same_type(column.given, column.planned, is_in_lake=True)
+            if needs_cast and not casts.has_one_spelling(column.given, column.planned):
+                raise DbtRuntimeError(problem)
+            items.append(self._cast(name, column.given, column.planned) if needs_cast or self.changes_columns else f"{name} AS {name}")
         if drift := _any_of([it for it in drifts if it]):
             assertions.append(self._never(drift, "A type of the model has changed while it ran. Run it again."))
         return f"(SELECT {', '.join([*items, *self.others])} FROM (\n{self.query}\n){_where(assertions)})"
@@ -146,7 +151,7 @@ class Increment:
 
     def _cast(self, name: str, given: pa.DataType, wanted: pa.DataType) -> str:
         if given == wanted:
-            return name
+            return f"{name} AS {name}"
         if not (type_name := self.dialect.type_name(wanted)):
             raise DbtRuntimeError(f"No cast gives {name} the type {wanted}. Run with --full-refresh.")
         # SQL has no cast between some types, and then the column has only NULLs.

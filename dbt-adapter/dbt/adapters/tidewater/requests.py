@@ -17,8 +17,9 @@ from urllib.parse import quote
 
 import click
 import tidewater_engine as tw
+from dbt.constants import RUN_RESULTS_FILE_NAME
 from dbt_common.events.functions import get_metadata_vars
-from dbt_common.exceptions import DbtDatabaseError
+from dbt_common.exceptions import DbtDatabaseError, DbtRuntimeError
 from dbt_common.invocation import get_invocation_id
 from tidewater_engine._process import find_binary
 
@@ -54,7 +55,7 @@ class Requests:
     def __init__(self, config: Any) -> None:
         self.profile = config.credentials
         self.lock = threading.Lock()
-        earlier = _metadata_of_retried_run(config)
+        earlier = _metadata_of_retried_run()
         self.is_retry = earlier is not None
         self.root, *notes = earlier["env"].get(METADATA_KEY, earlier["invocation_id"]).split() if earlier else [get_invocation_id()]
         self.unfinished = {id: State(state) for id, state in (note.split("=") for note in notes)}
@@ -123,11 +124,15 @@ class Requests:
         get_metadata_vars()[METADATA_KEY] = " ".join([self.root, *(f"{id}={state.value}" for id, state in self.unfinished.items())])
 
 
-def _metadata_of_retried_run(config: Any) -> dict[str, Any] | None:
-    # A retry replaces dbt's flags by those of the earlier command.
+def _metadata_of_retried_run() -> dict[str, Any] | None:
+    """Reads the file that dbt has read for this retry, or returns `None` in any other command."""
+    # A retry replaces the adapter's flags and configuration by those of the earlier command. The context keeps its own, as dbt has resolved them.
     context = click.get_current_context(silent=True)
     if context is None or context.command.name != "retry":
         return None
-    results = Path(config.project_root, context.params.get("state") or config.target_path, "run_results.json")
-    # Without that file, dbt refuses the retry.
-    return json.loads(results.read_text(encoding="utf-8"))["metadata"] if results.exists() else None
+    flags, config = context.obj["flags"], context.obj["runtime_config"]
+    results = Path(config.project_root, flags.state or config.target_path, RUN_RESULTS_FILE_NAME)
+    try:
+        return json.loads(results.read_text(encoding="utf-8"))["metadata"]
+    except OSError as error:
+        raise DbtRuntimeError(f"Cannot tell which writes the failed run has committed: {error}") from error

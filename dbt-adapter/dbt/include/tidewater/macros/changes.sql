@@ -9,7 +9,7 @@
   {% set columns, matches = [], [] %}
   {% for name in increment.written_names %} {% do columns.append(api.Column(name, '')) %} {% endfor %}
   {% if not increment.changes_columns %}
-    {{ return(get_merge_sql(this, increment.source(), key, columns)) }}
+    {{ return(get_merge_sql(this, increment.source([key] if key is string else key), key, columns)) }}
   {% endif %}
   {% for name in ([key] if key is string else key) %}
     {% set new, old = 'DBT_INTERNAL_SOURCE.' ~ name, 'DBT_INTERNAL_DEST.' ~ name %}
@@ -69,13 +69,15 @@
 
 {# Returns the rows that a snapshot inserts, updates and deletes. #}
 {% macro tidewater_snapshot_changes(strategy) %}
-  {% set time_type = adapter.type_of(strategy.updated_at, sql) %}
+  {% set fitted = adapter.plan_increment(this, sql, 'append_new_columns') %}
+  {% set query = 'SELECT * FROM ' ~ fitted.source(fitted.written_names) %}
+  {% set time_type = adapter.type_of(strategy.updated_at, query) %}
   {# A version's id is a hash of its local time, which two instants share when the clocks go back. #}
   {% if time_type.startswith('TIMESTAMPTZ') %}
     {% set earliest = 'CAST(CAST(' ~ strategy.updated_at ~ ' AS ' ~ time_type.replace('TZ', '_NTZ') ~ ') AS ' ~ time_type ~ ')' %}
     {% do strategy.update({'scd_id': 'if(' ~ earliest ~ ' < ' ~ strategy.updated_at ~ ', md5(' ~ strategy.scd_id ~ '), ' ~ strategy.scd_id ~ ')'}) %}
   {% endif %}
-  {% set changes = snapshot_staging_table(strategy, adapter.spelled_like(this, sql), this) %}
+  {% set changes = snapshot_staging_table(strategy, query, this) %}
   {% if strategy.hard_deletes not in ['invalidate', 'new_record'] %}
     {{ return(changes) }}
   {% endif %}

@@ -92,8 +92,10 @@
 {% endmacro %}
 
 {% macro tidewater_replace(kind) %}
-  {% do tidewater_existing() %}
-  {% set request = adapter.resume_request(model.unique_id, this) if kind == 'table' and adapter.is_mentioned(this, sql) else none %}
+  {% set existing = tidewater_existing() %}
+  {# A model cannot name its table before that exists, but its retry may. #}
+  {% set may_read_itself = not existing or not existing.is_table or adapter.is_mentioned(this, sql) %}
+  {% set request = adapter.resume_request(model.unique_id, this) if kind == 'table' and may_read_itself else none %}
   {{ tidewater_begin(request) }}
   {{ tidewater_build(kind, sql, true, request) }}
   {{ return(tidewater_end(kind, request)) }}

@@ -9,7 +9,7 @@
   {% if target.dialect == 'spark' and micros %}
     {{ tidewater_elapsed_units(first_date, second_date, micros) }}
   {% elif target.dialect == 'spark' %}
-    timestampdiff({{ unit.rstrip('s') }}, date_trunc('{{ unit.rstrip('s') }}', {{ first_date }}), date_trunc('{{ unit.rstrip('s') }}', {{ second_date }}))
+    CAST({{ tidewater_period_number(second_date, unit.rstrip('s')) }} - {{ tidewater_period_number(first_date, unit.rstrip('s')) }} AS BIGINT)
   {% elif unit.rstrip('s') == 'week' %}
     date_diff('week', date_trunc('week', {{ first_date }}), date_trunc('week', {{ second_date }}))
   {% else %}
@@ -17,16 +17,46 @@
   {% endif %}
 {% endmacro %}
 
+{# Numbers the days, weeks, months, quarters or years. Spark's `date_trunc` gives an instant, which is 01:00 if the clocks skip midnight. #}
+{% macro tidewater_period_number(time, unit) %}
+  {% set number = {'day': 'unix_date({0})', 'week': 'floor((unix_date({0}) + 3) / 7)', 'month': 'year({0}) * 12 + month({0})',
+                   'quarter': 'year({0}) * 4 + quarter({0})', 'year': 'year({0})'}.get(unit) %}
+  {% if not number %}
+    {% do exceptions.raise_compiler_error("datediff has no unit " ~ unit) %}
+  {% endif %}
+  ({{ number.format('CAST(' ~ time ~ ' AS DATE)') }})
+{% endmacro %}
+
+{% macro tidewater_is_date(time) %} length(CAST({{ time }} AS STRING)) = 10 {% endmacro %}
+
+{# The SQL function takes a date for its first instant, and would carry the 01:00 of a skipped midnight over to every other day. #}
+{% macro tidewater__dateadd(datepart, interval, from_date_or_timestamp) %}
+  {% set sum = dbt.default__dateadd(datepart, interval, from_date_or_timestamp) %}
+  {% if (datepart | trim(" '") | lower).rstrip('s') in ['day', 'week', 'month', 'quarter', 'year'] %}
+    {% set local_sum = dbt.default__dateadd(datepart, interval, 'CAST(' ~ from_date_or_timestamp ~ ' AS TIMESTAMP_NTZ)') %}
+    if({{ tidewater_is_date(from_date_or_timestamp) }}, CAST({{ local_sum }} AS DATE), {{ sum }})
+  {% else %}
+    {{ sum }}
+  {% endif %}
+{% endmacro %}
+
+{# A spine's rows come from `dateadd`, which takes a date for an instant. So their count must too, although a day may then have 25 hours. #}
+{% macro tidewater__get_intervals_between(start_date, end_date, datepart) %}
+  {{ return(dbt.default__get_intervals_between(dbt.default__dateadd('second', 0, start_date), end_date, datepart)) }}
+{% endmacro %}
+
 {# Spark's `timestampdiff` compares local times, whereas its `timestampadd` adds elapsed time to an instant. Together they give the
    change of the clocks, which is zero for local times. Both functions take a date for an instant, so dates are exempt. #}
 {% macro tidewater_elapsed_units(first, second, micros) %}
-  {% set in_common_type = 'timestampadd(MICROSECOND, 0, if(true, {}, {}))' %}
+  {# The inner call only gives a type. Without it, a string beside a date would become a date. #}
+  {% set in_common_type = 'timestampadd(MICROSECOND, 0, if(true, {0}, timestampadd(MICROSECOND, 0, if(true, {0}, {1}))))' %}
   {% set start, end = in_common_type.format(first, second), in_common_type.format(second, first) %}
   {% set local = 'timestampdiff(MICROSECOND, ' ~ start ~ ', ' ~ end ~ ')' %}
   {% set change = 'unix_micros(CAST(' ~ end ~ ' AS TIMESTAMP)) - unix_micros(CAST(timestampadd(MICROSECOND, ' ~ local ~ ', ' ~ start ~ ') AS TIMESTAMP))' %}
   {% set begun = "pmod(timestampdiff(MICROSECOND, TIMESTAMP_NTZ '1970-01-01 00:00:00', CAST(" ~ start ~ ' AS TIMESTAMP_NTZ)), ' ~ micros ~ ')' %}
-  {% set are_dates = 'length(CAST(' ~ first ~ ' AS STRING)) = 10 AND length(CAST(' ~ second ~ ' AS STRING)) = 10' %}
-  CAST(floor(CAST({{ begun }} + {{ local }} + if({{ are_dates }}, 0, {{ change }}) AS DECIMAL(20, 0)) / {{ micros }}) AS BIGINT)
+  if({{ tidewater_is_date(first) }} AND {{ tidewater_is_date(second) }},
+     CAST({{ tidewater_period_number(second, 'day') }} - {{ tidewater_period_number(first, 'day') }} AS BIGINT) * {{ 86400000000 // micros }},
+     CAST(floor(CAST({{ begun }} + {{ local }} + {{ change }} AS DECIMAL(20, 0)) / {{ micros }}) AS BIGINT))
 {% endmacro %}
 
 {% macro tidewater__safe_cast(field, type) %} TRY_CAST({{ field }} AS {{ type }}) {% endmacro %}
