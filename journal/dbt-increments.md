@@ -43,7 +43,7 @@ And a pre-hook that deletes a day, followed by a write that is only confirmed, w
 | Derived from the failed run's invocation id | A retry has an id of its own, so the second retry would lose the first run |
 | The metadata of `run_results.json` | Chosen. Each retry passes on the root of the ids. If a retry is killed before it writes that file, the next one asks the cluster |
 
-Plain tables get no id, since repeating them is harmless, and a project of a thousand hourly models would fill the cluster's filters of old ids within a week.
+Plain tables get an id only [in their first run](bugs/3038-dbt-retry-of-a-first-table.md), since repeating them is harmless, and a project of a thousand hourly models would fill the cluster's filters of old ids within a week.
 
 ## Wrong guesses
 
