@@ -228,7 +228,11 @@ async fn on_each_target<T>(
     let steps = steps.into_iter().map(|(peer, step)| async move {
         let patient_step = async {
             let outcome = step.await;
-            if targets > 1 && matches!(outcome, Err(TaskError::Peer { .. })) {
+            // A target that says that its disk is full is alive, so the leader will not drop it.
+            let may_have_died = |error: &TaskError| {
+                matches!(error, TaskError::Peer { .. }) && error.full_disk(peer).is_none()
+            };
+            if targets > 1 && outcome.as_ref().is_err_and(may_have_died) {
                 tokio::time::sleep(LOSS_NOTICE_TIMEOUT).await;
             }
             outcome.map(|outcome| (peer, outcome))
@@ -273,5 +277,26 @@ impl Write for ReplicatedWriter {
     /// Only whole pages can be written, and nobody can read any before [`ReplicatedWriter::save`].
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_disk_fails_a_file_at_once_and_a_broken_connection_waits_for_the_leader() {
+        for (detail, is_final) in [("its disk is full", true), ("connection reset", false)] {
+            let error = TaskError::Peer { peer: WorkerId(2), detail: detail.into() };
+            let steps = [(WorkerId(1), Ok(())), (WorkerId(2), Err(error.clone()))];
+            let steps = steps.map(|(peer, outcome)| (peer, std::future::ready(outcome)));
+            let is_dropped: IsDropped = Arc::new(|_| false);
+            assert_eq!(
+                on_each_target(steps.into(), &is_dropped).now_or_never(),
+                is_final.then_some(Err(error))
+            );
+        }
     }
 }
