@@ -1,14 +1,24 @@
 //! Grouping accepted runs into their consumer's batches, and queueing the tasks of each batch that is complete.
 //!
 //! A merge stage starts while its producers are still running. Its batch closes when it is full, when the
-//! exchange's whole input is in some batch, or when its row expects no more input.
+//! exchange's whole input is in some batch, when its row expects no more input, or when its row idles while it waits for the last.
 
 use std::time::Duration;
 
+use tidewater_types::ByteCount;
+
 use crate::execution::{Execution, materialized};
-use crate::graph::TaskState;
+use crate::graph::{RunBatch, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
+use crate::workers::WorkerInfo;
 use crate::{redirects, reduce_side};
+
+/// A batch closes early only if one in this many of its row's slots is idle, and at most one in this many pieces is yet to come.
+const SLOTS_PER_IDLE_SLOT: u32 = 4;
+const PIECES_PER_LATE_PIECE: u32 = 6;
+/// A full batch must be at most this many times as large, and each of its merges must have this much to read.
+const MAX_FULL_OVER_EARLY: u32 = 4;
+const MIN_EARLY_MERGE_BYTES: ByteCount = ByteCount::mib(2);
 
 /// Lets later stages read the output of a task that has just been accepted.
 pub fn publish_run(execution: &mut Execution, task: TaskId, run_bytes: u64, now: Duration) {
@@ -112,12 +122,28 @@ fn has_work_in(execution: &Execution, worker: WorkerIdx, stage: usize) -> bool {
     is_running || (worker.is_usable() && worker.memberships_in(stage).any(|it| has_tasks_left(it.group)))
 }
 
-/// Closes the batches that expect no more input. Accepting a run does not catch every case, because other
+/// Whether a row has idle slots near the end of its input, and should merge what a batch has so far. Otherwise the whole batch
+/// would wait for its last run, and the job would then wait for the batch.
+fn can_use_idle_slots(execution: &Execution, stage: usize, row: usize, set: usize) -> bool {
+    let (readers, group) = (&execution.graph[stage], &execution.graph[stage].groups[row]);
+    let is_worth_merging = |batch: &RunBatch| {
+        batch.pieces >= readers.shape().batch_pieces.div_ceil(MAX_FULL_OVER_EARLY)
+            && batch.bytes / u64::from(readers.shape().width) >= MIN_EARLY_MERGE_BYTES.0
+    };
+    let idle = group.workers().map(|worker| &execution.workers[worker]).filter(|worker| worker.is_idle());
+    readers.is_merge()
+        && readers.unbatched_pieces(group.part()) <= readers.node().pieces / PIECES_PER_LATE_PIECE
+        && group.open_batch(set).is_some_and(|batch| is_worth_merging(readers.batch(batch)))
+        && idle.map(WorkerInfo::usable_slots).sum::<u32>() * SLOTS_PER_IDLE_SLOT >= group.slots().max(1)
+}
+
+/// Closes the batches that expect no more input, or should not wait for it. Accepting a run does not catch every case, because other
 /// workers may take the last tasks of a row's members.
 pub fn close_idle_batches(execution: &mut Execution, now: Duration) {
     for stage in 0..execution.graph.stage_count() {
         for (row, set) in execution.graph[stage].open_batches().collect::<Vec<_>>() {
-            if expects_no_input(execution, stage, row, set) {
+            if expects_no_input(execution, stage, row, set) || can_use_idle_slots(execution, stage, row, set)
+            {
                 close_batch(execution, stage, row, set, now);
             }
         }

@@ -143,6 +143,10 @@ impl LocalityGroup {
         self.next_groups[slice] = group as u32;
     }
 
+    pub fn open_batch(&self, source_set: usize) -> Option<u32> {
+        self.open_batches[source_set]
+    }
+
     pub fn take_open_batch(&mut self, source_set: usize) -> Option<u32> {
         self.open_batches[source_set].take()
     }

@@ -328,7 +328,11 @@ impl StageState {
 
     /// Returns whether every piece of one part of the previous level is in some batch.
     pub fn is_fully_batched(&self, part: u32) -> bool {
-        self.batched_pieces[part as usize] == self.shape.node.pieces
+        self.unbatched_pieces(part) == 0
+    }
+
+    pub fn unbatched_pieces(&self, part: u32) -> u32 {
+        self.shape.node.pieces - self.batched_pieces[part as usize]
     }
 
     /// Returns how many running tasks read from the same source set as this one.

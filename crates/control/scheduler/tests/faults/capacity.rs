@@ -144,3 +144,15 @@ fn an_idle_holder_soon_races_a_slow_remote_read_of_its_split() {
     let (ticks, _) = run(|members| table(members, 1, 18, ByteCount::mib(1)), ticks_for, |_, _| {});
     assert!(ticks <= (6 + 5) * 5 + 5, "{ticks}");
 }
+
+#[test]
+fn a_merge_does_not_leave_most_of_its_input_until_the_last_split_is_mapped() {
+    let merge = Exchange { is_reduce_side_merge: true, ..exchange(12, &[(12, 12, 24)]) };
+    let is_last_split = |task: &TaskDescription| task.sources.is_empty() && task.coverage.contains(0);
+    let ticks_for = |_, task: &TaskDescription, _: &_| if is_last_split(task) { 100 } else { 2 };
+    let (_, ended) = run_with(merge, |members| external_table(members, 24), ticks_for, |_, _| {});
+    let after_map = ended.iter().rev().take_while(|(_, task)| !is_last_split(task));
+    let merges = after_map.filter(|(_, task)| task.consumer.is_some());
+    let pieces: u64 = merges.map(|(_, task)| u64::from(task.coverage.count())).sum();
+    assert!(pieces < 12 * 24 / 3, "{pieces}");
+}

@@ -77,6 +77,8 @@ pub struct NightModel {
     pub leader_lost_s: Option<f64>,
     /// The share of rows that goes on to the second exchange.
     pub reduction: f64,
+    /// The share of those that is left once its merges have combined them.
+    pub merged_share: f64,
     /// If above 0, the first exchange is a reduce-side merge with this many source sets.
     pub source_sets: u32,
     pub is_splittable: bool,
@@ -187,6 +189,7 @@ impl NightModel {
             newcomers: 0,
             leader_lost_s: None,
             reduction: 0.1,
+            merged_share: 1.0,
             source_sets: 0,
             is_splittable: false,
             has_external_input: false,
@@ -218,14 +221,15 @@ impl NightModel {
         Self {
             workers,
             source_sets: 22,
-            ranges: [20.0, 0.6],
+            ranges: [20.0, 1.0],
             batches: [22, 2],
             costs: Costs { merge_row_s: 200e-9, ..night.costs },
             spread: 1.6,
             workers_per_host: 4,
             mean_spell_s: Some(40.0),
             jitter: 0.4,
-            reduction: 0.025,
+            reduction: 0.15,
+            merged_share: 0.25,
             ..night
         }
     }
@@ -542,6 +546,9 @@ impl Cluster {
         let evenly = |rows, ranges| Run { rows, ranges, hot_rows: 0.0 };
         let (row_s, made) = match (stage, &attempt.task.fragment) {
             (StageKind::Map, _) => (costs.map_row_s, input),
+            (StageKind::Merge { exchange: 1, .. }, _) => {
+                (costs.merge_row_s, Run { rows: input.rows * self.night.merged_share, ..input })
+            }
             (StageKind::Merge { .. }, _) => (costs.merge_row_s, input),
             (_, Some(Fragment::Repartition(it))) if it.spreads_values => {
                 (SPREAD_ROW_S, evenly(rows * PAIRS_PER_ROW, 1))
