@@ -9,10 +9,11 @@
 
 use std::time::Duration;
 
-use crate::execution::{Execution, STRAGGLER_FACTOR};
+use crate::execution::{Execution, STRAGGLER_FACTOR, State};
 use crate::graph::TaskGraph;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::{JobInfo, time_for};
+use crate::reduce_side;
 use crate::retry::{FailureCause, RetryTracker};
 use crate::work::StepBudget;
 
@@ -84,7 +85,7 @@ fn is_handicapped(execution: &Execution, task: TaskId, worker: WorkerIdx) -> boo
         || (is_map && !execution.workers[worker].is_in(task.stage, execution.graph.group_of(task)))
 }
 
-/// Pins a speculative attempt for each straggler to an idle worker, as far as there are any.
+/// Pins a speculative attempt for each straggler to an idle worker, as far as there are any, or ahead of an owner's merges.
 pub fn speculate(
     execution: &mut Execution,
     retries: &RetryTracker,
@@ -106,7 +107,12 @@ pub fn speculate(
     for &(task, slow) in stragglers.iter().take_while(|_| !budget.is_spent()) {
         let running: Vec<WorkerIdx> = execution.attempts.workers_running(task).collect();
         let youngest = running.iter().max_by_key(|&&worker| execution.attempts.get(task, worker).sequence);
-        if free.is_empty() || running.len() >= MAX_CONCURRENT_ATTEMPTS || youngest != Some(&slow) {
+        if running.len() >= MAX_CONCURRENT_ATTEMPTS || youngest != Some(&slow) {
+            continue;
+        }
+        if let Some(holder) = merging_holder(execution, task, &running) {
+            free.retain(|&worker| worker != holder);
+            execution.pin_speculative(task, slow, holder, now);
             continue;
         }
         let group = execution.graph.group_of(task);
@@ -130,6 +136,25 @@ pub fn speculate(
         }
         execution.pin_speculative(task, slow, free.swap_remove(at), now);
     }
+}
+
+/// Returns the fastest holder of a split that has only merges left to run, if the split feeds a reduce-side merge. That leaves no
+/// worker idle until its last wave, for which every owner then waits.
+fn merging_holder(execution: &Execution, task: TaskId, running: &[WorkerIdx]) -> Option<WorkerIdx> {
+    let State { graph, workers, attempts, .. } = execution.state();
+    let consumer = graph[task.stage].node().consumer.filter(|_| graph[task.stage].is_map())?;
+    if !reduce_side::stays_with_owners(graph, consumer) {
+        return None;
+    }
+    let is_merging = |&worker: &WorkerIdx| {
+        attempts.runs_stage(worker, consumer)
+            && workers[worker].is_usable()
+            && workers[worker].pinned.is_empty()
+            && !running.contains(&worker)
+            && execution.backlog(worker, task.stage) == 0.0
+    };
+    let holders = graph[task.stage].groups[graph.group_of(task)].workers().filter(is_merging);
+    holders.max_by(|&a, &b| execution.speed(a).at(false).total_cmp(&execution.speed(b).at(false)))
 }
 
 /// Returns the workers whose attempts at a task have run far longer than the successful one, which took

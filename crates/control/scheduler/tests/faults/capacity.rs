@@ -156,3 +156,18 @@ fn a_merge_does_not_leave_most_of_its_input_until_the_last_split_is_mapped() {
     let pieces: u64 = merges.map(|(_, task)| u64::from(task.coverage.count())).sum();
     assert!(pieces < 12 * 24 / 3, "{pieces}");
 }
+
+#[test]
+fn a_slow_split_is_raced_although_every_other_worker_is_merging() {
+    let merge = Exchange { is_reduce_side_merge: true, ..exchange(12, &[(12, 12, 1)]) };
+    let is_stuck = std::cell::Cell::new(true);
+    let ticks_for = |_, task: &TaskDescription, _: &_| match task.sources.is_empty() {
+        true if task.coverage.contains(0) && is_stuck.replace(false) => 1000,
+        true => 2,
+        false => 10,
+    };
+    let (_, ended) = run_with(merge, |members| external_table(members, 12), ticks_for, |_, _| {});
+    let last_map = ended.iter().rposition(|(_, task)| task.sources.is_empty()).unwrap();
+    let merges_before = last_map + 1 - 12;
+    assert!(merges_before < 5 * 12, "the map ended after {merges_before} of 144 merges");
+}
