@@ -12,7 +12,8 @@
 //! 8. any other task of the group that it has been assigned to help;
 //! 9. a task that may start although an input is missing.
 //!
-//! Around a reduce-side merge, an owner that is late or slow takes no task of another part.
+//! Around a reduce-side merge, an owner that is late or slow takes no task of another part. Its merges of later
+//! stages come after its own part, so that the rest of its row can steal them.
 
 use std::time::Duration;
 
@@ -231,6 +232,7 @@ impl Dispatcher<'_> {
         };
         if !execution.graph[stage].is_merge()
             || (can_wait && reduce_side::awaits_last_wave(&execution.graph, stage) && has_producers_left())
+            || (can_wait && execution.postpones_merges(self.worker, stage))
         {
             return None;
         }

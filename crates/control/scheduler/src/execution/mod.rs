@@ -34,7 +34,7 @@ use crate::containers::BitSet;
 use crate::graph::{QueueKind, SplitPlan, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::loss_series::LossSeries;
-use crate::reduce_side::PartSizer;
+use crate::reduce_side::{self, PartSizer};
 use crate::runs::{BatchInputs, RunTable, Staleness};
 use crate::workers::Workers;
 
@@ -213,6 +213,14 @@ impl Execution {
 
     pub fn cancel(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) {
         let attempt = self.end_attempt(task, worker, now);
+        // A very slow owner may never finish a task before another worker does.
+        let time = attempt.time_worked(now);
+        let usual = reduce_side::usual_time_at_owner(&self.graph, task);
+        if let Some(usual) =
+            usual.filter(|&usual| time > usual && !attempt.is_queued && !attempt.is_waiting())
+        {
+            self.state.speeds.record_recent(worker, usual, time);
+        }
         self.actions.push_back(SchedulerAction::Cancel(self.state.workers[worker].id, attempt.id));
     }
 

@@ -23,6 +23,11 @@ impl Execution {
         self.spared.contains(worker.into()) && reduce_side::stays_with_owners(&self.graph, stage)
     }
 
+    /// Whether a worker runs its merges of this stage only when it has nothing else, because others could steal them.
+    pub fn postpones_merges(&self, worker: WorkerIdx, stage: usize) -> bool {
+        self.spared.contains(worker.into()) && !reduce_side::stays_with_owners(&self.graph, stage)
+    }
+
     /// Takes a task to recompute from one of a worker's groups.
     pub fn pop_recovery(&mut self, worker: WorkerIdx, stage: usize) -> Option<TaskId> {
         if self.leaves_to_helpers(worker, stage) {
