@@ -11,7 +11,9 @@ use crate::graph::{StageState, TaskGraph};
 use crate::workers::Workers;
 
 /// A slot is taken to be at most this many times as fast as the typical one, whatever was measured.
-const MAX_SPEED: f64 = 1.5;
+const MAX_SPEED: f64 = 1.25;
+/// A slow owner's part shrinks by more than its speed, because every merge waits for it to serve its runs meanwhile.
+const SLOW_OWNER_EXPONENT: f64 = 1.5;
 
 /// Sizes the parts of each of a job's reduce-side merges, once.
 #[derive(Debug)]
@@ -37,8 +39,8 @@ impl PartSizer {
         let row = &graph[stage].groups[0];
         let weight = |&owner: &u32| {
             row.members().get(owner as usize).map_or(0.0, |owner| {
-                speeds.of(graph, owner.worker).at(true).min(MAX_SPEED)
-                    * f64::from(workers[owner.worker].usable_slots())
+                let speed = speeds.of(graph, owner.worker).at(true).min(MAX_SPEED);
+                speed.min(speed.powf(SLOW_OWNER_EXPONENT)) * f64::from(workers[owner.worker].usable_slots())
             })
         };
         let weights: Vec<f64> = row.owners().iter().map(weight).collect();
