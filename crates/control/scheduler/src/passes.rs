@@ -119,6 +119,13 @@ impl DiskSpace {
         self.held
     }
 
+    /// Whether the job can afford more runs than it needs, to end sooner.
+    pub fn has_spare(&self, graph: &TaskGraph) -> bool {
+        let projected = || graph.stages().iter().map(|stage| stage.projected_run_bytes()).sum::<f64>();
+        graph.stages().iter().all(|stage| stage.pass.is_none())
+            && self.offered.is_none_or(|offered| projected() <= TARGET_FILL * self.trust * offered.0 as f64)
+    }
+
     pub fn disk_filled(&mut self, task: TaskId, worker: WorkerIdx) {
         self.full.insert(worker);
         self.full_by_task.entry(task).or_default().push(worker);

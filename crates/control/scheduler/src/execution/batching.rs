@@ -139,10 +139,13 @@ fn can_use_idle_slots(execution: &Execution, stage: usize, row: usize, set: usiz
 
 /// Closes the batches that expect no more input, or should not wait for it. Accepting a run does not catch every case, because other
 /// workers may take the last tasks of a row's members.
-pub fn close_idle_batches(execution: &mut Execution, now: Duration) {
+///
+/// Smaller batches combine fewer rows, so none closes early unless the job `has_spare_disk`.
+pub fn close_idle_batches(execution: &mut Execution, has_spare_disk: bool, now: Duration) {
     for stage in 0..execution.graph.stage_count() {
         for (row, set) in execution.graph[stage].open_batches().collect::<Vec<_>>() {
-            if expects_no_input(execution, stage, row, set) || can_use_idle_slots(execution, stage, row, set)
+            if expects_no_input(execution, stage, row, set)
+                || (has_spare_disk && can_use_idle_slots(execution, stage, row, set))
             {
                 close_batch(execution, stage, row, set, now);
             }

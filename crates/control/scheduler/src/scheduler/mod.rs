@@ -400,7 +400,8 @@ impl JobScheduler {
         }
         self.adoption.resume_attempts(&mut self.execution, now);
         self.assign_retries(now);
-        batching::close_idle_batches(&mut self.execution, now);
+        let has_spare_disk = self.space.has_spare(&self.execution.graph);
+        batching::close_idle_batches(&mut self.execution, has_spare_disk, now);
     }
 
     fn review_idle_workers(&mut self, now: Duration) {
