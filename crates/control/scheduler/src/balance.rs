@@ -112,7 +112,7 @@ impl LoadBalancer {
         }
         let is_eligible = |worker| {
             !execution.workers[worker].is_in(stage, group)
-                && !execution.leaves_to_helpers(worker, stage)
+                && !execution.leaves_to_helpers(worker, stage, now)
                 && (is_map || execution.workers[worker].is_idle())
                 && (is_open || has_finished_stage(execution, worker, stage))
         };

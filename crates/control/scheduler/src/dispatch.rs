@@ -12,8 +12,8 @@
 //! 8. any other task of the group that it has been assigned to help;
 //! 9. a task that may start although an input is missing.
 //!
-//! Around a reduce-side merge, an owner that is late or slow takes no task of another part. Its merges of later
-//! stages come after its own part, so that the rest of its row can steal them.
+//! Around a reduce-side merge, an owner that is late, slow or short of disk takes no task of another part. A late one's merges of
+//! later stages come after its own part, so that the rest of its row can steal them.
 
 use std::time::Duration;
 
@@ -91,7 +91,8 @@ impl Dispatcher<'_> {
         self.execution
             .pop_pinned(self.worker)
             .or_else(|| {
-                (0..self.open_stages).find_map(|stage| self.execution.pop_recovery(self.worker, stage))
+                (0..self.open_stages)
+                    .find_map(|stage| self.execution.pop_recovery(self.worker, stage, self.now))
             })
             .or_else(|| self.take_fragment())
             .or_else(|| self.take_orphan())
@@ -132,7 +133,7 @@ impl Dispatcher<'_> {
 
     fn take_orphan(&mut self) -> Option<TaskId> {
         let (stage, group) = self.balancer.orphaned_part(&self.execution.graph, self.open_stages)?;
-        (!self.execution.leaves_to_helpers(self.worker, stage))
+        (!self.execution.leaves_to_helpers(self.worker, stage, self.now))
             .then(|| self.execution.pop_any(stage, group))?
     }
 
@@ -173,7 +174,7 @@ impl Dispatcher<'_> {
     fn take_fragment(&self) -> Option<TaskId> {
         let ready = self.execution.graph.fragments().ready();
         let fragment = *ready.first().filter(|fragment| fragment.stage < self.open_stages)?;
-        if self.execution.leaves_to_helpers(self.worker, fragment.stage) {
+        if self.execution.leaves_to_helpers(self.worker, fragment.stage, self.now) {
             return None;
         }
         let worker = &self.execution.workers[self.worker];
@@ -214,6 +215,7 @@ impl Dispatcher<'_> {
 
     fn take_local(&mut self, is_queued: bool) -> Option<TaskId> {
         let stages = 0..self.open_stages;
+        stages.clone().for_each(|stage| self.execution.shed_what_does_not_fit(self.worker, stage, self.now));
         (stages.clone().find_map(|stage| self.take_merge(stage, true)))
             .or_else(|| stages.clone().find_map(|stage| self.take_map_or_reduce(stage, is_queued)))
             .or_else(|| stages.filter(|_| !is_queued).find_map(|stage| self.take_merge(stage, false)))
@@ -236,7 +238,7 @@ impl Dispatcher<'_> {
         {
             return None;
         }
-        self.execution.pop_merge(self.worker, stage, can_wait)
+        self.execution.pop_merge(self.worker, stage, can_wait, self.now)
     }
 
     /// Takes a map or reduce task from the worker's group with the longest backlog, which moves work from
@@ -265,7 +267,7 @@ impl Dispatcher<'_> {
         };
         let group = execution.graph.group(membership);
         if !has_room
-            || (execution.leaves_to_helpers(self.worker, stage)
+            || (execution.leaves_to_helpers(self.worker, stage, self.now)
                 && reduce_side::is_disowned(&execution.graph, stage, membership.group as usize))
             || capacity::leaves_to(
                 execution,
@@ -299,8 +301,11 @@ impl Dispatcher<'_> {
 
     fn steal_merge(&mut self, stage: usize) -> Option<TaskId> {
         let graph = &self.execution.graph;
-        let has_merges =
-            |&membership: &GroupMembership| graph[stage].is_merge() && graph.group(membership).ready() > 0;
+        let has_merges = |&membership: &GroupMembership| {
+            graph[stage].is_merge()
+                && graph.group(membership).ready() > 0
+                && !self.execution.leaves_to_helpers(self.worker, stage, self.now)
+        };
         let rows: Vec<_> =
             self.execution.workers[self.worker].memberships_in(stage).filter(has_merges).collect();
         rows.into_iter().find_map(|membership| {

@@ -19,7 +19,7 @@
 //! | Layer | Module | Owns or decides |
 //! |---|---|---|
 //! | State | `graph` | The stages, each task's state, the run batches and the queues |
-//! | | `workers` | Each worker's state, and what that allows |
+//! | | `workers`, `disk` | Each worker's state and what that allows, and its free space |
 //! | | `runs` | What each run covers, and which workers hold it |
 //! | | `work` | The count of operations, by which a leader bounds its steps |
 //! | | `job` | The plan and the time bound, which never change |
@@ -58,6 +58,7 @@ mod connections;
 mod containers;
 mod copies;
 mod crashes;
+mod disk;
 mod dispatch;
 mod exclusion;
 mod execution;

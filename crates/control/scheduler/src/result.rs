@@ -196,7 +196,7 @@ impl ResultTracker {
             holders.extend(placement.choose(&holders, replicas, serial, usable));
         };
         let has_room = |it: &WorkerInfo| {
-            it.is_usable() && !it.is_disk_full(now) && it.free_disk.is_none_or(|free| free > bytes)
+            it.is_usable() && !it.is_disk_full(now) && it.disk.free().is_none_or(|free| free > bytes)
         };
         let wanted = if self.is_short_of_space { self.replicas_wanted.min(2) } else { self.replicas_wanted };
         let is_weak = |it| execution.speed(it).has_weak_link() || execution.speeds.was_weak_as_owner(it);

@@ -34,7 +34,7 @@ impl ResultRoom {
         let members = Vec::from_iter(workers.usable().filter(|&it| !workers[it].id.is_elastic()));
         let share = ByteCount((bytes as f64 * (replicas as f64 / members.len() as f64).min(1.0)) as u64);
         let is_short = |&it: &WorkerIdx| {
-            workers[it].is_disk_full(now) || workers[it].free_disk.is_some_and(|free| free < share)
+            workers[it].is_disk_full(now) || workers[it].disk.free().is_some_and(|free| free < share)
         };
         let budget = StepBudget::begin();
         let mut spent = Vec::new();

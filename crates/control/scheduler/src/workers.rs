@@ -8,6 +8,7 @@ use tidewater_memory::WorkerBudget;
 use tidewater_types::{ByteCount, Member, TaskStats, WorkerId};
 
 use crate::backoff::backoff;
+use crate::disk::Disk;
 use crate::extra_slots::ExtraSlots;
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::work;
@@ -66,8 +67,7 @@ pub struct WorkerInfo {
     pub id: WorkerId,
     /// The tasks that only this worker may take.
     pub pinned: VecDeque<PinnedTask>,
-    /// As of its latest request for a task.
-    pub free_disk: Option<ByteCount>,
+    pub disk: Disk,
     /// When its disk last refused one of the job's writes.
     pub filled_disk_at: Option<Duration>,
     pub store: tidewater_types::SpillStoreUse,
@@ -110,7 +110,7 @@ impl WorkerInfo {
         Self {
             id,
             pinned: VecDeque::new(),
-            free_disk: None,
+            disk: Disk::default(),
             filled_disk_at: None,
             store: Default::default(),
             extra_slots: ExtraSlots::default(),

@@ -21,6 +21,7 @@ use tidewater_types::Pass;
 
 pub use self::speeds::{Speed, Speeds, Weakness};
 use crate::execution::{Execution, State};
+use crate::graph::TaskGraph;
 use crate::ids::WorkerIdx;
 
 /// Tasks differ in size, and the figure of a disk's free space is up to a second old.
@@ -53,19 +54,8 @@ pub fn leaves_to(
             > share * f64::from(all)
     };
     // A reduce task may spill all of its input.
-    // The sizes are those of whole runs, of which a pass has a share. A range is whole in its pass.
-    let in_pass = |bytes: u64, pass: Option<&Arc<Pass>>| {
-        pass.map_or(bytes, |pass| (bytes as f64 * pass.share()) as u64)
-    };
-    let read = in_pass(tasks.input_bytes(0), graph.input_pass(stage).filter(|_| tasks.is_merge()));
-    let written = in_pass(tasks.metrics.mean_run_bytes(), graph.output_pass(stage, &None));
-    let task_bytes = written.saturating_add(read);
-    let lacks_disk = |it: WorkerIdx| {
-        workers[it]
-            .free_disk
-            .filter(|_| !workers[it].store.is_usable() || tasks.node().consumer.is_none())
-            .is_some_and(|free| free.0 / DISK_MARGIN / u64::from(workers[it].slots()) < task_bytes)
-    };
+    let (read, written) = task_sizes(graph, stage);
+    let lacks_disk = |it| lacks_room_for(execution, it, stage, written.saturating_add(read));
     if ready == 0 || !(holds_its_share || lacks_disk(worker) || speed.is_weak_at(reads_runs)) {
         return false;
     }
@@ -78,7 +68,7 @@ pub fn leaves_to(
     let ends_late = |slots: u32| (f64::from(ready) / f64::from(slots) + 1.0) * speed.at(reads_runs) < 1.0;
     // A few roomy workers must not get all the tasks while the others' runs still fit.
     let has_no_room =
-        workers[worker].free_disk.is_some_and(|free| free.0 / u64::from(workers[worker].slots()) <= written);
+        workers[worker].disk.room().is_some_and(|room| room / u64::from(workers[worker].slots()) <= written);
     let are_many = |slots: u32| lacks_disk(worker) && 2 * slots >= group_slots;
     let leaves = |slots: u32| {
         holds_its_share || (lacks_disk(worker) && has_no_room) || are_many(slots) || ends_late(slots)
@@ -89,6 +79,37 @@ pub fn leaves_to(
             slots += workers[other].slots();
             leaves(slots)
         })
+}
+
+/// Whether a worker lacks room for the output of a task around a reduce-side merge, while at least half of the slots have it. The
+/// task's rows then cross the network again, so no margin is kept for spills.
+pub fn is_short_of_disk(execution: &Execution, worker: WorkerIdx, stage: usize, now: Duration) -> bool {
+    let State { graph, workers, .. } = execution.state();
+    let (read, written) = task_sizes(graph, stage);
+    let lacks_disk = |it| lacks_room_for(execution, it, stage, if written > 0 { written } else { read });
+    lacks_disk(worker) && {
+        let timeout = execution.absence_timeout();
+        let roomy = workers.usable().filter(|&it| !lacks_disk(it) && !workers[it].is_absent(now, timeout));
+        2 * roomy.map(|it| workers[it].slots()).sum::<u32>() >= execution.usable_slots()
+    }
+}
+
+/// Returns about how many bytes of runs a stage's task reads, and how many it writes.
+fn task_sizes(graph: &TaskGraph, stage: usize) -> (u64, u64) {
+    let tasks = &graph[stage];
+    // The sizes are those of whole runs, of which a pass has a share. A range is whole in its pass.
+    let in_pass = |bytes: u64, pass: Option<&Arc<Pass>>| {
+        pass.map_or(bytes, |pass| (bytes as f64 * pass.share()) as u64)
+    };
+    let read = in_pass(tasks.input_bytes(0), graph.input_pass(stage).filter(|_| tasks.is_merge()));
+    (read, in_pass(tasks.metrics.mean_run_bytes(), graph.output_pass(stage, &None)))
+}
+
+fn lacks_room_for(execution: &Execution, worker: WorkerIdx, stage: usize, task_bytes: u64) -> bool {
+    let worker = &execution.workers[worker];
+    let needs_disk = !worker.store.is_usable() || execution.graph[stage].node().consumer.is_none();
+    needs_disk
+        && worker.disk.room().is_some_and(|room| room / DISK_MARGIN / u64::from(worker.slots()) < task_bytes)
 }
 
 /// Whether the weak owner of a part would take so long for its `ready` tasks that an idle worker should take one, although the rows

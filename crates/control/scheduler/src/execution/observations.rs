@@ -83,7 +83,15 @@ impl Execution {
     }
 
     pub fn set_free_disk(&mut self, worker: WorkerIdx, bytes: ByteCount) {
-        self.state.workers[worker].free_disk = Some(bytes);
+        self.state.workers[worker].disk.set_free(bytes);
+    }
+
+    pub fn set_disk_neighbours(&mut self, worker: WorkerIdx, count: u32) {
+        self.state.workers[worker].disk.set_neighbours(count);
+    }
+
+    pub fn record_written(&mut self, worker: WorkerIdx, run_bytes: ByteCount) {
+        self.state.workers[worker].disk.record_run(run_bytes);
     }
 
     pub fn record_full_disk(&mut self, worker: WorkerIdx, now: Duration) {

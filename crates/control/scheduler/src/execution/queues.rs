@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::Execution;
 use crate::graph::{QueueKind, TaskState};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
-use crate::reduce_side;
 use crate::workers::PinnedTask;
+use crate::{capacity, reduce_side};
 
 impl Execution {
     pub fn pop(&mut self, stage: usize, group: usize, kind: QueueKind) -> Option<TaskId> {
@@ -18,9 +18,33 @@ impl Execution {
         Some(TaskId::whole(stage, self.state.graph[stage].pop_any(group)?))
     }
 
-    /// Whether a worker takes only the tasks of its own part in this stage.
-    pub fn leaves_to_helpers(&self, worker: WorkerIdx, stage: usize) -> bool {
-        self.spared.contains(worker.into()) && reduce_side::stays_with_owners(&self.graph, stage)
+    /// Whether a worker takes no task of this stage that is not of its own part.
+    pub fn leaves_to_helpers(&self, worker: WorkerIdx, stage: usize, now: Duration) -> bool {
+        reduce_side::stays_with_owners(&self.graph, stage)
+            && (self.spared.contains(worker.into()) || capacity::is_short_of_disk(self, worker, stage, now))
+    }
+
+    /// Has others run the tasks of a worker's own part for which its disk has no room. It gives up the merges that are ready, or
+    /// else the whole part.
+    pub fn shed_what_does_not_fit(&mut self, worker: WorkerIdx, stage: usize, now: Duration) {
+        let own = self.workers[worker].memberships_in(stage).next();
+        let has_tasks = |&it: &GroupMembership| self.graph.group(it).has_tasks_for(it.member);
+        let Some(own) = own.filter(|_| reduce_side::stays_with_owners(&self.graph, stage)).filter(has_tasks)
+        else {
+            return;
+        };
+        if !capacity::is_short_of_disk(self, worker, stage, now) {
+            return;
+        }
+        match self.graph.level_before(stage) {
+            Some(merges)
+                if self.owner_of(TaskId::whole(merges, own.group)).is_some_and(|it| it.1 == worker) =>
+            {
+                self.disown(merges, own.group, now)
+            }
+            Some(_) => {}
+            None => self.state.graph[stage].groups[0].share_tasks_of(own.member),
+        }
     }
 
     /// Whether a worker runs its merges of this stage only when it has nothing else, because others could steal them.
@@ -29,8 +53,8 @@ impl Execution {
     }
 
     /// Takes a task to recompute from one of a worker's groups.
-    pub fn pop_recovery(&mut self, worker: WorkerIdx, stage: usize) -> Option<TaskId> {
-        if self.leaves_to_helpers(worker, stage) {
+    pub fn pop_recovery(&mut self, worker: WorkerIdx, stage: usize, now: Duration) -> Option<TaskId> {
+        if self.leaves_to_helpers(worker, stage, now) {
             return None;
         }
         let tasks = &mut self.state.graph[stage];
@@ -40,8 +64,14 @@ impl Execution {
     }
 
     /// Takes a merge that a worker owns, or else one that has no owner. See [`reduce_side::pop_own_merge`].
-    pub fn pop_merge(&mut self, worker: WorkerIdx, stage: usize, can_wait: bool) -> Option<TaskId> {
-        let helps = !self.leaves_to_helpers(worker, stage);
+    pub fn pop_merge(
+        &mut self,
+        worker: WorkerIdx,
+        stage: usize,
+        can_wait: bool,
+        now: Duration,
+    ) -> Option<TaskId> {
+        let helps = !self.leaves_to_helpers(worker, stage, now);
         let tasks = &mut self.state.graph[stage];
         let index = self.state.workers[worker].memberships_in(stage).find_map(|membership| {
             reduce_side::pop_own_merge(tasks, membership, can_wait)

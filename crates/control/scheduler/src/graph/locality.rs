@@ -98,7 +98,7 @@ impl LocalityGroup {
     pub fn resize_member(&mut self, member: u32, slots_before: u32, slots_after: u32) {
         self.slots = self.slots + slots_after - slots_before;
         if slots_after == 0 {
-            self.shared.append(std::mem::take(&mut self.members[member as usize].queue));
+            self.share_tasks_of(member);
         }
     }
 
@@ -126,8 +126,13 @@ impl LocalityGroup {
     /// Leaves a slice without an owner, and gives the tasks that wait for it to all the members.
     pub fn disown(&mut self, slice: usize) {
         let owner = std::mem::replace(&mut self.owners[slice], NO_OWNER);
-        if let Some(owner) = self.members.get_mut(owner as usize) {
-            self.shared.append(std::mem::take(&mut owner.queue));
+        self.share_tasks_of(owner);
+    }
+
+    /// Gives the tasks that wait for one member to all.
+    pub fn share_tasks_of(&mut self, member: u32) {
+        if let Some(member) = self.members.get_mut(member as usize) {
+            self.shared.append(std::mem::take(&mut member.queue));
         }
     }
 

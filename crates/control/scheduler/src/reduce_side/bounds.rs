@@ -7,17 +7,27 @@ use std::ops::Range;
 /// A part has at least one bucket, and at most this many times an equal share.
 const MAX_PART_OVER_EQUAL: u32 = 2;
 
+/// What decides the size of one part.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    pub weight: f64,
+    /// How many buckets its owner's disk has room for.
+    pub room: f64,
+}
+
 /// Divides `buckets` among parts in proportion to their weights, by Webster's method. It gives the first bucket
-/// of each part, and then the end. Parts whose weights differ only a little come out equal.
-pub fn in_proportion(buckets: u32, weights: &[f64]) -> Vec<u32> {
-    let max_size = buckets / weights.len() as u32 * MAX_PART_OVER_EQUAL;
-    let claims = |(part, &weight): (usize, &f64)| {
-        (1..max_size).map(move |size| (weight / (f64::from(size) + 0.5), part))
+/// of each part, and then the end. Parts whose weights differ only a little come out equal. A part exceeds its room only if no
+/// other has any left, and then the disks are overfilled alike.
+pub fn in_proportion(buckets: u32, shares: &[Share]) -> Vec<u32> {
+    let max_size = buckets / shares.len() as u32 * MAX_PART_OVER_EQUAL;
+    let claims = |(part, &Share { weight, room }): (usize, &Share)| {
+        let sizes = (2..=max_size).map(f64::from);
+        sizes.map(move |size| (((room + f64::EPSILON) / size).min(1.0), weight / (size - 0.5), part))
     };
-    let mut claims: Vec<(f64, usize)> = weights.iter().enumerate().flat_map(claims).collect();
-    claims.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let mut sizes = vec![1; weights.len()];
-    claims.iter().take(buckets as usize - weights.len()).for_each(|&(_, part)| sizes[part] += 1);
+    let mut claims: Vec<(f64, f64, usize)> = shares.iter().enumerate().flat_map(claims).collect();
+    claims.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.total_cmp(&a.1)));
+    let mut sizes = vec![1; shares.len()];
+    claims.iter().take(buckets as usize - shares.len()).for_each(|&(.., part)| sizes[part] += 1);
     let ends = sizes.into_iter().scan(0, |end, size| {
         *end += size;
         Some(*end)
@@ -61,10 +71,24 @@ mod tests {
 
     #[test]
     fn parts_follow_their_weights_but_ignore_small_differences() {
+        let in_proportion = |buckets, weights: &[f64]| {
+            in_proportion(
+                buckets,
+                &Vec::from_iter(weights.iter().map(|&weight| Share { weight, room: f64::INFINITY })),
+            )
+        };
         assert_eq!(in_proportion(16, &[1.05, 0.95, 1.08, 0.92]), [0, 4, 8, 12, 16]);
         assert_eq!(in_proportion(16, &[0.7, 1.3, 1.0, 1.0]), [0, 3, 8, 12, 16]);
         assert_eq!(in_proportion(12, &[0.0, 100.0, 1.0]), [0, 1, 9, 12]);
         assert_eq!(in_proportion(4, &[0.0]), [0, 4]);
+    }
+
+    #[test]
+    fn parts_keep_within_their_room_or_exceed_it_alike() {
+        let with_room = |rooms: [f64; 4]| in_proportion(16, &rooms.map(|room| Share { weight: 1.0, room }));
+        assert_eq!(with_room([1.9, 9.0, 9.0, 9.0]), [0, 1, 6, 11, 16]);
+        assert_eq!(with_room([1.0, 1.0, 3.0, 3.0]), [0, 2, 4, 10, 16]);
+        assert_eq!(with_room([0.0; 4]), [0, 4, 8, 12, 16]);
     }
 
     #[test]

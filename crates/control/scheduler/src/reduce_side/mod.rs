@@ -2,7 +2,7 @@
 //!
 //! Its merge level is a grid with a single row. Each worker *owns* one part: it runs that part's merges, so
 //! the part's reduce tasks find their input on its own disk. Work that leaves its owner crosses the network
-//! twice, so it cannot be evened out afterwards. The parts are instead sized by their owners' speeds, just before
+//! twice, so it cannot be evened out afterwards. The parts are instead sized by their owners' speeds and disks, just before
 //! the first merge. The merged runs name their ranges, so a new leader learns the sizes from them. An owner that
 //! would still end long after the others [loses its part](relief).
 //!

@@ -1,11 +1,11 @@
-//! Sizing the parts of a reduce-side merge by the speeds of their owners.
+//! Sizing the parts of a reduce-side merge by the speeds and the free disk of their owners.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_types::{HashRanges, JobPlan, StageKind};
 
-use super::bounds;
+use super::bounds::{self, Share};
 use crate::capacity::Speeds;
 use crate::graph::{StageState, TaskGraph};
 use crate::workers::Workers;
@@ -14,6 +14,8 @@ use crate::workers::Workers;
 const MAX_SPEED: f64 = 1.25;
 /// A slow owner's part shrinks by more than its speed, because every merge waits for it to serve its runs meanwhile.
 const SLOW_OWNER_EXPONENT: f64 = 1.5;
+/// A part may take this share of the room that the map will leave on its owner's disk. The rest is for the later stages.
+const MAX_FILL: f64 = 0.8;
 
 /// Sizes the parts of each of a job's reduce-side merges, once.
 #[derive(Debug)]
@@ -33,18 +35,31 @@ impl PartSizer {
         Self { pending: pending.collect() }
     }
 
-    /// Call this before a stage's batch closes. The first call gives each owner a part in proportion to its speed.
+    /// Call this before a stage's batch closes. The first call gives each owner a part in proportion to its speed, as far as its disk has room.
     pub fn size_parts(&mut self, graph: &mut TaskGraph, stage: usize, workers: &Workers, speeds: &Speeds) {
         let Some(buckets) = self.pending.remove(&stage) else { return };
         let row = &graph[stage].groups[0];
-        let weight = |&owner: &u32| {
-            row.members().get(owner as usize).map_or(0.0, |owner| {
-                let speed = speeds.of(graph, owner.worker).at(true).min(MAX_SPEED);
-                speed.min(speed.powf(SLOW_OWNER_EXPONENT)) * f64::from(workers[owner.worker].usable_slots())
-            })
+        let all_bytes: f64 = graph.producers(stage).map(StageState::projected_run_bytes).sum();
+        let made_bytes: f64 = graph.producers(stage).map(|it| it.metrics.run_bytes() as f64).sum();
+        let in_pass = graph[graph.consumer(stage)].pass_share();
+        let bucket_bytes = (all_bytes * in_pass / f64::from(buckets)).max(1.0);
+        let unmade_per_slot = (all_bytes - made_bytes) * in_pass / f64::from(row.slots().max(1));
+        let share = |&owner: &u32| {
+            let Some(owner) = row.members().get(owner as usize).map(|it| it.worker) else {
+                return Share { weight: 0.0, room: 0.0 };
+            };
+            let speed = speeds.of(graph, owner).at(true).min(MAX_SPEED);
+            let slots = f64::from(workers[owner].usable_slots());
+            let room = workers[owner].disk.room().filter(|_| !workers[owner].store.is_usable());
+            let room =
+                room.map_or(f64::INFINITY, |it| (it as f64 - unmade_per_slot * slots * speed).max(0.0));
+            Share {
+                weight: speed.min(speed.powf(SLOW_OWNER_EXPONENT)) * slots,
+                room: if slots > 0.0 { room * MAX_FILL / bucket_bytes } else { 0.0 },
+            }
         };
-        let weights: Vec<f64> = row.owners().iter().map(weight).collect();
-        set_parts(graph, stage, buckets, bounds::in_proportion(buckets, &weights));
+        let shares = Vec::from_iter(row.owners().iter().map(share));
+        set_parts(graph, stage, buckets, bounds::in_proportion(buckets, &shares));
     }
 
     /// Gives a stage the parts that an earlier leader chose, if that leader left merged runs for these ranges.

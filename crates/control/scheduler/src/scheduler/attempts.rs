@@ -289,6 +289,7 @@ impl JobScheduler {
             );
             return self.fail(Failure::internal(message));
         }
+        execution.record_written(worker, output.stats.run_bytes);
         let mut elapsed = now.saturating_sub(attempt.started);
         if execution.runs().age_of(attempt.id) != Some(0) {
             elapsed = elapsed.max(Duration::from_millis(output.stats.milliseconds.into()));

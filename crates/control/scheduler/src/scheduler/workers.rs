@@ -167,6 +167,15 @@ impl JobScheduler {
         }
     }
 
+    /// Says that these workers, and no others, have the same disk. Each then counts on only its share of the free space.
+    pub fn set_shared_disk(&mut self, workers: &[WorkerId]) {
+        for &id in workers {
+            if let Some(worker) = self.execution.workers.find(id) {
+                self.execution.set_disk_neighbours(worker, workers.len() as u32 - 1);
+            }
+        }
+    }
+
     /// Returns the live workers that are excluded for their failures. Slow workers are not among them.
     pub fn excluded_workers(&self) -> impl Iterator<Item = (WorkerId, &ExcludedWorkerReport)> {
         let current = self.faults.exclusions.current();

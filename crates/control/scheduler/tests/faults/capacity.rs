@@ -171,3 +171,29 @@ fn a_slow_split_is_raced_although_every_other_worker_is_merging() {
     let merges_before = last_map + 1 - 12;
     assert!(merges_before < 5 * 12, "the map ended after {merges_before} of 144 merges");
 }
+
+/// Each map task writes 10 MiB, and so does each merge. An equal part is 200 MiB.
+#[test]
+fn owners_that_share_a_small_disk_get_small_parts_and_others_merge_what_no_longer_fits() {
+    let merge = Exchange { is_reduce_side_merge: true, ..exchange(48, &[(12, 12, 24)]) };
+    let merges_of_first = |is_shared: bool, full_from: u32| {
+        let each_tick = |scheduler: &mut JobScheduler, tick| {
+            scheduler.set_shared_disk(&Vec::from_iter((0..if is_shared { 4 } else { 1 }).map(WorkerId)));
+            let free = if tick < full_from {
+                ByteCount(ByteCount::mib(1000).0 - u64::from(tick))
+            } else {
+                ByteCount(0)
+            };
+            (0..4).for_each(|id| scheduler.set_free_disk(WorkerId(id), free));
+        };
+        let (_, ended) =
+            run_with(merge.clone(), |members| external_table(members, 240), |_, _, _| 1, each_tick);
+        let is_merge = |task: &TaskDescription| task.stage.0 == 1;
+        let own = ended.into_iter().filter(|(worker, task)| *worker == 0 && is_merge(task));
+        Vec::from_iter(own.map(|(_, task)| task.ranges.count()))
+    };
+    assert_eq!(merges_of_first(false, u32::MAX), [4; 10]);
+    assert_eq!(merges_of_first(true, u32::MAX), [1; 10]);
+    let until_full = merges_of_first(false, 10);
+    assert!((1..5).contains(&until_full.len()), "{until_full:?}");
+}

@@ -491,6 +491,7 @@ impl JobManager {
             self.losses.apply(&mut schedule, cx.worker_count(), cx.uptime);
             schedule.set_weak_workers(self.weak_workers.find(cx, sessions));
             set_store_uses(cx, sessions, id, &mut schedule);
+            sessions.disks(cx).iter().for_each(|workers| schedule.set_shared_disk(workers));
             crashes::replay(cx, open, &mut schedule);
             RunningJob::new(cx, sessions, open, &plan, schedule, awaited)
         })

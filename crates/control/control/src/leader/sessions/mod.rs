@@ -172,19 +172,28 @@ impl Sessions {
     /// Workers in containers on one machine have different addresses, so a common failure domain counts like a common
     /// host. The id alone is not enough, because virtual machines that are restored from one snapshot share it.
     pub fn free_disk(&self, cx: &ControlContext) -> ByteCount {
-        let mut by_host = BTreeSet::new();
-        let mut by_domain = BTreeSet::new();
-        let mut free: u64 = 0;
+        let free =
+            self.disks(cx).into_iter().filter_map(|workers| Some(self.get(workers[0])?.disk_for_queries().0));
+        ByteCount(free.fold(0, u64::saturating_add))
+    }
+
+    /// Returns the workers that are up, grouped by their disks.
+    pub fn disks(&self, cx: &ControlContext) -> Vec<Vec<WorkerId>> {
+        let (mut by_host, mut by_domain) = (BTreeMap::new(), BTreeMap::new());
+        let mut disks: Vec<Vec<WorkerId>> = Vec::new();
         for member in cx.catalog.members.active().chain(cx.roster.values()) {
             let Some(session) = self.get(member.id).filter(|session| session.is_up()) else { continue };
             let WorkerResources { device, .. } = session.resources;
-            let is_new_on_host = by_host.insert((member.host(), device));
-            let is_new_in_domain = by_domain.insert((&member.failure_domain, device));
-            if is_new_on_host && is_new_in_domain {
-                free = free.saturating_add(session.disk_for_queries().0);
+            let (on_host, in_domain) = ((member.host(), device), (&member.failure_domain, device));
+            let disk = by_host.get(&on_host).or(by_domain.get(&in_domain)).copied().unwrap_or(disks.len());
+            by_host.insert(on_host, disk);
+            by_domain.insert(in_domain, disk);
+            match disks.get_mut(disk) {
+                Some(workers) => workers.push(member.id),
+                None => disks.push(vec![member.id]),
             }
         }
-        ByteCount(free)
+        disks
     }
 
     pub fn send(&mut self, worker: WorkerId, command: WorkerCommand) {

@@ -1,0 +1,39 @@
+//! What a job knows of the free space on one worker's disk.
+
+use tidewater_types::ByteCount;
+
+#[derive(Debug, Default)]
+pub struct Disk {
+    /// As of the worker's latest request for a task.
+    free: Option<ByteCount>,
+    /// The size of the runs that it has made since that figure last changed. It is measured only about once a second.
+    written: ByteCount,
+    /// How many other workers have the same disk.
+    neighbours: u32,
+}
+
+impl Disk {
+    pub fn set_free(&mut self, bytes: ByteCount) {
+        if self.free.replace(bytes) != Some(bytes) {
+            self.written = ByteCount(0);
+        }
+    }
+
+    pub fn set_neighbours(&mut self, count: u32) {
+        self.neighbours = count;
+    }
+
+    pub fn record_run(&mut self, bytes: ByteCount) {
+        self.written = ByteCount(self.written.0.saturating_add(bytes.0));
+    }
+
+    /// Returns the free space that the worker last reported for the whole disk.
+    pub fn free(&self) -> Option<ByteCount> {
+        self.free
+    }
+
+    /// Returns about how many bytes the worker can still write, if its neighbours write as many.
+    pub fn room(&self) -> Option<u64> {
+        Some((self.free?.0 / u64::from(self.neighbours + 1)).saturating_sub(self.written.0))
+    }
+}
