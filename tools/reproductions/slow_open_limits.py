@@ -84,39 +84,6 @@ def the_leader_stays_within_its_cap_while_workers_join_beside_many_jobs(folder):
 
 
 @open_bug
-def an_owner_gets_no_part_that_its_disk_cannot_hold(folder):
-    """A reduce-side merge fills no disk, if one worker has had little room from the start and the others have plenty.
-
-    Bug: 1924
-    Class: PROMISE
-    Promise: 25.12
-    Trigger: a reduce-side merge on unequal disks. One of four has 60 MiB, the others have 500 MiB, and the job writes 450 MiB.
-    Symptom: expected the small disk's owner to get less work. Its disk filled, its merges failed, and it was excluded.
-    Cause: `PartSizer::size_parts` in crates/control/scheduler/src/reduce_side/sizing.rs weighs an owner by its speed and its slots,
-        and not by its free disk.
-    Fix: limit each part by its owner's free space, and move single ranges from an owner that runs short.
-    """
-    table = many_scans(folder, 12_000_000, 250_000)
-
-    def troubles(name, sizes):
-        (place := folder / name).mkdir()
-        with contextlib.ExitStack() as stack:
-            for n, size in enumerate(sizes):
-                stack.enter_context(tmpfs(place / f"n{n}", size))
-            start(cluster := stack.enter_context(machines(place, len(sizes))))
-            cluster.ready()
-            ok(cluster.call("run", rollup(), *table, "--save", "totals", "--merge-on-reducers", "true", "--report", place / "report.json", timeout=300))
-        report = json.loads((place / "report.json").read_text())
-        full = sum("the disk is full" in line for n in range(len(sizes)) for line in (place / f"n{n}.log").read_text().splitlines())
-        return full, [it["id"] for it in report["excluded_workers"] if "disk is full" in it["reason"]]
-
-    assert troubles("equal", ["500m"] * 4) == (0, [])
-    for attempt in range(2):
-        full, excluded = troubles(f"unequal{attempt}", ["60m", "500m", "500m", "500m"])
-        expect(not full and not excluded, f"expected no disk to fill, but the logs have {full} lines about a full one, and {excluded} were excluded")
-
-
-@open_bug
 def a_cluster_holds_thousands_of_tables_of_many_columns(folder):
     """Workers of 64 MiB hold 1,000 empty tables of 100 columns, or the manual says that columns lower its limit of 70,000 tables.
 

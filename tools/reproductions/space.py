@@ -2,12 +2,14 @@
 
 import concurrent.futures
 import contextlib
+import json
 import shutil
 import time
 
 import duckdb
 from fixtures.services import tmpfs
-from harness import Cluster, case, expect, main, ok, racy_bug, wait
+from harness import Cluster, case, expect, main, ok, racy_bug, tidewater, wait
+from steps import machines, rollup, start
 
 
 @contextlib.contextmanager
@@ -66,6 +68,33 @@ def a_save_of_half_the_disks_survives_a_restart(folder):
         time.sleep(9)
         cluster.start(leader)
         expect(job.result().returncode == 0, job.result().stderr.splitlines()[-1])
+
+
+@case
+def an_owner_gets_no_part_that_its_disk_cannot_hold(folder):
+    """A reduce-side merge fills no disk, if one worker has had little room from the start and the others have plenty.
+
+    Bug: 1924
+    """
+    ok(tidewater("scans", "write", folder / "scans", "--rows", 12_000_000, "--rows-per-file", 250_000, timeout=300))
+    table = "--table", f"scans={folder / 'scans'}"
+
+    def troubles(name, sizes):
+        (place := folder / name).mkdir()
+        with contextlib.ExitStack() as stack:
+            for n, size in enumerate(sizes):
+                stack.enter_context(tmpfs(place / f"n{n}", size))
+            start(cluster := stack.enter_context(machines(place, len(sizes))))
+            cluster.ready()
+            ok(cluster.call("run", rollup(), *table, "--save", "totals", "--merge-on-reducers", "true", "--report", place / "report.json", timeout=300))
+        report = json.loads((place / "report.json").read_text())
+        full = sum("the disk is full" in line for n in range(len(sizes)) for line in (place / f"n{n}.log").read_text().splitlines())
+        return full, [it["id"] for it in report["excluded_workers"] if "disk is full" in it["reason"]]
+
+    assert troubles("equal", ["500m"] * 4) == (0, [])
+    for attempt in range(2):
+        full, excluded = troubles(f"unequal{attempt}", ["60m", "500m", "500m", "500m"])
+        expect(not full and not excluded, f"expected no disk to fill, but the logs have {full} lines about a full one, and {excluded} were excluded")
 
 
 if __name__ == "__main__":
