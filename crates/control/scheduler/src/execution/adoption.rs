@@ -19,6 +19,10 @@ use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::runs::coverage;
 
+/// A shorter task would have ended during the election, unless it is waiting for an input that was lost with the old leader. Nobody
+/// can redirect it, and it would hold its slot until that worker is declared dead.
+const MIN_TIME_TO_OUTLAST_ELECTION: Duration = Duration::from_secs(2);
+
 #[derive(Debug, Default)]
 pub struct Adoption {
     /// The runs that were made from each batch, by its stage, its part of the previous level, and its coverage.
@@ -130,24 +134,29 @@ impl Adoption {
     }
 
     /// Continues each reported attempt that this leader could have started itself, and cancels those that it never could. An
-    /// attempt whose input has been lost may have read it already, so it runs on until it ends or that input is back.
+    /// attempt whose input has been lost may have read it already, so a long one runs on until it ends or that input is back.
     pub fn resume_attempts(&mut self, execution: &mut Execution, now: Duration) {
         self.ongoing.retain_mut(|(worker, ongoing)| {
             let worker = *worker;
             let State { graph, workers, attempts, .. } = execution.state();
+            let lacks_input = |task| graph.state(task) == TaskState::Blocked || !graph.has_inputs(task);
+            let is_stuck = |task: TaskId| {
+                let usual = graph[task.stage].metrics.mean_task_time();
+                lacks_input(task) && usual.is_some_and(|usual| usual < MIN_TIME_TO_OUTLAST_ELECTION)
+            };
             let may_run = |&task: &TaskId| {
                 (graph.state(task).is_runnable() || graph.state(task) == TaskState::Blocked)
+                    && !is_stuck(task)
                     && workers[worker].is_usable()
                     && !attempts.is_running_on(task, worker)
                     && graph.input_pass(task.stage).or(graph.output_pass(task.stage, &None)).is_none()
             };
             let task = identify(graph, ongoing.stage, ongoing.ranges, &ongoing.coverage).filter(may_run);
+            let lacks_input = task.is_some_and(lacks_input);
             let Some(task) = task.filter(|_| execution.drop_unusable_targets(worker, ongoing)) else {
                 execution.decline_attempt(execution.workers[worker].id, ongoing.attempt);
                 return false;
             };
-            let lacks_input =
-                execution.graph.state(task) == TaskState::Blocked || !execution.graph.has_inputs(task);
             if !lacks_input {
                 let targets = std::mem::take(&mut ongoing.replica_targets);
                 execution.add_attempt(task, worker, ongoing.attempt, targets, false, now);

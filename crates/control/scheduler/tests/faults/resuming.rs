@@ -107,6 +107,30 @@ fn a_reader_of_runs_that_were_lost_with_the_old_leader_gives_up_its_slot() {
 }
 
 #[test]
+fn a_short_reader_of_such_runs_gives_up_its_slot_at_once() {
+    let members = Vec::from_iter((0..3).map(|id| member(id, id, 1)));
+    let [old_leader, reader, other] = [0, 1, 2].map(WorkerId);
+    let plan = Arc::new(plan(external_table(&members, 1), vec![exchange(2, &[])]));
+    let now = Duration::ZERO;
+    let mut first = JobScheduler::new(JobId(1), 1, plan.clone(), &members, now);
+    let map = first.next_task(old_leader, false, now).unwrap();
+    first.attempt_succeeded(old_leader, succeed(old_leader, map, TaskStats::default()), now);
+    let [running, mut ended] = [reader, other].map(|worker| first.next_task(worker, false, now).unwrap());
+    ended.replica_targets = vec![reader];
+
+    for (milliseconds, is_cancelled) in [(500, true), (30_000, false)] {
+        let mut second = JobScheduler::new(JobId(1), 2, plan.clone(), &members, now);
+        second.worker_lost(old_leader, now);
+        let stats = TaskStats { milliseconds, ..TaskStats::default() };
+        second.adopt(other, succeed(other, ended.clone(), stats), now);
+        second.resume(reader, OngoingAttempt::of(&running).unwrap(), now);
+        second.tick(now);
+        let cancel = SchedulerAction::Cancel(reader, running.attempt);
+        assert_eq!(std::iter::from_fn(|| second.poll_action()).any(|it| it == cancel), is_cancelled);
+    }
+}
+
+#[test]
 fn a_late_offer_is_taken_although_the_task_has_failed_elsewhere_meanwhile() {
     let members = Vec::from_iter((0..3).map(|id| member(id, id, 1)));
     let [unsuitable, late] = [0, 2].map(WorkerId);
