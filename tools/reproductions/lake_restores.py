@@ -1,10 +1,12 @@
-"""What RESTORE and other engines' rollbacks make of an Iceberg table's columns and partitioning, and Delta tables after a DROP."""
+"""What RESTORE and other engines' rollbacks make of an Iceberg table's columns and partitioning, and tables with a long or broken history."""
 
 import datetime
+import shutil
 import time
 
 import pyarrow as pa
-from fixtures.keeping import Lake, said, snapshot_of
+from fixtures.keeping import Lake, folder_of, parquet, said, snapshot_of
+from fixtures.services import s3
 from fixtures.sharing import rest_catalog, spark_session
 from harness import case, expect, main, ok, tidewater
 
@@ -119,6 +121,73 @@ def a_delta_table_that_is_in_use_again_outlasts_its_old_commits(folder):
         assert not (folder / name / f"_delta_log/{3:020}.json").exists()
         done = lake.attempt(f"SELECT {'more' if name == 'widened' else 'n'} FROM {name}")
         expect(done.returncode == 0, f"`{name}` gave {said(done)}")
+
+
+@case
+def restore_gives_imported_columns_their_names_back(folder):
+    """Spark has dropped a column of imported files, and added another of its name. Without the old metadata file, RESTORE is refused.
+
+    Bug: 3068
+    """
+    with rest_catalog(folder) as (url, catalog), spark_session(folder, url) as spark:
+        lake = Lake(url, "db")
+        for name, deletes_files in ("kept", "false"), ("pruned", "true"):
+            lake.run(f"CREATE TABLE {name} (n BIGINT, code STRING) {short_log(deletes_files)}")
+            catalog.load_table(f"db.{name}").add_files([str(parquet(folder / f"{name}.parquet", n=[1], code=["a"]))])
+            imported = snapshot_of(catalog, name)
+            spark(f"ALTER TABLE rest.db.{name} DROP COLUMN code")
+            spark(f"ALTER TABLE rest.db.{name} ADD COLUMN code BIGINT")
+            lake.run(f"INSERT INTO {name} VALUES (2, 2);" * 2)
+            done = lake.attempt(f"RESTORE {name} VERSION AS OF {imported}")
+            if name == "pruned":
+                expect("no longer shows" in said(done), said(done))
+            else:
+                found = lake.rows(f"SELECT * FROM {name}"), spark(f"SELECT * FROM rest.db.{name}")
+                expect(found == (["1,a"], [[1, "a"]]), f"RESTORE gave {said(done)}, and the table {found}")
+
+
+@case
+def vacuum_erases_the_files_of_a_snapshot_that_another_engine_expired_long_ago(folder):
+    """The metadata files that name the snapshot have left the log, and are still in the folder.
+
+    Bug: 3069
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake = Lake(url, "db")
+        lake.run("CREATE TABLE t (n BIGINT) TBLPROPERTIES ('write.metadata.previous-versions-max' = '2', 'history.expire.max-snapshot-age-ms' = '1')")
+        lake.run("INSERT INTO t VALUES (3);" * 4)
+        catalog.load_table("db.t").append(pa.table({"n": [1, 2]}))
+        [erased] = folder_of(catalog, "t").glob("data/00000-*.parquet")
+        lake.run("DELETE FROM t WHERE n = 1")
+        catalog.load_table("db.t").maintenance.expire_snapshots().older_than(datetime.datetime.now(datetime.UTC)).commit()
+        lake.run("INSERT INTO t VALUES (3);" * 8)
+        time.sleep(1.5)
+        done = lake.run("VACUUM t")
+        expect(not erased.exists(), f"VACUUM gave {said(done)}")
+        expect((found := lake.rows("SELECT count(*) FROM t WHERE n > 0")) == ["13"], f"the table has {found} rows")
+
+
+@case
+def a_commit_into_the_successor_of_a_removed_delta_table_is_no_success(folder):
+    """The folder is removed and the table made again just before the commit arrives. One that follows a gap is taken back.
+
+    Bug: 3039
+    """
+    with s3(folder) as proxy:
+        lake = Lake("s3://lake/night")
+
+        def start_afresh(name):
+            shutil.rmtree(next(folder.glob(f"**/lake/night/{name}")))
+            lake.run(f"CREATE TABLE {name} AS SELECT 50 AS renamed")
+
+        for name, inserts, advice in ("gap", 2, "taken back"), ("adjacent", 0, "RESTORE that to version 0"):
+            lake.run(f"CREATE TABLE {name} AS SELECT 1 AS n;" + f"INSERT INTO {name} VALUES (2);" * inserts)
+            proxy.once(lambda method, path, _: method == "PUT" and "_delta_log" in path, lambda name=name: start_afresh(name))
+            done = lake.attempt(f"INSERT INTO {name} VALUES (4)")
+            expect(done.returncode == 4 and advice in " ".join(done.stderr.split()), said(done))
+            if name == "adjacent":
+                lake.run(f"RESTORE {name} VERSION AS OF 0")
+            expect((found := lake.rows(f"SELECT * FROM {name}")) == ["50"], f"the new table gave {found}")
 
 
 if __name__ == "__main__":

@@ -61,6 +61,8 @@ pub(crate) enum Reply {
     /// Another try would not help. This too may be the reply to a repetition of a commit that has been applied.
     Refused(SentCommit, Failure),
     Failed(SentCommit, Failure),
+    /// It was stored, but not in the table that it was built on.
+    Misplaced(Failure),
 }
 
 #[derive(Clone)]
@@ -118,6 +120,7 @@ pub(crate) fn commit<T: TableHistory>(
         });
         match reply {
             Ok(Reply::Confirmed) => return CommitOutcome::Applied,
+            Ok(Reply::Misplaced(failure)) => return CommitOutcome::Unknown(failure),
             Ok(Reply::Conflict(sent)) => {
                 tries.add(sent);
                 tries.count_lost_race();

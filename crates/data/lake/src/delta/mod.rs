@@ -24,6 +24,7 @@ mod respelled_paths;
 mod restricted_store;
 mod sorted_listing;
 mod statistics;
+mod stray_commits;
 mod swap;
 mod vacuum;
 mod versions;

@@ -371,6 +371,10 @@ impl DeltaWriter {
             .commit(&*self.table.engine)
         {
             Ok(CommitResult::Committed(commit)) => {
+                if let Some(failure) = self.snapshot.as_ref().and_then(|it| self.table.find_stray_commit(it))
+                {
+                    return Ok(Reply::Misplaced(failure));
+                }
                 // The commit stands without it, and the next one tries again.
                 _ = self.table.write_checkpoint_if_due(&commit);
                 return Ok(Reply::Confirmed);

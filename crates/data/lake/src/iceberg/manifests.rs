@@ -132,6 +132,18 @@ pub(super) fn read_list(
     Ok(list.map_err(|error| unreadable(location, error))?.consume_entries().into_iter().collect())
 }
 
+/// Returns the sequence number of the snapshot that a stray manifest list was written for, unless that added no manifest. The file may
+/// be gone, or be anything.
+pub(super) fn latest_sequence_number(
+    allowed: &AllowedPaths,
+    location: &str,
+    metadata: &TableMetadata,
+) -> Result<Option<i64>, Failure> {
+    let stored = storage::read_if_exists(allowed, location, None)?;
+    let list = stored.and_then(|it| parse_list(&it, metadata.format_version()).ok());
+    Ok(list.and_then(|it| it.entries().iter().map(|manifest| manifest.sequence_number).max()))
+}
+
 /// Refuses a manifest list that has fewer files than its snapshot's summary, as one has that is cut after an Avro block.
 ///
 /// A writer computes the summary from the parent's, so one that was miscounted once stays wrong by the same number.

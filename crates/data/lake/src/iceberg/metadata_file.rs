@@ -1,10 +1,10 @@
 //! Reads an Iceberg table's metadata file, including what is valid but the library refuses.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::io::Read;
 
-use iceberg::spec::{MAIN_BRANCH, TableMetadata, Transform};
+use iceberg::spec::{MAIN_BRANCH, MetadataLog, TableMetadata, Transform};
 use serde_json::Value;
 use serde_json::value::RawValue;
 use tidewater_datasource::AllowedPaths;
@@ -79,6 +79,44 @@ pub(super) fn read(
 pub(super) fn read_if_kept(allowed: &AllowedPaths, location: &str) -> Result<Option<TableMetadata>, Failure> {
     let stored = storage::read_if_exists(allowed, location, None)?;
     stored.map(|it| parse(decompressed(it, location)?, location, None)).transpose()
+}
+
+/// Returns the earlier metadata files, the oldest first. A file lists only the latest of them, so this follows those lists until one
+/// reaches back to that time, or starts with a file that is gone.
+pub(super) fn log_back_to(
+    table: &TableMetadata,
+    time_ms: i64,
+    allowed: &AllowedPaths,
+) -> Result<Vec<MetadataLog>, Failure> {
+    let mut latest_first = Vec::from_iter(table.metadata_log().iter().rev().cloned());
+    let mut visited = HashSet::new();
+    while let Some(oldest) = latest_first.last()
+        && oldest.timestamp_ms > time_ms
+        && visited.insert(oldest.metadata_file.clone())
+        && let Some(file) = read_if_kept(allowed, &oldest.metadata_file)?
+    {
+        latest_first.extend(file.metadata_log().iter().rev().cloned());
+    }
+    latest_first.reverse();
+    Ok(latest_first)
+}
+
+/// Returns the first file of the `log` that has given out this sequence number. Those that are gone are the oldest.
+pub(super) fn first_to_reach(
+    sequence_number: i64,
+    mut log: &[MetadataLog],
+    allowed: &AllowedPaths,
+) -> Result<Option<TableMetadata>, Failure> {
+    let mut first = None;
+    while let (before, [middle, after @ ..]) = log.split_at(log.len() / 2) {
+        match read_if_kept(allowed, &middle.metadata_file)? {
+            Some(file) if file.last_sequence_number() >= sequence_number => {
+                (first, log) = (Some(file), before)
+            }
+            _ => log = after,
+        }
+    }
+    Ok(first)
 }
 
 /// `origin` says in errors where the JSON is from.

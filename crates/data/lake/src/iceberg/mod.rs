@@ -14,6 +14,7 @@ mod lost_references;
 mod manifest_file;
 mod manifests;
 mod metadata_file;
+mod name_mapping;
 mod new_snapshot;
 mod other_entries;
 mod past_definition;

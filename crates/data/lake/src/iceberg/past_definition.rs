@@ -3,17 +3,17 @@
 //! A snapshot records only its columns, and other engines change all three without one. So the answer is in the metadata file of that
 //! moment. Once that is gone, only what is certain counts: under a wrong partitioning, the overwrite of a day may delete a month.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 use iceberg::spec::{
-    ManifestContentType, MetadataLog, Operation, PartitionSpecRef, SchemaRef, SnapshotRef, SortOrderRef,
-    TableMetadata,
+    ManifestContentType, Operation, PartitionSpecRef, SchemaRef, SnapshotRef, SortOrderRef, TableMetadata,
 };
 use tidewater_datasource::AllowedPaths;
 use tidewater_types::{Failure, Moment};
 
 use super::manifests::read_list;
-use super::metadata_file::read_if_kept;
+use super::metadata_file::{log_back_to, read_if_kept};
+use super::schema::NAME_MAPPING;
 use crate::description::parse_time_ms;
 
 pub(super) struct PastDefinition {
@@ -21,6 +21,8 @@ pub(super) struct PastDefinition {
     pub spec: PartitionSpecRef,
     /// It only guides writers, so RESTORE does without it if it is no longer known.
     pub order: Option<SortOrderRef>,
+    /// The names of its columns in imported files, if those are still known.
+    pub name_mapping: Option<String>,
 }
 
 impl PastDefinition {
@@ -60,6 +62,7 @@ impl PastDefinition {
             schema: table.current_schema().clone(),
             spec: table.default_partition_spec().clone(),
             order: Some(table.default_sort_order().clone()),
+            name_mapping: Some(table.properties().get(NAME_MAPPING).cloned().unwrap_or("[]".into())),
         }
     }
 
@@ -92,7 +95,9 @@ impl PastDefinition {
         allowed: &AllowedPaths,
     ) -> Result<Option<Self>, Failure> {
         let has_one_spec = table.partition_specs_iter().len() == 1;
-        if has_one_spec && table.sort_orders_iter().len() == 1 {
+        let may_have_moved_names =
+            table.properties().contains_key(NAME_MAPPING) && table.schemas_iter().len() > 1;
+        if has_one_spec && table.sort_orders_iter().len() == 1 && !may_have_moved_names {
             return Ok(Some(Self::of(table)));
         } else if let Some(found) = Self::in_file_that_added(table, snapshot, allowed)? {
             return Ok(Some(found));
@@ -101,7 +106,7 @@ impl PastDefinition {
             true => Some(table.default_partition_spec()),
             false => spec_of_new_files(table, snapshot, allowed)?,
         };
-        Ok(spec.map(|spec| Self { spec: spec.clone(), order: None, ..Self::of(table) }))
+        Ok(spec.map(|spec| Self { spec: spec.clone(), order: None, name_mapping: None, ..Self::of(table) }))
     }
 
     fn in_file_that_added(
@@ -122,26 +127,6 @@ impl PastDefinition {
         }
         Ok(of_file(table))
     }
-}
-
-/// Returns the earlier metadata files, the oldest first. A file lists only the latest of them, so this follows those lists until one
-/// reaches back to that time, or starts with a file that is gone.
-fn log_back_to(
-    table: &TableMetadata,
-    time_ms: i64,
-    allowed: &AllowedPaths,
-) -> Result<Vec<MetadataLog>, Failure> {
-    let mut latest_first = Vec::from_iter(table.metadata_log().iter().rev().cloned());
-    let mut visited = HashSet::new();
-    while let Some(oldest) = latest_first.last()
-        && oldest.timestamp_ms > time_ms
-        && visited.insert(oldest.metadata_file.clone())
-        && let Some(file) = read_if_kept(allowed, &oldest.metadata_file)?
-    {
-        latest_first.extend(file.metadata_log().iter().rev().cloned());
-    }
-    latest_first.reverse();
-    Ok(latest_first)
 }
 
 /// New rows are written in the table's partitioning of the moment. A compaction may be told to use any other.

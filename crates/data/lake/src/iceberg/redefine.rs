@@ -127,8 +127,13 @@ impl Redefinition {
     }
 
     pub fn restore(&mut self, table: &TableMetadata, past: PastDefinition) -> Result<(), String> {
-        let PastDefinition { schema, spec, order } = past;
+        let PastDefinition { schema, spec, order, name_mapping } = past;
         check_branches(table, &schema)?;
+        if let Some(current) = table.properties().get(NAME_MAPPING)
+            && let Some(mapping) = super::name_mapping::restored(current, name_mapping.as_deref(), &schema)?
+        {
+            self.set_properties([(NAME_MAPPING.into(), mapping)].into());
+        }
         self.set_schema(table, json!(*schema))?;
         self.set_default(["partition-specs", "spec-id", "spec"], json!({"fields": json!(*spec)["fields"]}));
         let is_unchanged = |id| {

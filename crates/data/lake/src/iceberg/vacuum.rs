@@ -11,7 +11,7 @@ use tidewater_types::{Failure, FailureKind};
 
 use super::deletes::DeleteFiles;
 use super::lost_references::{EXPIRY_KEY, LostReferences, references};
-use super::manifests::{LiveFile, Manifests, read_list};
+use super::manifests::{LiveFile, Manifests, latest_sequence_number, read_list};
 use super::metadata_file::{self, is_metadata_file};
 use super::other_entries::OtherEntries;
 use super::rest::CommitReply;
@@ -225,6 +225,39 @@ impl IcebergVacuum {
         Ok(())
     }
 
+    /// Records the expired snapshots whose manifest lists are among these `names` of the metadata folder, but whose metadata files have
+    /// left the log. A table may have many thousands of those files, so each snapshot is found by bisection.
+    fn record_unlogged_snapshots(
+        &self,
+        root: &str,
+        names: &[String],
+        census: &mut Census,
+    ) -> Result<(), Failure> {
+        let allowed = &self.writer.allowed;
+        let mut whole_log = None;
+        let lists =
+            HashSet::<&str>::from_iter(names.iter().map(String::as_str).filter(|it| it.starts_with("snap-")));
+        for name in &lists {
+            let location = format!("{root}/{}/{name}", metadata_file::FOLDER);
+            if census.need_at(&location, None).is_some() {
+                continue;
+            }
+            let Some(number) = latest_sequence_number(allowed, &location, &self.table)? else { continue };
+            let log = match &mut whole_log {
+                Some(log) => log,
+                empty => empty.insert(metadata_file::log_back_to(&self.table, i64::MIN, allowed)?),
+            };
+            let Some(earlier) = metadata_file::first_to_reach(number, log, allowed)? else { continue };
+            for snapshot in earlier.snapshots().filter(|_| earlier.uuid() == self.table.uuid()) {
+                let is_listed = lists.contains(metadata_file::name_of(snapshot.manifest_list()));
+                if is_listed && snapshot.timestamp_ms() < census.cutoff_ms {
+                    self.record_remains(&earlier, snapshot, Need::Expired, census)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Keeps all that another entry of the table has.
     fn record_other_entries(&mut self, others: OtherEntries, census: &mut Census) -> Result<(), Failure> {
         self.is_stale = others.is_continued;
@@ -353,6 +386,7 @@ impl VacuumTarget for IcebergVacuum {
         self.reload(census)?;
         self.record_snapshots(census, Need::Expired)?;
         self.record_earlier_metadata(census, false)?;
+        self.record_unlogged_snapshots(&root, &names, census)?;
         self.record_other_entries(OtherEntries::find(&self.table, &root, names, &allowed)?, census)?;
         if self.is_stale {
             census.expired_versions.clear();

@@ -129,7 +129,7 @@ pub(super) fn extended_name_mapping(mapping: &str, column: &Value) -> Result<Str
     Ok(json!(mapping).to_string())
 }
 
-fn mapped_field(name: &Value, id: &Value, field_type: &Value) -> Value {
+pub(super) fn mapped_field(name: &Value, id: &Value, field_type: &Value) -> Value {
     let part = |name: &str| mapped_field(&name.into(), &field_type[format!("{name}-id")], &field_type[name]);
     let fields = match field_type["type"].as_str() {
         Some("list") => vec![part("element")],
