@@ -1243,16 +1243,23 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2843 | [`job wait` wrote a removed copy again](2843-job-wait-wrote-a-removed-copy-again.md) |
 | 2870 | [A function around EXCEPT lost a leading zero](2870-a-function-around-except.md) |
 | 3000 | [Taking turns after losses ignored priorities and deadlines](3000-turns-ignored-priorities.md) |
+| 3001 | [After a rack has been away for over a minute, the cluster cannot save](3001-no-room-after-a-long-absence.md) |
+| 3002 | [A new leader does not give a returning worker its places back](3002-places-forgotten-by-a-new-leader.md) |
+| 3003 | [Repair waits for any job that was open at a death](3003-repair-waits-for-any-open-job.md) |
 | 3030 | [`dbt.datediff` was one short from a skipped midnight](3030-dbt-dates-from-a-skipped-midnight.md) |
 | 3031 | [`dbt --state DIR retry` repeated a committed write](3031-dbt-retry-with-a-global-flag.md) |
 | 3035 | [A merge overwrote the key '007' with the number 7](3035-dbt-keys-compared-as-numbers.md) |
 | 3036 | [`dbt.datediff` dropped a string's time of day beside a date](3036-dbt-datediff-of-a-date-and-a-string.md) |
 | 3037 | [A spine of hours between two dates had 24 rows when the clocks changed](3037-dbt-spine-of-hours.md) |
 | 3038 | [`dbt retry` repeated the first write of a table that reads itself](3038-dbt-retry-of-a-first-table.md) |
+| 3039 | [A paused writer committed into the log of a Delta table that was started afresh](3039-commit-into-a-successors-log.md) |
 | 3060 | [RESTORE of an Iceberg table took back a partitioning from long before](3060-restore-guessed-the-partitioning.md) |
 | 3061 | [Files of a retyped partition column were misread](3061-retyped-partition-column-misread.md) |
 | 3062 | [A clean-up of its log dropped a revived Delta table again](3062-revived-delta-table-dropped-again.md) |
 | 3063 | [RESTORE to a time undid the ALTERs of an Iceberg table from before it](3063-restore-to-a-time-undid-earlier-alters.md) |
+| 3067 | [A report does not explain the work that a short pause has cost](3067-report-of-a-pause.md) |
+| 3068 | [RESTORE brought a column of imported files back as NULL](3068-restored-column-of-imported-files.md) |
+| 3069 | [VACUUM kept the files of a snapshot that another engine had expired long before](3069-erasure-after-an-old-expiry.md) |
 |  | [In the Spark dialect, a model could not change between a table and a view](dbt-macros-in-the-spark-dialect.md) |
 |  | [A model that changed between a view and a lake table left stale rows behind](dbt-relation-left-behind.md) |
 |  | [Snapshots mishandled dates and local times](dbt-snapshot-times.md) |
