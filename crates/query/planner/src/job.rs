@@ -157,8 +157,12 @@ impl StagedJob {
             if let Source::Table(number) = branch.source
                 && !keeps_order[number]
                 && let scan = &mut self.draft.scans[number]
-                && let Some(files) =
-                    file_order::grouped_by_holders(&scan.table.files, size(scan), self.cluster.workers)
+                && let Some(files) = file_order::grouped_by_holders(
+                    &scan.table.files,
+                    size(scan),
+                    self.cluster.workers,
+                    self.cluster.slots,
+                )
             {
                 scan.table.files = files;
                 self.has_reordered_files = true;
