@@ -181,6 +181,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Recovering before a death is certain](suspicion.md) | Recompute after 1 s of silence, and take the runs back if the worker returns | `08c4e78` |
 | [The cost of losing the leader](losing-the-leader.md) | Elect after 1 s while jobs are open, wait for no dead worker, and keep the result's files | |
 | [A new leader of 800 workers went over its cap, and mapped again](leader-memory-on-800.md) | Count adopted runs as part of the space. Keep reports encoded until they are handled | |
+| [What a merge waits for](waits-of-a-merge.md) | For TCP's first window, and for handshakes. A wide first window and connecting ahead bring it to the link's limit, and larger buffers do not | `424f2ab3` |
 | [Where the time goes on 800 workers](where-the-time-goes.md) | 62 s against a limit of 18, mostly in the merge and behind slow machines. A merged shuffle stays plain, and a job runs the splits that were planned | `30cd7ae8` |
 | [Workers over their cap after a restart of 800 members](memory-on-800-workers.md) | Shrink the queues of a follower, and trim the heap before a task | |
 | [Owners that fall behind](owners-that-fall-behind.md) | An owner that advances at under 0.4 of the median loses its part, and the others merge it again | |

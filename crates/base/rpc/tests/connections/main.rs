@@ -282,3 +282,13 @@ async fn check_rate(server_sends: bool) {
 async fn the_rate_is_kept_each_way_over_all_connections() {
     tokio::join!(check_rate(true), check_rate(false));
 }
+
+#[tokio::test]
+async fn a_call_uses_the_connection_that_was_made_ahead() {
+    let (caller, _) = start(dialer(7, 1, None), echo);
+    caller.connect_ahead(SERVER, Service::Shuffle).await;
+    // Nothing listens there, so only the pooled connection can answer.
+    caller.set_address(SERVER, "127.0.0.1:0");
+    let mut connection = caller.call(SERVER, Service::Shuffle, &42u32).await.unwrap();
+    assert_eq!(connection.receive_message::<u32>(LIMIT).await.unwrap(), 42);
+}
