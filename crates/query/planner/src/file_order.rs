@@ -2,9 +2,6 @@
 //!
 //! Only adjacent files with the same holders can share a split, so sorting them by their holders allows fewer tasks. But the
 //! workers know only the table's own order, and the leader must send each of them any other list.
-//!
-//! The last files stay in the table's order, and so make short tasks. A worker's slots share its disk, so with only long ones
-//! the disks would finish seconds apart. See journal/scale-model-on-16.md.
 
 use tidewater_physical_plan::{Operator, Source};
 use tidewater_types::{ByteCount, FileList, InputFormat, InputSplits, JobInput, StageSink};
@@ -16,8 +13,6 @@ const MAX_SHARE_OF_SPLITS: f64 = 0.7;
 /// The leader may send this much in all, or this fraction of one worker's share of the table if that is more.
 const MAX_BYTES_SENT: ByteCount = ByteCount::mib(32);
 const WORKER_SHARE_DIVISOR: u64 = 10;
-/// At most one file in this many is left for the short tasks.
-const UNSORTED_SHARE_DIVISOR: usize = 8;
 
 /// Returns, for each scan, whether the order of its rows reaches the result.
 pub fn scans_in_order(draft: &DraftJob) -> Vec<bool> {
@@ -34,12 +29,7 @@ pub fn scans_in_order(draft: &DraftJob) -> Vec<bool> {
 }
 
 /// Returns the files in the order of their holders, if that saves enough tasks to pay for sending the list.
-pub fn grouped_by_holders(
-    files: &FileList,
-    split_size: ByteCount,
-    workers: u32,
-    slots: u32,
-) -> Option<FileList> {
+pub fn grouped_by_holders(files: &FileList, split_size: ByteCount, workers: u32) -> Option<FileList> {
     if !files.has_holders() {
         return None;
     }
@@ -48,9 +38,7 @@ pub fn grouped_by_holders(
         return None;
     }
     let mut grouped = files.to_vec();
-    let last_round = (files.len() as f64 * f64::from(slots) * split_size.0 as f64 / size.0 as f64) as usize;
-    let sorted = grouped.len() - last_round.min(grouped.len() / UNSORTED_SHARE_DIVISOR);
-    grouped[..sorted].sort_by(|one, other| one.holders().cmp(other.holders()));
+    grouped.sort_by(|one, other| one.holders().cmp(other.holders()));
     let grouped = FileList::from(grouped);
     let splits = |files: &FileList| {
         f64::from(InputSplits::new(&JobInput::new(InputFormat::Parquet, files.clone(), split_size)).count())
@@ -76,17 +64,14 @@ mod tests {
     #[test]
     fn files_are_grouped_only_if_splits_then_take_several() {
         let files = table(768, 16);
-        assert!(grouped_by_holders(&files, ByteCount::mib(55), 16, 16).is_none());
-        let grouped = grouped_by_holders(&files, ByteCount::mib(170), 16, 16).unwrap().to_vec();
-        // One split for each slot is 49 files.
-        let (sorted, last) = grouped.split_at(768 - 49);
-        assert!(sorted.is_sorted_by_key(|file| file.holders().to_vec()));
-        assert!(last == &files.to_vec()[sorted.len()..]);
+        assert!(grouped_by_holders(&files, ByteCount::mib(55), 16).is_none());
+        let grouped = grouped_by_holders(&files, ByteCount::mib(170), 16).unwrap().to_vec();
+        assert!(grouped.len() == 768 && grouped.is_sorted_by_key(|file| file.holders().to_vec()));
     }
 
     #[test]
     fn a_long_list_is_not_sent_to_many_workers() {
-        assert!(grouped_by_holders(&table(19_200, 100), ByteCount::mib(170), 100, 100).is_some());
-        assert!(grouped_by_holders(&table(19_200, 800), ByteCount::mib(170), 800, 800).is_none());
+        assert!(grouped_by_holders(&table(19_200, 100), ByteCount::mib(170), 100).is_some());
+        assert!(grouped_by_holders(&table(19_200, 800), ByteCount::mib(170), 800).is_none());
     }
 }

@@ -157,12 +157,8 @@ impl StagedJob {
             if let Source::Table(number) = branch.source
                 && !keeps_order[number]
                 && let scan = &mut self.draft.scans[number]
-                && let Some(files) = file_order::grouped_by_holders(
-                    &scan.table.files,
-                    size(scan),
-                    self.cluster.workers,
-                    self.cluster.slots,
-                )
+                && let Some(files) =
+                    file_order::grouped_by_holders(&scan.table.files, size(scan), self.cluster.workers)
             {
                 scan.table.files = files;
                 self.has_reordered_files = true;
