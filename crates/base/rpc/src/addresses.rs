@@ -17,6 +17,8 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(200);
 /// The kernel repeats a lost SYN only after a second, which is all the time that a worker has to report to a new leader. So
 /// a control connection is tried again on another socket this often.
 const CONTROL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A busy link loses one now and then, and the end of a stage would wait for that. Its round trips are longer.
+const DATA_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Connects to `host:port`, with a first receive window of `window` bytes if it is for data. The caller must apply a timeout.
 pub(crate) async fn connect(address: &str, service: Service, window: u32) -> io::Result<TcpStream> {
@@ -58,16 +60,20 @@ async fn connect_to(address: SocketAddr, service: Service, window: u32) -> io::R
         }
         socket.connect(address).await
     };
-    if service == Service::Control { Box::pin(hedge(attempt)).await } else { attempt().await }
+    match service {
+        Service::Client => attempt().await,
+        Service::Control => Box::pin(hedge(attempt, CONTROL_RETRY_INTERVAL)).await,
+        _ => Box::pin(hedge(attempt, DATA_RETRY_INTERVAL)).await,
+    }
 }
 
 /// Returns the outcome of whichever attempt ends first. The first attempt is never given up, so a distant peer is reached
 /// too. Each later one replaces the one before, so a dead peer costs two sockets.
-async fn hedge<F: Future>(attempt: impl Fn() -> F) -> F::Output {
+async fn hedge<F: Future>(attempt: impl Fn() -> F, interval: Duration) -> F::Output {
     let retries = async {
-        sleep(CONTROL_RETRY_INTERVAL).await;
+        sleep(interval).await;
         loop {
-            if let Ok(outcome) = timeout(CONTROL_RETRY_INTERVAL, attempt()).await {
+            if let Ok(outcome) = timeout(interval, attempt()).await {
                 return outcome;
             }
         }
@@ -94,7 +100,7 @@ mod tests {
             started.subscribe().wait_for(|&count| number == answered && count >= attempts).await.unwrap();
             number
         };
-        assert_eq!(hedge(attempt).await, answered);
+        assert_eq!(hedge(attempt, CONTROL_RETRY_INTERVAL).await, answered);
     }
 
     #[tokio::test]
