@@ -182,6 +182,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [The cost of losing the leader](losing-the-leader.md) | Elect after 1 s while jobs are open, wait for no dead worker, and keep the result's files | |
 | [A new leader of 800 workers went over its cap, and mapped again](leader-memory-on-800.md) | Count adopted runs as part of the space. Keep reports encoded until they are handled | |
 | [What a merge waits for](waits-of-a-merge.md) | For TCP's first window, and for handshakes. A wide first window and connecting ahead bring it to the link's limit, and larger buffers do not | `424f2ab3` |
+| [Where the time goes on the scale model](scale-model-on-16.md) | It is within 1.15 of what its disks need. Short last splits gained nothing that could be measured, and were removed | |
 | [Where the time goes on 800 workers](where-the-time-goes.md) | 62 s against a limit of 18, mostly in the merge and behind slow machines. A merged shuffle stays plain, and a job runs the splits that were planned | `30cd7ae8` |
 | [Workers over their cap after a restart of 800 members](memory-on-800-workers.md) | Shrink the queues of a follower, and trim the heap before a task | |
 | [Owners that fall behind](owners-that-fall-behind.md) | An owner that advances at under 0.4 of the median loses its part, and the others merge it again | |

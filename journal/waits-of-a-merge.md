@@ -59,12 +59,16 @@ In the slower of the two equal nights the merges waited twice as long for their 
 **The slowest machines, as sources.** A machine that loses 45% of its cores to its host maps at 0.7 of the median pace, but sends at 0.45 of it, because the network runs on the same cores. Every owner needs its runs.
 [The scheduler](late-owners.md) therefore gives such machines less to receive.
 
+**A lost SYN.** In three of ten later nights, the task that ended a stage had one connection that took 1.0 s, which is the kernel's first retransmission. A data connection is now tried again on another socket
+every 200 ms, as control connections already were. That is worth up to 0.8 s in such a night, by arithmetic. It was not timed by itself.
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
 | Connecting during the map | It needs the sources in advance, and would gain only the first few handshakes of each merge |
 | Fetching across the end of a merge | The machine's four workers already keep its link full |
+| Pipelining the reads of a split from another worker | They take 1 to 6 s from a busy holder, at 256 KiB a round trip. The scheduler now repeats such a split on a holder instead |
 | Requesting ahead into the kernel's socket buffers | That is a larger window whose memory the cap does not show |
 
 ## Wrong guesses
