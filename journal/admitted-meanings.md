@@ -31,7 +31,7 @@ The part that had a fix [has it](bugs/166-column-taken-for-null.md).
 **A copy that is replaced within the clocks' difference (bug 165).** The suggestion was that each task reports its file's stamp, and that the attempts are compared. It was
 reasoned about and not built. Copies on different machines have different inodes and change times by nature, so only stamps from one machine can be compared. If a worker first opens its copy after
 the replacement, its stamp is that of a copy which was made just before the listing, and which must be accepted. Only the bytes tell the two apart, so a complete fix reads every copy whole before the job.
-Comparing stamps would still close the case of one machine that reads both versions, at the price of a change to the task reports and the scheduler. That is left to do.
+The case of one process that reads both versions [is closed](file-stamps.md#a-client-whose-clock-is-ahead), without a report.
 
 **A plain partition that another engine lists during its replacement (bug 706),** and **a late file in a store that lists no uploads (bug 140),** have proofs in
 [their](bugs/other-reader-misses-a-swapped-partition.md) [entries](bugs/slow-export-to-a-removed-folder.md).

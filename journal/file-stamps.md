@@ -31,7 +31,7 @@ Now only the bytes excuse a change time. For a statement that may be unable to r
 - *The time at which a worker first hears of the job, by its own clock.* It needs no synchronized clocks, but a worker that restarts or joins would accept whatever was
   replaced before then, and so would every worker while a job waits in the queue.
 
-**What is left.** On another machine, a replacement within the clocks' difference of the listing passes.
+**What is left.** On another machine, a replacement within the clocks' difference of the listing passes, [unless the reader had begun the job](#a-client-whose-clock-is-ahead).
 A statement with a request id is not planned again, because the id keeps its job's outcome. The files of lake tables have no stamp, since their formats never rewrite one.
 
 **Measured.** Two workers read 8 million rows in 20 files. Before a new mode was accepted, `chmod -R` during the job cost one restart, and the answer was right. With the workers in a mount namespace in which a
@@ -40,6 +40,18 @@ A statement with a request id is not planned again, because the id keeps its job
 **Cost.** A stamp has 40 bytes in memory. Its two shared fields pack to nothing, and it comes first in an entry because a list stores each entry as its differences from the last, by
 position. We estimate 11 more bytes for each file of a list. The client no longer reads 64 MiB of a table, nor a task 64 KiB of a file. A request's fingerprint leaves the stamp out, so the markers
 of 0.2.1's exports still match. An object in an explicit list had no version at all if the list gave its size. The client now looks up its ETag, with one page of a listing for up to 1,000 objects.
+
+## A client whose clock is ahead
+
+This is the rest of bug 165. A worker on another machine accepts a copy that is older than the listing, so a client whose clock is an hour ahead let a replacement pass for an hour.
+
+**The fix.** A process cannot hear of a listing before it has happened. So if the listing's time is still in its future, it remembers the time at which it first heard of it, and uses that. We had dropped this rule above, as a
+replacement for the client's time. Beside that time it can only be stricter, and needs no message. The test is `a_process_reads_one_version_of_a_copy_although_the_clients_clock_is_ahead` in `file_stamp.rs`.
+It calls the check itself: no cluster with differing clocks was run.
+
+**What stays, and why.** A copy can still be replaced after the listing and before an executor's first task, if both fall within the clocks' difference. Take two histories: in one the copy was made just before the listing, and in the other it was
+replaced just after, and the clock is that much further behind. The executor sees the same stamp, the same `stat` and the same time in both. The first must be accepted, since copying input and then running a job is ordinary use. Only
+the bytes differ, and comparing those means that the client reads the whole input first. Stamps in the tasks' reports, which had been suggested, would add only the case of two executors on one machine. That was not built.
 
 ## The exact rules
 

@@ -7,7 +7,7 @@
 //! `chmod`, `chown` and `ln` set the change time too, and `stat` cannot tell them from `cp -p`. Only the file's bytes can,
 //! so a new change time fails the job unless the stamp has a digest of them. See journal/file-stamps.md.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, Metadata};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -15,6 +15,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::UNIX_EPOCH;
 
+use parking_lot::Mutex;
 use tidewater_fileio::FileOpener;
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{ByteCount, Cause, Failure, FileStamp, InputFile, TaskError};
@@ -144,15 +145,32 @@ pub(crate) fn digest<E>(
 pub(crate) fn check(listed: &FileStamp, path: &Path, file: &Metadata) -> Result<(), Change> {
     let has_same_inode = file.ino() as u32 == listed.inode;
     let has_same_time = changed_ns(file) == listed.changed_ns;
-    let is_unchanged_copy = || {
-        listed.mounts != *MOUNTS
-            && (has_same_time || changed_ns(file) < listed.listed_ns)
-            && !is_redirected_since(path, listed.listed_ns, has_same_time)
+    // This must be learnt from the first file, also if that is the listed one itself.
+    let listed_ns = (listed.mounts != *MOUNTS).then(|| by_own_clock(listed.listed_ns));
+    let is_unchanged_copy = |listed_ns| {
+        (has_same_time || changed_ns(file) < listed_ns)
+            && !is_redirected_since(path, listed_ns, has_same_time)
     };
-    if has_same_inode && has_same_time || is_unchanged_copy() {
+    if has_same_inode && has_same_time || listed_ns.is_some_and(is_unchanged_copy) {
         return Ok(());
     }
     Err(if has_same_inode { Change::Touched } else { Change::Replaced })
+}
+
+/// The time of a listing, or the time at which this process first heard of it, if the client's clock is so far ahead that this is earlier.
+fn by_own_clock(listed_ns: i64) -> i64 {
+    const MAX_REMEMBERED: usize = 4096;
+    static FIRST_HEARD: Mutex<BTreeMap<i64, i64>> = Mutex::new(BTreeMap::new());
+    let ListingTime(now_ns) = ListingTime::default();
+    let mut first_heard = FIRST_HEARD.lock();
+    if now_ns < listed_ns {
+        first_heard.entry(listed_ns).or_insert(now_ns);
+    }
+    let time_ns = first_heard.get(&listed_ns).copied().unwrap_or(listed_ns);
+    if first_heard.len() > MAX_REMEMBERED {
+        first_heard.pop_first();
+    }
+    time_ns
 }
 
 /// Whether a link in the path is new, or a folder in it may have been renamed. Either can bring an older file in.
@@ -208,6 +226,22 @@ mod tests {
         fs::write(&copy, "2").unwrap();
         let outcome = check(&FileStamp { mounts: !stamp.mounts, ..stamp }, &copy, &copy.metadata().unwrap());
         assert!(outcome.is_err(), "the replacement passed");
+    }
+
+    #[test]
+    fn a_process_reads_one_version_of_a_copy_although_the_clients_clock_is_ahead() {
+        let root = tempfile::tempdir().unwrap();
+        let [original, copy] = ["original", "copy"].map(|name| root.path().join(name));
+        [&original, &copy].iter().for_each(|path| fs::write(path, "1").unwrap());
+        let ahead = ListingTime(ListingTime::default().0 + Duration::from_secs(3600).as_nanos() as i64);
+        let stamp = FileStamp { mounts: !*MOUNTS, ..ahead.stamp(&original.metadata().unwrap()) };
+        assert_eq!(check(&stamp, &copy, &copy.metadata().unwrap()), Ok(()));
+        // The clock of file times lags by up to a tick.
+        let heard_ns = ListingTime::default().0;
+        while changed_ns(&copy.metadata().unwrap()) <= heard_ns {
+            fs::write(&copy, "2").unwrap();
+        }
+        assert!(check(&stamp, &copy, &copy.metadata().unwrap()).is_err());
     }
 
     #[test]
