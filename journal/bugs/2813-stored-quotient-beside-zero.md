@@ -11,3 +11,6 @@ Bug 2813. It was found by an independent model tester of storing, during the wor
 **Test.** `a_stored_quotient_can_be_coalesced_with_zero` in `storing.py`.
 
 **Cost.** Beside a column of BIGINT, such a stored quotient still fails, and needs a cast or `round`.
+
+**The rest stays, as a clear error.** DECIMAL(38,31) and BIGINT together need 50 digits, so any type fails some values. Keeping the places would fail the large whole numbers that work today. Marking the column as a quotient
+would let it be rounded, but a table also takes exact values by INSERT, and rounding those is [bug 1917](1917-wide-decimals-were-rounded.md). Both were reasoned about, and not built.

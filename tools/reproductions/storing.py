@@ -317,13 +317,13 @@ def a_merge_keeps_the_text_that_its_source_does_not_replace(folder):
         expect("types=" in done.stderr, f"exit {done.returncode}, and the table has {rows(cluster, 'SELECT * FROM t')}")
 
 
-@open_bug
+@case
 def a_key_that_overflows_alone_matches_no_row(folder):
     """If only one of two computed join keys overflows, it matches no row, whichever side of `=` it is on."""
     with local_cluster(folder, workers=1) as cluster:
         ok(run(cluster, "CREATE TABLE a AS SELECT * FROM (VALUES (1), (9223372036854775807)) v(n); CREATE TABLE b AS SELECT * FROM (VALUES (1), (2)) v(n)"))
         assert rows(cluster, "SELECT count(*) FROM a JOIN b ON b.n + 1 = a.n + 1") == ["1"]
-        done = run(cluster, "SELECT count(*) FROM a JOIN b ON a.n + 1 = b.n + 1")
+        done = run(cluster, "SELECT count(*) FROM a JOIN b ON a.n + 1 = b.n + 1", "--format", "json")
         expect(done.returncode == 0 and list(json.loads(done.stdout)[0].values()) == [1], f"exit {done.returncode}: {done.stderr[-200:]}")
 
 

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use arrow::datatypes::DataType;
-use tidewater_expr::ScalarExpr;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use tidewater_expr::relation::JoinType;
+use tidewater_expr::{Operation, ScalarExpr, SerializedType};
 
 use super::estimate::Estimator;
 use super::filters::Pushdown;
@@ -32,6 +32,16 @@ pub fn of_other_join(Pushdown { plan, estimator, .. }: &mut Pushdown, join: &mut
     join.right = inputs.remove(0);
 }
 
+/// Computes a sum, a difference or a product of two integers as a decimal, which holds any of them.
+fn widened(key: &ScalarExpr) -> ScalarExpr {
+    let (left, symbol, right) = scalars::as_binary(key).expect("it can only overflow");
+    let to_digits = |value: ScalarExpr, digits| {
+        ScalarExpr::Apply(Operation::Cast(SerializedType(DataType::Decimal128(digits, 0))), vec![value])
+    };
+    let [left, right] = [left, right].map(|operand| to_digits(operand.clone(), 20));
+    to_digits(scalars::binary(left, symbol, right), DECIMAL128_MAX_PRECISION)
+}
+
 struct Keys<'a> {
     plan: &'a mut Plan,
     estimator: &'a Estimator,
@@ -49,15 +59,23 @@ impl Keys<'_> {
                 && let Some((left, symbol, right)) = scalars::as_equality(&term.scalar)
                 && self.inputs_of(left).is_disjoint(&self.inputs_of(right))
             {
-                let [left, right] = [(left, right, self.can_only_overflow(right)), (right, left, false)]
-                    .map(|(key, other, must_fit)| {
+                // Two keys that both overflow may be equal, so NULL cannot stand for them.
+                let may_overflow = |key| self.plan.can_fail(key) && self.can_only_overflow(key);
+                if symbol == EQUALS && may_overflow(left) && may_overflow(right) {
+                    self.guards.push(Term::total(
+                        scalars::binary(widened(left), symbol, widened(right)),
+                        &term.text,
+                    ));
+                    continue;
+                }
+                let [left, right] = [(left, right), (right, left)]
+                    .map(|(key, other)| {
                         if !self.plan.can_fail(key) {
                             return (key.clone(), false);
                         }
                         let Attempt { has_failed, value_or_null } =
                             self.plan.attempt(key, self.filters_of(key));
-                        // Two keys that both overflow may be equal, so one of them must fit.
-                        if symbol != EQUALS || must_fit || !self.can_only_overflow(key) {
+                        if symbol != EQUALS || !self.can_only_overflow(key) {
                             let tests = self.tests_for_cross_joins(&term, &terms);
                             match self.tests_for_partner(other) {
                                 Some(guards) => return (only_if([guards, tests].concat(), key), true),
