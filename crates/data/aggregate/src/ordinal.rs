@@ -89,6 +89,19 @@ pub fn words(field: &Field, array: &dyn Array) -> Result<ScalarBuffer<i64>, Fail
     })
 }
 
+/// Like [`words`], for floats. But -0 has the word before that of 0, from which [`from_words`] restores it.
+pub fn words_with_signs(array: &dyn Array) -> ScalarBuffer<i64> {
+    let signed = |word: i64, is_negative: bool| word - i64::from(word == 0 && is_negative);
+    match array.data_type() {
+        DataType::Float32 => {
+            native::<f32>(array).iter().map(|&it| signed(word_of_single(it), it.is_sign_negative())).collect()
+        }
+        _ => {
+            native::<f64>(array).iter().map(|&it| signed(word_of_double(it), it.is_sign_negative())).collect()
+        }
+    }
+}
+
 pub fn from_words(data_type: &DataType, words: &[i64], nulls: Option<NullBuffer>) -> ArrayRef {
     fn map<T>(words: &[i64], value: impl Fn(i64) -> T) -> Vec<T> {
         words.iter().map(|&word| value(word)).collect()

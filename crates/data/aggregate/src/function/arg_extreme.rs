@@ -1,5 +1,5 @@
 //! `arg_min(value, order)` and `arg_max(value, order)`: the value of the row with the least or the greatest order.
-//! As in DuckDB, they skip a row whose value is NULL. Spark's `min_by` and `max_by` may choose such a row.
+//! As in DuckDB, they skip a row whose value is NULL. Spark's `min_by` and `max_by` may choose such a row, and keep the sign of a zero.
 //!
 //! Each row becomes one byte string that sorts as the pair (order, value) does, and a group keeps the extreme of
 //! those. So a tie goes to the least or the greatest value, whichever way the rows meet.
@@ -102,6 +102,18 @@ impl Ordinals {
         })
     }
 
+    /// Like [`Ordinals::of`], but -0 keeps its sign, and sorts just before 0.
+    fn with_signs(value: Argument) -> Result<Self, Failure> {
+        Ok(match value.field.data_type() {
+            DataType::Float32 | DataType::Float64 => Self::Words(ordinal::words_with_signs(value.array)),
+            nested if nested.is_nested() => Self::Strings(
+                tidewater_nested::pack(&value.array.slice(0, value.array.len()))
+                    .expect("a nested type of a plan can be packed"),
+            ),
+            _ => Self::of(value)?,
+        })
+    }
+
     fn append(&self, row: usize, pair: &mut Vec<u8>) {
         match self {
             Self::Words(words) => pair.extend_from_slice(&(words[row] ^ i64::MIN).to_be_bytes()),
@@ -129,7 +141,7 @@ fn encode_pairs(arguments: &[Argument], keeps_null_values: bool) -> Result<Array
     let null_values = ordinal::nulls(value.array);
     let skipped_values = null_values.as_ref().filter(|_| !keeps_null_values);
     let nulls = NullBuffer::union(skipped_values, ordinal::nulls(order.array).as_ref());
-    let values = Ordinals::of(value)?;
+    let values = if keeps_null_values { Ordinals::with_signs(value)? } else { Ordinals::of(value)? };
     let orders = Ordinals::of(order)?;
     let mut pairs = BinaryBuilder::with_capacity(rows, rows * 2 * WORD_BYTES);
     let mut pair = Vec::new();

@@ -149,13 +149,26 @@ fn combine_selected(
             }
             _ => (AggregateFunctionRef::MAX, ScalarExpr::Column(others.next().expect("the range is open"))),
         };
-        call.function = Function::Plain(function);
+        // `max` would make 0 of a -0 that the call has kept.
+        let presence = may_give_negative_zero(call).then(|| {
+            let is_present = scalars::not(scalars::is_null(argument.clone()));
+            named("presence", DataType::Boolean, scalars::case(vec![is_present, literal(true)]))
+        });
+        call.function =
+            Function::Plain(if presence.is_some() { AggregateFunctionRef::MAX_BY } else { function });
         call.is_distinct = false;
         call.arguments = vec![NamedExpr { column: call.result.clone(), scalar: argument }];
+        call.arguments.extend(presence);
     }
     // The first column only tells the grouping sets apart.
     let keys = Vec::from_iter((1..selection.group_columns).chain([0]).map(|at| read(&input[at], at)));
     Ok(Aggregation { input, filter: None, sets: vec![Vec::from_iter(0..keys.len())], keys, calls })
+}
+
+fn may_give_negative_zero(call: &PlacedCall) -> bool {
+    use AggregateFunctionRef as F;
+    [F::MIN_BY, F::MAX_BY, F::COLLECT_ALL, F::COLLECT_DISTINCT].map(Function::Plain).contains(&call.function)
+        && tidewater_nested::leaves(&call.result.data_type.0).iter().any(|it| it.is_floating())
 }
 
 fn counting(name: &str, function: Function) -> PlacedCall {

@@ -1,9 +1,10 @@
 //! Functions of maps. A map keeps its entries in the order in which they were written.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion_common::{Result, plan_err};
 use datafusion_expr::Operator;
 use tidewater_expr::kernels::nested::{ELEMENT_OR_NULL, ENTRIES};
+use tidewater_nested::{children, leaves};
 
 use super::arrays::{self, as_array, by_library};
 use super::lambdas::transform;
@@ -28,6 +29,30 @@ pub fn of_arrays(keys: TypedExpr, values: TypedExpr) -> Result<TypedExpr> {
     by_library("map_from_arrays", vec![as_array(keys)?.0.comparable()?, as_array(values)?.0])
 }
 
+/// Spark's `map` and `map_from_arrays` take both zeros for one key, but keep its sign.
+fn as_written(keys: TypedExpr, values: TypedExpr) -> Result<TypedExpr> {
+    let checked = of_arrays(keys.clone(), values.clone())?;
+    if !has_signed_keys(&checked) {
+        return Ok(checked);
+    }
+    let signed = by_library("map_from_arrays", vec![as_array(keys)?.0, as_array(values)?.0])?;
+    arrays::null_where_null(&[checked], signed)
+}
+
+/// Spark's other functions make 0 of a key that is -0.
+fn of_entries(list: TypedExpr) -> Result<TypedExpr> {
+    let map = by_library("map_from_entries", vec![list])?;
+    match has_signed_keys(&map) && children(&map.storage)[0].data_type().is_floating() {
+        true => of_arrays(part(map.clone(), 0)?, part(map, 1)?),
+        false => Ok(map),
+    }
+}
+
+fn has_signed_keys(map: &TypedExpr) -> bool {
+    let has_floats = |keys: &FieldRef| leaves(keys.data_type()).iter().any(|it| it.is_floating());
+    crate::spark::rules::is_spark() && children(&map.storage).first().is_some_and(has_floats)
+}
+
 /// It is NULL if the map lacks the key.
 pub fn value_of(map: TypedExpr, key: TypedExpr) -> Result<TypedExpr> {
     let found =
@@ -47,14 +72,16 @@ pub(super) fn lower(call: Call) -> Result<TypedExpr> {
                 "map of two arrays has one entry in Spark, and one for each element in DuckDB: write map_from_arrays"
             )
         }
-        ("map", arguments) if arguments.len() % 2 == 0 => of_arrays(every_other(0)?, every_other(1)?),
-        ("map_from_arrays", [keys, values]) => of_arrays(keys.clone(), values.clone()),
-        ("map_from_entries", [list]) if is_pair(&as_array(list.clone())?.1) => {
-            by_library(call.name, vec![list.clone()])
+        ("map", arguments) if arguments.len() % 2 == 0 => {
+            // Spark folds a map of constants by other code, which makes 0 of -0.
+            let is_folded = arguments.iter().all(|it| it.value().is_some());
+            (if is_folded { of_arrays } else { as_written })(every_other(0)?, every_other(1)?)
         }
+        ("map_from_arrays", [keys, values]) => as_written(keys.clone(), values.clone()),
+        ("map_from_entries", [list]) if is_pair(&as_array(list.clone())?.1) => of_entries(list.clone()),
         ("map_concat", [_, ..]) => {
             let lists = call.args.iter().cloned().map(entries).collect::<Result<_>>()?;
-            by_library("map_from_entries", vec![arrays::concat(lists)?])
+            of_entries(arrays::concat(lists)?)
         }
         ("map_entries", [map]) => entries(map.clone()),
         ("map_keys", [map]) => part(map.clone(), 0),

@@ -40,7 +40,7 @@ pub use self::functions::spark_function_names;
 pub use self::lexer::{is_complete_spark_script, spark_statements_of};
 pub use self::needs::Needs;
 pub use self::partition_clause::PartitionClause;
-pub(crate) use self::picks::ORDER_OF_INPUT;
+pub(crate) use self::picks::{KEEPS_SIGNS, ORDER_OF_INPUT};
 pub(crate) use self::rewrite::rewrite;
 pub use self::session::{SparkSession, Step, Target};
 pub use self::tables::{PARTITION_PROPERTY, STAYS_LAST};

@@ -13,6 +13,9 @@ use crate::bind::{call_of, find_node, plain_arguments, string, unnamed};
 /// As the last key of an aggregate's order, this constant stands for the order in which one of Spark's tasks would have the rows.
 pub const ORDER_OF_INPUT: &str = "the order of the input";
 
+/// As the only key, this one says that a set has its values as they came. DISTINCT would make 0 of -0.
+pub const KEEPS_SIGNS: &str = "the signs of the zeros";
+
 /// Takes a call and the name that the binder knows it by, and may change both.
 pub fn follow_input(call: &mut ast::Function, name: &mut String) {
     let FunctionArguments::List(list) = &mut call.args else { return };
@@ -42,6 +45,7 @@ pub fn follow_input(call: &mut ast::Function, name: &mut String) {
             *name = "last".into();
         }
         ("first" | "last" | "collect_list" | "listagg", _) => {}
+        ("collect_set", _) => return call.within_group.push(key(string(KEEPS_SIGNS), None)),
         _ => return,
     }
     call.within_group.push(key(string(ORDER_OF_INPUT), None));

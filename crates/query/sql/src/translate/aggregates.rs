@@ -10,7 +10,7 @@ use tidewater_expr::{Percentile, kernels, types};
 use super::expressions::{storable, tagged};
 use super::ordered::with_null_parts_last;
 use super::subqueries::PendingJoins;
-use super::{Rows, Scope, Translator, Value};
+use super::{Rows, Scope, Translator, Value, zeros};
 use crate::algebra::{Aggregate, Call, Definition, Function, Rel};
 use crate::coerce::{self, OnFailure};
 use crate::context::{GROUPING, MODE, ORDERED_AGGREGATES, PERCENTILE_CONT};
@@ -40,7 +40,11 @@ pub(super) struct TypedCall {
 impl Translator<'_> {
     pub(super) fn aggregate(&mut self, aggregate: &datafusion_expr::Aggregate) -> Result<Rows> {
         let (mut input, scope) = self.input(&aggregate.input)?;
-        input.forget_unread_windows(&scope, aggregate.group_expr.iter().chain(&aggregate.aggr_expr));
+        input.forget_unread_windows(
+            &self.plan,
+            &scope,
+            aggregate.group_expr.iter().chain(&aggregate.aggr_expr),
+        );
         let mut rel = std::mem::take(&mut input.rel);
         // DataFusion adds a column for its own use if there are grouping sets. No expression reads it.
         let (written_sets, has_grouping_id) = match &aggregate.group_expr[..] {
@@ -251,6 +255,11 @@ fn plain_call(
     // These two are DuckDB's, in which a NULL part of a nested value sorts last.
     if matches!(name, "arg_min" | "arg_max") && arguments[1].typed.storage.is_nested() {
         arguments[1] = arguments[1].map(with_null_parts_last)?;
+    }
+    // These have one zero in the value that they compare, so Spark's give the value beside it.
+    if matches!(name, "min" | "max") && zeros::has_signed_part(&arguments[0].typed) {
+        function = if name == "min" { AggregateFunctionRef::MIN_BY } else { AggregateFunctionRef::MAX_BY };
+        arguments.push(arguments[0].clone());
     }
     let storage = Vec::from_iter(arguments.iter().map(|it| it.typed.storage.clone()));
     let is_distinct = call.is_distinct

@@ -24,7 +24,8 @@ impl Translator<'_> {
         let ([argument], false) = (call.arguments, call.is_distinct) else {
             return plan_err!("mode takes one argument, without DISTINCT");
         };
-        let value = self.filtered(rel, scope, argument, call.filter)?;
+        let value =
+            self.filtered(rel, scope, argument, call.filter)?.map(super::zeros::without_signed_part)?;
         let value = Value { name: format!("mode({})", value.name), ..value };
         value.read_from(modes.push_mut(self.row_value(&value)).column)
     }

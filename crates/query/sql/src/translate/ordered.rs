@@ -22,7 +22,7 @@ use crate::context::ORDERED_AGGREGATES;
 use crate::functions::{arrays, lambdas, structs};
 use crate::lower::to_supported_type;
 use crate::parts::with_durations_of;
-use crate::spark::ORDER_OF_INPUT;
+use crate::spark::{KEEPS_SIGNS, ORDER_OF_INPUT};
 use crate::typed::TypedExpr;
 
 /// A value to sort by, and its [`direction`].
@@ -100,7 +100,8 @@ impl Translator<'_> {
             return plan_err!("{} cannot take this second argument, which must be a constant", call.name);
         }
         let mut keys = Vec::new();
-        for [key, descending, nulls_first] in order.as_chunks().0 {
+        let keeps_signs = order.first() == Some(&lit(KEEPS_SIGNS));
+        for [key, descending, nulls_first] in order.as_chunks().0.iter().skip(keeps_signs.into()) {
             if *key == lit(ORDER_OF_INPUT) {
                 keys.extend(shared.in_spark.iter().cloned());
                 continue;
@@ -141,10 +142,17 @@ impl Translator<'_> {
             _ if call.is_distinct => AggregateFunctionRef::COLLECT_DISTINCT,
             _ => AggregateFunctionRef::COLLECT_ALL,
         };
+        let mut are_negative = None;
+        if keeps_signs && zeros::has_signed_zero(&value.typed) {
+            let signs = vec![value.map(|it| zeros::is_negative_zero(&it))?];
+            are_negative = Some(self.add_sign_call(calls, zeros::all(), signs)?);
+        }
         let collected = value.typed.clone();
         value = value.map(|typed| match call.name {
             "string_agg" => coerce::cast(typed, &DataType::Utf8, OnFailure::Error),
             "first" | "last" => Ok(typed),
+            // Spark's set compares nested values by their bits.
+            _ if keeps_signs && typed.storage.is_nested() => arrays::as_part(typed),
             _ if call.is_distinct => arrays::as_part(typed)?.comparable(),
             _ => arrays::as_part(typed),
         })?;
@@ -159,11 +167,6 @@ impl Translator<'_> {
             _ => TypedExpr { clock: collected.clock, ..with_durations_of(&[collected], typed) },
         };
         let arguments = vec![value, Value { typed: key, name: format!("the order of {name}") }];
-        let mut is_negative = None;
-        if matches!(call.name, "first" | "last") && zeros::has_signed_zero(&typed) {
-            let signs = vec![arguments[0].map(|it| zeros::is_negative_zero(&it))?, arguments[1].clone()];
-            is_negative = Some(self.add_sign_call(calls, function, signs)?);
-        }
         let typed = TypedCall {
             function: Function::Plain(function),
             is_distinct: false,
@@ -181,13 +184,15 @@ impl Translator<'_> {
             }
             "collect_list" => {
                 let empty = arrays::of(Vec::new())?.cast(&result.storage)?;
-                TypedExpr::case(vec![
-                    TypedExpr::apply(Operation::IsNull, vec![result.clone()])?,
-                    empty,
-                    result,
-                ])
+                let is_null = TypedExpr::apply(Operation::IsNull, vec![result.clone()])?;
+                let signed = match are_negative {
+                    Some(are_negative) => {
+                        lambdas::transform(result, |it, _| zeros::signed(it, are_negative))?
+                    }
+                    None => result,
+                };
+                TypedExpr::case(vec![is_null, empty, signed])
             }
-            _ if let Some(is_negative) = is_negative => zeros::signed(result, is_negative),
             _ => Ok(result),
         })
     }

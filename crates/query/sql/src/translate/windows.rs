@@ -157,10 +157,13 @@ impl Translator<'_> {
             self.aggregate_call(rel, scope, &call)?;
         let function = match function {
             Function::Plain(function) => {
-                // Like an aggregation, a window gives 0 for a least value of -0.
-                let normalized =
-                    |argument: &Value| Ok(self.define(rel, &argument.map(TypedExpr::comparable)?));
-                let arguments = arguments.iter().map(normalized).collect::<Result<_>>()?;
+                // Like an aggregation, a window gives 0 for a least value of -0, but `min_by` gives its value as it is.
+                let keeps_value = matches!(function.name(), "min_by" | "max_by");
+                let normalized = |(position, argument): (usize, &Value)| match position {
+                    0 if keeps_value => Ok(self.define(rel, argument)),
+                    _ => Ok(self.define(rel, &argument.map(TypedExpr::comparable)?)),
+                };
+                let arguments = arguments.iter().enumerate().map(normalized).collect::<Result<_>>()?;
                 WindowFunction::Aggregate(AggregateExpr {
                     function,
                     arguments,

@@ -26,7 +26,7 @@ pub(super) fn signed(result: TypedExpr, is_negative: TypedExpr) -> Result<TypedE
     TypedExpr::case(vec![is_zero.binary(Operator::And, is_negative)?, negative_zero, result])
 }
 
-fn all() -> AggregateFunctionRef {
+pub(super) fn all() -> AggregateFunctionRef {
     AggregateFunctionRef::named("bool_and").expect("it is listed")
 }
 
@@ -103,6 +103,27 @@ impl Translator<'_> {
         let call = TypedCall { function: Function::Plain(function), is_distinct: false, arguments, result };
         Ok(self.add_call(calls, call)?.typed)
     }
+}
+
+/// Like [`has_signed_zero`], for a nested value.
+pub(super) fn has_signed_part(value: &TypedExpr) -> bool {
+    value.storage.is_nested()
+        && tidewater_nested::leaves(&value.storage).iter().any(|it| it.is_floating())
+        && crate::spark::rules::is_spark()
+}
+
+/// Passes a value on to be grouped, and fails if that would change the sign of a zero within it.
+pub(super) fn without_signed_part(value: TypedExpr) -> Result<TypedExpr> {
+    if !has_signed_part(&value) {
+        return Ok(value);
+    }
+    let text = |it: TypedExpr| it.cast(&arrow::datatypes::DataType::Utf8);
+    let has_sign = text(value.clone())?.binary(Operator::NotEq, text(value.clone().comparable()?)?)?;
+    crate::guards::unless(
+        has_sign,
+        "mode cannot keep the sign of a -0 within an array or a struct: add 0 to that number",
+        value,
+    )
 }
 
 pub(super) fn has_signed_zero(value: &TypedExpr) -> bool {
