@@ -39,7 +39,7 @@ the zone, so the view was refused in another. A cast of a struct made a query of
 
 ## What is left
 
-The sign of a zero in sets, keys and nested values (bug 1913), and the types of a view's timestamps and structs (bug 2143).
+The [sign of a zero](bugs/1913-aggregates-lost-the-sign-of-zero.md) and the [types of a view's timestamps and structs](bugs/2143-a-view-changed-its-types.md) were fixed later. [A table without columns that 0.4.0 declared](bugs/2781-old-folder-tables-kept-old-rules.md) was not.
 
 Between an upgrade and `cluster finalize`, 0.4.0 cannot read a table that was declared with `rules=spark` (bug 2782), which has an expected failure in
 `spark_upgrades.py`. A plan of format 14 has no place for the rules either (bug 2783). We first let such scans read as 0.4.0 did, to keep scripts running

@@ -11,3 +11,12 @@ Bug 2781. It was found by an independent model tester of the Spark dialect, duri
 **Test.** `a_folders_table_that_0_4_0_declared_follows_spark` in `spark_upgrades.py`.
 
 **Cost.** See bug 2841. A table that the default dialect of 0.4.0 declared with those options is also read by Spark's rules in the Spark dialect.
+
+**Later.** The shape does not prove the dialect ([bug 2841](2841-default-table-taken-for-sparks.md)), so for Parquet and JSON the added option is now `rules=unknown`, which fails if Spark would read other files. A lasting view of the Spark
+dialect that lacks [the comment of its types](2143-a-view-changed-its-types.md) is from 0.4.0, and its bare paths get that option too. They also fail if Spark would type a partition column otherwise, as it does `month=01`.
+Giving them Spark's rules outright would have changed the rows of a view that was written with `FROM 'path'`. The tests are `a_view_of_a_path_that_0_4_0_made_follows_spark` and
+`old_views_and_tables_that_both_dialects_read_alike_keep_working`.
+
+**What stays.** A table without declared columns is remembered as a bare path, byte for byte as `CREATE TABLE t LOCATION 'path'` of the default dialect is, in 0.4.0 and today. So no rule can give both their own rows. The same refusal
+would work, and was not applied: it would hit every table of the default dialect that has `month=01` or a subfolder, whenever the Spark dialect reads it, and making that table again would not help.
+`a_folders_table_without_columns_that_0_4_0_declared_follows_spark` is the expected failure.

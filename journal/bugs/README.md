@@ -1235,7 +1235,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2788 | [A member of an enumeration gave a variable its name](2788-enumeration-as-a-variable.md) |
 | 2810 | [A column of text ignored a written cast](2810-cast-ignored-by-a-text-column.md) |
 | 2811 | [An upsert converted the table's own text](2811-upsert-converted-the-tables-text.md) |
-| 2812 | [A join fails if its left key overflows and the right one could](2812-one-join-key-overflows.md) |
+| 2812 | [A join failed if its left key overflowed and the right one could](2812-one-join-key-overflows.md) |
 | 2813 | [`coalesce(share, 0)` failed for a stored quotient](2813-stored-quotient-beside-zero.md) |
 | 2840 | [Other new days refuse the retry of a day that nobody has touched](2840-other-days-refused-a-retry.md) |
 | 2841 | [A table of the default dialect was taken for one of Spark's](2841-default-table-taken-for-sparks.md) |
@@ -1267,5 +1267,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 |  | [Two join keys that both overflowed did not match](join-keys-that-both-overflow.md) |
 |  | [After a RESTORE, a night skipped its refund and its merge](night-after-a-restore.md) |
 |  | [A recovery's request ids were not loaded from S3](request-ids-of-a-recovery-in-s3.md) |
+| 3032 | [A view whose query repeats a name swapped its columns](3032-view-of-namesakes-swapped-columns.md) |
+| 3033 | [The name of NULL's folder was taken for a value](3033-name-of-nulls-folder.md) |
 |  | [An alias hid a column that only unsampled files have](alias-hid-an-unsampled-column.md) |
 | 1922 | [Merges of a compact shuffle ran out of memory](compact-merges-out-of-memory.md) |

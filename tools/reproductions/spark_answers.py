@@ -2,7 +2,7 @@
 
 from fixtures.dialects import answer, control, rows, spark
 from fixtures.services import fetch, gateway, parquet
-from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 
 @case
@@ -219,33 +219,83 @@ def a_gateway_keeps_the_dialects_of_its_callers_apart(folder):
                     expect((found := fetch(connection, "REFRESH TABLE t")) == [], f"REFRESH gives {found}")
 
 
-@open_bug
+@case
 def a_negative_zero_keeps_its_sign_in_a_set_and_a_key(folder):
-    """`collect_set`, a map's key and the `min` of a nested value give -0 for -0, as in Spark.
+    """`collect_set`, a map's key and the aggregates of nested values give the zero that Spark gives, or fail.
 
-    Promise: 31.1
-    Cause: Each compares values by their bytes, so it first makes both zeros one.
-    Fix: Keep the value beside the form by which it is compared.
+    Bug: 1913
     """
+    negative = ["collect_set(z)", "collect_set(struct(z))", "map(z, 1)", "map_from_arrays(array(z), array(1))", "min(array(z))",
+                "first(z)", "last(struct(z))", "max_by(array(z), 1)", "max(array(z)) OVER ()", "min_by(z, 1) OVER ()"]
+    positive = ["collect_list(DISTINCT z)", "map_from_entries(array(struct(z, 1)))", "map_concat(map(z, 1))"]
     with local_cluster(folder) as cluster:
-        for value in "collect_set(z)", "map(z, 1)", "min(array(z))":
-            found = answer(cluster, f"SELECT string({value}) FROM (SELECT -0e0 * id AS z FROM range(1, 2))")
-            expect(found is None or "-0.0" in found[0][0], f"{value} is {found}")
+        def printed(value):
+            return answer(cluster, f"SELECT string({value}) FROM (SELECT -0e0 * id AS z FROM range(1, 2))")
+
+        for value in negative + positive:
+            found = printed(value)[0][0]
+            expect("0.0" in found and ("-0.0" in found) == (value in negative), f"{value} is {found}")
+        for value in "first(z)", "collect_list(z)", "min(struct(z))":
+            found = printed(f"struct({value}, median(z + 1), count(DISTINCT z))")
+            expect("-0.0" in found[0][0], f"beside a median, {value} is {found}")
+        expect((found := printed("mode(array(z))")) in (None, [["[-0.0]"]]), f"the mode is {found}")
+        assert printed("mode(array(z + 0))") == [["[0.0]"]]
 
 
-@open_bug
+@case
 def a_view_keeps_the_type_of_a_timestamp(folder):
-    """A lasting view gives a timestamp that it was made with, after its table has been made again with a date.
+    """A lasting view's timestamp, struct or CHAR has its old type, or the view is refused, once its table has another.
 
-    Promise: 31.1
-    Cause: Only plain types are cast in the view's text, since a cast to a timestamp ties the view to its time zone.
-    Fix: Store the view's types beside its text.
+    Bug: 2143, 3032
     """
+    changes = [("TIMESTAMP", "'2027-01-01'", "DATE", "2027-01-01 00:00:00"), ("STRUCT<n: INT>", "struct(1)", "STRUCT<n: DOUBLE>", "{1}"),
+               ("CHAR(2)", "9", "INT", "9 ")]
     with local_cluster(folder) as cluster:
-        remake = "DROP TABLE IF EXISTS scans; CREATE TABLE scans USING parquet AS SELECT {} '2027-01-01' AS t;"
-        ok(spark(cluster, remake.format("TIMESTAMP") + "CREATE VIEW times AS SELECT t FROM scans"))
-        found = answer(cluster, remake.format("DATE") + "SELECT string(t) FROM times")
-        expect(found in (None, [["2027-01-01 00:00:00"]]), f"the view gives {found}")
+        for old, value, new, wanted in changes:
+            def remade(kind):
+                return f"DROP TABLE IF EXISTS scans; CREATE TABLE scans (t {kind}) USING parquet; INSERT INTO scans SELECT {value};"
+
+            ok(spark(cluster, remade(old) + "CREATE OR REPLACE VIEW times AS SELECT t FROM scans"))
+            control(answer(cluster, remade(old) + "SELECT string(t) FROM times"), [[wanted]])
+            control(answer(cluster, "SET TIME ZONE 'Asia/Tokyo'; SELECT count(t) FROM times"), [[1]])
+            found = answer(cluster, remade(new) + "SELECT string(t) FROM times")
+            expect(found in (None, [[wanted]]), f"the view of a {old} gives {found}")
+
+
+@case
+def a_view_whose_query_repeats_a_name_keeps_its_columns(folder):
+    """It finds each by its name and its rank among the namesakes, as Spark does, and fails if their number changes.
+
+    Bug: 3032
+    """
+    remake, read = "DROP TABLE IF EXISTS scans; CREATE TABLE scans USING parquet AS SELECT 1 AS id, {};", "SELECT * FROM v"
+    with local_cluster(folder, workers=1) as cluster:
+        ok(spark(cluster, remake.format("10 AS sent, 20 AS lost") + """CREATE TABLE depots USING parquet AS SELECT 2 AS id, 'x' AS name;
+            CREATE VIEW v (id, sent, lost, depot_id, name) AS SELECT * FROM scans s JOIN depots d ON s.id < d.id"""))
+        control(answer(cluster, read), wanted := [[1, 10, 20, 2, "x"]])
+        for columns in "20 AS lost, 10 AS sent", "10.7 AS sent, 20 AS lost, 5 AS late":
+            expect((found := answer(cluster, remake.format(columns) + read)) == wanted, f"with {columns}, it gives {found}")
+        found = answer(cluster, remake.format("10 AS sent, 20 AS lost, 'y' AS name") + read)
+        expect(found is None, f"with a second name, it gives {found}")
+
+
+@case
+def the_name_of_nulls_folder_means_null(folder):
+    """An overwrite of `__HIVE_DEFAULT_PARTITION__` replaces a folder's NULL partition, and is refused where Spark's formats differ.
+
+    Bug: 3033
+    """
+    name = "'__HIVE_DEFAULT_PARTITION__'"
+    create = "CREATE TABLE {0} (a INT, p STRING) USING parquet PARTITIONED BY (p) {1}; INSERT INTO {0} VALUES (1, NULL), (2, 'x');"
+    with local_cluster(folder, workers=1) as cluster:
+        ok(spark(cluster, create.format("plain", f"LOCATION '{folder}/t'") + create.format("own", "")))
+        found = answer(cluster, f"INSERT OVERWRITE plain PARTITION (p = {name}) SELECT 5; SELECT * FROM plain")
+        expect(found == [[2, "x"], [5, None]], f"the folder has {found}")
+        found = answer(cluster, f"""SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE plain SELECT 6, {name};
+            SELECT * FROM plain""")
+        expect(found == [[2, "x"], [6, None]], f"the folder then has {found}")
+        found = answer(cluster, f"INSERT OVERWRITE own PARTITION (p = {name}) SELECT 5; SELECT * FROM own")
+        expect(found in (None, [[2, "x"], [5, None]]), f"the cluster's table has {found}")
 
 
 @case
@@ -296,6 +346,23 @@ def a_list_keeps_its_order_past_a_union(folder):
         both = "(SELECT explode(array(3, 1)) AS e UNION ALL SELECT 9 UNION ALL (SELECT id FROM range(3) ORDER BY id DESC))"
         found = [answer(cluster, f"SELECT {call} AS a FROM {both}") for call in ("collect_list(e)", "first(e)")]
         expect(found == [[[[3, 1, 9, 2, 1, 0]]], [[3]]], f"it gave {found}")
+
+
+@case
+def an_unread_window_sets_no_order_in_a_union_or_a_shared_cte(folder):
+    """Spark prunes each branch and each use of a CTE by itself.
+
+    Bug: 2786
+    """
+    ordered = "SELECT * FROM VALUES (0, 1), (0, 2), (0, 3) AS v(id, e) DISTRIBUTE BY id SORT BY e DESC"
+    ctes = f"WITH c AS (SELECT *, rank() OVER (PARTITION BY id ORDER BY e) AS r FROM ({ordered})) SELECT"
+    wanted = {"collect_list(e) FROM (SELECT * FROM c UNION ALL SELECT 0, 9, 9)": [[3, 2, 1, 9]],
+              "collect_list(e) FROM (SELECT * FROM c UNION ALL SELECT 0, 9, 9) WHERE r > 0": [[1, 2, 3, 9]],
+              "collect_list(e) FROM (SELECT * FROM c UNION ALL SELECT * FROM c WHERE r > 0)": [[3, 2, 1, 1, 2, 3]],
+              "(SELECT collect_list(e) FROM c WHERE r > 0) AS a, (SELECT collect_list(e) FROM c) AS b": [[1, 2, 3], [3, 2, 1]]}
+    with local_cluster(folder, workers=1) as cluster:
+        for query, lists in wanted.items():
+            expect((found := answer(cluster, f"{ctes} {query}")) == [lists], f"{query} gave {found}, and not {lists}")
 
 
 @case

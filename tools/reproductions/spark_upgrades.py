@@ -64,7 +64,7 @@ def a_new_csv_table_follows_spark_before_finalize(folder):
         expect(done.returncode == 3 and "finalize" in done.stderr, f"exit code {done.returncode}: {done.stdout}")
 
 
-@open_bug
+@case
 def a_view_of_a_path_that_0_4_0_made_follows_spark(folder):
     """A view of parquet.`path` that 0.4.0 made leaves out a subfolder after the upgrade, as Spark does, or is refused."""
     lay_out(folder)
@@ -78,6 +78,38 @@ def a_view_of_a_path_that_0_4_0_made_follows_spark(folder):
 
 
 @case
+def old_views_and_tables_that_both_dialects_read_alike_keep_working(folder):
+    """They need not be made again. And 0.4.0 can read a new view of a timestamp, whose type it does not check."""
+    old = released("0.4.0")
+    parquet(folder / "p/day=1/f.parquet", n=[1])
+    parquet(folder / "padded/month=01/f.parquet", n=[1])
+    ok(tidewater("run", "SELECT 1 AS n", "--output", folder / "d", "--output-format", "delta"))
+    with local_cluster(folder, workers=1, binary=old) as cluster:
+        ok(spark(cluster, f"""CREATE VIEW of_parquet AS SELECT * FROM parquet.`{folder}/p`; CREATE VIEW of_delta AS SELECT * FROM delta.`{folder}/d`;
+            CREATE VIEW padded AS SELECT * FROM parquet.`{folder}/padded`; CREATE TABLE scans USING parquet AS SELECT TIMESTAMP '2027-01-01' AS t;
+            CREATE TABLE declared (n BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '{folder}/p'""", binary=old))
+    with local_cluster(folder, workers=1) as cluster:
+        for name in "of_parquet", "of_delta", "declared":
+            expect((found := answer(cluster, f"SELECT sum(n) FROM {name}")) == [[1]], f"{name} gave {found}")
+        expect((found := answer(cluster, "SELECT month FROM padded")) in (None, [[1]]), f"the month is {found}, and Spark gives 1")
+        ok(spark(cluster, "CREATE VIEW times AS SELECT t FROM scans"))
+        control(answer(cluster, "SELECT count(t) FROM times", binary=old), [[1]])
+
+
+@open_bug
+def a_folders_table_without_columns_that_0_4_0_declared_follows_spark(folder):
+    """It is remembered as a bare path, just as a table of the default dialect is.
+
+    Bug: 2781
+    """
+    lay_out(folder)
+    with local_cluster(folder, workers=1, binary=released("0.4.0")) as cluster:
+        ok(spark(cluster, f"CREATE TABLE t USING parquet LOCATION '{folder}/a'", binary=released("0.4.0")))
+    with local_cluster(folder, workers=1) as cluster:
+        expect((found := answer(cluster, "SELECT sum(n) FROM t")) in (None, [[1]]), f"it gave {found}")
+
+
+@case
 def a_new_table_of_the_default_dialect_keeps_its_rules(folder):
     """A table whose options are those that 0.4.0 wrote for Spark has the same rows in both dialects, if it is new."""
     lay_out(folder)
@@ -86,7 +118,7 @@ def a_new_table_of_the_default_dialect_keeps_its_rules(folder):
         expect((found := answer(cluster, "SELECT sum(n) FROM t")) == [[2]], f"it gave {found}")
 
 
-@open_bug
+@case
 def a_table_of_the_default_dialect_of_0_4_0_keeps_its_rules(folder):
     """Its options happen to be those that 0.4.0 wrote for Spark.
 

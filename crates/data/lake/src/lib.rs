@@ -49,6 +49,8 @@ pub fn open_table(
         None => open_files(spec, allowed, &**open),
         Some(format) => {
             spec.take("format");
+            // A lake table has the same files in every dialect.
+            spec.take_parsed("rules", "left out for a lake table", |it| (it == "unknown").then_some(()))?;
             let statistics = spec.take_statistics()?;
             let mut table = match format {
                 TableFormat::Delta => delta::open_table(spec, allowed, open, false),

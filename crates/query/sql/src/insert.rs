@@ -213,12 +213,21 @@ fn converted(mut value: TypedExpr, target: &Field, to: &DataType) -> Result<Type
     }
 }
 
+/// The name of the folder in which Spark puts NULL, the empty string, and this very text.
+pub const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// Gives NULL for each string that Spark stores in the [`NULL_PARTITION`].
 pub fn null_if_empty(value: TypedExpr) -> Result<TypedExpr> {
     if value.storage != DataType::Utf8 {
         return Ok(value);
     }
-    let is_empty = value.clone().binary(Operator::Eq, TypedExpr::constant("")?)?;
-    TypedExpr::case(vec![is_empty, TypedExpr::null(&DataType::Utf8)?, value])
+    let [is_empty, names_null] =
+        ["", NULL_PARTITION].map(|text| value.clone().binary(Operator::Eq, TypedExpr::constant(text)?));
+    TypedExpr::case(vec![
+        is_empty?.binary(Operator::Or, names_null?)?,
+        TypedExpr::null(&DataType::Utf8)?,
+        value,
+    ])
 }
 
 /// As in Spark, a string may lose trailing spaces in order to fit, and nothing else.

@@ -1,6 +1,6 @@
 //! Plans a statement: from its text to one relational plan.
 
-use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion_common::{DataFusionError, Result, ScalarValue};
 use datafusion_expr::{LogicalPlan, LogicalPlanBuilder, Subquery, lit};
 use tidewater_expr::compile::root_cause;
@@ -19,8 +19,7 @@ use crate::optimize::{Estimator, TableColumns, optimize, read_only_for_ties};
 use crate::origins::{self, ColumnOrigins};
 use crate::parse::{ParsedStatement, parse};
 use crate::partitions::{LISTED_ROWS, PARTITIONS, name_for};
-use crate::spark::Dialect;
-use crate::spark::view_columns::UNTYPED_KEY;
+use crate::spark::{Dialect, view_columns};
 use crate::statement::{PlanningCatalog, StatementKind};
 use crate::translate::{Output, Purpose, Translator};
 use crate::{bind, deferred, insert, time_zone, view_zones};
@@ -36,8 +35,8 @@ struct EmittedPlan {
     plan: RelationalPlan,
     /// See [`Output::declared_types`].
     declared_types: Vec<Option<DeclaredType>>,
-    /// See [`Output::untyped`].
-    untyped: Vec<usize>,
+    /// See [`Output::nominal_types`].
+    nominal_types: Vec<DataType>,
     read_only_for_ties: TableColumns,
 }
 
@@ -112,8 +111,8 @@ impl StatementPlan {
             }
         }
         if self.statement.is_definition && self.statement.has_spark_types {
-            for &position in &self.main.untyped {
-                fields[position].metadata_mut().insert(UNTYPED_KEY.to_owned(), String::new());
+            for (field, nominal) in fields.iter_mut().zip(&self.main.nominal_types) {
+                view_columns::describe(field, nominal);
             }
         }
         if char_lengths.iter().any(Option::is_some) {
@@ -290,10 +289,10 @@ impl UntypedStatement {
         );
         optimize(&mut plan, &estimator, &mut output.rel, &returned);
         let read_only_for_ties = read_only_for_ties(&plan, &output.rel, &returned);
-        let (declared_types, untyped) = (output.declared_types.clone(), output.untyped.clone());
+        let (declared_types, nominal_types) = (output.declared_types.clone(), output.nominal_types.clone());
         let emitted = emit(&mut plan, self.context.tables(), &Estimator::new(self.context.tables()), output)?;
         emitted.check().map_err(|failure| DataFusionError::Internal(failure.to_string()))?;
-        Ok((EmittedPlan { plan: emitted, declared_types, untyped, read_only_for_ties }, needed))
+        Ok((EmittedPlan { plan: emitted, declared_types, nominal_types, read_only_for_ties }, needed))
     }
 
     fn translate(&self, query: &LogicalPlan, purpose: Purpose) -> Result<(Plan, Output, Option<Subquery>)> {

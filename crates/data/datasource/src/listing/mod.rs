@@ -99,7 +99,8 @@ fn list_found(
     declared: Option<Vec<String>>,
 ) -> Result<Listing, Failure> {
     let is_declared = declared.is_some();
-    let follows_spark = spec.take_parsed("rules", "spark", |it| (it == "spark").then_some(()))?.is_some();
+    let rules = spec.take_parsed("rules", "spark", spark::Rules::named)?;
+    let follows_spark = rules.is_some_and(|it| it == spark::Rules::Spark || is_declared);
     let stated = spec.take_parsed("format", "parquet, csv or json", names::parse_format)?;
     let mut found = match S3Url::parse(&spec.path)? {
         Some(url) => {
@@ -121,7 +122,13 @@ fn list_found(
         Some(wildcard) => spec.path[..wildcard].rsplit_once('/').map_or("", |(folder, _)| folder),
         None => &spec.path,
     };
-    let all = if follows_spark { spark::retain_read(found, spec, root, declared)? } else { found };
+    let all = match rules {
+        Some(spark::Rules::Spark) => spark::retain_read(&found, spec, root, declared)?,
+        Some(spark::Rules::Unknown) => {
+            spark::check_read_alike(&found, spec, root, declared).map(|()| found)?
+        }
+        None => found,
+    };
     let found = Vec::from_iter(all.representatives());
     let format = found.first().map_or(stated.unwrap_or(InputFormat::Parquet), |found| found.format);
     let other = found.iter().find(|other| other.format != format);

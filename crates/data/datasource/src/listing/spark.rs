@@ -3,18 +3,66 @@
 //! Spark reads the files of the folder itself, or else those of its partitions, and no other subfolder. It takes each match of a glob
 //! for such a folder. A layout that it reads in several ways, depending on its catalog, is refused.
 
-use tidewater_types::Failure;
+use tidewater_types::{Failure, InputFormat};
 
 use super::found::FoundFiles;
 use crate::partition_columns::parse_partition_folder;
+use crate::partition_types::{FolderColumn, folder_columns, folder_columns_of_spark};
 use crate::spec::TableSpec;
 
 /// Hadoop gives an upload this suffix until it has finished.
 const UPLOADING: &str = "._COPYING_";
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Rules {
+    Spark,
+    /// The path is remembered in a form that either dialect may have written, so it is read only where they agree.
+    Unknown,
+}
+
+impl Rules {
+    pub fn named(name: &str) -> Option<Self> {
+        [("spark", Self::Spark), ("unknown", Self::Unknown)]
+            .into_iter()
+            .find(|it| it.0 == name)
+            .map(|it| it.1)
+    }
+}
+
+/// Fails if Spark would read other files than these, or find other partition columns. The arguments are those of [`retain_read`].
+pub(super) fn check_read_alike(
+    found: &FoundFiles,
+    spec: &TableSpec,
+    root: &str,
+    declared: Option<Vec<String>>,
+) -> Result<(), Failure> {
+    let is_declared = declared.is_some();
+    // Spark's name for a path without columns has no format of text.
+    let Some(first) =
+        found.representatives().next().filter(|it| is_declared || it.format == InputFormat::Parquet)
+    else {
+        return Ok(());
+    };
+    let kinds = |columns: Vec<FolderColumn>| {
+        let kind = |column: &FolderColumn| column.data_type().ok().map(|it| (!it.is_integer()).then_some(it));
+        Vec::from_iter(columns.iter().filter(|it| it.is_discovered).map(|it| (it.name.clone(), kind(it))))
+    };
+    let paths = || found.representatives().map(|it| it.path.as_str());
+    let has_same_columns = is_declared
+        || kinds(folder_columns(root, paths()))
+            == kinds(folder_columns_of_spark(given_levels(spec, root, &first.path), paths()));
+    match retain_read(found, spec, root, declared) {
+        Ok(read) if read.len() == found.len() && has_same_columns => Ok(()),
+        _ => Err(spec.invalid(
+            "Spark and Tidewater read its subfolders differently, and the table or the view that an earlier release made of it does not \
+             say whose rules it has. Drop that, and create it again in the dialect that you mean",
+        )),
+    }
+}
+
 /// `root` is the part of the path before any wildcard. `declared` has the partition columns, if the table declares its columns.
 pub(super) fn retain_read(
-    found: FoundFiles,
+    found: &FoundFiles,
     spec: &TableSpec,
     root: &str,
     declared: Option<Vec<String>>,

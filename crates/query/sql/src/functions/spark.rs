@@ -30,8 +30,10 @@ pub const PIVOTED: &str = "of_spark.pivoted";
 
 /// Evaluates its argument in ANSI mode, in which Spark always converts what it stores.
 pub const STRICTLY: &str = "in_ansi_mode";
-/// Gives NULL for an empty string, as a partition's folder does.
+/// Gives NULL for an empty string and for the name of NULL's folder, as a partition's folder does.
 pub const PARTITION_VALUE: &str = "as_partition_value";
+/// Takes a column of a lasting view and the name of the type that it was made with. It is TRUE, or else the statement is refused.
+pub const HAS_TYPE: &str = "has_type_of_view";
 /// Takes a string to store in a `VARCHAR`, the length of that, and its name.
 pub const WITHIN_LENGTH: &str = "as_varchar";
 
@@ -54,6 +56,7 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&[WITH_HOURS]).lowered(with_hours),
     unlisted(&[STRICTLY]).lowered(|call| call.mismatch()),
     unlisted(&[PARTITION_VALUE]).lowered(partition_value),
+    unlisted(&[HAS_TYPE]).lowered(has_type),
     unlisted(&[WITHIN_LENGTH]).lowered(within_length),
     unlisted(&[PIVOTED]).lowered(pivoted),
     unlisted(&[AVERAGE]).lowered(average),
@@ -194,6 +197,18 @@ fn atan2(call: Call) -> Result<TypedExpr> {
 fn partition_value(call: Call) -> Result<TypedExpr> {
     let [value] = &call.args[..] else { return call.mismatch() };
     crate::insert::null_if_empty(value.clone())
+}
+
+fn has_type(call: Call) -> Result<TypedExpr> {
+    let [value, wanted] = &call.args[..] else { return call.mismatch() };
+    let (found, wanted) =
+        (crate::spark::view_columns::type_name(&value.nominal), wanted.text().unwrap_or_default());
+    match crate::bind::is_same_name(&found, &wanted) {
+        true => TypedExpr::constant(true),
+        false => plan_err!(
+            "a view was made when this column was {wanted}, and it is now {found}: create the view again"
+        ),
+    }
 }
 
 fn within_length(call: Call) -> Result<TypedExpr> {

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::lexer::{quoted, string_literal};
 use super::statements::{Outcome, unsupported};
 use super::{Dialect, PartitionClause};
-use crate::functions::spark::{STRICTLY, WITHIN_LENGTH};
+use crate::functions::spark::{PARTITION_VALUE, STRICTLY, WITHIN_LENGTH};
+use crate::insert::NULL_PARTITION;
 
 /// The name and the type of a column. The type is spelled so that both a path's options and SQL can have it.
 pub type Column = (String, String);
@@ -132,9 +133,16 @@ fn is_unmarked(path: &str) -> bool {
 /// The path by which this statement reads a remembered table.
 pub fn with_rules_of(statement: &str, path: &str) -> String {
     match is_unmarked(path) && Dialect::of_statement(statement).is_spark() {
-        true => format!("{path}&rules=spark"),
+        // Only the Spark dialect spells out all those options of CSV.
+        true if path.contains("#format=csv") => format!("{path}&rules=spark"),
+        true => format!("{path}&rules=unknown"),
         false => path.into(),
     }
+}
+
+/// The path by which a view of the Spark dialect reads one that may have stood for ``parquet.`path` ``.
+pub(super) fn of_unknown_rules(path: &str) -> String {
+    if path.contains('#') { path.into() } else { format!("{path}#rules=unknown") }
 }
 
 /// The path that a new table remembers. Its format goes last if [`with_rules_of`] would take it for a table of Spark's.
@@ -290,9 +298,8 @@ impl Insert {
             if let Some(length) = table.length_of(name) {
                 value = format!("{WITHIN_LENGTH}({value}, {length}, {})", string_literal(name));
             }
-            // Spark has one folder for NULL and for the empty string.
             if position >= columns.len() && data_type == "STRING" {
-                value = format!("nullif({value}, '')");
+                value = format!("{PARTITION_VALUE}({value})");
             }
             items.push(format!("{value} AS {}", quoted(name)));
         }
@@ -324,6 +331,7 @@ fn partition_value(sql: &str, data_type: &str) -> Outcome<Option<PartitionValue>
         (_, Some(number)) if bits.is_some_and(|(_, bits)| matches!(number >> (bits - 1), -1 | 0)) => {
             PartitionValue::Integer(number)
         }
+        ("STRING", _) if text == NULL_PARTITION => return Ok(None),
         ("STRING", number) if string.is_some() || number.is_some_and(|it| it.to_string() == text) => {
             PartitionValue::Text(text.into())
         }

@@ -1,7 +1,7 @@
 //! The functions of the Spark dialect. Each is compared with Spark by a test, and any other is refused.
 
 use crate::functions::ScalarFunction;
-use crate::functions::spark::{PARTITION_VALUE, PREFIX, STRICTLY, WITHIN_LENGTH};
+use crate::functions::spark::{HAS_TYPE, PARTITION_VALUE, PREFIX, STRICTLY, WITHIN_LENGTH};
 
 /// These mean the same in both dialects.
 const SHARED: &str = "\
@@ -54,6 +54,7 @@ pub fn own_name(name: &str) -> Option<String> {
         STRICTLY,
         PARTITION_VALUE,
         WITHIN_LENGTH,
+        HAS_TYPE,
     ];
     let shared = SHARED.split_whitespace().chain(syntax).find(|it| *it == name);
     ScalarFunction::named(&own).map(|_| own).or(synonym.or(shared).map(String::from))

@@ -2,11 +2,11 @@
 
 use super::Target;
 use super::folders::{Compression, CsvFormat, Export, Insert, TextFormat};
-use super::lexer::{Token, quoted};
+use super::lexer::{Token, quoted, string_literal};
 use super::settings::{HIVE_DYNAMIC_MODE, OVERWRITE_MODE};
 use super::statements::{Outcome, Reader, Statement, unsupported};
 use super::tables::Options;
-use crate::insert::OTHER_COLUMNS;
+use crate::insert::{NULL_PARTITION, OTHER_COLUMNS};
 
 /// Finds the INSERT that follows the common table expressions of a statement.
 pub fn after_ctes(tokens: &[Token]) -> Option<usize> {
@@ -52,7 +52,11 @@ impl Reader<'_> {
         insert.query = self.source(ctes)?;
         let dynamic = &insert.without_values;
         let has_mode = is_dynamic || self.session.has(OVERWRITE_MODE, "static");
-        if overwrites && is_dynamic && dynamic.is_empty() && insert.constants.is_empty() {
+        if overwrites && insert.constants.iter().any(|it| it.1 == string_literal(NULL_PARTITION)) {
+            // Spark replaces the partition of NULL in a table of Parquet, and adds to it in one of Delta.
+            insert.refusal =
+                Some(format!("{NULL_PARTITION} is a partition's name only in a plain folder: write NULL"));
+        } else if overwrites && is_dynamic && dynamic.is_empty() && insert.constants.is_empty() {
             insert.refusal = Some(
                 "a dynamic INSERT OVERWRITE needs a PARTITION clause that names the partition columns".into(),
             );

@@ -41,7 +41,6 @@ use crate::lower::{to_supported_type, whole_number};
 use crate::names::{display_name, without_id};
 use crate::optimize::is_selective_join;
 use crate::rules::is_unreadable;
-use crate::spark::view_columns::has_untyped_part;
 use crate::typed::TypedExpr;
 
 pub struct Translator<'a> {
@@ -87,8 +86,8 @@ pub struct Output {
     pub order: Vec<SortColumn>,
     /// For each column, what its type may fail to say.
     pub declared_types: Vec<Option<DeclaredType>>,
-    /// The positions of the columns in which a NULL had no type.
-    pub untyped: Vec<usize>,
+    /// The nominal type of each column's value, in which a NULL may still have no type.
+    pub nominal_types: Vec<DataType>,
 }
 
 /// A translated operator.
@@ -207,8 +206,8 @@ impl<'a> Translator<'a> {
             definitions.extend(self.texts_to_store(&values));
         }
         let columns = definitions.iter().map(|it| it.column).collect();
-        let untyped = (0..values.len()).filter(|&at| has_untyped_part(&values[at].typed.nominal)).collect();
-        Ok(Output { rel: rel.map(definitions), columns, order, declared_types, untyped })
+        let nominal_types = values.into_iter().map(|it| it.typed.nominal).collect();
+        Ok(Output { rel: rel.map(definitions), columns, order, declared_types, nominal_types })
     }
 
     pub fn type_of_only_column(&mut self, plan: &LogicalPlan) -> Result<DataType> {
