@@ -250,15 +250,13 @@ def a_view_keeps_the_type_of_a_timestamp(folder):
     """
     changes = [("TIMESTAMP", "'2027-01-01'", "DATE", "2027-01-01 00:00:00"), ("STRUCT<n: INT>", "struct(1)", "STRUCT<n: DOUBLE>", "{1}"),
                ("CHAR(2)", "9", "INT", "9 ")]
+    remake = "DROP TABLE IF EXISTS scans; CREATE TABLE scans (t {}) USING parquet; INSERT INTO scans SELECT {};"
     with local_cluster(folder) as cluster:
         for old, value, new, wanted in changes:
-            def remade(kind):
-                return f"DROP TABLE IF EXISTS scans; CREATE TABLE scans (t {kind}) USING parquet; INSERT INTO scans SELECT {value};"
-
-            ok(spark(cluster, remade(old) + "CREATE OR REPLACE VIEW times AS SELECT t FROM scans"))
-            control(answer(cluster, remade(old) + "SELECT string(t) FROM times"), [[wanted]])
+            ok(spark(cluster, remake.format(old, value) + "CREATE OR REPLACE VIEW times AS SELECT t FROM scans"))
+            control(answer(cluster, remake.format(old, value) + "SELECT string(t) FROM times"), [[wanted]])
             control(answer(cluster, "SET TIME ZONE 'Asia/Tokyo'; SELECT count(t) FROM times"), [[1]])
-            found = answer(cluster, remade(new) + "SELECT string(t) FROM times")
+            found = answer(cluster, remake.format(new, value) + "SELECT string(t) FROM times")
             expect(found in (None, [[wanted]]), f"the view of a {old} gives {found}")
 
 
