@@ -2,7 +2,8 @@
 //!
 //! A common group costs each map task one partial, and spares each of its rows the measures and most of the key. So longer tasks
 //! can afford more common groups, and those need a larger sample. It reads only the keys' columns. The ordinary sample is held out
-//! of it, and shows what the plan will save on rows that it has not seen. See journal/compact-shuffle.md.
+//! of it, and shows what the plan will save on rows that it has not seen. The cost model then compares both encodings, each with
+//! its own map tasks and its best topology. See journal/compact-shuffle.md and journal/encoding-and-topology.md.
 
 use std::sync::Arc;
 
@@ -22,9 +23,8 @@ use crate::cost::{ClusterModel, Load};
 use crate::input_sample::RowSample;
 use crate::key_sample::{LargeSample, has_long_list};
 use crate::overrides::PlanOverrides;
-use crate::sample::SampleStats;
-use crate::shape::{self, Phase, Topology};
-use crate::split_size::SPLITS_PER_SLOT;
+use crate::sample::{DistinctColumnStats, SampleStats};
+use crate::shape::{self, Phase};
 use crate::strategy::Strategy;
 
 /// A job with fewer rows for each slot would spend more on planning than it saves.
@@ -32,8 +32,6 @@ const MIN_ROWS_PER_SLOT: f64 = 2e6;
 /// Tasks are lengthened only while each slot keeps this many, for balance and for quick recovery.
 const MIN_SPLITS_PER_SLOT: f64 = 5.0;
 const MAX_SPLIT_ROWS: f64 = 8e6;
-/// The plain route that it is compared with has shorter tasks, which combine less.
-const PLAIN_SPLIT_ROWS: f64 = 1e6;
 /// A longer task would gain little for each of its common groups.
 const AMPLE_ROWS_PER_GROUP: f64 = 48.0;
 /// With fewer rows for each common group, the map's partials would cost more time than the rows save.
@@ -41,6 +39,8 @@ const MIN_ROWS_PER_GROUP: f64 = 8.0;
 /// A word that a task sees less often costs more as a partial than it saves.
 const MIN_ROWS_PER_WORD: f64 = 3.0;
 const MAX_SAMPLE_ROWS: f64 = 3e6;
+/// About how long the job waits for the large sample, and for its words to be ranked.
+const LEARNING_S: f64 = 0.2;
 /// The leader sends every worker the words before its first task. It may send this many, or one for so many rows.
 const MAX_WORDS_SENT: f64 = 8e6;
 const ROWS_PER_WORD_SENT: f64 = 256.0;
@@ -51,14 +51,10 @@ const ENCODED_WORD_BYTES: usize = 10;
 const OPAQUE_ROWS_DIVISOR: usize = 32;
 /// A map's partial is about this many times the size of one row's.
 const PARTIAL_GROWTH: f64 = 1.7;
-/// The most that the carrier's bytes may be, as a share of those of the plain shuffle. A compact shuffle that saves less than
-/// the second share costs processor time, so it needs a link or a disk that is the limit.
+/// About what an input row takes of a map's buffer.
+const BUFFERED_ROW_BYTES: f64 = 32.0;
+/// The estimates are too rough to show a gain if the carrier keeps more than this share of its bytes.
 const MAX_BYTES_SHARE: f64 = 0.9;
-const MAX_BYTES_SHARE_FOR_CORES: f64 = 0.76;
-/// Without such a limit, the large sample is worth its time only if a row without measures is at most this share of a full one.
-const MAX_BARE_SHARE_FOR_CORES: f64 = 0.6;
-/// Workers whose tasks have less memory are limited by their cores even when they spill.
-const MIN_DISK_BOUND_TASK: ByteCount = ByteCount::mib(100);
 
 /// What the choice depends on.
 pub struct CompactPlanner<'a> {
@@ -70,6 +66,8 @@ pub struct CompactPlanner<'a> {
     pub task_memory: ByteCount,
     /// That of the smallest worker, which must hold the dictionaries too.
     pub least_task_memory: ByteCount,
+    /// The number of map tasks if the shuffle is not compact.
+    pub plain_splits: f64,
     /// The share of the input that each map task reads, if the user has fixed that.
     pub fixed_split_share: Option<f64>,
     /// Whether the user has asked for compression, whatever it costs.
@@ -90,18 +88,7 @@ impl CompactPlanner<'_> {
         if stats.columns.is_empty() || !plan.compresses || !(is_large || self.is_forced) {
             return None;
         }
-        let mut plain = AggregationPlan { budget: TaskBudget::from_bytes(self.task_memory), ..plan.clone() };
-        let plain_splits_per_slot =
-            (stats.rows / slots / PLAIN_SPLIT_ROWS).clamp(MIN_SPLITS_PER_SLOT, SPLITS_PER_SLOT as f64);
-        let map = Phase { load: Load::default(), tasks: (slots * plain_splits_per_slot) as u32 };
-        let flows = Strategy::choose(stats, &mut plain, map.tasks).flows;
-        // A merge decodes and sorts each block again, which takes more processor time than the network does for the bytes saved.
-        let is_merged = || {
-            shape::exchanges(&flows[..1], self.cluster, map, self.overrides)[0].topology != Topology::Direct
-        };
-        if !self.is_forced && !self.cluster.is_short_of_bandwidth() && is_merged() {
-            return None;
-        }
+        let (plain, plain_s) = self.completed(plan, stats, self.plain_splits);
         let by_value = plain.routes.iter().position(|route| matches!(route, DistinctRoute::ByValue { .. }));
         let column = plain.measure_carrier.or(by_value)?;
         let grouping = plan.grouping().with_common_codes(&vec![1; plan.key_dictionaries.len()]);
@@ -117,13 +104,6 @@ impl CompactPlanner<'_> {
         if !self.is_forced && encoded.iter().filter(|rows| has_few_opaque(rows)).count() * 2 < encoded.len() {
             return None;
         }
-        // Before the large sample is paid for: even if every row were bare, would it save enough?
-        let [bare, full] = [&stats.columns[column].without_measures, &stats.columns[column].with_measures];
-        let is_bound_by_bytes = self.is_bound_by_bytes(stats.rows * full.records_per_row * full.row_bytes);
-        let max_bare_share = if is_bound_by_bytes { MAX_BYTES_SHARE } else { MAX_BARE_SHARE_FOR_CORES };
-        if !self.is_forced && bare.row_bytes > full.row_bytes * max_bare_share {
-            return None;
-        }
         let group_bytes = CommonMeasures::group_bytes(&grouping, &encoded);
         let by_map = plain.map_budget().buffer / 3 / group_bytes;
         let by_reducer = plain.budget.distinct(true).combiner / 3 / (size_of::<u64>() * stats.columns.len());
@@ -132,6 +112,27 @@ impl CompactPlanner<'_> {
             .min(MAX_SPLIT_ROWS)
             .min(max_groups * AMPLE_ROWS_PER_GROUP);
         let split_rows = self.fixed_split_share.map_or(split_rows, |share| stats.rows * share.min(1.0));
+        let splits = (stats.rows / split_rows.max(1.0)).min(self.plain_splits);
+        let spill_rows = split_rows.min(plain.map_budget().buffer as f64 / BUFFERED_ROW_BYTES).max(1.0);
+        let repeats = |column: &DistinctColumnStats| 1.0 - column.values.distinct_in(spill_rows) / spill_rows;
+        // Returns a compact plan with the statistics of its columns, if it is quicker than the plain one.
+        let if_quicker = |stats: &mut SampleStats, mut plan: AggregationPlan, compact, columns, delay_s| {
+            (plan.compact, plan.measure_carrier) = (Some(compact), Some(column));
+            let plain_columns = std::mem::replace(&mut stats.columns, columns);
+            let is_quicker = self.is_forced || self.completed(&plan, stats, splits).1 + delay_s < plain_s;
+            let columns = std::mem::replace(&mut stats.columns, plain_columns);
+            is_quicker.then_some((plan, columns))
+        };
+
+        // Before the large sample is paid for: even if every row were bare, would it be quicker?
+        let mut all_bare = stats.columns.clone();
+        all_bare
+            .iter_mut()
+            .for_each(|it| it.without_measures = it.without_measures.clone().in_words(repeats(it)));
+        all_bare[column].with_measures = all_bare[column].without_measures.clone();
+        let common_codes = vec![1; plan.key_dictionaries.len()];
+        let ideal = CompactShuffle { common_codes, bare_preset: None, measure_bytes: ByteCount(0) };
+        if_quicker(stats, plan.clone(), ideal, all_bare, LEARNING_S)?;
 
         let mut compact = plan.clone();
         let sent_words =
@@ -155,35 +156,39 @@ impl CompactPlanner<'_> {
         let split_records = (split_rows * records_per_row).max(1.0);
         let mut carried = RowEncoding { records_per_row, ..forms.mean() };
         carried.stored_bytes += partial_bytes * PARTIAL_GROWTH / split_records;
-        let plain_bytes = stats.columns[column].with_measures.row_bytes;
-        let max_share = if is_bound_by_bytes { MAX_BYTES_SHARE } else { MAX_BYTES_SHARE_FOR_CORES };
-        let pays = carried.stored_bytes <= plain_bytes * max_share
-            && partials.iter().sum::<f64>() * MIN_ROWS_PER_GROUP <= split_records
+        // The model knows neither what a partial costs the map, nor that a rare group would lose the map's combiner.
+        let is_modelled = partials.iter().sum::<f64>() * MIN_ROWS_PER_GROUP <= split_records
+            && carried.stored_bytes <= stats.columns[column].with_measures.row_bytes * MAX_BYTES_SHARE
             && (plain.measure_carrier.is_some() || forms.are_nearly_all_bare());
-        if !pays && !self.is_forced {
+        if !is_modelled && !self.is_forced {
             return None;
         }
-        *room = room.checked_sub(encode_oldest(&compact.key_dictionaries).len())?;
 
-        for (at, other) in stats.columns.iter_mut().enumerate().filter(|(at, _)| *at != column) {
-            other.without_measures = RowEncoding::learn(&compact, &grouping, at, &encoded, false).in_words();
+        let mut columns = stats.columns.clone();
+        for (at, other) in columns.iter_mut().enumerate().filter(|(at, _)| *at != column) {
+            other.without_measures =
+                RowEncoding::learn(&compact, &grouping, at, &encoded, false).in_words(repeats(other));
         }
-        stats.columns[column].with_measures = carried;
+        columns[column].with_measures = carried;
         let groups = sizes.iter().map(|&size| size as usize + 1).sum::<usize>();
         let measure_bytes = ByteCount((groups * group_bytes) as u64);
-        compact.compact =
-            Some(CompactShuffle { common_codes, bare_preset: forms.bare.preset, measure_bytes });
-        compact.measure_carrier = Some(column);
+        let shuffle = CompactShuffle { common_codes, bare_preset: forms.bare.preset, measure_bytes };
+        let (compact, columns) = if_quicker(stats, compact, shuffle, columns, 0.0)?;
+        *room = room.checked_sub(encode_oldest(&compact.key_dictionaries).len())?;
+        (*plan, stats.columns) = (compact, columns);
         // Between machines, the network takes more processor time for a byte than sorting takes to save it.
-        compact.sorts_blocks |= !self.cluster.shares_one_host;
-        *plan = compact;
+        plan.sorts_blocks |= !self.cluster.shares_one_host;
         Some(split_rows)
     }
 
-    /// Whether a link or a disk would limit a shuffle of this many bytes.
-    fn is_bound_by_bytes(&self, bytes: f64) -> bool {
-        let spills = self.cluster.spilled_share(bytes) > 0.0 && self.task_memory >= MIN_DISK_BOUND_TASK;
-        spills || !self.cluster.shares_one_host || self.cluster.is_short_of_bandwidth()
+    /// Returns a plan with the routes that it would get, and the modelled time of its first exchange in its best topology.
+    fn completed(&self, plan: &AggregationPlan, stats: &SampleStats, splits: f64) -> (AggregationPlan, f64) {
+        let mut plan = AggregationPlan { budget: TaskBudget::from_bytes(self.task_memory), ..plan.clone() };
+        let map = Phase { load: Load::default(), tasks: (splits as u32).max(self.cluster.slots) };
+        let flows = Strategy::choose(stats, &mut plan, map.tasks).flows;
+        let seconds =
+            shape::exchanges(&flows[..1], self.cluster, map, self.overrides)[0].seconds(self.cluster);
+        (plan, seconds)
     }
 
     /// Starts a large sample of the `table` that the aggregation reads, if the shuffle may turn out compact.

@@ -16,6 +16,8 @@ const MIN_SORTED_BLOCK_ROWS: f64 = 1200.0;
 const COMPACT_BUCKET_ROWS: f64 = 12_000.0;
 /// What a block of columns saves, against a row of bits.
 const COLUMNS_SAVING_BYTES: f64 = 1.3;
+/// What it saves besides for a row whose value is already in the block, if that value has the least width.
+const REPEAT_SAVING_BYTES: f64 = 2.5;
 
 /// The encoding of one DISTINCT column's rows, with or without the measures, and their resulting size.
 #[derive(Clone)]
@@ -98,17 +100,17 @@ impl RowEncoding {
         let [bare_rows, full_rows] = [&bare, &full].map(|form| form.iter().map(|it| it.rows).sum::<usize>());
         let [bare, full] = [bare, full].map(|mut form| {
             form.retain(|batch| batch.rows > 0);
-            Self::of(physical, grouping, column, &form).in_words()
+            Self::of(physical, grouping, column, &form).in_words(0.0)
         });
         RowForms { bare, full, bare_share: bare_rows as f64 / (bare_rows + full_rows).max(1) as f64 }
     }
 
-    /// The sizes that its rows have in a compact shuffle.
-    pub fn in_words(self) -> Self {
+    /// The sizes that its rows have in a compact shuffle, if this share of them repeats a value of its block.
+    pub fn in_words(self, repeats: f64) -> Self {
         let Some(bytes) = self.preset.as_ref().and_then(PresetFields::word_row_bytes) else { return self };
         Self {
             row_bytes: bytes as f64,
-            stored_bytes: (self.stored_bytes - COLUMNS_SAVING_BYTES).max(1.0),
+            stored_bytes: (self.stored_bytes - COLUMNS_SAVING_BYTES - repeats * REPEAT_SAVING_BYTES).max(1.0),
             ..self
         }
     }

@@ -18,6 +18,13 @@ const ENCODE_RECORD_S: f64 = 20e-9;
 const DECODE_RECORD_S: f64 = 15e-9;
 /// The time that encoding or decoding adds for each byte of a record.
 const RECORD_BYTE_S: f64 = 1e-9;
+/// What a compact shuffle adds to the time of each row: to add its measures at the map, and to sort and pack it for a run.
+const MEASURE_ROW_S: f64 = 6e-9;
+const PACK_ROW_S: f64 = 12e-9;
+/// The time for a merge to unpack such a row. A reducer saves about as much as that takes, by only counting.
+const UNPACK_ROW_S: f64 = 10e-9;
+/// What each of its blocks costs at both ends together, however few rows it has.
+const PACK_BLOCK_S: f64 = 5e-6;
 /// The time to add a record to its group.
 const AGGREGATE_S: f64 = 20e-9;
 /// The time to encode, write and replicate one byte of the result.
@@ -123,6 +130,18 @@ impl Load {
 
     pub fn decode(records: f64, bytes: f64) -> Self {
         Self::cpu(records * DECODE_RECORD_S + bytes * RECORD_BYTE_S)
+    }
+
+    pub fn add_common_measures(rows: f64) -> Self {
+        Self::cpu(rows * MEASURE_ROW_S)
+    }
+
+    pub fn pack(rows: f64, blocks: f64) -> Self {
+        Self::cpu(rows * PACK_ROW_S + blocks * PACK_BLOCK_S)
+    }
+
+    pub fn unpack(rows: f64) -> Self {
+        Self::cpu(rows * UNPACK_ROW_S)
     }
 
     pub fn aggregate(records: f64) -> Self {

@@ -145,14 +145,8 @@ impl StagedJob {
             _ => None,
         });
         let growth = if self.draft.stages[stage].sink == StageSink::Files { FILE_SPLIT_GROWTH } else { 1 };
-        let bytes: ByteCount = own.clone().map(DraftScan::size).sum();
-        let reads_objects = own.clone().any(|scan| scan.table.files.has_objects());
-        let read_bytes: f64 = own.clone().map(|scan| scan.estimate.column_bytes).sum();
-        let rows: f64 = own.map(|scan| scan.estimate.rows).sum();
-        let usual = self.cluster.split_size(ByteCount(bytes.0 * growth), rows * growth as f64, task_memory);
-        let usual = self.cluster.split_size_for_columns(usual, bytes, read_bytes, rows);
-        let usual = if reads_objects { usual.max(self.cluster.min_object_split_size(bytes)) } else { usual };
-        let size = |scan: &DraftScan| overrides.split_size.unwrap_or(usual.max(scan.estimate.min_split_size));
+        let usual = self.cluster.usual_split_size(own, growth, task_memory);
+        let size = |scan: &DraftScan| scan.split_size(usual, overrides);
         for branch in branches {
             if let Source::Table(number) = branch.source
                 && !keeps_order[number]
@@ -270,7 +264,7 @@ impl StagedJob {
             feared_groups: 0.0,
             max_ranges: exchange.max_partitions,
             is_final,
-            has_sorted_rows: false,
+            is_compact: false,
             producer: stage_budget(budget, if scans { scan } else { SourceKind::Rows }, SinkKind::Rows),
             merger: budget.merge_to_order(),
             reducer: stage_budget(budget, SourceKind::Rows, sink),
@@ -401,6 +395,10 @@ impl JobShape<'_> {
 impl DraftScan {
     pub fn size(&self) -> ByteCount {
         ByteCount((self.table.size().0 as f64 * self.scale).round() as u64)
+    }
+
+    pub fn split_size(&self, usual: ByteCount, overrides: PlanOverrides) -> ByteCount {
+        overrides.split_size.unwrap_or(usual.max(self.estimate.min_split_size))
     }
 }
 

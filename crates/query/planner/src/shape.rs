@@ -165,7 +165,7 @@ pub struct PlannedExchange<'a> {
 }
 
 impl PlannedExchange<'_> {
-    fn seconds(&self, cluster: ClusterModel) -> f64 {
+    pub fn seconds(&self, cluster: ClusterModel) -> f64 {
         self.producer.seconds(cluster) + self.reducer.seconds(cluster) + self.overhead_s
     }
 }
@@ -293,7 +293,14 @@ impl<'a> ExchangePlanner<'a> {
 
     /// The producer's load, with that of combining its records and writing them as `input`.
     fn produce(self, input: RunEstimate) -> Load {
-        self.producer.load + Load::aggregate(self.flow.combinable_records()) + self.write(input)
+        let measures = Load::add_common_measures(self.flow.compact_rows().fold(0.0, f64::max));
+        self.producer.load + measures + Load::aggregate(self.flow.combinable_records()) + self.write(input)
+    }
+
+    /// The load of packing the rows of a compact shuffle into runs of this many buckets. Each form has its own blocks.
+    fn pack(self, runs: RunEstimate, buckets: f64) -> Load {
+        let forms = if self.flow.is_compact { 1 + self.flow.compact_rows().count() } else { 0 };
+        Load::pack(self.flow.compact_rows().sum(), forms as f64 * runs.spills() * buckets)
     }
 
     fn write(self, runs: RunEstimate) -> Load {
@@ -364,7 +371,9 @@ impl<'a> ExchangePlanner<'a> {
             let tasks = rows * waves * f64::from(parts);
             level_bytes.push(runs.bytes);
             load = load
+                + self.pack(runs, ways.into())
                 + self.read(runs, ways.into())
+                + Load::unpack(flow.compact_rows().sum())
                 + cluster.fetch(runs.stored_bytes, tasks * f64::from(fan_in));
             runs = self.merged(runs, rows * waves, parts);
             load = load + self.write(runs);
@@ -375,6 +384,7 @@ impl<'a> ExchangePlanner<'a> {
         let ways = f64::from(ranges / parts);
         let (buckets_per_range, is_one_pass) = self.buckets_for(runs, ranges, parts);
         let buckets = f64::from(buckets_per_range);
+        load = load + self.pack(runs, ways * buckets);
         level_bytes.push(runs.bytes);
         let listed_sources = f64::from(ranges) * sources;
         let reduce = self.read(runs, ways * buckets)
@@ -432,19 +442,32 @@ impl<'a> ExchangePlanner<'a> {
         let finer = parts * Exchange::BUCKETS_PER_UNEQUAL_PART;
         let ranges = wanted_ranges.next_multiple_of(if wanted_ranges >= finer { finer } else { parts });
         let (buckets_per_range, is_one_pass) = self.buckets_for(merged, ranges, parts);
-        // A reducer cuts a sorted block into its partitions with a few copies. Sub-buckets would only make the blocks short.
-        let presorts = is_one_pass && !flow.has_sorted_rows;
+        // A reducer cuts a compact block, which is sorted, into partitions with a few copies. Sub-buckets would only shorten it.
+        let presorts = is_one_pass && !flow.is_compact;
         let sub_buckets = if presorts { self.sub_buckets_for(ranges * buckets_per_range, parts) } else { 1 };
 
-        // Merged runs are written and read by one worker.
-        let merged = RunEstimate { stored_bytes: merged.bytes, ..merged };
+        let exchange = Exchange {
+            name: flow.kind.name().into(),
+            ranges,
+            merges: vec![level],
+            is_reduce_side_merge: true,
+            is_splittable: flow.kind.is_splittable(),
+            waves: None,
+        };
+
+        // Merged runs are written and read by one worker, so only the rows of a compact shuffle are packed.
+        let merged =
+            if flow.is_compact { merged } else { RunEstimate { stored_bytes: merged.bytes, ..merged } };
         let requests = batches * workers * f64::from(fan_in);
-        let load = self.produce(input)
-            + self.read(input, workers)
-            + cluster.fetch(input.stored_bytes, requests)
-            + self.write(merged);
-        let producer = Phase { load, tasks: pieces };
         let buckets_per_part = f64::from(ranges / parts * buckets_per_range);
+        let load = self.produce(input)
+            + self.pack(input, exchange.level_buckets(0).into())
+            + self.read(input, workers)
+            + Load::unpack(flow.compact_rows().sum())
+            + cluster.fetch(input.stored_bytes, requests)
+            + self.write(merged)
+            + self.pack(merged, buckets_per_part);
+        let producer = Phase { load, tasks: pieces };
         let load = self.read(merged, buckets_per_part) + self.reduce(merged, is_one_pass);
         let reducer = Phase { load, tasks: ranges };
         let even_s = producer.seconds(cluster) + reducer.seconds(cluster);
@@ -454,14 +477,7 @@ impl<'a> ExchangePlanner<'a> {
         PlannedExchange {
             flow,
             topology: Topology::ReduceSideMerge,
-            exchange: Exchange {
-                name: flow.kind.name().into(),
-                ranges,
-                merges: vec![level],
-                is_reduce_side_merge: true,
-                is_splittable: flow.kind.is_splittable(),
-                waves: None,
-            },
+            exchange,
             spec: ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets },
             is_one_pass,
             disk_read_size: self.disk_read_size(merged, buckets_per_part),

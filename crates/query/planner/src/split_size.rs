@@ -3,6 +3,7 @@
 use tidewater_types::ByteCount;
 
 use crate::cost::ClusterModel;
+use crate::cut::DraftScan;
 use crate::overrides::PlanOverrides;
 
 /// Each slot gets many tasks, so that fast workers can take more of them, and so that many workers share the
@@ -14,6 +15,22 @@ pub const MIN_TASK_BYTES: u64 = 8 << 20;
 const MIN_TASK_ROWS: f64 = 1e6;
 
 impl ClusterModel {
+    /// The size of the splits of all the scans of one stage, whose tasks should be `growth` times as large as others.
+    pub fn usual_split_size<'a>(
+        self,
+        scans: impl Iterator<Item = &'a DraftScan> + Clone,
+        growth: u64,
+        task_memory: ByteCount,
+    ) -> ByteCount {
+        let bytes: ByteCount = scans.clone().map(DraftScan::size).sum();
+        let reads_objects = scans.clone().any(|scan| scan.table.files.has_objects());
+        let read_bytes: f64 = scans.clone().map(|scan| scan.estimate.column_bytes).sum();
+        let rows: f64 = scans.map(|scan| scan.estimate.rows).sum();
+        let usual = self.split_size(ByteCount(bytes.0 * growth), rows * growth as f64, task_memory);
+        let usual = self.split_size_for_columns(usual, bytes, read_bytes, rows);
+        if reads_objects { usual.max(self.min_object_split_size(bytes)) } else { usual }
+    }
+
     pub fn split_size(self, input: ByteCount, rows: f64, task_memory: ByteCount) -> ByteCount {
         const MAX_SPLITS_PER_SLOT: u64 = 400;
         let per_slot = input.0 / u64::from(self.slots);
@@ -25,7 +42,7 @@ impl ClusterModel {
 
     /// Enlarges the `usual` splits of a scan that reads only `read_bytes` of its input. Short tasks combine few rows, and spend
     /// much of their time starting.
-    pub fn split_size_for_columns(
+    fn split_size_for_columns(
         self,
         usual: ByteCount,
         input: ByteCount,
@@ -41,7 +58,7 @@ impl ClusterModel {
     }
 
     /// A task that its slot did not know of in advance waits for S3 twice, which takes as long as mapping 40 MB.
-    pub fn min_object_split_size(self, input: ByteCount) -> ByteCount {
+    fn min_object_split_size(self, input: ByteCount) -> ByteCount {
         const MIN_SPLITS_PER_SLOT: u64 = 4;
         ByteCount((input.0 / u64::from(self.slots) / MIN_SPLITS_PER_SLOT).min(128 << 20))
     }

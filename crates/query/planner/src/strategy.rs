@@ -40,8 +40,8 @@ pub struct ExchangeFlow {
     pub max_ranges: u32,
     /// Whether its reduce tasks write the result, or sort it.
     pub is_final: bool,
-    /// Whether its rows are sorted by hash within each block, as those of a compact shuffle are.
-    pub has_sorted_rows: bool,
+    /// Whether it carries the rows of a compact shuffle.
+    pub is_compact: bool,
     /// The budgets of the tasks that write the exchange, merge it and reduce it.
     pub producer: OperatorBudgets,
     pub merger: OperatorBudgets,
@@ -92,6 +92,11 @@ impl ExchangeFlow {
     /// How many records the producers add to their combiners.
     pub fn combinable_records(&self) -> f64 {
         self.parts.iter().filter(|part| part.key_stats.is_some()).map(|part| part.records).sum()
+    }
+
+    /// The number of rows of each column that is routed by value, if the shuffle is compact.
+    pub fn compact_rows(&self) -> impl Iterator<Item = f64> {
+        self.parts.iter().filter(|part| self.is_compact && part.key_stats.is_none()).map(|part| part.records)
     }
 
     /// The size of the runs that reach the exchange, over their packed size.
@@ -270,7 +275,7 @@ fn flows(
             feared_groups: 0.0,
             max_ranges,
             is_final: physical.is_last && kind != ExchangeKind::Distinct,
-            has_sorted_rows: physical.has_word_rows() && kind == ExchangeKind::Distinct,
+            is_compact: physical.has_word_rows() && kind == ExchangeKind::Distinct,
             producer: std::mem::replace(&mut producer, reducer),
             merger,
             reducer,
