@@ -25,7 +25,6 @@ mod run;
 mod saved;
 mod slice;
 mod trailer;
-mod write_behind;
 mod writer;
 
 pub use block::{BlockChecker, BlockReader, ChecksumSeed};

@@ -10,14 +10,13 @@ use tidewater_record::{
     BATCH_ROWS, BlockCodec, BucketBuffer, Buckets, ColumnarBatch, HashPartitioner, RecordKindId, RowBlock,
     all_rows_where,
 };
-use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, PageBuffer, Slab, align_down, align_up};
+use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, PageBuffer, align_down, align_up};
 use tidewater_types::{Pass, TaskError};
 
 use crate::block::{CHECKSUM_BYTES, ChecksumSeed, HEADER_BYTES};
 use crate::builder::{RunBuilder, SpillSink, SpillSummary};
 use crate::memory::RunMemory;
 use crate::run::Run;
-use crate::write_behind::WriteBehind;
 
 /// A block is closed at this size, so that it stays in the processor's cache and a reader needs little room.
 const BLOCK_BYTES: usize = 64 << 10;
@@ -51,7 +50,7 @@ struct SpillOutput<S> {
     sink: S,
     path: PathBuf,
     /// The file is created at the first spill that does not fit in memory.
-    file: Option<Arc<DirectFile>>,
+    file: Option<DirectFile>,
     file_bytes: u64,
 }
 
@@ -69,7 +68,6 @@ struct SpillStaging<'s, S> {
     reported_ends: usize,
     output: &'s mut SpillOutput<S>,
     is_in_memory: bool,
-    behind: Option<WriteBehind>,
 }
 
 impl<S: SpillSink> RunWriter<S> {
@@ -184,16 +182,7 @@ impl<S: SpillSink> RunWriter<S> {
             (WRITE_BYTES + BLOCK_BYTES).saturating_sub(largest_extent).clamp(BLOCK_BYTES, WRITE_BYTES);
         // The last block before a write starts under `write_bytes`, and ends with an extent of any size.
         let room = max_bytes.min(write_bytes + WORD_BLOCK_BYTES + largest_extent + index_bytes);
-        let overrun = WORD_BLOCK_BYTES + largest_extent + index_bytes;
-        let writes_behind = !is_in_memory && max_bytes > HUGE_PAGE && overrun <= HUGE_PAGE / 8 && std::env::var("TW_SYNC").is_err();
-        let (bytes, write_bytes, behind) = if writes_behind {
-            let slab = Slab::new(HUGE_PAGE);
-            let [first, second] = [(); 2].map(|()| slab.allocate(HUGE_PAGE / 2).expect("two halves"));
-            let behind = self.output.file().and_then(|file| WriteBehind::start(file.clone(), second));
-            (first, HUGE_PAGE / 2 - overrun, Some(behind.map_err(|error| self.output.unwritable(error))?))
-        } else {
-            (PageBuffer::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room }), write_bytes, None)
-        };
+        let bytes = PageBuffer::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
         let output = &mut self.output;
         let mut staging = SpillStaging {
             checksum_seed: self.checksum_seed,
@@ -205,7 +194,6 @@ impl<S: SpillSink> RunWriter<S> {
             reported_ends: 0,
             output,
             is_in_memory,
-            behind,
         };
 
         for bucket in buckets {
@@ -242,23 +230,14 @@ impl RunWriter<RunBuilder> {
 }
 
 impl<S> SpillOutput<S> {
-    fn file(&mut self) -> io::Result<&Arc<DirectFile>> {
-        let file = match self.file.take() {
-            Some(file) => file,
-            None => DirectFile::create(&self.path)?.into(),
-        };
-        Ok(self.file.insert(file))
-    }
-
     fn append_to_file(&mut self, pages: &[u8]) -> io::Result<()> {
-        let offset = self.file_bytes;
-        self.file()?.write_temporary(offset, pages)?;
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(DirectFile::create(&self.path)?),
+        };
+        file.write_temporary(self.file_bytes, pages)?;
         self.file_bytes += pages.len() as u64;
         Ok(())
-    }
-
-    fn unwritable(&self, error: io::Error) -> TaskError {
-        TaskError::Local(format!("could not write {}: {error}", self.path.display()))
     }
 }
 
@@ -322,34 +301,22 @@ impl<S: SpillSink> SpillStaging<'_, S> {
         self.add(&self.checksum_seed.checksum(&self.bytes[start..self.filled]));
         let end = align_up(self.filled as u64) as usize;
         self.bytes[self.filled..end].fill(0);
-        self.write(end)?;
-        if let Some(behind) = &mut self.behind {
-            behind.wait().map_err(|error| self.output.unwritable(error))?;
-        }
-        Ok(self.bucket_ends)
+        self.write(end).map(|()| self.bucket_ends)
     }
 
     /// Sends the first `bytes`, which must be whole pages, to the sink or the file.
     fn write(&mut self, bytes: usize) -> Result<(), TaskError> {
         debug_assert!(bytes.is_multiple_of(ALIGN));
-        let (pages, rest) = (&self.bytes[..bytes], bytes.min(self.filled)..self.filled);
-        if let Some(behind) = &mut self.behind {
-            let mut next = behind.wait().map_err(|error| self.output.unwritable(error))?;
-            next[..rest.len()].copy_from_slice(&self.bytes[rest.clone()]);
-            behind.write(self.output.file_bytes, std::mem::replace(&mut self.bytes, next), bytes);
-            self.output.file_bytes += bytes as u64;
-            self.filled = rest.len();
-            self.written += bytes as u64;
-            return Ok(());
-        }
+        let pages = &self.bytes[..bytes];
         if self.is_in_memory {
             let appended =
                 self.bucket_ends.partition_point(|&end| u64::from(end) <= self.written + bytes as u64);
             self.output.sink.append(pages, &self.bucket_ends[self.reported_ends..appended])?;
             self.reported_ends = appended;
         } else if let Err(error) = self.output.append_to_file(pages) {
-            return Err(self.output.unwritable(error));
+            return Err(TaskError::Local(format!("could not write {}: {error}", self.output.path.display())));
         }
+        let rest = bytes.min(self.filled)..self.filled;
         self.bytes.copy_within(rest.clone(), 0);
         self.filled = rest.len();
         self.written += bytes as u64;
