@@ -231,20 +231,24 @@ impl RunEstimate {
 
 impl<'a> ExchangePlanner<'a> {
     fn choose(self, overrides: PlanOverrides) -> PlannedExchange<'a> {
+        let fan_in = |levels| overrides.fan_in.unwrap_or(self.cluster.fan_in_for(levels));
         let build = |topology| match topology {
             Topology::ReduceSideMerge => self.reduce_side_merge(),
-            Topology::Direct => self.levels(topology, self.cluster.workers),
-            _ => {
-                self.levels(topology, overrides.fan_in.unwrap_or(self.cluster.fan_in_for(topology.levels())))
-            }
+            Topology::Direct => self.levels(topology, self.cluster.workers, false),
+            Topology::Levels(levels) => self.levels(topology, fan_in(levels), false),
         };
         let candidates: Vec<_> = self.candidates(overrides).into_iter().map(build).collect();
         let seconds = |planned: &PlannedExchange| planned.seconds(self.cluster);
         let considered = candidates.iter().map(|planned| (planned.topology, seconds(planned))).collect();
         let best = candidates.into_iter().min_by(|a, b| seconds(a).total_cmp(&seconds(b)));
+        let mut best = best.expect("there is always a candidate");
+        // The model counts the cost of more waves and not their gain, so they are added once the topology is chosen.
+        if let (Topology::Levels(levels), ExchangeKind::Group) = (best.topology, self.flow.kind) {
+            best = self.levels(best.topology, fan_in(levels), true);
+        }
         let is_overridden =
             overrides.levels.is_some() || overrides.fan_in.is_some() || overrides.merge_on_reducers.is_some();
-        PlannedExchange { considered, is_overridden, ..best.expect("there is always a candidate") }
+        PlannedExchange { considered, is_overridden, ..best }
     }
 
     fn candidates(self, overrides: PlanOverrides) -> Vec<Topology> {
@@ -336,7 +340,7 @@ impl<'a> ExchangePlanner<'a> {
     }
 
     /// Plans a direct exchange, a grid or a tree.
-    fn levels(self, topology: Topology, fan_in: u32) -> PlannedExchange<'a> {
+    fn levels(self, topology: Topology, fan_in: u32, shortens_tail: bool) -> PlannedExchange<'a> {
         let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
         let levels = topology.levels();
         let workers = f64::from(cluster.workers);
@@ -360,8 +364,12 @@ impl<'a> ExchangePlanner<'a> {
             parts *= ways;
             row_length = (row_length * f64::from(fan_in)).min(workers);
             let rows = workers / row_length;
-            let waves = (runs.bytes / (rows * f64::from(parts) * MERGE_BYTES))
-                .clamp(1.0, SPLITS_PER_SLOT as f64 * slots / workers);
+            let most_waves = SPLITS_PER_SLOT as f64 * slots / workers;
+            let waves = (runs.bytes / (rows * f64::from(parts) * MERGE_BYTES)).clamp(1.0, most_waves);
+            let waves = match shortens_tail && merges.is_empty() {
+                true => self.waves_for_short_tail(runs, rows, parts, fan_in).clamp(waves, most_waves),
+                false => waves,
+            };
             let waves = (waves / cluster.merge_scale).max(1.0).round();
             merges.push(MergeLevel {
                 parts,
@@ -380,7 +388,7 @@ impl<'a> ExchangePlanner<'a> {
             stored_bytes += runs.stored_bytes;
         }
 
-        let ranges = self.ranges_of_full_buckets(wanted_ranges, runs).next_multiple_of(parts);
+        let ranges = self.ranges_in_parts(self.ranges_of_full_buckets(wanted_ranges, runs), parts);
         let ways = f64::from(ranges / parts);
         let (buckets_per_range, is_one_pass) = self.buckets_for(runs, ranges, parts);
         let buckets = f64::from(buckets_per_range);
@@ -416,6 +424,25 @@ impl<'a> ExchangePlanner<'a> {
             considered,
             is_overridden: false,
         }
+    }
+
+    /// A grid's merges run beside their producers, but the job then waits for each row's last. More waves shorten that one, and
+    /// cost requests and combining. A wave has at least one run of each of the row's slots.
+    fn waves_for_short_tail(self, runs: RunEstimate, rows: f64, parts: u32, fan_in: u32) -> f64 {
+        let cost = |&waves: &u32| {
+            let waves = f64::from(waves);
+            let bytes = runs.bytes / waves + self.merged(runs, rows * waves, parts).bytes;
+            bytes / (rows * f64::from(parts)) + waves * f64::from(fan_in) * REQUEST_COST_BYTES
+        };
+        let most = (self.producer.tasks / self.cluster.slots).min(SPLITS_PER_SLOT as u32);
+        (1..=most).min_by(|a, b| cost(a).total_cmp(&cost(b))).map_or(1.0, f64::from)
+    }
+
+    /// Rounds to a multiple of `parts`: down, if a few more ranges would take the slots one more round.
+    fn ranges_in_parts(self, ranges: u32, parts: u32) -> u32 {
+        let (fewer, more) = (ranges / parts * parts, ranges.next_multiple_of(parts));
+        let adds_round = more.div_ceil(self.cluster.slots) > ranges.div_ceil(self.cluster.slots);
+        if adds_round && fewer >= ranges - ranges / 8 { fewer } else { more }
     }
 
     /// Each worker owns one part. The sources are divided into sets, and each merge task fetches one wave

@@ -22,23 +22,9 @@ fn cluster_of(workers: u32, cores: u32, memory: ByteCount, io_limits: IoLimits) 
     }
 }
 
-/// The first exchange's topology.
-fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits: IoLimits) -> Topology {
-    first_exchange(workers, cores, memory, rows_each, io_limits).0
-}
-
-/// Its topology and its number of ranges.
-fn first_exchange(
-    workers: u32,
-    cores: u32,
-    memory: ByteCount,
-    rows_each: f64,
-    io_limits: IoLimits,
-) -> (Topology, u32) {
-    let plan = WorkerBudget::new(memory, cores);
-    let share = |percent| plan.task.as_usize() * percent / 100;
-    let rows = rows_each * f64::from(workers);
-    let flows = [ExchangeFlow {
+fn rows_of_rollup(rows: f64, task: ByteCount) -> ExchangeFlow {
+    let share = |percent| task.as_usize() * percent / 100;
+    ExchangeFlow {
         kind: ExchangeKind::Distinct,
         parts: vec![RecordFlow {
             records: rows,
@@ -53,7 +39,25 @@ fn first_exchange(
         producer: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
         merger: OperatorBudgets { buffer: share(62), ..OperatorBudgets::default() },
         reducer: OperatorBudgets { rows: share(35), table: share(5), ..OperatorBudgets::default() },
-    }];
+    }
+}
+
+/// The first exchange's topology.
+fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits: IoLimits) -> Topology {
+    first_exchange(workers, cores, memory, rows_each, io_limits).0
+}
+
+/// Its topology and its number of ranges.
+fn first_exchange(
+    workers: u32,
+    cores: u32,
+    memory: ByteCount,
+    rows_each: f64,
+    io_limits: IoLimits,
+) -> (Topology, u32) {
+    let plan = WorkerBudget::new(memory, cores);
+    let rows = rows_each * f64::from(workers);
+    let flows = [rows_of_rollup(rows, plan.task)];
     let cluster = cluster_of(workers, cores, memory, io_limits);
     let bytes = ByteCount((rows * 28.0) as u64);
     let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
@@ -86,6 +90,14 @@ fn large_clusters_merge_on_the_reducers() {
         assert_eq!(with_workers(52), Topology::Direct, "{link_mb} MB/s");
         assert_eq!(with_workers(399), Topology::ReduceSideMerge, "{link_mb} MB/s");
     }
+}
+
+#[test]
+fn the_ranges_of_a_grid_do_not_take_the_slots_a_second_round() {
+    let flow = &rows_of_rollup(1e9, ByteCount::mib(40));
+    let cluster = cluster_of(263, 1, ByteCount::mib(64), IoLimits::default());
+    let planner = ExchangePlanner { flow, cluster, producer: Phase { load: Load::default(), tasks: 1000 } };
+    assert_eq!([263, 526, 230, 7].map(|ranges| planner.ranges_in_parts(ranges, 20)), [260, 520, 240, 20]);
 }
 
 #[test]
