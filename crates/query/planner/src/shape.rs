@@ -40,6 +40,9 @@ const MIN_BUFFER_BYTES_PER_BUCKET: f64 = 256.0;
 const GROUPS_PER_TASK: f64 = 100_000.0;
 /// A request costs about as much as fetching and reducing this many bytes.
 const REQUEST_COST_BYTES: f64 = (150 << 10) as f64;
+/// A task that counts distinct values sets up its cache of groups, and sends all of them on. That costs about as much as this
+/// many bytes. It matters only after a reduce-side merge, since other tasks pay more for their requests.
+const DISTINCT_TASK_COST_BYTES: f64 = (16 << 20) as f64;
 /// A merge task of a grid reads about this much.
 const MERGE_BYTES: f64 = (80 << 20) as f64;
 /// Reads smaller than this make the disk slower than one more pass over the data would.
@@ -55,7 +58,7 @@ const TABLE_FILL: f64 = 0.4;
 const FILLS_PER_PASS: f64 = 16.0;
 
 /// A reduce-side merge fetches from each source in waves. More waves start the network sooner, as long as
-/// each transfer is at least this large before compression.
+/// each transfer is at least this large.
 const MIN_WAVE_TRANSFER_BYTES: f64 = (700 << 10) as f64;
 const MAX_WAVES: f64 = 6.0;
 /// The tasks of a reduce-side merge fill their buffers about this many times. Short tasks are redone quickly, and
@@ -351,7 +354,7 @@ impl<'a> ExchangePlanner<'a> {
             _ => flow.bytes(workers / f64::from(fan_in), f64::INFINITY).min(runs.bytes),
         };
         let sources = (workers / f64::from(fan_in).powi(levels as i32 - 1)).clamp(1.0, pieces.into());
-        let wanted_ranges = self.ranges_for(min_bytes, sources);
+        let wanted_ranges = self.ranges_for(min_bytes, sources * REQUEST_COST_BYTES);
 
         let mut merges = Vec::new();
         let mut level_bytes = Vec::new();
@@ -453,7 +456,9 @@ impl<'a> ExchangePlanner<'a> {
         let workers = f64::from(cluster.workers);
         let slots = f64::from(cluster.slots);
         let input = self.input();
-        let waves = (input.bytes / workers / workers / MIN_WAVE_TRANSFER_BYTES).clamp(1.0, MAX_WAVES).floor();
+        // The rows of a compact shuffle are padded in memory.
+        let sent_bytes = if flow.is_compact { input.stored_bytes } else { input.bytes };
+        let waves = (sent_bytes / workers / workers / MIN_WAVE_TRANSFER_BYTES).clamp(1.0, MAX_WAVES).floor();
         let wanted_batches =
             input.bytes / workers / (flow.merger.buffer as f64 * BUFFERS_PER_MERGE * cluster.merge_scale);
         let batches = wanted_batches.max(slots / workers).max(waves);
@@ -464,10 +469,16 @@ impl<'a> ExchangePlanner<'a> {
         let level = MergeLevel { parts, fan_in, batch_pieces: (f64::from(pieces) / batches).ceil() as u32 };
 
         let merged = self.merged(input, batches, parts);
-        let wanted_ranges = self.ranges_for(merged.bytes, 1.0);
+        let wanted_ranges = self.ranges_for(merged.bytes, REQUEST_COST_BYTES);
         // With enough ranges, the leader can size each part by its owner's speed.
         let finer = parts * Exchange::BUCKETS_PER_UNEQUAL_PART;
-        let ranges = wanted_ranges.next_multiple_of(if wanted_ranges >= finer { finer } else { parts });
+        let ranges = match (wanted_ranges >= finer, flow.kind) {
+            (false, _) => wanted_ranges.next_multiple_of(parts),
+            (true, ExchangeKind::Distinct) => {
+                self.ranges_for(merged.bytes, DISTINCT_TASK_COST_BYTES).next_multiple_of(finer)
+            }
+            (true, _) => wanted_ranges.next_multiple_of(finer),
+        };
         let (buckets_per_range, is_one_pass) = self.buckets_for(merged, ranges, parts);
         // A reducer cuts a compact block, which is sorted, into partitions with a few copies. Sub-buckets would only shorten it.
         let presorts = is_one_pass && !flow.is_compact;
@@ -605,23 +616,23 @@ impl<'a> ExchangePlanner<'a> {
     }
 
     /// No pass can divide a range, so one range with its task's spills and output must fit one worker's disk.
-    fn ranges_for(self, bytes: f64, sources: f64) -> u32 {
+    fn ranges_for(self, bytes: f64, task_cost_bytes: f64) -> u32 {
         const RANGES_PER_DISK: f64 = 4.0;
         const MIN_RANGE_BYTES: f64 = (2 << 20) as f64;
         if let Some(largest) = self.cluster.max_range_from_store(bytes) {
             let for_store = ((bytes / largest) as u32).min(self.flow.max_ranges);
-            return self.fastest_ranges_for(bytes, sources).max(for_store);
+            return self.fastest_ranges_for(bytes, task_cost_bytes).max(for_store);
         }
         let largest = self.cluster.free_disk.map_or(f64::MAX, |free| free.0 as f64 / RANGES_PER_DISK);
         let for_disk = (bytes / largest.max(MIN_RANGE_BYTES)) as u32;
         // Even that many passes could not fit more ranges of this size.
         let most = Exchange::MAX_PASSES * self.cluster.workers * RANGES_PER_DISK as u32;
         let for_size = ((bytes / MAX_RANGE_BYTES) as u32).min(MAX_RANGES_FOR_SIZE);
-        self.fastest_ranges_for(bytes, sources)
+        self.fastest_ranges_for(bytes, task_cost_bytes)
             .max(for_disk.min(most).max(for_size).min(self.flow.max_ranges))
     }
 
-    fn fastest_ranges_for(self, bytes: f64, sources: f64) -> u32 {
+    fn fastest_ranges_for(self, bytes: f64, task_cost_bytes: f64) -> u32 {
         let Self { flow, cluster, .. } = self;
         // Small tasks make small runs, whose blocks are small whatever the memory.
         let smallest = (MIN_TASK_BYTES as f64).min(flow.reducer.table.max(flow.reducer.rows) as f64);
@@ -636,8 +647,8 @@ impl<'a> ExchangePlanner<'a> {
             true => (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT),
             false => RANGES_PER_SLOT,
         };
-        // One more range for each slot costs a request to every source, and shortens the stage's last task.
-        let affordable = (bytes / slots / (sources * REQUEST_COST_BYTES)).sqrt().max(1.0);
+        // One more range for each slot costs one more task, with a request to every source, and shortens the stage's last task.
+        let affordable = (bytes / slots / task_cost_bytes).sqrt().max(1.0);
         let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).min(affordable).round().min(max);
         ((per_slot * slots) as u32).min(flow.max_ranges)
     }

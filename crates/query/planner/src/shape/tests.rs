@@ -93,6 +93,12 @@ fn large_clusters_merge_on_the_reducers() {
 }
 
 #[test]
+fn an_owner_counts_its_part_in_a_few_long_tasks() {
+    let exchange = first_exchange(799, 1, ByteCount::mib(64), 40e6, IoLimits::default());
+    assert_eq!(exchange, (Topology::ReduceSideMerge, 799 * 8));
+}
+
+#[test]
 fn the_ranges_of_a_grid_do_not_take_the_slots_a_second_round() {
     let flow = &rows_of_rollup(1e9, ByteCount::mib(40));
     let cluster = cluster_of(263, 1, ByteCount::mib(64), IoLimits::default());
