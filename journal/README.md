@@ -42,6 +42,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Lessons from a hundred machines](many-machines.md) | The number of requests matters as much as the number of bytes, so use a direct exchange for as long as possible, and recompute lost runs. **Partly superseded** by [reduce-side-merge.md](reduce-side-merge.md) | `40d117b` |
 | [The compact shuffle](compact-shuffle.md) | The map adds the measures of common groups, and their rows travel bare. Today's rows with a second preset, in place of a new block format | |
 | [Its second design](compact-columns.md) | Rows of whole words in buffers, and sorted columns in runs. A third to a half fewer bytes than the plain route, for 1.0 to 1.1 of its processor time | |
+| [The encoding and the topology](encoding-and-topology.md) | One model chooses both. A cheaper compact merge still loses on small workers. Fewer distinct tasks, and a grid in waves. Writing behind failed | |
 | [The reduce-side merge](reduce-side-merge.md) | Each worker fetches its part in waves during the map stage, and reduces it from its own disk | `28959b0` |
 | [Smaller parts for slower workers](unequal-parts.md) | Size the parts of a reduce-side merge by each owner's speed, and steal no work afterwards | `498cda3` |
 | [The first run format](run-format.md) | Rows were bit-packed in hash buckets. **Superseded** by [row-format.md](row-format.md) | `5b20dbf` |

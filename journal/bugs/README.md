@@ -1271,3 +1271,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3033 | [The name of NULL's folder was taken for a value](3033-name-of-nulls-folder.md) |
 |  | [An alias hid a column that only unsampled files have](alias-hid-an-unsampled-column.md) |
 | 1922 | [Merges of a compact shuffle ran out of memory](compact-merges-out-of-memory.md) |
+| 2005 | [The default plan of 800 small workers merged a compact shuffle](compact-shuffle-merged-by-default.md) |

@@ -641,5 +641,28 @@ def the_merges_of_a_compact_shuffle_fit_in_their_memory(folder):
             expect(count == 0, f"expected no task to run out of memory, as with a plain shuffle, but {count} did")
 
 
+@case
+def the_default_plan_of_800_small_workers_merges_no_compact_shuffle(folder):
+    """Hundreds of small workers get no compact shuffle with merges, unless a slow link or disk is stated.
+
+    Bug: 2005
+    Class: PROMISE
+    Promise: 33.10
+    Trigger: The rollup of 200 to 300 GB on 800 workers of 64 MiB, with no option. That is plain use.
+    Symptom: EXPLAIN showed a compact shuffle and a stage `distinct merge 1`, which is slower than a plain one.
+    """
+    ok(tidewater("scans", "write", folder / "scans", "--rows=12000000", "--rows-per-file=500000"))
+    sql = "EXPLAIN " + ok(tidewater("scans", "sql")).stdout
+
+    def merges_compact_rows(size):
+        flags = f"--table=scans={folder / 'scans'}", "--workers=800", "--memory=64MiB", "--cores=1", f"--input-size={size}"
+        plan = ok(tidewater("run", sql, *flags)).stdout
+        return "The shuffle is compact" in plan and "Stage distinct merge" in plan
+
+    assert not merges_compact_rows("1100GB"), "the control"
+    sizes = [size for size in ["100GB", "200GB", "300GB", "500GB"] if merges_compact_rows(size)]
+    expect(not sizes, f"the default plan merges a compact shuffle for {', '.join(sizes)}")
+
+
 if __name__ == "__main__":
     main()

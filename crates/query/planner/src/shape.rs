@@ -337,7 +337,8 @@ impl<'a> ExchangePlanner<'a> {
 
     /// The work of reduce tasks on the records that they have read. Buckets that do not fit are spilled again.
     fn reduce(self, runs: RunEstimate, is_one_pass: bool) -> Load {
-        let bytes = runs.stored_bytes;
+        // A task does not pack what it spills for itself.
+        let bytes = if self.flow.is_compact { runs.bytes } else { runs.stored_bytes };
         let second_pass = Load::disk_write(bytes) + Load::disk_read(bytes, 0.0);
         Load::aggregate(runs.records) + if is_one_pass { Load::default() } else { second_pass }
     }
@@ -493,9 +494,9 @@ impl<'a> ExchangePlanner<'a> {
             waves: None,
         };
 
-        // Merged runs are written and read by one worker, so only the rows of a compact shuffle are packed.
-        let merged =
-            if flow.is_compact { merged } else { RunEstimate { stored_bytes: merged.bytes, ..merged } };
+        // Merged runs are written and read by one worker. Those of a compact shuffle are smaller on its disk than this, but both
+        // tasks move their rows as whole words.
+        let merged = RunEstimate { stored_bytes: merged.bytes, ..merged };
         let requests = batches * workers * f64::from(fan_in);
         let buckets_per_part = f64::from(ranges / parts * buckets_per_range);
         let load = self.produce(input)

@@ -233,6 +233,21 @@ fn a_shuffle_that_is_merged_is_compact_only_on_slow_links() {
 }
 
 #[test]
+fn the_keys_of_a_full_night_give_large_workers_a_direct_exchange_and_small_ones_plain_merges() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("scans").display().to_string();
+    tidewater(&["scans", "write", &path, "--rows", "38400000000", "--shards", "4800"]).succeeded();
+    let plan = |cores, memory, input| {
+        let cluster = ["--workers", "800", "--cores", cores, "--memory", memory, "--input-size", input];
+        explain_as_json(&format!("scans={path}"), &cluster)["plan"].as_str().unwrap().to_owned()
+    };
+    let large = plan("4", "16GB", "40TB");
+    assert!(!large.contains("Stage distinct merge"), "{large}");
+    let small = plan("1", "64MiB", "1100GB");
+    assert!(small.contains("Stage distinct merge") && !small.contains("The shuffle is compact"), "{small}");
+}
+
+#[test]
 fn small_files_with_the_same_holders_share_a_task_of_a_logged_job() {
     let cluster = Cluster::start(4);
     let files = ["--rows", "200000", "--rows-per-file", "1000", "--replicas", "2"];
