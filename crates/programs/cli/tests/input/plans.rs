@@ -271,7 +271,7 @@ fn a_compact_shuffle_does_not_send_pairs_that_are_larger_than_the_rows() {
         "EXPLAIN SELECT depot, sum(weight_g), sum(charge), min(scanned_at), count(DISTINCT shipment_id),
         count(DISTINCT route_id) FROM scans GROUP BY depot";
     let cluster = ["--workers", "16", "--cores", "4", "--memory", "1800MiB", "--input-size", "4GB"];
-    let words = ["run", sql, "--table", &format!("scans={path}")];
+    let words = ["run", sql, "--table", &format!("scans={path}"), "--compress", "true"];
     let plan = tidewater(&[&words[..], &cluster].concat()).succeeded().stdout.clone();
     assert!(plan.contains("The shuffle is compact"), "{plan}");
     assert!(plan.contains("DISTINCT route_id is routed by value"), "{plan}");
