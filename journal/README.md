@@ -186,7 +186,8 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Where the time goes on the scale model](scale-model-on-16.md) | It is within 1.15 of what its disks need. Short last splits gained nothing that could be measured, and were removed | |
 | [Where the time goes on 800 workers](where-the-time-goes.md) | 62 s against a limit of 18, mostly in the merge and behind slow machines. A merged shuffle stays plain, and a job runs the splits that were planned | `30cd7ae8` |
 | [Workers over their cap after a restart of 800 members](memory-on-800-workers.md) | Shrink the queues of a follower, and trim the heap before a task | |
-| [Owners that fall behind](owners-that-fall-behind.md) | An owner that advances at under 0.4 of the median loses its part, and the others merge it again | |
+| [Owners that fall behind](owners-that-fall-behind.md) | An owner that advances at under 0.4 of the median loses its part, and the others merge it again. **Superseded** by [late-owners.md](late-owners.md) | |
+| [Late owners](late-owners.md) | Idle workers redo the parts of the owners that are projected to end last, and late owners leave other work to them | `ee89ec16` |
 | [One worker state](worker-states.md) | There are five ordered states and one rule of preemption, and jobs take turns | `84c3d19` |
 | [Distinguishing a fault from overload](overload.md) | Ping a silent peer, and probe a suspect together with two healthy workers | `761a0d8` |
 | [Slow machines](slow-machines.md) | Compare work per busy second, exclude the outlier, and probe it until it recovers. **Partly superseded** by [overload.md](overload.md) | `c6f5016` |

@@ -1,5 +1,7 @@
 # Owners that fall behind
 
+**Superseded** by [late-owners.md](late-owners.md).
+
 **The problem.** A clean night on 800 workers [took 58 and 77 s](losses-on-47-machines.md#800-workers), where `120d17b` had taken 40.7, and the nights with losses each left the cluster
 idle for about 20 s. We had each machine's processor and disk counters for the first three nights, and the workers' logs. We had no job reports, and no counters for the clean nights.
 

@@ -599,3 +599,13 @@ and the fault tests of the command. No seed, limit, wait or workload was loosene
 | `storage/spark_dialect.rs`, and the tests of attempts under a restarted leader | They only add cases | Stricter |
 
 Still weaker than in 0.3.1: a race decides which of two ways [one test](#a-job-that-fails-in-either-of-two-ways) checks. Its old assertion cannot return, since one way now succeeds.
+
+## Late owners
+
+Clean nights now [repeat some merges on purpose](late-owners.md), so three tests of the timing model asserted what is no longer meant. Their author changed them, and **nobody else has read the changes yet.**
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_bad_night_with_a_reduce_side_merge_keeps_its_limits` | A clean night may repeat the merges of the owners that it relieved, who must be at most a tenth. The limits on time, skew and input read again are the same | Weaker in that one count |
+| `slow_owners_of_a_reduce_side_merge_get_smaller_parts` | Sized parts must save 5% in place of 7%, since relief helps equal parts too. Under 5% of the rows may be sent twice, in place of none | Weaker |
+| `owners_that_slow_down_after_the_map_lose_their_parts` | The limit is 1.2 times a clean night in place of 1.3, and owners at 0.6 must be relieved too. "No healthy owner" became a test of its own, which allows 4 of 200 equal ones | Stricter in time, weaker in that count |

@@ -121,9 +121,17 @@ impl DiskSpace {
 
     /// Whether the job can afford more runs than it needs, to end sooner.
     pub fn has_spare(&self, graph: &TaskGraph) -> bool {
+        graph.stages().iter().all(|stage| stage.pass.is_none()) && self.left_at(TARGET_FILL, graph) >= 0.0
+    }
+
+    /// Returns how many bytes of runs the job could make twice without filling its space.
+    pub fn room_for_repeats(&self, graph: &TaskGraph) -> f64 {
+        self.left_at(MAX_FILL, graph)
+    }
+
+    fn left_at(&self, fill: f64, graph: &TaskGraph) -> f64 {
         let projected = || graph.stages().iter().map(|stage| stage.projected_run_bytes()).sum::<f64>();
-        graph.stages().iter().all(|stage| stage.pass.is_none())
-            && self.offered.is_none_or(|offered| projected() <= TARGET_FILL * self.trust * offered.0 as f64)
+        self.offered.map_or(f64::INFINITY, |offered| fill * self.trust * offered.0 as f64 - projected())
     }
 
     pub fn disk_filled(&mut self, task: TaskId, worker: WorkerIdx) {

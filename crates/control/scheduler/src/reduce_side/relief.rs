@@ -37,7 +37,8 @@ impl Relief {
         &self.relieved
     }
 
-    pub fn review(&mut self, execution: &mut Execution, now: Duration) {
+    /// The former owners keep their merged runs, so the repeated ones must fit in `room` bytes.
+    pub fn review(&mut self, execution: &mut Execution, room: f64, now: Duration) {
         if !execution.has_started || now < self.next_review {
             return;
         }
@@ -54,7 +55,7 @@ impl Relief {
             {
                 outlook.spared().filter(|_| is_moving).for_each(|worker| _ = spared.insert(worker.into()));
                 outlook.final_paces().for_each(|(worker, pace)| execution.record_pace_as_owner(worker, pace));
-                for (part, owner) in late_parts(execution, stage, &outlook) {
+                for (part, owner) in late_parts(execution, stage, &outlook, room) {
                     self.relieved.push(owner);
                     execution.disown(stage, part, now);
                     merge_again(execution, stage, part, owner, now);
@@ -66,10 +67,12 @@ impl Relief {
 }
 
 /// Returns the parts that the helpers would finish before their owners, as far as there are idle slots to begin with.
-fn late_parts(execution: &Execution, stage: usize, outlook: &Outlook) -> Vec<(u32, WorkerIdx)> {
+fn late_parts(execution: &Execution, stage: usize, outlook: &Outlook, room: f64) -> Vec<(u32, WorkerIdx)> {
     let row = &execution.graph[stage].groups[0];
     let disowned = (0..row.owners().len()).filter(|&part| row.is_disowned(part)).count();
-    let allowed = (row.owners().len() / OWNERS_PER_RELIEVED).saturating_sub(disowned);
+    let part_bytes = execution.graph[stage].projected_run_bytes() / row.owners().len() as f64;
+    let most = (row.owners().len() / OWNERS_PER_RELIEVED).min((room / part_bytes.max(1.0)) as usize);
+    let allowed = most.saturating_sub(disowned);
     let ownerless = outlook.parts.iter().filter(|part| part.owner.is_none());
     let mut waiting_merges: u32 = ownerless.clone().map(|part| part.unstarted_merges).sum();
     let mut work_s: f64 = ownerless.map(|part| part.merges_left_s + part.remote_ranges_s()).sum();

@@ -47,7 +47,7 @@ const REVIEWS: [fn(&mut JobScheduler, Duration); 10] = [
     |it, now| it.restorer.start_fetches(&mut it.execution, &mut it.result, now),
     |it, now| redirects::update_all(&mut it.execution, now),
     |it, now| preemption::preempt_waiting_readers(&mut it.execution, now),
-    |it, now| it.relief.review(&mut it.execution, now),
+    JobScheduler::review_owners,
     JobScheduler::review_idle_workers,
     |it, now| it.metrics.update_progress(&it.job, &it.execution, now),
 ];
@@ -402,6 +402,11 @@ impl JobScheduler {
         self.assign_retries(now);
         let has_spare_disk = self.space.has_spare(&self.execution.graph);
         batching::close_idle_batches(&mut self.execution, has_spare_disk, now);
+    }
+
+    fn review_owners(&mut self, now: Duration) {
+        let room = self.space.room_for_repeats(&self.execution.graph);
+        self.relief.review(&mut self.execution, room, now);
     }
 
     fn review_idle_workers(&mut self, now: Duration) {
