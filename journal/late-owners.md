@@ -68,4 +68,5 @@ The largest late gain repeats no work. The group exchange's merges are 4 s of ea
 - The last stage waits for every row's last merge, and a machine that slows down after its part has ended is raced only after three times the usual time and a second.
 - Relief needs 32 owners, and is off while an exchange runs in passes.
 - A new leader forgets which parts were taken, and must time the owners afresh.
+- Nested passes are chaotic. Of 800 simulated graphs with too little disk, 12 now take over twice as long and 12 under half, with a geometric mean of 0.99. One went from 110 to 786 s, which was not traced.
 - The gaps between attempts were not examined.
