@@ -11,3 +11,6 @@ Bug 3063, found by an independent model tester of lake tables.
 **Test.** `restore_to_a_time_keeps_what_was_altered_before_it` in `tools/reproductions/lake_restores.py`.
 
 **Cost.** That refusal. `SELECT … TIMESTAMP AS OF` still shows the columns of the snapshot, as Spark does.
+
+**A bug of the first fix (3103),** which a tester of it found. The catalog stamps a file some milliseconds after its snapshot, so every time that DESCRIBE HISTORY shows was refused. RESTORE now takes the nearest file in which that snapshot is current.
+The test is `restore_takes_each_time_of_an_iceberg_tables_history`.

@@ -210,7 +210,7 @@ os.execv("{options.binary}", ["tidewater", *sys.argv[1:]])
 def dbt_compares_new_rows_in_the_tables_types(folder):
     """A model that now gives the number 7 does not match the key '007', and a snapshot sees a change from '01' to 1.
 
-    Bug: 3035
+    Bug: 3035, 3100
     """
     with projects(folder, "cluster", "delta") as places:
         for project in places:
@@ -224,6 +224,7 @@ def dbt_compares_new_rows_in_the_tables_types(folder):
         project.rows(f"CREATE TABLE tidewater.public.night LOCATION '{folder}/night.csv'")
         project.build({"m": incremental("SELECT * FROM tidewater.public.night", "unique_key='id'")})
         project.build({"m": incremental("SELECT * FROM tidewater.public.night", "unique_key='depot'")}, failing=["m"])
+        project.build({"m": incremental("SELECT *, 1 AS more FROM tidewater.public.night", f"unique_key='depot', {APPEND}")}, failing=["m"])
         project.expect_rows("SELECT id, depot FROM m", "007,a", "7,2", "12,1.10")
 
 

@@ -347,6 +347,25 @@ def dbts_hours_from_a_date_reach_the_end_that_is_given(folder):
         project.expect_rows("SELECT count(*) FROM autumn UNION ALL SELECT count(*) FROM spring", "25", "23")
 
 
+@in_both_dialects
+@case
+def dbts_date_macros_take_offsets_and_the_dates_of_a_csv_file(folder):
+    """A string with an offset is the instant that it names, and a file's dates may have any notation.
+
+    Bug: 3102, 3104
+    """
+    text = "'2027-02-01 02:00:00+00:00'"
+    spans = (f"""{{{{ dbt.datediff("{text}", "TIMESTAMP {text}", '{unit}') }}}} AS {unit}s""" for unit in ("day", "week", "month"))
+    sums = """{{ dbt.dateadd('day', 1, 'd') }} AS a, {{ dbt.dateadd('day', 1, "'2023-10-01'") }} AS b, {{ dbt.dateadd('day', 1, 't') }} AS c"""
+    sums += """, {{ dbt.dateadd('day', 1, "'2023-10-05 00:00:00+00:00'") }} AS e"""
+    (folder / "days.csv").write_text("id,d,t\n1,10/01/2023,2023-10-01T04:00:00Z\n2,10/31/2023,2023-10-01T04:00:00+02:00\n")
+    with projects(folder, "cluster", profile=", time_zone: America/Asuncion") as [project]:
+        rows(project.cluster, f"CREATE TABLE days LOCATION '{folder}/days.csv'")
+        project.build({"m": f"{{{{ config(materialized='table') }}}} SELECT {', '.join(spans)}, {sums} FROM tidewater.public.days WHERE id = 1"})
+        # Midnight is 03:00 in UTC.
+        project.expect_rows("SELECT days, weeks, months, day(a), hour(a), day(b), hour(b), hour(c), hour(e) FROM m", "0,0,0,2,3,2,3,4,0")
+
+
 @case
 def dbt_retry_does_not_repeat_the_first_write_of_a_table_that_reads_itself(folder):
     """The first run's SQL cannot name the table, but that of its retry does.

@@ -68,6 +68,22 @@ def restore_to_a_time_keeps_what_was_altered_before_it(folder):
 
 
 @case
+def restore_takes_each_time_of_an_iceberg_tables_history(folder):
+    """The catalog stamps a metadata file a little after its snapshot.
+
+    Bug: 3103
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake = Lake(url, "db")
+        lake.run("CREATE TABLE t AS SELECT 1 AS n; ALTER TABLE t ADD COLUMN z INT; INSERT INTO t VALUES (2, 2); INSERT INTO t VALUES (3, 3)")
+        wanted = [["1"], ["1,"], ["1,", "2,2"], ["1,", "2,2", "3,3"]]
+        for entry, rows in reversed(list(zip(catalog.load_table("db.t").history(), wanted, strict=True))):
+            then = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC) + datetime.timedelta(milliseconds=entry.timestamp_ms)
+            done = lake.attempt(f"RESTORE t TIMESTAMP AS OF '{then}'")
+            expect(done.returncode == 0 and lake.rows("SELECT * FROM t") == rows, f"RESTORE to {rows} gave {said(done)}")
+
+
+@case
 def files_of_a_retyped_partition_column_are_not_misread(folder):
     """RESTORE is refused beside a branch of the replacement. After another engine's rollback, the column is refused until a RESTORE.
 

@@ -73,20 +73,40 @@ impl PastDefinition {
         allowed: &AllowedPaths,
     ) -> Result<Option<Self>, Failure> {
         let is_fixed = table.schemas_iter().len() == 1 && table.partition_specs_iter().len() == 1;
-        // Writers' clocks may differ, so the file must agree with the log of snapshots.
-        let of_file =
-            |it: &TableMetadata| (it.current_snapshot_id() == Some(snapshot_id)).then(|| Self::of(it));
-        let found = if is_fixed && table.sort_orders_iter().len() == 1 {
-            Some(Self::of(table))
-        } else if table.last_updated_ms() <= time_ms {
-            of_file(table)
-        } else {
-            match log_back_to(table, time_ms, allowed)?.iter().rfind(|it| it.timestamp_ms <= time_ms) {
-                Some(logged) => read_if_kept(allowed, &logged.metadata_file)?.as_ref().and_then(of_file),
-                None => None,
-            }
-        };
+        if is_fixed && table.sort_orders_iter().len() == 1 {
+            return Ok(Some(Self::of(table)));
+        }
+        let found = Self::in_file_at(table, time_ms, snapshot_id, allowed)?;
         Ok(found.or_else(|| is_fixed.then(|| Self { order: None, ..Self::of(table) })))
+    }
+
+    /// A snapshot has its writer's time, and the file that adds it may have the catalog's. So this takes the file nearest to that time
+    /// in which the snapshot is current.
+    fn in_file_at(
+        table: &TableMetadata,
+        time_ms: i64,
+        snapshot_id: i64,
+        allowed: &AllowedPaths,
+    ) -> Result<Option<Self>, Failure> {
+        let log = log_back_to(table, time_ms, allowed)?;
+        let read = |at: usize| match log.get(at) {
+            Some(logged) => read_if_kept(allowed, &logged.metadata_file),
+            None => Ok(Some(table.clone())),
+        };
+        let times = log.iter().map(|it| it.timestamp_ms).chain([table.last_updated_ms()]);
+        let start = times.take_while(|it| *it <= time_ms).count().saturating_sub(1);
+        let Some(file) = read(start)? else { return Ok(None) };
+        let positions = match file.history().last().is_some_and(|it| it.timestamp_ms > time_ms) {
+            true => Vec::from_iter((0..=start).rev()),
+            false => Vec::from_iter(start..=log.len()),
+        };
+        for at in positions {
+            match read(at)? {
+                Some(file) if file.current_snapshot_id() != Some(snapshot_id) => {}
+                file => return Ok(file.as_ref().map(Self::of)),
+            }
+        }
+        Ok(None)
     }
 
     fn at_commit(

@@ -17,14 +17,15 @@
   {% endif %}
 {% endmacro %}
 
-{# Numbers the days, weeks, months, quarters or years. Spark's `date_trunc` gives an instant, which is 01:00 if the clocks skip midnight. #}
+{# Numbers the days, weeks, months, quarters or years. Spark's `date_trunc` gives an instant, which is 01:00 if the clocks skip midnight.
+   The sum applies a string's offset, which a cast to DATE ignores. #}
 {% macro tidewater_period_number(time, unit) %}
   {% set number = {'day': 'unix_date({0})', 'week': 'floor((unix_date({0}) + 3) / 7)', 'month': 'year({0}) * 12 + month({0})',
                    'quarter': 'year({0}) * 4 + quarter({0})', 'year': 'year({0})'}.get(unit) %}
   {% if not number %}
     {% do exceptions.raise_compiler_error("datediff has no unit " ~ unit) %}
   {% endif %}
-  ({{ number.format('CAST(' ~ time ~ ' AS DATE)') }})
+  ({{ number.format('CAST(timestampadd(MICROSECOND, 0, ' ~ time ~ ') AS DATE)') }})
 {% endmacro %}
 
 {% macro tidewater_is_date(time) %} length(CAST({{ time }} AS STRING)) = 10 {% endmacro %}
@@ -33,8 +34,10 @@
 {% macro tidewater__dateadd(datepart, interval, from_date_or_timestamp) %}
   {% set sum = dbt.default__dateadd(datepart, interval, from_date_or_timestamp) %}
   {% if (datepart | trim(" '") | lower).rstrip('s') in ['day', 'week', 'month', 'quarter', 'year'] %}
-    {% set local_sum = dbt.default__dateadd(datepart, interval, 'CAST(' ~ from_date_or_timestamp ~ ' AS TIMESTAMP_NTZ)') %}
-    if({{ tidewater_is_date(from_date_or_timestamp) }}, CAST({{ local_sum }} AS DATE), {{ sum }})
+    {% set local, day = 'TRY_CAST(' ~ from_date_or_timestamp ~ ' AS TIMESTAMP_NTZ)', 'CAST(' ~ from_date_or_timestamp ~ ' AS DATE)' %}
+    {% set start = dbt.default__dateadd('second', 0, from_date_or_timestamp) %}
+    if(hour({{ start }}) <> 0 AND {{ start }} = {{ day }} AND {{ local }} = {{ day }},
+       CAST({{ dbt.default__dateadd(datepart, interval, local) }} AS DATE), {{ sum }})
   {% else %}
     {{ sum }}
   {% endif %}
