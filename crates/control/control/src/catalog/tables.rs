@@ -164,10 +164,14 @@ impl TableVersion {
     }
 
     pub fn manifest(&self) -> TableManifest {
+        self.manifest_of(self.files.iter())
+    }
+
+    pub fn manifest_of<'a>(&self, files: impl Iterator<Item = &'a TableFile>) -> TableManifest {
         TableManifest {
             // A clone could keep a whole snapshot in memory after the log has replaced it.
             schema: Bytes::copy_from_slice(&self.schema),
-            files: self.files.iter().map(TableFile::stored).collect(),
+            files: files.map(TableFile::stored).collect(),
         }
     }
 }

@@ -1,9 +1,9 @@
 //! How the leader serves each client request.
 //!
 //! A leader may have been deposed without knowing it. So it replies at once only with facts that cannot
-//! change (the end of a job) or that carry no guarantee (progress, and which workers are up). A change is
-//! answered when its log entry is applied. Every other reply, including every refusal, waits until a majority
-//! has confirmed the leader's term, which makes reads linearizable.
+//! change (the end of a job, or the files of a table's state) or that carry no guarantee (progress, and which
+//! workers are up). A change is answered when its log entry is applied. Every other reply, including every
+//! refusal, waits until a majority has confirmed the leader's term, which makes reads linearizable.
 
 use bytes::Bytes;
 use tidewater_consensus::ReadId;
@@ -154,7 +154,13 @@ impl RequestHandler<'_> {
             {
                 RequestAction::Reply(ClientReply::UnloggedResult(manifest))
             }
-            ClientRequest::Open { what, reader } => RequestAction::IfCurrent(self.open(cx, what, *reader)?),
+            ClientRequest::Open { what, reader } => match (what, self.open(cx, what, *reader)?) {
+                // The files of a state never change, and its lease is no surer than a renewal, which is not confirmed either.
+                (ReadTarget::State(state), reply) if matches!(&reply, ClientReply::Opened { manifest, .. } if manifest.files.len() == state.files as usize) => {
+                    RequestAction::Reply(reply)
+                }
+                (_, reply) => RequestAction::IfCurrent(reply),
+            },
             &ClientRequest::Renew { version, reader } => match self.leases.hold(cx, version, reader)? {
                 true => RequestAction::Reply(ClientReply::Done),
                 false => RequestAction::IfCurrent(ClientReply::NotFound),
@@ -435,10 +441,10 @@ impl RequestHandler<'_> {
         if !self.leases.hold(cx, version, reader)? {
             return Ok(ClientReply::NotFound);
         }
-        let mut manifest = table.manifest();
-        if let Some(count) = own_files {
-            manifest.files = tables.files_of(version).iter().take(count).map(|file| file.stored()).collect();
-        }
+        let mut manifest = match own_files {
+            Some(count) => table.manifest_of(tables.files_of(version).into_iter().take(count)),
+            None => table.manifest(),
+        };
         for file in &mut manifest.files {
             file.holders.sort_by_key(|&holder| !self.sessions.has_replica(holder, file.id));
         }
