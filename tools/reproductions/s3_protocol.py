@@ -8,12 +8,14 @@ import http.server
 import json
 import os
 import re
+import signal
+import subprocess
 import threading
 import time
 import urllib.parse
 
 from fixtures.services import free_port, s3, said
-from harness import case, expect, main, ok, open_bug, sh, tidewater
+from harness import case, expect, main, ok, open_bug, options, sh, tidewater
 
 ONE_WORKER = ("--workers", 1, "--cores", 1, "--memory", "256MiB")
 KEYS = {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_EC2_METADATA_DISABLED": "true"}
@@ -348,6 +350,36 @@ def a_bucket_is_not_taken_for_one_whose_name_begins_with_it(folder):
     finally:
         sh("umount /etc/hosts")
     expect(got == ["2027"] or got[:6] == "exit 2", f"expected the year 2027 or a refusal, got {got}")
+
+
+@case
+def an_export_whose_folder_is_removed_meanwhile_leaves_no_part_readable(folder):
+    """The folder is removed while the client completes its uploads. A paused client stops, and one that was not marks what it has added.
+
+    Bug: 3034
+    """
+    with s3(folder) as proxy:
+        for name, pause in ("paused", 2), ("running", 0):
+            completions, lock = [], threading.Lock()
+
+            def remove(method, path, _):
+                if method == "POST" and "uploadId=" in path and ".parquet" in path:
+                    with lock:
+                        completions.append(path)
+                        if len(completions) == 80:
+                            client.send_signal(signal.SIGSTOP)
+                            time.sleep(pause)
+                            for file in [it for it in (folder / "s3/lake" / name).rglob("*") if it.is_file()]:
+                                file.unlink(missing_ok=True)
+                            client.send_signal(signal.SIGCONT)
+
+            proxy.before = remove
+            words = "run", "SELECT range AS n, range AS depot FROM range(400)", "--output", f"s3://lake/{name}", "--partition-by", "depot"
+            with subprocess.Popen([options.binary, *words], stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as client:
+                code = client.wait()
+            read = tidewater("run", f"SELECT count(*) FROM 's3://lake/{name}'")
+            expect(code == 4 and "not whole" in read.stderr, f"{name}: exit code {code}, and a query gave {read.stdout}{read.stderr}")
+            expect(not pause or len(completions) < 400, "the client has completed all its uploads after its pause")
 
 
 if __name__ == "__main__":

@@ -10,11 +10,14 @@
 //!
 //! A file's name determines its rows, so every step is idempotent. An owner that was killed at any point starts again
 //! from the first step. The attempts of a request may have different results, so a [`Fence`] guards their last two steps.
+//!
+//! An operator may remove the folder at any moment. Its owner then stops, and marks any file that it has added since as unfinished.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
 use tidewater_export::{DirectOutput, StagedData, StagedFile};
@@ -27,6 +30,8 @@ use super::permit::Permit;
 use crate::{Error, Result};
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
+/// No upload is completed on an older proof that the folder is still its owner's, such as one from before a pause.
+const MAX_CLAIM_AGE: Duration = Duration::from_secs(1);
 /// The name of an upload that is never completed. No export ends it as an earlier owner's.
 const PROBE_NAME: &str = "_PROBE";
 /// Allows plain exports to a store that does not list uploads, such as `s3s-fs`. It is off because a killed export can
@@ -193,7 +198,26 @@ impl S3Folder {
         self.abort(files);
         // The attempt that has overtaken this one may have finished the folder.
         let is_finished = || self.folder.join(SUCCESS_MARKER).head().is_ok() && self.check_claim().is_ok();
-        if fence.is_some() && is_finished() { Ok(()) } else { outcome }
+        if fence.is_some() && is_finished() { Ok(()) } else { self.mark_leftovers(&wanted).and(outcome) }
+    }
+
+    /// Fails if the folder has been removed, and some of these files have appeared there since. Readers would take them for the whole
+    /// output, so they get a `_STARTED` that no export owns. Deleting them could hit those of a later export with the same rows.
+    fn mark_leftovers(&self, own: &BTreeSet<String>) -> Result<()> {
+        let is_unmarked =
+            |paths: BTreeSet<String>| !paths.contains(STARTED_MARKER) && !paths.is_disjoint(own);
+        if !self.may_be_reused || !self.list().is_ok_and(is_unmarked) {
+            return Ok(());
+        }
+        let owner = format!("{}, which went on after a removal\n", self.owner.name);
+        let unmarked = self.folder.join(STARTED_MARKER).create(&owner).err();
+        Err(Error::OutputUnknown(format!(
+            "{} was removed while it was being written, and has some of the files again: remove it once more{}",
+            self.folder,
+            unmarked
+                .map(|error| format!(". Until then, readers can take them for all ({error})"))
+                .unwrap_or_default()
+        )))
     }
 
     /// Leaves exactly the wanted files in the folder, unless it returns that another attempt has finished it.
@@ -203,6 +227,7 @@ impl S3Folder {
         wanted: &BTreeSet<String>,
         fence: Option<&Fence>,
     ) -> Result<bool> {
+        let claim_checked = Mutex::new(Instant::now());
         let mut existing = self.list_claimed()?;
         if let Some(fence) = fence.filter(|_| !existing.contains(SUCCESS_MARKER)) {
             let upload = |file: &StagedFile| Ok((upload_of(file)?.0.clone(), file.path.clone()));
@@ -216,7 +241,10 @@ impl S3Folder {
         }
         let stale = self.stale_files(&existing, wanted)?;
         for_each_concurrently(&stale, |path| Ok(self.folder.join_path(path)?.delete()?))?;
-        for_each_concurrently(files, |file| self.end_upload(file, !existing.contains(&file.path)))?;
+        for_each_concurrently(files, |file| {
+            self.check_claim_if_due(&mut claim_checked.lock())?;
+            self.end_upload(file, !existing.contains(&file.path))
+        })?;
 
         let mut published = self.list_claimed()?;
         if published.contains(SUCCESS_MARKER) {
@@ -298,6 +326,14 @@ impl S3Folder {
     fn list_claimed(&self) -> Result<BTreeSet<String>> {
         let paths = self.list()?;
         self.check_claim().map(|()| paths)
+    }
+
+    fn check_claim_if_due(&self, checked: &mut Instant) -> Result<()> {
+        if checked.elapsed() > MAX_CLAIM_AGE {
+            self.check_claim()?;
+            *checked = Instant::now();
+        }
+        Ok(())
     }
 
     fn check_claim(&self) -> Result<()> {
