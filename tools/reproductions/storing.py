@@ -186,15 +186,15 @@ def an_added_timestamp_column_is_like_a_declared_one(folder):
 def a_table_keeps_its_replicas_through_every_statement(folder):
     """Each statement that alters, extends or rewrites a table confirms its files on as many workers as the table was saved with.
 
-    Bug: 2202, 2294
+    Bug: 2202, 2294, 3065
     """
     statements = ["COMMENT ON TABLE t IS 'totals'", "ALTER TABLE t ADD COLUMN m INT", "ALTER TABLE t SET TBLPROPERTIES ('a' = 'b')",
                   "INSERT INTO t (n) VALUES (2)", "UPDATE t SET n = 3", "OPTIMIZE t",
                   "TRUNCATE t; COMMENT ON TABLE t IS 'empty'; INSERT INTO t (n) VALUES (4)"]
     with local_cluster(folder, workers=4) as cluster:
-        for replicas, count in (4, len(statements)), (2, 3):
+        for replicas in 4, 2:
             ok(run(cluster, "SELECT 1 AS n", "--save", "t", "--replicas", replicas))
-            for sql in statements[:count]:
+            for sql in statements:
                 ok(run(cluster, sql))
                 found = json.loads(ok(tidewater("table", "list", "--json", *cluster)).stdout)[0]["copies"]
                 expect(found == replicas, f"{sql} left {found} of {replicas} replicas")

@@ -327,11 +327,10 @@ impl CheckedQuery {
         if let (SaveMode::Replace, Some(read)) = (destination.mode, read) {
             destination.mode = SaveMode::ReplaceUnchanged(read.state());
         }
-        // Only a new table takes its replicas from the options. Rows are never confirmed on fewer than their table has.
-        if let Some(own) = read.filter(|_| self.is_restated_alteration()).and_then(|it| it.wanted_replicas) {
-            destination.replicas = own;
-        } else if let Some(own) = self.changed_snapshot().and_then(|it| it.wanted_replicas) {
-            destination.replicas = destination.replicas.max(own);
+        // Only a new table takes its replicas from the options. An early release allowed one, but new rows get two.
+        let kept = read.filter(|_| self.is_restated_alteration()).or(self.changed_snapshot());
+        if let Some(own) = kept.and_then(|it| it.wanted_replicas) {
+            destination.replicas = own.max(2);
         }
         destination
     }
