@@ -10,11 +10,13 @@ to any other partition, put the old job's rows over the correction, and the clea
 **Fix.** The record has a digest for each partition, and whoever resumes it swaps nothing if a partition that is still due has changed. The request's retry exits with 4, also
 without a cluster. A new request may replace all the remaining partitions, or the operator removes the record.
 
-**What remains.** A record of 0.4.0 has no digests, so a writer finishes it as before. Without a cluster, a retry writes a partition again that had been swapped and has lost its new
-files since: that may be a correction, but it looks like the damage that the retry is there to repair.
+**What remains.** A record of 0.4.0 has no digests, so a writer finishes it as before.
 
 **Test.** `no_write_finishes_a_replacement_over_a_correction_by_hand` in `tools/reproductions/overwrites.py`.
 
 **Cost.** One more empty folder in the record for each partition. Copying a half-replaced folder, or `touch` of a large old file, now makes it need a new request id.
 
-What is left has an expected failure in `tools/reproductions/retry_limits.py`.
+**The rest, fixed later.** Without a cluster, a retry wrote a partition again that had been swapped and had lost its new files since. We had thought that this looks like lost staged
+files, which the retry is there to repair. It does not: then the partition still has its old files, and the record has their digest. A partition that was absent has the same digest
+again once it is deleted, so it also counts as changed if its staged folder alone has gone. The retry exits with 4, as it does with a cluster.
+`a_retry_without_a_cluster_spares_the_correction_of_a_swapped_partition` in `tools/reproductions/late_deliveries.py` shows all three.

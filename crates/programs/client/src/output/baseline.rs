@@ -17,7 +17,7 @@ use tidewater_types::{Cause, Failure};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::partition_key::PartitionKey;
-use super::past_partitions::{self, PastPartitions};
+use super::past_partitions::{PastPartitions, Tally};
 use super::receipts::{entries_of, if_found};
 
 /// A file of up to this size is known by its bytes. Reading all larger ones would cost more than most jobs.
@@ -45,23 +45,20 @@ pub(super) struct FolderState {
     /// Partitions whose keys differ only in so many low bits share a digest, so that the state has a bounded size.
     dropped_bits: u32,
     digests: BTreeMap<[u8; 4], [u8; 4]>,
-    /// Only a baseline has it, and only if there is room.
-    past: Option<PastPartitions>,
+    /// The partitions that had ever been added. Only a baseline has it.
+    added: Tally,
 }
 
 impl Baseline {
     /// This blocks.
     pub fn of_folder(folder: &Path) -> io::Result<Self> {
-        let past = if_found(PastPartitions::of(folder))?.flatten().unwrap_or_else(PastPartitions::none);
-        Ok(Self::Folder(FolderState { past: Some(past), ..FolderState::of(folder)? }))
+        let added = if_found(PastPartitions::of(folder))?.flatten().map(|it| it.added).unwrap_or_default();
+        Ok(Self::Folder(FolderState { added, ..FolderState::of(folder)? }))
     }
 
     /// Makes it take at most about this many bytes. A change to one partition may then look like a change to another.
     pub fn within(mut self, bytes: usize) -> Self {
         if let Self::Folder(state) = &mut self {
-            if state.digests.len() * PARTITION_BYTES + past_partitions::BYTES > bytes {
-                state.past = None;
-            }
             while state.digests.len() > bytes / PARTITION_BYTES {
                 state.drop_bits(state.dropped_bits + 1);
             }
@@ -82,7 +79,8 @@ impl FolderState {
     }
 
     fn walk(folder: &Path, stat: Stat) -> io::Result<Self> {
-        let mut state = Self { identity: None, dropped_bits: 0, digests: BTreeMap::new(), past: None };
+        let mut state =
+            Self { identity: None, dropped_bits: 0, digests: BTreeMap::new(), added: Tally::default() };
         let mut level = vec![PathBuf::new()];
         while !level.is_empty() {
             let found = parallel_map_with(
@@ -116,11 +114,20 @@ impl FolderState {
         partitions.find(|it| self.digest_of(it) != now.digest_of(it))
     }
 
-    /// Whether the folder, whose set is `now`, has first had this partition since. It may have been deleted again.
-    pub fn has_gained(&self, partition: &Path, now: &PastPartitions) -> bool {
-        !self.has(partition)
-            && now.may_have(partition)
-            && self.past.as_ref().is_some_and(|it| !it.may_have(partition))
+    /// Returns the first of these partitions that may have been added and deleted again, until the folder was as it is `now`.
+    pub fn find_come_and_gone<'a>(
+        &self,
+        now: &Self,
+        past: &PastPartitions,
+        mut partitions: impl Iterator<Item = &'a Path>,
+    ) -> Option<&'a Path> {
+        let keys = now.digests.keys().map(|&key| u32::from_be_bytes(key));
+        let new = keys.filter(|&key| !self.digests.contains_key(&self.shortened(key)));
+        // Either nothing has been added, or all that has is still there.
+        if [self.added, new.fold(self.added, Tally::with)].contains(&past.added) {
+            return None;
+        }
+        partitions.find(|it| !self.has(it) && past.may_have(it))
     }
 
     pub fn has(&self, partition: &Path) -> bool {

@@ -10,7 +10,7 @@
 //! The record has only empty folders, because Polars and DuckDB's globs take even a hidden file for Parquet. It says what
 //! each partition must hold, and not which steps have been taken, so finishing it twice is harmless. Whoever locks the
 //! table finishes it before doing anything else, and so does a query that finds it. Other programs take no lock, so nobody
-//! finishes it once one of them has changed a partition that is still to be swapped.
+//! finishes it once one of them has changed a partition that is still to be swapped, or has removed a new file.
 //!
 //! Each partition is swapped by one `renameat2(RENAME_EXCHANGE)`, so its path always leads to a whole version of it.
 
@@ -108,6 +108,13 @@ pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Re
             due.push(partition.clone());
         } else if !has_names(&intent.table.join(partition), files)? {
             left.partitions.push(partition.clone());
+            // Only a partition that has never been swapped, and still has its old files, may be written again.
+            let was_swapped = has_staging
+                && intent.staged().try_exists()?
+                && !intent.staged().join(partition).try_exists()?;
+            if was_swapped || !intent.has_old_files(partition)? {
+                left.changed = Some(partition.clone());
+            }
         }
     }
     for partition in &due {
@@ -233,7 +240,11 @@ impl Intent {
 
     /// This follows the commit, or the retry of an attempt that died before it would take them for another request's.
     fn remember_partitions(&self) -> io::Result<()> {
-        PastPartitions::extend(&self.table, self.partitions.keys().map(PathBuf::as_path))
+        let mut absent = Vec::new();
+        for partition in self.partitions.keys() {
+            absent.extend(visible_children(&self.table.join(partition))?.is_empty().then_some(&**partition));
+        }
+        PastPartitions::add(&self.table, absent.into_iter())
     }
 
     fn swap(&self, partition: &Path) -> io::Result<()> {

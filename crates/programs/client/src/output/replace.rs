@@ -23,8 +23,8 @@ use super::tasks::OutputLayout;
 use super::{access, checksums, enclosing};
 use crate::{Error, Result};
 
-/// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
-/// list it as empty.
+/// `--replace-partitions` deletes the old files this long after the swap, so that Polars fails if it had just opened an old folder.
+/// Other engines miss that partition anyway, and Tidewater lists it again. A statement does not wait: see `journal/cost-of-writes.md`.
 pub(super) const DELETION_DELAY: Duration = Duration::from_millis(250);
 
 /// A result whose files have been gathered in a staging folder.
@@ -133,7 +133,7 @@ impl Replacement<'_> {
             intent.partitions.insert(partition, files);
         }
         check_unchanged(self.table, self.owner, receipts, &changed)?;
-        PastPartitions::extend(self.table, existing.innermost()).map_err(failed)?;
+        PastPartitions::learn(self.table, existing.innermost()).map_err(failed)?;
         let targets = Vec::from_iter(intent.partitions.keys().map(|partition| self.table.join(partition)));
         partitions::check_not_table_format(targets.iter().map(PathBuf::as_path))?;
         Ok(intent)
@@ -180,8 +180,8 @@ pub(super) fn check_unchanged(
                 .map_err(failed)?
                 .flatten()
                 .filter(|_| !receipts.is_replacing(owner));
-            let gained = past.and_then(|past| partitions.clone().find(|it| first.has_gained(it, &past)));
-            first.find_change(now, partitions).or(gained).map(|it| baseline::changed(&table.join(it)))
+            let gone = past.and_then(|past| first.find_come_and_gone(&now, &past, partitions.clone()));
+            first.find_change(now, partitions).or(gone).map(|it| baseline::changed(&table.join(it)))
         }
         // Whatever format the request expected, it found nothing.
         Baseline::Delta(None) => {
