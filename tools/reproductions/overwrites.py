@@ -384,5 +384,21 @@ def an_overwrite_that_is_interrupted_at_any_step_leaves_the_old_files_or_the_new
                     break
 
 
+@case
+def overwrites_leave_only_one_receipt_beside_those_of_requests(folder):
+    """Each overwrite copies the folder's receipts."""
+    with spark(folder) as db:
+        table = create(db, "t")
+        request = "run", "SELECT 7::BIGINT AS n, 7 AS day", "--output", table, *PLAIN_BY_DAY, "--request-id", "night"
+        ok(tidewater(*request))
+        receipts = []
+        for n in range(3):
+            db.run(f"INSERT OVERWRITE t VALUES ({n}, 1)")
+            receipts.append(sorted(path.name for path in table.glob(".tidewater-*")))
+        expect(all(len(it) == 2 and receipts.count(it) == 1 for it in receipts), f"the receipts were {receipts}")
+        ok(tidewater(*request))
+        assert days_on_disk(table) == [("day=1", 2)]
+
+
 if __name__ == "__main__":
     main()

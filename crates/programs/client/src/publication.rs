@@ -95,6 +95,10 @@ impl PublicationRecord {
         Self(Arc::new(Mutex::new(Record { claim, ..Record::default() })))
     }
 
+    pub(crate) fn has_request_id(&self) -> bool {
+        self.0.lock().claim.as_ref().is_some_and(|it| it.has_request_id)
+    }
+
     pub(crate) fn has_claim(&self) -> bool {
         self.0.lock().claim.is_some()
     }
@@ -105,7 +109,7 @@ impl PublicationRecord {
         tokio::runtime::Handle::current().block_on(step(claim))
     }
 
-    /// Returns the cluster's record of the export's request. Like the next three, this blocks.
+    /// Returns the cluster's record of the export's request. Like the methods below, this blocks.
     pub fn recorded(&self) -> Result<Option<RequestRecord>> {
         self.with_claim(None, async |claim| claim.recorded().await)
     }
@@ -118,6 +122,16 @@ impl PublicationRecord {
     /// See [`PublicationStep::Copy`].
     pub fn ask_to_copy(&self) -> Result<()> {
         self.with_claim((), async |claim| claim.ask(PublicationStep::Copy).await.map(drop))
+    }
+
+    /// See [`RequestClaim::enlist`].
+    pub(crate) fn enlist(&self) -> Result<bool> {
+        self.with_claim(false, async |claim| claim.enlist().await)
+    }
+
+    /// See [`RequestClaim::leave`].
+    pub(crate) fn leave(&self) -> Result<()> {
+        self.with_claim((), async |claim| claim.leave().await)
     }
 
     /// See [`PublicationStep::Confirm`].

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_control::protocol::{
-    ClaimRequest, ClaimStep, ClientReply, ClientRequest, PublicationRequest, PublicationStep, RequestRecord,
-    RequestState, outdated_writer,
+    ClaimRequest, ClaimStep, ClientReply, ClientRequest, Decision, PublicationRequest, PublicationStep,
+    RequestFingerprint, RequestRecord, RequestState, outdated_writer,
 };
 use tidewater_types::JobId;
 use tidewater_types::format::FormatVersion;
@@ -44,6 +44,32 @@ impl RequestClaim {
         self.has_request_id.then(|| Self { id, ..self.clone() })
     }
 
+    /// Lists the attempt in the record of a [copy](Self::of_copy), which has no job. Returns false if the cluster has no records yet.
+    pub async fn enlist(&self) -> Result<bool> {
+        if !self.has_records().await? {
+            return Ok(false);
+        }
+        let request = RequestFingerprint { bound: Some(Default::default()), ..Default::default() };
+        self.take_step(ClaimStep::Begin { request, saves_table: false, launched: None }).await.map(|()| true)
+    }
+
+    /// Says that the attempt has published nothing, and never will.
+    pub async fn leave(&self) -> Result<()> {
+        self.take_step(ClaimStep::Decide(Decision::Leave)).await
+    }
+
+    async fn take_step(&self, step: ClaimStep) -> Result<()> {
+        let request = ClaimRequest { id: self.id, attempt: self.attempt, step };
+        self.leader.call(&ClientRequest::Claim(request.into())).await.map(drop)
+    }
+
+    async fn has_records(&self) -> Result<bool> {
+        match self.leader.call(&ClientRequest::Cluster).await? {
+            ClientReply::Cluster(cluster) => Ok(cluster.cluster_version >= FormatVersion::V15),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
     pub async fn ask_to_publish(&self, staged: &[u8], replaces: Option<&[u8]>) -> Result<Permission> {
         let replaces = replaces.map(Bytes::copy_from_slice);
         let record =
@@ -54,17 +80,13 @@ impl RequestClaim {
     /// Returns the record after the step. An upgrade may be finalized at any moment, so the cluster's version is read only now.
     pub async fn ask(&self, step: PublicationStep) -> Result<Option<RequestRecord>> {
         let &Self { id, attempt, has_request_id, .. } = self;
-        let ClientReply::Cluster(cluster) = self.leader.call(&ClientRequest::Cluster).await? else {
-            return Err(unexpected_reply());
-        };
-        if cluster.cluster_version < FormatVersion::V15 {
+        if !self.has_records().await? {
             if matches!(step, PublicationStep::See(_) | PublicationStep::Confirm) {
                 return Ok(None);
             }
-            let request = ClaimRequest { id, attempt, step: self.step_of_format_14 };
-            match self.leader.call(&ClientRequest::Claim(request.into())).await {
+            match self.take_step(self.step_of_format_14).await {
                 Err(Error::Failed(refusal)) if refusal == outdated_writer() => {}
-                outcome => return outcome.map(|_| None),
+                outcome => return outcome.map(|()| None),
             }
         }
         let request = PublicationRequest { id, attempt, has_request_id, step };

@@ -66,6 +66,8 @@ pub(super) struct LocalFolder {
     is_read: bool,
     /// If the rows are to become one file of text, its format and its time zone.
     pub text: Option<(TextFormat, String)>,
+    /// Whether the old files stay for [`DELETION_DELAY`].
+    pub delays_deletion: bool,
 }
 
 impl LocalFolder {
@@ -131,6 +133,7 @@ impl LocalFolder {
             overwritten,
             is_read: false,
             text: None,
+            delays_deletion: true,
         })
     }
 
@@ -211,9 +214,9 @@ impl LocalFolder {
     fn make_publishable(&self, output: &Path, files: &[StagedFile]) -> io::Result<()> {
         let partitions = partitions_of(files);
         // A reader of several partitions notices their exchange only by a new receipt.
-        let has_readers =
-            self.replaces == Replaces::Everything && (!partitions.is_empty() || self.receipts.has_partitions);
-        if self.replaces == Replaces::Partitions || has_readers || self.owner.digests().is_some() {
+        if self.replaces == Replaces::Everything && (!partitions.is_empty() || self.receipts.has_partitions) {
+            receipts::create_for_overwrite(output, &self.owner)?;
+        } else if self.replaces == Replaces::Partitions || self.owner.digests().is_some() {
             receipts::create_first(output, &self.owner)?;
         } else if self.owner.delivery != Delivery::Unlogged
             && seal::apply(output, &self.owner).is_err()
@@ -272,7 +275,7 @@ impl LocalFolder {
             Replaces::Nothing | Replaces::Everything => self.exchange(staging, files)?,
         };
         drop(locks);
-        if has_replaced {
+        if has_replaced && self.delays_deletion {
             thread::sleep(DELETION_DELAY);
         }
         Ok(())
@@ -301,7 +304,9 @@ impl LocalFolder {
         let Self { path: target, owner, .. } = self;
         let failed = |error| Error::local(target, error);
         let output = staging.output();
-        let can_exchange = match partitions::probe_exchange(staging.path()) {
+        let is_probed = self.replaces == Replaces::Everything && self.receipts.has_contents;
+        let probed = if is_probed { Ok(()) } else { partitions::probe_exchange(staging.path()) };
+        let can_exchange = match probed {
             Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => false,
             probed => probed.map(|()| true).map_err(failed)?,
         };

@@ -161,6 +161,7 @@ impl OutputLocation {
             } else {
                 let mut files = files?.checked_as_plain_folder()?;
                 if let FileOutput::Folder(folder) = &mut files {
+                    folder.delays_deletion = statement.is_none();
                     folder.text = statement.and_then(|it| Some((it.text?, UTC.into())));
                 }
                 let is_new = matches!(&files, FileOutput::Folder(folder) if folder.is_new());
@@ -423,7 +424,9 @@ impl OutputLocation {
 
     /// The positions of the partition columns among these. Columns that do not suit the output are reported elsewhere.
     pub fn partition_columns(&self, schema: &Schema) -> Vec<usize> {
-        self.layout(schema).map(|layout| layout.partition_columns).unwrap_or_default()
+        // The layout of a plain folder takes a footer of each partition.
+        let of_folder = check_partition_columns(schema, &self.partition_by).ok().filter(|_| !self.is_delta());
+        of_folder.or_else(|| Some(self.layout(schema).ok()?.partition_columns)).unwrap_or_default()
     }
 
     fn layout(&self, schema: &Schema) -> Result<OutputLayout, Failure> {

@@ -27,10 +27,17 @@ pub(super) struct Ticket {
 pub(super) struct Permit {
     record: PublicationRecord,
     destination: u64,
-    /// Whether the request's own output is another. A copy has no ticket, and is recorded once it has been published.
+    /// Whether the request's own output is another. The ticket of a copy is in a record of its own.
     is_copy: bool,
-    is_granted: bool,
+    granted: Option<Grant>,
     has_taken_over: bool,
+}
+
+/// Which record has this attempt's ticket.
+#[derive(Clone, Copy, PartialEq)]
+enum Grant {
+    OfRequest,
+    OfCopy,
 }
 
 impl Ticket {
@@ -53,7 +60,15 @@ impl Permit {
 
     /// Whether a cluster may keep this attempt's ticket.
     pub fn is_recorded(&self) -> bool {
-        self.record.has_claim() && !self.is_copy
+        if self.is_copy { self.has_request_id() } else { self.record.has_claim() }
+    }
+
+    pub fn has_request_id(&self) -> bool {
+        self.record.has_request_id()
+    }
+
+    fn record_of_copy(&self) -> PublicationRecord {
+        self.record.of_copy(self.destination)
     }
 
     pub fn has_taken_over(&self) -> bool {
@@ -62,7 +77,10 @@ impl Permit {
 
     /// Whether another attempt has been allowed to publish to this output.
     pub fn follows_another(&self) -> Result<bool> {
-        Ok(self.record.recorded()?.is_some_and(|record| self.ticket_in(&record).is_some()))
+        let Some(record) = self.record.recorded()? else { return Ok(false) };
+        let may_be_copy = self.is_copy || record.staged.is_some();
+        Ok(self.ticket_in(&record).is_some()
+            || may_be_copy && self.record_of_copy().recorded()?.is_some_and(|it| it.staged.is_some()))
     }
 
     /// The record's ticket, unless that is known to be for another output.
@@ -80,32 +98,42 @@ impl Permit {
         mut revoke: impl FnMut(Ticket) -> Result<bool>,
     ) -> Result<()> {
         let own = Ticket { destination: self.destination, folder, inode }.encode();
-        let mut replaced = None::<Bytes>;
-        // Each further round means that another attempt has been allowed to publish.
-        while !self.is_copy {
-            let Permission::Taken(record) = self.record.ask_to_publish(&own, replaced.as_deref())? else {
-                self.is_granted = true;
-                return Ok(());
-            };
-            let Some(earlier) = self.ticket_in(&record) else { break };
-            match Ticket::decode(&earlier) {
-                Some(ticket) if record.phase == RequestPhase::Publishing && revoke(ticket)? => {}
-                _ => return Err(published_before(output)),
+        let mut take = |permit: &mut Self, grant: Grant| {
+            let record = if grant == Grant::OfCopy { permit.record_of_copy() } else { permit.record.clone() };
+            let mut replaced = None::<Bytes>;
+            // Each further round means that another attempt has been allowed to publish.
+            while let Permission::Taken(taken) = record.ask_to_publish(&own, replaced.as_deref())? {
+                let earlier = if grant == Grant::OfCopy { taken.staged } else { permit.ticket_in(&taken) };
+                match earlier.as_deref().map(Ticket::decode) {
+                    None if grant == Grant::OfRequest => return Ok(false),
+                    Some(Some(ticket)) if taken.phase == RequestPhase::Publishing && revoke(ticket)? => {}
+                    _ => return Err(published_before(output)),
+                }
+                (replaced, permit.has_taken_over) = (earlier, true);
             }
-            (replaced, self.has_taken_over) = (Some(earlier), true);
+            permit.granted = Some(grant);
+            Ok(true)
+        };
+        if !self.is_copy && take(self, Grant::OfRequest)? {
+            return Ok(());
         }
-        if self.record.of_copy(self.destination).recorded()?.is_some() {
-            return Err(published_before(output));
+        self.record.ask_to_copy()?;
+        if self.record_of_copy().enlist()? {
+            take(self, Grant::OfCopy)?;
         }
-        self.record.ask_to_copy()
+        Ok(())
     }
 
     /// Runs the step that obtains the permit and publishes. It returns [`Error::Failed`] only if it has changed nothing.
     pub fn publish(mut self, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let outcome = self.record.clone().publish(|| step(&mut self));
-        // In both cases, the output has shown another attempt's receipt, or this attempt has written a copy.
-        if matches!((&outcome, self.is_granted), (Ok(()), false) | (Err(Error::AlreadyPublished(_)), true)) {
-            self.confirm();
+        // The report of the statement settles the request's own ticket, unless the output has shown another attempt's receipt.
+        match (&outcome, self.granted) {
+            (Ok(()), None | Some(Grant::OfCopy)) | (Err(Error::AlreadyPublished(_)), Some(_)) => {
+                self.confirm()
+            }
+            (Err(Error::Failed(_)), Some(Grant::OfCopy)) => _ = self.record_of_copy().leave(),
+            _ => {}
         }
         outcome
     }
@@ -114,7 +142,7 @@ impl Permit {
     pub fn confirm(&self) {
         let Ok(Some(record)) = self.record.recorded() else { return };
         if self.ticket_in(&record).is_none() {
-            _ = self.record.of_copy(self.destination).confirm();
+            _ = self.record_of_copy().confirm();
         } else if record.phase == RequestPhase::Publishing {
             _ = self.record.confirm();
         }

@@ -5,6 +5,7 @@
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.pending/   release 0.2.1 was interrupted in the job's swaps
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.emptied/   the job's rows were deleted with all others
 //! .tidewater-written-by-job-ID.NUMBER.delta/                     the job has committed to a Delta table here
+//! .tidewater-written-by-job-ID.NUMBER.overwrite/                 the job has overwritten the whole folder
 //! ```
 //!
 //! They hold no files, because Polars and DuckDB's globs take even a hidden file for Parquet. In S3 only a Delta table has
@@ -13,7 +14,7 @@
 //! While a job replaces partitions, its pending receipt is in the [intent record](super::intent).
 //!
 //! **A job that has a receipt never writes to the folder again**, so the receipts stay when the folder is emptied or overwritten. Their
-//! numbers give the order of the jobs' writes.
+//! numbers give the order of the jobs' writes. Only that of an overwrite goes with the next one, since no request id can repeat such a job.
 
 use std::fs::{self, DirEntry, File};
 use std::io::{self, ErrorKind};
@@ -34,6 +35,7 @@ const S3_FOLDER: &str = ".tidewater-written-by-jobs";
 const PENDING_SUFFIX: &str = ".pending";
 const EMPTIED_SUFFIX: &str = ".emptied";
 const DELTA_SUFFIX: &str = ".delta";
+const OVERWRITE_SUFFIX: &str = ".overwrite";
 /// In a pending receipt of release 0.2.1, this folder names a file of each new partition.
 const INTENDED: &str = "intended";
 const FIRST_NUMBER: u64 = 1;
@@ -44,6 +46,8 @@ const UNKNOWN_NUMBER: u64 = 0;
 enum State {
     Pending,
     Finished,
+    /// Finished, by a statement that has overwritten the whole folder.
+    Overwrite,
     Emptied,
     /// It matters only once the table's log is gone, so an export of plain files treats it like `Emptied`.
     Delta,
@@ -52,7 +56,11 @@ enum State {
 impl State {
     /// Whether the job's rows may be among the plain files that the folder has now.
     fn is_current(self) -> bool {
-        matches!(self, Self::Pending | Self::Finished)
+        self == Self::Pending || self.is_finished()
+    }
+
+    fn is_finished(self) -> bool {
+        matches!(self, Self::Finished | Self::Overwrite)
     }
 }
 
@@ -95,6 +103,7 @@ impl Receipt {
             (PENDING_SUFFIX, State::Pending),
             (EMPTIED_SUFFIX, State::Emptied),
             (DELTA_SUFFIX, State::Delta),
+            (OVERWRITE_SUFFIX, State::Overwrite),
         ];
         let (stem, state) = suffixes
             .into_iter()
@@ -116,6 +125,7 @@ impl Receipt {
             State::Finished => "",
             State::Emptied => EMPTIED_SUFFIX,
             State::Delta => DELTA_SUFFIX,
+            State::Overwrite => OVERWRITE_SUFFIX,
         };
         format!("{RECEIPT_PREFIX}{owner}{}.{}{suffix}", digests.unwrap_or_default(), self.number)
     }
@@ -128,6 +138,11 @@ impl Receipt {
 /// Creates the receipt of a finished export in a new folder. The caller syncs the folder.
 pub(super) fn create_first(folder: &Path, owner: &Owner) -> io::Result<()> {
     fs::create_dir(folder.join(Receipt::new(owner, FIRST_NUMBER, State::Finished).name()))
+}
+
+/// Like [`create_first`], for a folder that overwrites another.
+pub(super) fn create_for_overwrite(folder: &Path, owner: &Owner) -> io::Result<()> {
+    fs::create_dir(folder.join(Receipt::new(owner, FIRST_NUMBER, State::Overwrite).name()))
 }
 
 /// Durably records that the owner has committed to the Delta table in a folder, unless it has a receipt there. This takes
@@ -235,7 +250,7 @@ impl Receipts {
     }
 
     pub fn has_finished(&self, owner: &Owner) -> bool {
-        self.of(owner).any(|receipt| receipt.state == State::Finished)
+        self.of(owner).any(|receipt| receipt.state.is_finished())
     }
 
     /// Like [`Self::has_finished`], but a folder whose files have all been deleted does not count.
@@ -300,6 +315,9 @@ impl Receipts {
 
     /// Durably copies the receipts to the owner's new folder, which is to take this one's place. The caller holds this one's lock.
     pub fn copy_to(&self, successor: &Path, owner: &Owner) -> io::Result<()> {
+        if self.all().next().is_none() {
+            return Ok(());
+        }
         let staged = Self::list(successor)?;
         for own in &staged.receipts {
             fs::rename(
@@ -307,8 +325,9 @@ impl Receipts {
                 staged.path(&Receipt { number: self.number(owner), ..own.clone() }),
             )?;
         }
-        for receipt in self.all() {
-            let is_confirmed = self.has_data && receipt.state == State::Finished;
+        let is_superseded = |it: &Receipt| it.state == State::Overwrite && !staged.receipts.is_empty();
+        for receipt in self.all().filter(|it| !is_superseded(it)) {
+            let is_confirmed = self.has_data && receipt.state.is_finished();
             fs::create_dir_all(staged.path(&if is_confirmed { receipt.clone() } else { receipt.emptied() }))?;
         }
         sync_folder(successor)
@@ -331,7 +350,7 @@ impl Receipts {
             fs::create_dir_all(self.path(&Receipt { state: State::Finished, ..receipt.clone() }))?;
         }
         sync_folder(&self.folder)?;
-        for earlier in self.receipts.iter().filter(|it| it.state != State::Finished) {
+        for earlier in self.receipts.iter().filter(|it| !it.state.is_finished()) {
             if self.intended.iter().any(|it| it.owner == earlier.owner) {
                 scratch.discard(&self.path(earlier))?;
             } else if earlier.state == State::Pending {

@@ -147,7 +147,10 @@ impl StagingFolder {
         if permit.is_recorded() {
             output = self.path.join(READY);
             fs::rename(self.output(), &output).map_err(failed)?;
-            self.path.ancestors().take(2).try_for_each(sync_folder).map_err(failed)?;
+            // A ticket that is lost in a power cut only refuses a later delivery. Without a request id, the job can run again.
+            if permit.has_request_id() {
+                self.path.ancestors().take(2).try_for_each(sync_folder).map_err(failed)?;
+            }
         }
         self.output = Some((output, inode));
         let mut taken_over = Vec::new();
