@@ -16,8 +16,15 @@ Bug 1901, found by an independent model's check of the promises. This is also th
 
 **Fix.** A request that its table does not record is looked for in both places, at its start and before its commit, and is refused if it is found.
 
-**What stays.** Nothing is left to find if another engine purges the table, or drops it and the next one gets another folder. Only a cluster's record then stops the retry.
+**Notes, added later.** Nothing was left to find if another engine purged the table, or dropped it and the next one got another folder. So a request without a standing cluster now notes its id and its table's UUID
+in the namespace before it commits, and is refused for a table with another UUID. A creation has a new UUID in each attempt, and so is noted after its commit. The note is sent once, and any refusal is accepted,
+so it needs no new right. Requests with a cluster leave none: a catalog may rewrite all of a namespace's properties for each update, so concurrent updates should stay rare.
 
-**Test.** `a_retry_without_a_cluster_leaves_the_successor_of_an_iceberg_table_alone` in `tools/reproductions/lake_definitions.py`.
+**What stays, and why.** After a purge, all that can tell an old request from a new one is outside the table. Every look for an id loads the properties of all the namespace's tables, so each has one, with the latest 36 requests.
+The protocol has no conditional update for them, so of two requests at once one may be lost. Beyond that bound, or without the right, the retry finds exactly what a new request finds, and a new request must run.
+The expected failure in `tools/reproductions/lake_limits.py` now makes 36 later requests.
+
+**Test.** `a_retry_without_a_cluster_leaves_the_successor_of_an_iceberg_table_alone` and `a_retry_without_a_cluster_leaves_the_successor_of_a_table_that_another_engine_dropped_alone` in `tools/reproductions/lake_definitions.py`.
 
 **Cost.** Each look for a new id takes one more call to the catalog and [a listing](2750-second-entries-and-pruned-metadata.md). DROP and RENAME of a table that has ids need the right to set the namespace's properties.
+A note takes two more calls.

@@ -8,10 +8,9 @@ Bug 2727, found by an independent model tester of request records and late deliv
 
 **Fix.** Only a conflict is such a proof. After a failure, the outcome is unknown.
 
-**What remains.** The commit that creates a table has no UUID to miss, so the same pause and move can still have it called unmade.
+**The commit that creates a table** has no UUID to miss, and was fixed later. If its put fails on a file system, it is now treated like a creation in a catalog that can rename tables: it is not
+sent again, and its outcome is unknown unless the table has it. So a first commit on a full disk exits with 4. The test is `a_first_commit_whose_table_is_moved_just_after_it_is_not_called_unmade`.
 
 **Test.** `a_commit_whose_table_is_moved_just_after_it_is_not_called_unmade` in `tools/reproductions/late_deliveries.py`.
 
 **Cost.** A table that is removed just before the link also gives exit code 4.
-
-What is left has an expected failure in `tools/reproductions/retry_limits.py`.

@@ -551,5 +551,28 @@ def restore_undoes_an_iceberg_replacement_that_retypes_and_partitions_a_column(f
             expect(lake.rows(f"SELECT * FROM {name}") == ["2027-01-01,1"], f"the RESTORE of `{name}` gave {said(done)}")
 
 
+@case
+def a_retry_without_a_cluster_leaves_the_successor_of_a_table_that_another_engine_dropped_alone(folder):
+    """A request changes the tables of one name at most once.
+
+    Bug: 1901
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake, request = Lake(url, "db"), ("DELETE FROM lake.db.t", "--request-id", "night")
+        lake.run("CREATE TABLE t AS SELECT 1 AS n")
+        lake.run(*request)
+        catalog.drop_table("db.t")
+        lake.run(f"CREATE TABLE t LOCATION '{folder}/elsewhere' AS SELECT 2 AS n")
+        retry = lake.attempt(*request)
+        expect((found := lake.rows("SELECT n FROM t")) == ["2"], f"the retry gave {said(retry)}, and the new table has {found}")
+        creation = f"CREATE TABLE lake.db.made LOCATION '{folder}/made' AS SELECT 1 AS n", "--request-id", "creation"
+        lake.run(*creation)
+        lake.run(*creation)
+        catalog.drop_table("db.made")
+        shutil.rmtree(folder / "made")
+        retry = lake.attempt(*creation)
+        expect(not catalog.table_exists("db.made"), f"the retry of a creation gave {said(retry)}")
+
+
 if __name__ == "__main__":
     main()

@@ -8,17 +8,19 @@ from harness import expect, main, open_bug
 
 
 @open_bug
-def a_retry_without_a_cluster_leaves_the_successor_of_a_table_that_another_engine_dropped_alone(folder):
+def an_old_retry_without_a_cluster_leaves_the_successor_of_a_table_that_another_engine_dropped_alone(folder):
     """A request changes the tables of one name at most once.
 
     Bug: 1901
-    Cause: Another engine's DROP keeps no ids, and the next table's folder does not have the old metadata.
-    Fix: Record each id outside the table at every commit, which needs the right to alter the namespace.
+    Cause: Another engine's DROP keeps no ids, the next table has another folder, and the namespace notes only the latest 36.
+    Fix: None is possible with a bounded record outside the table.
     """
     with rest_catalog(folder) as (url, catalog):
         lake, request = Lake(url, "db"), ("DELETE FROM lake.db.t", "--request-id", "night")
         lake.run("CREATE TABLE t AS SELECT 1 AS n")
         lake.run(*request)
+        for later in range(36):
+            lake.run("ALTER TABLE lake.db.t SET TBLPROPERTIES ('night' = 'later')", "--request-id", later)
         catalog.drop_table("db.t")
         lake.run(f"CREATE TABLE t LOCATION '{folder}/elsewhere' AS SELECT 2 AS n")
         retry = lake.attempt(*request)
@@ -26,20 +28,20 @@ def a_retry_without_a_cluster_leaves_the_successor_of_a_table_that_another_engin
 
 
 @open_bug
-def vacuum_keeps_the_version_of_an_entry_that_has_made_no_commit(folder):
+def vacuum_keeps_the_version_of_an_idle_entry_in_another_catalog(folder):
     """Of two entries of one Iceberg table, neither loses a file to the other's VACUUM.
 
     Bug: 2081
-    Cause: Registering a table writes nothing to its folder, and VACUUM asks the catalog only about its own namespace.
-    Fix: Ask about every namespace, which still misses other catalogs. `gc.enabled=false` is the format's own protection for such a table.
+    Cause: Registering a table writes nothing to its folder, or to the first catalog.
+    Fix: None is possible. `gc.enabled=false` is the format's own protection for such a table.
     """
-    with rest_catalog(folder) as (url, catalog):
+    (folder / "second").mkdir()
+    with rest_catalog(folder) as (url, catalog), rest_catalog(folder / "second") as (other_url, other):
         lake = Lake(url, "db")
         lake.run(f"CREATE TABLE t {KEEPS_NO_SNAPSHOTS} AS SELECT 1 AS n")
-        catalog.create_namespace("other")
-        catalog.register_table("other.idle", catalog.load_table("db.t").metadata_location)
+        other.register_table("db.idle", catalog.load_table("db.t").metadata_location)
         lake.run("INSERT OVERWRITE t SELECT 2; VACUUM t")
-        expect((found := lake.rows("SELECT n FROM other.idle")) == ["1"], f"the other entry gave {found}")
+        expect((found := Lake(other_url, "db").rows("SELECT n FROM idle")) == ["1"], f"the other entry gave {found}")
 
 
 @open_bug

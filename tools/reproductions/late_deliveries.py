@@ -9,10 +9,10 @@ import shutil
 import signal
 import subprocess
 
-from fixtures.changing import said
+from fixtures.changing import parquet, said
 from fixtures.retrying import BY_DAY, PLAIN_BY_DAY, killed_at, rows, run
 from fixtures.services import s3
-from harness import case, expect, local_cluster, main, ok, open_bug, options, released, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
 from output import stopped_at
 
 FORMATS = "parquet", "delta"
@@ -527,7 +527,7 @@ def a_request_publishes_once_to_a_second_output(folder):
                 assert rows(folder, f"SELECT n FROM '{out}'") == ["1"]
 
 
-@open_bug
+@case
 def a_retry_writes_its_day_although_other_days_have_come(folder):
     """Each day has 300 partitions, so some of them share their bits in the set of past partitions.
 
@@ -581,6 +581,88 @@ def a_deleted_partition_is_not_refilled_among_many_new_ones(folder):
         for day, request in requests.items():
             done = run(folder, *request)
             expect(done.returncode == 1 and not (out / f"day={day}").exists(), f"day {day}: {said(done)}")
+
+
+@case
+def a_first_commit_whose_table_is_moved_just_after_it_is_not_called_unmade(folder):
+    """It has no UUID that the client could miss.
+
+    Bug: 2727
+    """
+    out = folder / "out"
+    commit = out / f"_delta_log/{0:020}.json"
+    words = "run", "SELECT 1 AS n", "--output", out, "--output-format", "delta"
+    with stopped_at(folder / "trace", commit, "linkat", *words) as client:
+        wait(commit.exists, "the commit")
+        out.rename(folder / "archived")
+    expect(client.returncode in (0, 4), f"the exit code was {client.returncode}")
+
+
+@case
+def a_retry_without_a_cluster_spares_the_correction_of_a_swapped_partition(folder):
+    """The first attempt was killed between its swaps. A new request may then replace the partition.
+
+    Bug: 2720
+    """
+    def days(value):
+        return f"SELECT range AS day, '{value}' AS v FROM range(3)"
+
+    for name, first_day, is_rewritten in ("rewritten", 0, True), ("deleted", 0, False), ("new", 2, False):
+        flags = "--output", (out := folder / name), *PLAIN_BY_DAY
+        ok(run(folder, f"{days('old')} WHERE range >= {first_day}", *flags))
+        night = days("night"), *flags, "--request-id", "night"
+        assert killed_at(folder, "renameat2", 1, *night, path=out / "day=2")
+        shutil.rmtree(out / "day=1")
+        fixes = [out / "day=1/fix.parquet"] * is_rewritten
+        for fix in fixes:
+            parquet(fix, v=["fix"])
+        done = run(folder, *night)
+        expect(done.returncode == 4 and list(out.glob("day=1/*")) == fixes, f"{name}: {said(done)}")
+        ok(run(folder, days("again"), *flags, "--request-id", "again"))
+        assert rows(folder, f"SELECT v FROM '{out}'") == ["again"] * 3
+
+
+@case
+def a_copy_is_written_once_wherever_its_client_dies(folder):
+    """The retry writes a second output unless the killed client has, even if that has been removed since.
+
+    Bug: 2724
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        request = "SELECT 1 AS n", *cluster, "--request-id", "night"
+        ok(run(folder, *request, "--output", folder / "first"))
+        for kind in FORMATS:
+            for call in "fsync", "rename", "linkat":
+                for nth in itertools.count(1):
+                    copy = folder / f"{kind}-{call}-{nth}/copy"
+                    words = *request, "--output-format", kind, "--output", copy
+                    if not killed_at(folder, call, nth, *words):
+                        break
+                    if any(copy.glob("*.parquet" if kind == "parquet" else "_delta_log/*.json")):
+                        shutil.rmtree(copy)
+                        done = run(folder, *words)
+                        expect(done.returncode == 4 and not any(copy.rglob("*.parquet")), f"{copy}: {said(done)}")
+                    else:
+                        done = run(folder, *words)
+                        expect(done.returncode == 0 and rows(folder, f"SELECT n FROM '{copy}'") == ["1"], f"{copy}: {said(done)}")
+
+
+@case
+def a_late_delivery_does_not_refill_a_partition_that_has_gone_a_second_time(folder):
+    """The folder has had the partition before the request began. If it has not come again, the request may fill it.
+
+    Bug: 2726
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        for comes_again in True, False:
+            out = Output(folder, cluster, "parquet", comes_again)
+            out.write("old", 0, 1, 2)
+            shutil.rmtree(out.path / "day=2")
+            out.begin("night", 2)
+            out.write("other", 2 if comes_again else 3)
+            shutil.rmtree(out.path / ("day=2" if comes_again else "day=0"))
+            done = out.attempt("night", 2)
+            expect(("2,night" in out.rows()) == (done.returncode == 0) != comes_again, f"{out.name}: {said(done)}")
 
 
 if __name__ == "__main__":

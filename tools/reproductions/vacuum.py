@@ -643,5 +643,20 @@ def a_repeated_vacuum_in_s3_erases_what_the_failed_one_did_not(folder):
             expect(not list((folder / "s3/lake/night" / name).rglob("*.parquet")), f"the expired file of `{name}` is there after {said(done)}")
 
 
+@case
+def vacuum_keeps_the_version_of_an_idle_entry_in_another_namespace(folder):
+    """Of two entries of one Iceberg table, neither loses a file to the other's VACUUM.
+
+    Bug: 2081
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake = Lake(url, "db")
+        lake.run(f"CREATE TABLE t {KEEPS_NO_SNAPSHOTS} AS SELECT 1 AS n")
+        catalog.create_namespace("other")
+        catalog.register_table("other.idle", catalog.load_table("db.t").metadata_location)
+        lake.run("INSERT OVERWRITE t SELECT 2; VACUUM t")
+        expect((found := lake.rows("SELECT n FROM other.idle")) == ["1"], f"the other entry gave {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -185,6 +185,14 @@ impl LakeWriter {
         }
     }
 
+    /// Notes outside the table that the request with this commit id is for it, if the catalog allows that. A retry then leaves the
+    /// table's successor alone, whoever drops it. A Delta table is its folder, so it has no such place.
+    pub fn note_request(&self, id: &str) {
+        if let Self::Iceberg(table) = self {
+            _ = table.note_request(id);
+        }
+    }
+
     /// Refuses a change that the table's features do not allow, or else says how its rows must be written.
     pub fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure> {
         match self {

@@ -76,6 +76,13 @@ pub(crate) struct SentCommit {
     pub is_remote: bool,
 }
 
+impl SentCommit {
+    /// Whether its table may be moved at once, so that a missing table does not show that it has failed. Any local folder may be.
+    fn creates_movable_table<T: TableHistory>(&self) -> bool {
+        self.table.is_none() && (T::CAN_BE_RENAMED || !self.is_remote)
+    }
+}
+
 /// What a table's history has at a position.
 pub(crate) enum Position {
     Free,
@@ -129,8 +136,9 @@ pub(crate) fn commit<T: TableHistory>(
                 tries.add(sent);
                 tries.final_failure = Some(failure);
             }
-            Ok(Reply::Failed(sent, failure)) if T::CAN_BE_RENAMED && sent.table.is_none() => {
+            Ok(Reply::Failed(sent, failure)) if sent.creates_movable_table::<T>() => {
                 tries.add(sent);
+                tries.has_failed_reply = true;
                 tries.final_failure = Some(failure);
             }
             Ok(Reply::Failed(sent, failure)) => {
@@ -201,7 +209,8 @@ impl Tries {
                 true => Position::OtherCommit,
                 false => latest.commit_at(sent.position, record)?,
             };
-            let may_be_elsewhere = T::CAN_BE_RENAMED && sent.table.is_none();
+            let may_be_elsewhere =
+                sent.creates_movable_table::<T>() && (sent.is_remote || self.has_failed_reply);
             match position {
                 Position::OwnCommit => return Ok(true),
                 Position::OtherCommit if may_be_elsewhere && self.final_failure.is_none() => {

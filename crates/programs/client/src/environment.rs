@@ -55,6 +55,8 @@ pub struct QueryEnvironment {
     pub export: Option<IntendedExport>,
     /// Whether only the statement's columns are wanted, and not its rows.
     pub only_describes: bool,
+    /// Whether no cluster outlasts the statement, so that none can remember its request id.
+    pub has_no_standing_cluster: bool,
 }
 
 /// Which paths SQL may use, besides those of [`QueryEnvironment::paths`].
@@ -82,6 +84,7 @@ impl QueryEnvironment {
             save: None,
             export: None,
             only_describes: false,
+            has_no_standing_cluster: false,
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::error::Error;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use iceberg::spec::TableMetadataRef;
@@ -13,6 +13,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::redirect::Policy;
 use reqwest::{Client, Method, RequestBuilder, StatusCode};
+use rustls::{ClientConfig, RootCertStore};
 use serde_json::Value;
 use serde_json::value::RawValue;
 use tidewater_datasource::AllowedPaths;
@@ -390,7 +391,16 @@ fn restricts_reads(restrictions: &str) -> bool {
 }
 
 fn new_client(redirects: Policy) -> Result<Client, CallError> {
+    /// Reading the system's certificates takes longer than most calls.
+    static TLS: LazyLock<ClientConfig> = LazyLock::new(|| {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let versions = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        versions.expect("the provider has them").with_root_certificates(roots).with_no_client_auth()
+    });
     let builder = Client::builder().timeout(REQUEST_TIMEOUT).connect_timeout(CONNECT_TIMEOUT);
+    let builder = builder.use_preconfigured_tls(TLS.clone());
     builder.dns_resolver(Arc::new(Resolver)).redirect(redirects).build().map_err(CallError::Connection)
 }
 

@@ -14,6 +14,8 @@ use super::rest::{CallError, CommitReply, RestCatalog, RestTable, Session, parse
 const MAX_PAGES: usize = 10_000;
 const MAX_NAMESPACES: usize = 10_000;
 const CONCURRENT_LOADS: usize = 8;
+/// A VACUUM of each table in a large catalog must not load all the others.
+const MAX_DISTANT_TABLES: usize = 1000;
 
 impl RestCatalog {
     /// The levels of a nested one have dots between them.
@@ -108,32 +110,57 @@ impl RestTable {
         session.namespace_url(self.name.rsplit_once('.').unwrap_or_default().0)
     }
 
-    /// Loads the other entries of its namespace that have this UUID, among those that the caller may see.
+    /// Loads the catalog's other entries that have this UUID, among those that the caller may see. It looks at all tables of its own
+    /// namespace, and at [`MAX_DISTANT_TABLES`] of the others, starting with those that have its name.
     pub fn other_entries(&self, uuid: &str) -> Result<Vec<TableMetadataRef>, Failure> {
-        let (namespace, own) = super::catalog::split_name(&self.name)?;
-        let is_hidden = |error: &CallError| {
-            matches!(error, CallError::Status(StatusCode::FORBIDDEN | StatusCode::NOT_FOUND, _))
+        let (own_namespace, own) = super::catalog::split_name(&self.name)?;
+        let mut namespaces = match self.catalog.namespaces() {
+            Err(failure) if failure.kind == FailureKind::Invalid => Vec::new(),
+            listed => listed?,
         };
-        let task = format!("look for other entries of {} in its namespace", self.name);
+        // Some catalogs ignore the case of a name.
+        namespaces.retain(|it| !it.eq_ignore_ascii_case(own_namespace));
+        namespaces.push(own_namespace.into());
+        // One broken table must not stop every VACUUM in the catalog.
+        let is_skipped = |namespace: &str, error: &CallError| match error {
+            CallError::Status(StatusCode::FORBIDDEN | StatusCode::NOT_FOUND, _) => true,
+            CallError::Status(status, _) if namespace != own_namespace => {
+                *status == StatusCode::INTERNAL_SERVER_ERROR || !error.is_transient()
+            }
+            _ => false,
+        };
+        let task = format!("look for other entries of {}", self.name);
         let entries: Vec<Option<Self>> = self.catalog.call(&task, async |session: &Session| {
-            let listed = match session.list(session.tables_url(namespace), Vec::new(), "identifiers").await {
-                Err(error) if is_hidden(&error) => Vec::new(),
-                listed => listed?,
+            let list = async |namespace: &String| {
+                let listed =
+                    match session.list(session.tables_url(namespace), Vec::new(), "identifiers").await {
+                        Err(error) if is_skipped(namespace, &error) => Vec::new(),
+                        listed => listed?,
+                    };
+                let names = listed.iter().filter_map(|it| it["name"].as_str());
+                Ok(Vec::from_iter(names.map(|name| (namespace.clone(), name.to_owned()))))
             };
-            let if_same = async |name: &str| {
+            let listed = stream::iter(&namespaces).map(list).buffered(CONCURRENT_LOADS).try_concat().await?;
+            let (mut near, mut distant): (Vec<_>, Vec<_>) =
+                listed.into_iter().partition(|it| it.0 == own_namespace);
+            near.retain(|(_, name)| !name.eq_ignore_ascii_case(own));
+            distant.sort_by_key(|(_, name)| !name.eq_ignore_ascii_case(own));
+            distant.truncate(MAX_DISTANT_TABLES);
+            let if_same = async |(namespace, name): (String, String)| {
                 let entry = Self { name: format!("{namespace}.{name}"), ..self.clone() };
                 match session
                     .send(session.client.get(entry.url(session)).query(&[("snapshots", "refs")]))
                     .await
                 {
-                    Err(error) if is_hidden(&error) => Ok(None),
+                    Err(error) if is_skipped(&namespace, &error) => Ok(None),
                     reply => Ok((parse_json(&reply?)?["metadata"]["table-uuid"] == uuid).then_some(entry)),
                 }
             };
-            // Some catalogs ignore the case of a name.
-            let names =
-                listed.iter().filter_map(|it| it["name"].as_str()).filter(|it| !it.eq_ignore_ascii_case(own));
-            stream::iter(names).map(if_same).buffered(CONCURRENT_LOADS).try_collect().await
+            stream::iter(near.into_iter().chain(distant))
+                .map(if_same)
+                .buffered(CONCURRENT_LOADS)
+                .try_collect()
+                .await
         })?;
         entries.iter().flatten().filter_map(|entry| entry.load(None).transpose()).collect()
     }
@@ -150,12 +177,25 @@ impl RestTable {
 
     /// Does nothing in a catalog that keeps no properties for a namespace.
     pub fn set_namespace_properties(&self, properties: Map<String, Value>) -> Result<(), Failure> {
+        self.update_namespace(properties.into(), CallError::is_unsupported)
+    }
+
+    /// Sends the property once, and accepts any answer.
+    pub fn offer_namespace_property(&self, key: &str, value: &str) -> Result<(), Failure> {
+        self.update_namespace(json!({key: value}), |_| true)
+    }
+
+    fn update_namespace(
+        &self,
+        properties: Value,
+        is_accepted: fn(&CallError) -> bool,
+    ) -> Result<(), Failure> {
         let request = json!({"updates": properties, "removals": []});
         let task = format!("keep the request ids of {} in its namespace", self.name);
         self.catalog.call(&task, async |session: &Session| {
             let url = format!("{}/properties", self.namespace_url(session));
             match session.change(Method::POST, url, Some(&request)).await {
-                Err(error) if error.is_unsupported() => Ok(()),
+                Err(error) if is_accepted(&error) => Ok(()),
                 reply => reply.map(drop),
             }
         })

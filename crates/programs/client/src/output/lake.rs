@@ -39,6 +39,8 @@ pub(crate) struct WrittenSwap {
     read: Option<LakeVersion>,
     pub export: Option<ExportSummary>,
     folder: PathBuf,
+    /// Whether the folder exists, if only until the commit.
+    has_folder: bool,
 }
 
 impl WrittenSwap {
@@ -54,11 +56,11 @@ impl WrittenSwap {
         xxh3_64(self.parent().as_os_str().as_encoded_bytes()).to_le_bytes()
     }
 
-    /// Names the folder that has the new files, or is empty if there are none. The cluster stores this, so its layout never changes.
+    /// Names the folder that has the new files, or is empty if there is none. The cluster stores this, so its layout never changes.
     pub fn trace(&self) -> Result<Vec<u8>> {
-        Ok(match self.swap.added.is_empty() {
-            true => Vec::new(),
-            false => [self.digest_of_parent(), nonce_of(&self.folder)?.to_le_bytes()].concat(),
+        Ok(match self.has_folder {
+            false => Vec::new(),
+            true => [self.digest_of_parent(), nonce_of(&self.folder)?.to_le_bytes()].concat(),
         })
     }
 
@@ -135,6 +137,8 @@ impl LakeTarget {
         let layout = self.output_layout();
         let mut added = Vec::new();
         let mut export = None;
+        // A retry of a creation goes on only if it finds this folder, so even one without rows has it until its commit.
+        let needs_folder = digest != 0 && self.version().is_none();
         if let Some(rows) = rows.filter(|rows| rows.manifest().rows() > 0) {
             let dispatcher = ExportDispatcher::for_snapshot(rows).await?;
             let sources = ExportSources::of_snapshot(rows).await?;
@@ -144,7 +148,7 @@ impl LakeTarget {
             );
             added.retain(|file| file.rows > 0);
             export = Some(dispatcher.into_summary());
-        } else if let LakeWriter::Delta(_) = self.writer {
+        } else if needs_folder || matches!(self.writer, LakeWriter::Delta(_)) {
             // Even an empty export creates the table's folder, and checks that S3 has the conditional writes that a commit needs.
             let schema = Arc::new(layout.schema.clone());
             let sources = run_blocking(move || ExportSources::spool(schema, std::iter::empty())).await?;
@@ -159,7 +163,8 @@ impl LakeTarget {
         }
         let (intent, layout) = (self.intent.clone(), self.layout.clone());
         run_blocking(move || {
-            if added.is_empty() {
+            let has_folder = needs_folder || !added.is_empty();
+            if !has_folder {
                 remove_folder(&folder);
             }
             if let Some(balance) = &effect.balance {
@@ -180,9 +185,15 @@ impl LakeTarget {
                 added,
                 statistics,
             };
-            Ok(WrittenSwap { swap: swap.into(), read, export, folder })
+            Ok(WrittenSwap { swap: swap.into(), read, export, folder, has_folder })
         })
         .await
+    }
+
+    /// See [`LakeWriter::note_request`].
+    pub async fn note_request(&self, written: &WrittenSwap) {
+        let (writer, swap) = (self.writer.clone(), written.swap.clone());
+        _ = tokio::task::spawn_blocking(move || writer.note_request(&swap.id)).await;
     }
 
     /// Returns the digest that another attempt has recorded, if one was faster. `planner` has the statement.
@@ -205,6 +216,9 @@ impl LakeTarget {
             let rejection = match run_blocking(move || Ok(writer.commit(&sent, read.as_ref()))).await? {
                 CommitOutcome::Applied => {
                     pending.settle(true);
+                    if written.has_folder && swap.added.is_empty() {
+                        written.discard().await;
+                    }
                     return Ok(None);
                 }
                 CommitOutcome::NotApplied(rejection) => rejection,

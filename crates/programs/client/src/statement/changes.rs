@@ -298,10 +298,18 @@ impl CheckedQuery {
             None => target.intent.operation == TableOperation::Optimize,
         };
         let has_new_rows = written.changes_table() && !keeps_rows;
+        let needs_note = digest != 0 && self.environment.has_no_standing_cluster;
+        if needs_note && target.version().is_some() {
+            target.note_request(&written).await;
+        }
         // A cancellation must not come between the commit and the table's name.
         let pending = client.record.begin()?;
         let outcome = target.commit(&written, &self.planner, &client.record, accepts_existing).await;
         let is_own = outcome.as_ref().is_ok_and(|twin| twin.is_none());
+        // Each attempt at a creation has another UUID, so an earlier note would refuse the next.
+        if needs_note && is_own && target.version().is_none() {
+            target.note_request(&written).await;
+        }
         let named = if is_own { self.remember_path(client).await } else { Ok(()) };
         pending.settle(false);
         named.map_err(|error| unnamed(&target.name, &error))?;
