@@ -330,5 +330,53 @@ def a_retry_does_not_create_its_removed_table_again(folder):
         assert db.rows("SELECT n FROM t") == ["1"]
 
 
+@case
+def a_retry_does_not_create_its_removed_empty_table_again(folder):
+    """A creation without rows leaves no data folder. If its client is killed before the commit, the retry creates the table.
+
+    Bug: 2721
+    """
+    request = "CREATE TABLE t (n INT)", "--request-id"
+    with database(folder) as plain:
+        db = plain.having(t=f"{folder}/after#format=delta")
+        with held_after_commit(db, commit := commit_of(folder / "after", 0), *request, "after"):
+            pass
+        shutil.rmtree(folder / "after")
+        done = db.attempt(*request, "after")
+        expect(not commit.exists(), said(done))
+
+        db = plain.having(t=f"{folder}/before#format=delta")
+        assert killed_at(folder, "linkat", 1, *request, "before", *db.flags, path=commit_of(folder / "before", 0))
+        db.run(*request, "before")
+        assert db.rows("SELECT n FROM t") == []
+
+        plain.having(t=f"{folder}/whole#format=delta").run(*request, "whole")
+        assert os.listdir(folder / "whole") == ["_delta_log"]
+
+
+@case
+def neither_a_late_idle_change_nor_an_empty_export_ends_the_alert_of_a_failed_write(folder):
+    """The change exits with 4 at first, and so has an alert of its own.
+
+    Bug: 3064
+    """
+    (folder / "bad.csv").write_text("n\n1\nx\n")
+    with database(folder) as plain, gateway(folder, plain.flags) as fetch:
+        db = attached(plain, lake=folder / "lake").having(bad=f"{folder}/bad.csv#types=n:INT")
+        for name, table in ("own", "own"), ("t", "lake.default.t"):
+            db.run(f"CREATE TABLE {table} AS SELECT 1 AS n")
+            assert db.attempt(f"INSERT INTO {table} SELECT n FROM bad").returncode
+            change = f"DELETE FROM {table} WHERE n IN (SELECT n FROM '{folder}/{name}.csv')", "--request-id", name
+            assert db.attempt(*change).returncode == 4
+            (folder / f"{name}.csv").write_text("n\n99\n")
+            db.run(*change)
+        expect(sorted(found := unwritten(fetch)) == ["own", "t"], f"after the changes, the alerts are {found}")
+        for source in "(SELECT 1 AS n)", "own JOIN own AS other USING (n)":
+            db.run(f"SELECT n FROM {source} WHERE n = 7", "--output", folder / "lake/t")
+        expect(sorted(found := unwritten(fetch)) == ["own", "t"], f"after the exports, the alerts are {found}")
+        db.run("SELECT n FROM own JOIN own AS other USING (n)", "--output", folder / "lake/t")
+        assert unwritten(fetch) == ["own"]
+
+
 if __name__ == "__main__":
     main()

@@ -276,8 +276,14 @@ impl Statements {
         };
         let table = statement.table.clone().filter(|_| !statement.is_saved).map(Destination::Table);
         for destination in table.into_iter().chain(output) {
+            let is_unsettled = self.has_format_15 && !has_failed;
+            // An unsettled alert ends with its own request's success, so it must not stand for another request's missing rows.
             let is_replaced = |alert: &Alert| {
-                alert.destination == destination && (!alert.is_unsettled || is_own(statement, alert))
+                alert.destination == destination
+                    && match is_unsettled {
+                        true => alert.request == Some(request_of(statement)),
+                        false => !alert.is_unsettled || is_own(statement, alert),
+                    }
             };
             let earlier = self.alerts.iter().find(|alert| is_replaced(alert)).cloned();
             self.alerts.retain(|alert| !is_replaced(alert));
@@ -295,7 +301,7 @@ impl Statements {
                 at_ms: statement.updated_ms,
                 cause: error.message.clone(),
                 request,
-                is_unsettled: self.has_format_15 && !has_failed,
+                is_unsettled,
             });
         }
     }

@@ -238,7 +238,7 @@ async fn deliver(
             "The result has been delivered there already. Keep it, since the cluster may have no other copy.",
         );
     }
-    if monitor.was_written_before() {
+    if monitor.has_changed_no_rows() {
         tracker.set_done_before();
     }
     if monitor.delivers() {

@@ -4,7 +4,7 @@ use tidewater_client::{
     CheckedQuery, Client, IntendedExport, JobIdentity, JobOptions, JobStaging, OutputLocation, OutputOptions,
     OutputRequest, PreparedJob, RequestFingerprint, StatementTracker,
 };
-use tidewater_types::JobId;
+use tidewater_types::{JobId, JobState};
 
 use super::JobMonitor;
 use crate::error::{PUBLICATION, Result};
@@ -71,6 +71,13 @@ impl JobMonitor {
     /// Whether the output was complete under the job's id when it was checked.
     pub fn was_written_before(&self) -> bool {
         self.output.as_ref().is_some_and(OutputLocation::is_complete)
+    }
+
+    /// Whether this client has left the output's rows as they were, even if it has succeeded.
+    pub fn has_changed_no_rows(&self) -> bool {
+        let keeps_rows = |it: &OutputLocation| it.is_delta() || it.intended_export().replaces_partitions;
+        let has_no_rows = self.report.state == JobState::Succeeded && self.report.output.rows == 0;
+        self.was_written_before() || has_no_rows && self.output.as_ref().is_some_and(keeps_rows)
     }
 
     /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster

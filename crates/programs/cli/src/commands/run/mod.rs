@@ -249,7 +249,7 @@ impl QueryRun<'_> {
         if let Some(cluster) = self.args.cluster.as_ref().filter(|_| self.is_recorded)
             && let Some(client) = self.client.clone().or_else(|| self.connect(cluster).ok())
         {
-            if self.monitor.was_written_before() {
+            if self.monitor.has_changed_no_rows() {
                 self.tracker.set_done_before();
             }
             outcome::record(&self.tracker, &client, outcome::state_after(outcome.as_ref()), interrupts).await;
@@ -501,6 +501,7 @@ impl QueryRun<'_> {
             export: self.monitor.intended_export(),
             catalogs: self.catalogs.clone(),
             current: self.current.clone(),
+            has_no_standing_cluster: self.args.cluster.is_none(),
             ..QueryEnvironment::unrestricted(self.args.tables.clone())
         }
     }
