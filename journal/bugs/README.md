@@ -1248,6 +1248,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3003 | [Repair waits for any job that was open at a death](3003-repair-waits-for-any-open-job.md) |
 | 3030 | [`dbt.datediff` was one short from a skipped midnight](3030-dbt-dates-from-a-skipped-midnight.md) |
 | 3031 | [`dbt --state DIR retry` repeated a committed write](3031-dbt-retry-with-a-global-flag.md) |
+| 3034 | [An export went on after its folder in S3 was removed](3034-export-went-on-after-a-removal.md) |
 | 3035 | [A merge overwrote the key '007' with the number 7](3035-dbt-keys-compared-as-numbers.md) |
 | 3036 | [`dbt.datediff` dropped a string's time of day beside a date](3036-dbt-datediff-of-a-date-and-a-string.md) |
 | 3037 | [A spine of hours between two dates had 24 rows when the clocks changed](3037-dbt-spine-of-hours.md) |
@@ -1257,6 +1258,9 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3061 | [Files of a retyped partition column were misread](3061-retyped-partition-column-misread.md) |
 | 3062 | [A clean-up of its log dropped a revived Delta table again](3062-revived-delta-table-dropped-again.md) |
 | 3063 | [RESTORE to a time undid the ALTERs of an Iceberg table from before it](3063-restore-to-a-time-undid-earlier-alters.md) |
+| 3064 | [The alert of a failed write ended although no row had changed](3064-alert-ended-without-new-rows.md) |
+| 3065 | [A change gave a table of two replicas three](3065-change-added-a-replica.md) |
+| 3066 | [A client of 0.4.0 still vacuums and exports after an upgrade is finalized](3066-old-client-acts-alone.md) |
 | 3067 | [A report does not explain the work that a short pause has cost](3067-report-of-a-pause.md) |
 | 3068 | [RESTORE brought a column of imported files back as NULL](3068-restored-column-of-imported-files.md) |
 | 3069 | [VACUUM kept the files of a snapshot that another engine had expired long before](3069-erasure-after-an-old-expiry.md) |
