@@ -19,4 +19,5 @@ without a cluster. A new request may replace all the remaining partitions, or th
 **The rest, fixed later.** Without a cluster, a retry wrote a partition again that had been swapped and had lost its new files since. We had thought that this looks like lost staged
 files, which the retry is there to repair. It does not: then the partition still has its old files, and the record has their digest. A partition that was absent has the same digest
 again once it is deleted, so it also counts as changed if its staged folder alone has gone. The retry exits with 4, as it does with a cluster.
+Our first version also refused files that had only been renamed, which an older test caught. Their checksums now show that. A real compaction cannot be told from a correction.
 `a_retry_without_a_cluster_spares_the_correction_of_a_swapped_partition` in `tools/reproductions/late_deliveries.py` shows all three.

@@ -108,11 +108,12 @@ pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Re
             due.push(partition.clone());
         } else if !has_names(&intent.table.join(partition), files)? {
             left.partitions.push(partition.clone());
-            // Only a partition that has never been swapped, and still has its old files, may be written again.
+            // It may be written again only if it still has its old files and was never swapped, or if that changes no row.
             let was_swapped = has_staging
                 && intent.staged().try_exists()?
                 && !intent.staged().join(partition).try_exists()?;
-            if was_swapped || !intent.has_old_files(partition)? {
+            let is_untouched = !was_swapped && intent.has_old_files(partition)?;
+            if !is_untouched && !has_same_bytes(&intent.table.join(partition), files)? {
                 left.changed = Some(partition.clone());
             }
         }
@@ -296,6 +297,14 @@ fn has_names(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
 
 pub(super) fn has_only(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
     Ok(visible_children(partition)?.len() == files.len() && has_names(partition, files)?)
+}
+
+/// Whether the partition has just these files, under any names.
+fn has_same_bytes(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
+    let children = visible_children(partition)?;
+    let found = children.iter().map(|(_, path)| checksums::of_file(path).ok());
+    Ok(children.len() == files.len()
+        && BTreeSet::from_iter(found) == files.values().copied().map(Some).collect())
 }
 
 fn holds_exactly(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {

@@ -330,8 +330,9 @@ impl S3Folder {
 
     fn check_claim_if_due(&self, checked: &mut Instant) -> Result<()> {
         if checked.elapsed() > MAX_CLAIM_AGE {
+            let started = Instant::now();
             self.check_claim()?;
-            *checked = Instant::now();
+            *checked = started;
         }
         Ok(())
     }
