@@ -421,3 +421,5 @@ These supersede the earlier entries on late retries, outcomes, VACUUM and listin
 - [The Spark dialect accepts a list, and reads by Spark's rules](sparks-rules.md)
 - [What storing may do to a value](storing-values.md)
 - [VACUUM deletes only by proof](vacuum-by-proof.md)
+- [The time before the first task](before-the-first-task.md)
+- [What the one publisher and the request records cost small writes](cost-of-writes.md)
