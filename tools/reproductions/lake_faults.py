@@ -1,5 +1,7 @@
 """Lake tables whose storage or catalog refuses a request. Only "not found" means that something is absent."""
 
+import os
+import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,8 +10,8 @@ from fixtures import services
 from fixtures.changing import Catalog, database
 from fixtures.keeping import ONE_WORKER, Lake, refusing, said
 from fixtures.services import s3
-from fixtures.sharing import spark_session
-from harness import case, expect, main, tidewater
+from fixtures.sharing import rest_catalog, spark_session
+from harness import case, expect, main, sh, tidewater
 
 
 @case
@@ -141,6 +143,25 @@ def expired_keys_do_not_hide_the_table_that_a_folder_is_in(folder):
         with refusing(proxy, "prefix=night/t/_delta_log/", 400):
             done = tidewater("run", "SELECT n FROM t", "--table", "t=s3://lake/night/t/tidewater-*/*.parquet", *ONE_WORKER)
         expect(done.returncode != 0, f"the outdated files gave {done.stdout}")
+
+
+@case
+def a_catalog_behind_tls_needs_a_trusted_certificate(folder):
+    """The system's certificates are read once, and serve all of a statement's calls."""
+    key, certificate = folder / "key.pem", folder / "certificate.pem"
+    sh(f"openssl req -x509 -newkey rsa:2048 -nodes -keyout {key} -out {certificate} -subj /CN=catalog "
+       "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE 2>/dev/null")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    with rest_catalog(folder) as (url, _):
+        proxy = services.Proxy(int(url.rsplit(":", 1)[1]))
+        proxy.server.socket = context.wrap_socket(proxy.server.socket, server_side=True)
+        with proxy:
+            lake, trusting = Lake(proxy.url.replace("http:", "https:"), "db"), os.environ | {"SSL_CERT_FILE": str(certificate)}
+            done = lake.attempt("CREATE TABLE t AS SELECT 1 AS n; SELECT n FROM t", env=trusting)
+            expect(done.stdout.split() == ["n", "1"], said(done))
+            done = lake.attempt("SELECT n FROM t")
+            expect(done.returncode != 0 and "certificate" in done.stderr, said(done))
 
 
 if __name__ == "__main__":
