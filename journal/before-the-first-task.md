@@ -6,7 +6,7 @@
 
 A client that printed the time of each request ran the rollup with `--save` and `--request-id`. These are milliseconds.
 
-| Step | 264 workers on 66 machines, compact | 800 processes on one busy machine, plain, median of 5 | The same, now |
+| Step | 264 workers on 66 machines, compact | 800 processes on one busy machine, plain, median of 5 | The same, with the first two changes below |
 |---|---|---|---|
 | Starting, parsing and finding the leader | 30 | 15 | 15 |
 | Has the request id passed to another job? | 14 | 55 | 50 |
@@ -33,7 +33,7 @@ The one machine had a load of about 100 and a client's link of 1.2 Gbit/s. Its k
 | Change | Gain | Kept |
 |---|---|---|
 | Open a table's state without a confirmed read, and build its list once in place of four times | 70 ms at 800 workers, and about 25 ms more for 19,200 files | Yes. A state's files never change, and renewing its lease was not confirmed either |
-| Let four rounds of reads follow each other without a gap | 40 ms. We had expected 240, but a round itself took 50 ms | Yes |
+| Let four rounds of reads follow each other without a gap | 40 ms. We had expected 240, but a round itself took 50 ms | No. With its other timing, seed 43 of `many_lasting_broken_links_are_found_together` takes over 300 s. We did not find out why, and it may show a fault of the search for links |
 | Read no second block ahead in a sample | 12.3 MB in place of 18.8, and an eighth less processor time, but no time: columns with dictionaries then need three reads in a row | No |
 | Plan while asking whether this is a retry | At most 60 ms, by the table | Not built. A retry would have to kill its planner, and errors would change their order |
 | Start the map before the plan is logged | At most 0.4 s | Not built. The sample fixes where each row goes, so early tasks would have to be redone |

@@ -24,10 +24,8 @@ use crate::{ConsensusError, ConsensusEvent, MAX_COMMAND_BYTES, ReadId};
 const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(3);
 /// An entry can wait for two writes of this length, and still be committed within [`QUORUM_TIMEOUT`].
 const MAX_PIPELINED_WRITE_TIME: Duration = Duration::from_millis(3500);
-/// A ReadIndex round sends a message to every worker, so rounds are spaced by this much per worker on average.
+/// A ReadIndex round sends a message to every worker, so rounds are spaced by this much per worker.
 const READ_GAP_PER_WORKER: Duration = Duration::from_micros(100);
-/// After a quiet time, this many rounds need no gap. A statement begins with a few reads, each of which needs the last one's answer.
-const MAX_READS_IN_BURST: u32 = 4;
 const MAX_UNCOMMITTED_ENTRIES: u64 = 4096;
 
 /// The state that a leader has for one term.
@@ -164,8 +162,7 @@ impl ReadIndexQueue {
     fn begin_round(&mut self, cx: &mut RaftContext) {
         if self.are_waiting_to_begin() && cx.now >= self.begin_at {
             self.begun = self.requested;
-            let gap = READ_GAP_PER_WORKER * (cx.membership.len() as u32 - 1);
-            self.begin_at = self.begin_at.max(cx.now.saturating_sub(gap * (MAX_READS_IN_BURST - 1))) + gap;
+            self.begin_at = cx.now + READ_GAP_PER_WORKER * (cx.membership.len() as u32 - 1);
             cx.raw_node.read_index(self.begun.0.to_le_bytes().to_vec());
         }
     }
