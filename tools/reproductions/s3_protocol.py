@@ -358,28 +358,31 @@ def an_export_whose_folder_is_removed_meanwhile_leaves_no_part_readable(folder):
 
     Bug: 3034
     """
+    def check(name, pause):
+        completions, lock = [], threading.Lock()
+
+        def remove(method, path, _):
+            if method == "POST" and "uploadId=" in path and ".parquet" in path:
+                with lock:
+                    completions.append(path)
+                    if len(completions) == 80:
+                        client.send_signal(signal.SIGSTOP)
+                        time.sleep(pause)
+                        for file in [it for it in (folder / "s3/lake" / name).rglob("*") if it.is_file()]:
+                            file.unlink(missing_ok=True)
+                        client.send_signal(signal.SIGCONT)
+
+        proxy.before = remove
+        words = "run", "SELECT range AS n, range AS depot FROM range(400)", "--output", f"s3://lake/{name}", "--partition-by", "depot"
+        with subprocess.Popen([options.binary, *words], stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as client:
+            code = client.wait()
+        read = tidewater("run", f"SELECT count(*) FROM 's3://lake/{name}'")
+        expect(code == 4 and "not whole" in read.stderr, f"{name}: exit code {code}, and a query gave {read.stdout}{read.stderr}")
+        expect(not pause or len(completions) < 400, "the client has completed all its uploads after its pause")
+
     with s3(folder) as proxy:
-        for name, pause in ("paused", 2), ("running", 0):
-            completions, lock = [], threading.Lock()
-
-            def remove(method, path, _):
-                if method == "POST" and "uploadId=" in path and ".parquet" in path:
-                    with lock:
-                        completions.append(path)
-                        if len(completions) == 80:
-                            client.send_signal(signal.SIGSTOP)
-                            time.sleep(pause)
-                            for file in [it for it in (folder / "s3/lake" / name).rglob("*") if it.is_file()]:
-                                file.unlink(missing_ok=True)
-                            client.send_signal(signal.SIGCONT)
-
-            proxy.before = remove
-            words = "run", "SELECT range AS n, range AS depot FROM range(400)", "--output", f"s3://lake/{name}", "--partition-by", "depot"
-            with subprocess.Popen([options.binary, *words], stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as client:
-                code = client.wait()
-            read = tidewater("run", f"SELECT count(*) FROM 's3://lake/{name}'")
-            expect(code == 4 and "not whole" in read.stderr, f"{name}: exit code {code}, and a query gave {read.stdout}{read.stderr}")
-            expect(not pause or len(completions) < 400, "the client has completed all its uploads after its pause")
+        check("paused", 2)
+        check("running", 0)
 
 
 if __name__ == "__main__":
