@@ -15,7 +15,7 @@ Bug 3034, found by an independent model tester of writes to folders.
 | Check before every file | It doubles the requests, and a pause between the check and the completion remains |
 | Let readers refuse such names without a marker | Users copy exported files, and upload local exports |
 
-**What remains.** S3 cannot make a completion depend on another key. So up to a second of files stays unmarked if the folder is removed under a running client, which is then killed before it notices.
+**What remains.** S3 cannot make a completion depend on another key. So up to a second of files stays unmarked if the folder is removed under a running client, which is then killed before it notices. That is an expected failure in the same file as the test.
 
 **Test.** `an_export_whose_folder_is_removed_meanwhile_leaves_no_part_readable` in `tools/reproductions/s3_protocol.py`.
 

@@ -15,7 +15,7 @@ import time
 import urllib.parse
 
 from fixtures.services import free_port, s3, said
-from harness import case, expect, main, ok, open_bug, options, sh, tidewater
+from harness import case, expect, main, ok, open_bug, options, sh, tidewater, wait
 
 ONE_WORKER = ("--workers", 1, "--cores", 1, "--memory", "256MiB")
 KEYS = {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_EC2_METADATA_DISABLED": "true"}
@@ -383,6 +383,29 @@ def an_export_whose_folder_is_removed_meanwhile_leaves_no_part_readable(folder):
     with s3(folder) as proxy:
         check("paused", 2)
         check("running", 0)
+
+
+@open_bug
+def a_killed_export_whose_folder_is_removed_at_once_leaves_no_part_readable(folder):
+    """A query never takes some files of an export for all of it.
+
+    Bug: 3034
+    Cause: A completion that is on its way lands after the removal, and no client is left to mark it.
+    Fix: None is known, since S3 cannot make a completion depend on `_STARTED`.
+    """
+    out = folder / "s3/lake/out"
+
+    def kill_and_remove():
+        client.kill()
+        (out / "_STARTED").unlink()
+
+    with s3(folder) as proxy:
+        proxy.once(lambda method, path, _: method == "POST" and "uploadId=" in path and ".parquet" in path, kill_and_remove)
+        with subprocess.Popen([options.binary, "run", "SELECT 1 AS n", "--output", "s3://lake/out"], stdin=subprocess.DEVNULL) as client:
+            assert client.wait() == -signal.SIGKILL
+        wait(lambda: list(out.glob("*.parquet")), "the completion")
+        read = tidewater("run", "SELECT count(*) FROM 's3://lake/out'")
+        expect(read.returncode != 0, f"a query gave {read.stdout}")
 
 
 if __name__ == "__main__":
