@@ -1273,7 +1273,8 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 |  | [A recovery's request ids were not loaded from S3](request-ids-of-a-recovery-in-s3.md) |
 | 3032 | [A view whose query repeats a name swapped its columns](3032-view-of-namesakes-swapped-columns.md) |
 | 3033 | [The name of NULL's folder was taken for a value](3033-name-of-nulls-folder.md) |
-|  | [An alias hid a column that only unsampled files have](alias-hid-an-unsampled-column.md) |
 | 1924 | [Parts of a merge ignored free disk](1924-parts-ignored-free-disk.md) |
+| 3101 | [Strings beside a folder's numbers lost their zeros](3101-strings-beside-a-folders-numbers.md) |
+| 3105 | [An alias hid a column that only unsampled files have](alias-hid-an-unsampled-column.md) |
 | 1922 | [Merges of a compact shuffle ran out of memory](compact-merges-out-of-memory.md) |
 | 2005 | [The default plan of 800 small workers merged a compact shuffle](compact-shuffle-merged-by-default.md) |

@@ -17,5 +17,8 @@ and JSON one more wanted key. The files that only a condition on the alias prune
 
 **Test.** `an_alias_does_not_hide_a_column_that_only_unsampled_files_have` and `an_alias_hides_no_late_column_of_any_format_or_of_a_pruned_file` in `tools/reproductions/storing.py`.
 
-**Cost.** A statement with such an alias over a sampled and partitioned table is planned once more, or once for each alias. `SELECT day AS d … WHERE d = …` reads the footers or the text of
-the other days. A late column of that name in any sampled table of the statement is refused, even outside the alias's scope. Workers of 0.4.0 ignore the mark, and answer as they did.
+**Bug 3105.** An independent model tester found that the first version also refused a late column of a table outside the alias's scope. The statement is now planned with such columns, and only the tables that it would
+read them from are guarded. If it is invalid with them, all are.
+
+**Cost.** A statement with such an alias over a sampled table is planned once more, and again if the table is partitioned. `SELECT day AS d … WHERE d = …` reads the footers or the text of
+the other days. Workers of 0.4.0 ignore the mark, and answer as they did.

@@ -139,7 +139,8 @@ def an_alias_hides_no_late_column_of_any_format_or_of_a_pruned_file(folder):
     hidden = ["a AS b FROM t WHERE b = 2", "a AS b, b + 1 FROM t", "day AS b FROM t WHERE b = 4",
               "day AS b, a + 1 AS c FROM t WHERE b = 4 GROUP BY day, c"]
     valid = {"count(*) AS b FROM t HAVING b > 1": "5", "sum(a) AS b FROM t ORDER BY b": "5", "day AS c FROM t WHERE c = 3": "3",
-             "a + 1 AS c FROM t GROUP BY c": "2", "a AS b FROM t WHERE day = 1 AND b = 1": "1"}
+             "a + 1 AS c FROM t GROUP BY c": "2", "a AS b FROM t WHERE day = 1 AND b = 1": "1",
+             "a + 1 AS b FROM (SELECT a FROM t) GROUP BY b": "2"}
     with local_cluster(folder, workers=1) as cluster:
         for kind, write in writers.items():
             for day in range(5):
@@ -407,6 +408,28 @@ def no_result_has_a_string_in_a_type_that_a_file_was_guessed_to_have(folder):
                 assert done.returncode == 0 or "types=v:" in done.stderr, f"{statement}: {done.stderr}"
                 expect((found := column(cluster, "SELECT v FROM t WHERE id = 1")) == [kept], f"{statement} left {found}")
                 ok(run(cluster, statement, "--table", f"s={path}#types=v:VARCHAR"))
+
+
+@case
+def no_string_takes_the_type_that_a_folders_name_was_guessed_to_have(folder):
+    """Nor that of a file of which no row is read.
+
+    Bug: 3101
+    """
+    for kind in "csv", "parquet":
+        (folder / kind / "v=5678").mkdir(parents=True)
+    (folder / "csv/v=5678/f.csv").write_text("id,name\n1,a\n")
+    pq.write_table(pa.table({"id": [1]}), folder / "parquet/v=5678/f.parquet")
+    (folder / "s.csv").write_text("id,v\n1,5678\n")
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(cluster, "CREATE TABLE t AS SELECT '01234' AS v"))
+        for path in folder / "csv", folder / "parquet", folder / "s.csv":
+            for sql in ["SELECT v FROM t UNION SELECT v FROM s", "SELECT v FROM t UNION ALL (SELECT v FROM s LIMIT 0)",
+                        "INSERT OVERWRITE t SELECT v FROM t EXCEPT SELECT v FROM s; SELECT v FROM t"]:
+                done = run(cluster, sql, "--table", f"s={path}")
+                expect(done.returncode == 2 and "types=v:" in done.stderr, f"over {path.name}, {sql} gave {done.stdout}{done.stderr}")
+                assert "01234" in column(cluster, sql, "--table", f"s={path}#types=v:VARCHAR")
+            assert column(cluster, "SELECT coalesce(s.v, '0') FROM s, t WHERE s.v > t.v", "--table", f"s={path}") == [5678]
 
 
 @case

@@ -126,6 +126,7 @@ pub fn open_files(
     let is_stated = |name: &str| stated.iter().any(|it| it.name().to_lowercase() == name.to_lowercase());
     inferred.declare_partitions(&files, is_stated, &spec);
     inferred.spark_types.retain(|(name, _)| !is_stated(name));
+    inferred.checks.guessed_partitions.retain(|name| !is_stated(name));
     inferred.apply_stated_types(stated, format, has_unseen_files, &spec)?;
 
     let mut table = InputTable::new(format, files, Arc::new(Schema::new(inferred.fields)));
@@ -284,6 +285,9 @@ impl InferredSchema {
                     checks.conflicts.push((field.name().clone(), failure));
                     DataType::Utf8
                 }));
+                let is_guessed =
+                    !checks.follows_spark && !matches!(field.data_type(), DataType::Utf8 | DataType::Null);
+                checks.guessed_partitions.extend(is_guessed.then(|| field.name().clone()));
             }
         }
         partition_names

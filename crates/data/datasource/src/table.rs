@@ -59,6 +59,8 @@ pub struct DeferredChecks {
     /// The columns of text files, and the parts of such columns, that are taken for text because no value of theirs was seen.
     pub(crate) untyped_columns: Vec<String>,
     pub(crate) text: text::TextDoubts,
+    /// The partition columns whose type is not text, and has only been inferred from the names of folders.
+    pub(crate) guessed_partitions: Vec<String>,
     /// See [`InputTable::spellings`].
     pub(crate) spellings: HashMap<String, Spelling>,
     /// Whether every file is known to have exactly the table's columns.
@@ -67,6 +69,13 @@ pub struct DeferredChecks {
     pub(crate) may_lack_columns: bool,
     /// Whether the files are a table of Spark. The scan's options say so only if that changes what a worker does.
     pub(crate) follows_spark: bool,
+}
+
+fn retyping_partition(name: &str) -> Failure {
+    Failure::invalid(format!(
+        "the folders of \"{name}\" have numbers, dates or Booleans, to which the strings beside them would be converted, as \
+         '01234' is to 1234. To read it as it is written, give PATH#types={name}:VARCHAR, or else state its type there"
+    ))
 }
 
 impl DeferredChecks {
@@ -203,8 +212,29 @@ impl InputTable {
         spellings
     }
 
+    /// Whether a statement's [uses](Self::settle_doubts) of some partition column can be refused.
+    pub fn has_guessed_partitions(&self) -> bool {
+        !self.checks.guessed_partitions.is_empty()
+    }
+
+    /// Fails if strings would lose their spelling to the inferred type of a column, even if none of its rows is read.
+    pub fn check_retyping(&self, uses: &ColumnUses) -> Result<(), Failure> {
+        let is_retyping = |name: &String| uses.of(name).contains(&ColumnUse::RetypesText);
+        match self.checks.guessed_partitions.iter().find(|name| is_retyping(name)) {
+            Some(name) => Err(retyping_partition(name)),
+            None => self
+                .checks
+                .text
+                .check_columns(|name| is_retyping(name) && !self.partition_columns.names.contains(name)),
+        }
+    }
+
     /// Drops the doubts about columns that do not matter for these uses.
     pub fn settle_doubts(&mut self, uses: &ColumnUses) {
+        let retyping =
+            self.checks.guessed_partitions.iter().filter(|it| uses.of(it).contains(&ColumnUse::RetypesText));
+        let refusals = Vec::from_iter(retyping.map(|name| (name.clone(), retyping_partition(name))));
+        Arc::make_mut(&mut self.checks).conflicts.extend(refusals);
         let doubts = &mut Arc::make_mut(&mut self.checks).text;
         doubts.settle(uses, self.options.values.time_zone.is_none());
         self.options.values.assumptions.extend(doubts.take_assumptions(uses));

@@ -20,15 +20,33 @@ pub(super) fn plan_over(
         info.schema = input.table.schema.clone();
     }
     if inputs.iter().all(|input| input.table.format == InputFormat::Parquet) {
-        return StatementPlan::new(sql, catalog.clone());
+        let plan = StatementPlan::new(sql, catalog.clone())?;
+        if inputs.iter().any(|input| input.table.has_guessed_partitions()) {
+            let mut uses = vec![ColumnUses::default(); inputs.len()];
+            plan.add_uses(&mut uses)?;
+            settle(&plan, inputs, &uses)?;
+        }
+        return Ok(plan);
     }
     let named = tidewater_sql::column_names(sql, &catalog.names)?;
     let uses = vec![ColumnUses { named, ..ColumnUses::default() }; inputs.len()];
     inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.settle_headers(uses));
     let trial =
         Trial::best(sql, catalog, inputs, &uses).map_err(|it| with_likely_cause(it, inputs, &uses))?;
-    inputs.iter_mut().zip(&trial.uses).for_each(|(input, uses)| input.table.settle_doubts(uses));
+    settle(&trial.plan, inputs, &trial.uses)?;
     Ok(trial.plan)
+}
+
+/// A scan reports the doubts that are left. But a table that is not scanned, as under `LIMIT 0`, still gives its types to a union.
+fn settle(plan: &StatementPlan, inputs: &mut [BoundTable], uses: &[ColumnUses]) -> Result<(), Failure> {
+    let reads = plan.plan().table_reads();
+    for (position, (input, uses)) in inputs.iter_mut().zip(uses).enumerate() {
+        input.table.settle_doubts(uses);
+        if reads.iter().all(|read| read.table != position) {
+            input.table.check_retyping(uses)?;
+        }
+    }
+    Ok(())
 }
 
 /// A plan for one choice of types for the columns that have no values.

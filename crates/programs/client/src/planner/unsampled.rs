@@ -22,7 +22,7 @@ pub(super) fn guard(
         table.check_absent(&names, &scanned_files(plan, position, table), &**opener)?;
     }
     let aliases = plan.alias_names();
-    for &position in sampled.iter().filter(|_| !aliases.is_empty()) {
+    for position in tidewater_sql::tables_reached_by(sql, catalog, &sampled, &aliases) {
         let BoundTable { table, opener, .. } = &mut inputs[position];
         let pruned = pruned_by_aliases(sql, plan, catalog, position, table);
         table.refuse_hidden_columns(&aliases, &pruned, &**opener)?;
