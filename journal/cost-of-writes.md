@@ -5,7 +5,7 @@
 We ran 55 statements of 3,000 rows on both releases in turns, each on its own cluster of three, and counted the client's system calls. The machine's load was 50 to 190, so times moved by a third between
 runs, and only the counts and the large differences mean much. These are medians in milliseconds, each pair from one run.
 
-| Statement | 0.4.0, before | 0.4.0, now | Cause |
+| Statement | 0.4.0, and before | 0.4.0, and after the changes below and without the sleep | Cause |
 |---|---|---|---|
 | `INSERT OVERWRITE` of one named partition | 58, 334 | 46, 45 | A sleep of 250 ms before the old files were deleted |
 | The same from `range`; a whole table; a directory | 90, 330; 134, 437; not run | 41, 47; 65, 77; 37, 46 | The same. The rest is below |
@@ -18,10 +18,15 @@ runs, and only the counts and the large differences mean much. These are medians
 
 Queries, inserts, saves and changes to cluster and Delta tables make the same syncs and about the same calls as in 0.4.0. **We could not reproduce the slower MERGE.** Its medians were 0.7 to 1.2 of the old ones, in either dialect. In a lake table it has one more entry in the log, which orders its commit against a cancellation.
 
-## What was removed
+## The sleep was removed, and put back
 
-**The sleep.** It kept an old folder for a reader that had just opened it. But Tidewater lists such a folder again, and DuckDB and pyarrow [miss it even if it is kept for ever](bugs/other-reader-misses-a-swapped-partition.md). It only made Polars fail in place of missing rows.
-Overwrites of a named partition or a whole folder did not wait in 0.4.0, and no statement does now. `--replace-partitions` waits as it did. Deleting from another process would have cost no time either, but the next step of a script could then find the old files with a glob.
+It keeps an old folder for a reader that has just opened it. Tidewater lists such a folder again, and DuckDB and pyarrow [miss it even if it is kept for ever](bugs/other-reader-misses-a-swapped-partition.md). So we removed it for statements.
+But it makes Polars fail where it would silently miss a partition, and a fix is kept although it costs speed. **So each statement that replaces files of a plain folder takes 250 ms more than the table's third column says.**
+For a named partition, a whole table or a directory, that is 250 ms more than in 0.4.0, and misses the aim of 5% for any such statement of under 5 s. A dynamic overwrite waited in 0.4.0 too.
+
+Deleting from another process would cost no time, but the next step of a pipeline could then find the old files with a glob. A script could wait only once, at its end, which was not built.
+
+## What was removed
 
 **Two syncs of a ticket,** unless there is a request id. A ticket that a power cut loses only refuses a later delivery.
 

@@ -34,4 +34,4 @@ We wrongly thought that a writer could go on regardless, since it had been asked
 A script may copy a folder to a table in one statement, and overwrite the folder from that table in the next. Only a statement's own input is compared, so
 a file that arrives between the two is lost, as it is in Spark. That is how Spark jobs get around its refusal to overwrite an input, so it is not refused.
 
-An overwrite kept the old files for 250 ms at first, as a replacement of partitions does, and [no longer does](cost-of-writes.md).
+An overwrite now keeps the old files for 250 ms, as a replacement of partitions does, for readers that have just opened the folder. That is [most of its cost](cost-of-writes.md).

@@ -66,8 +66,6 @@ pub(super) struct LocalFolder {
     is_read: bool,
     /// If the rows are to become one file of text, its format and its time zone.
     pub text: Option<(TextFormat, String)>,
-    /// Whether the old files stay for [`DELETION_DELAY`].
-    pub delays_deletion: bool,
 }
 
 impl LocalFolder {
@@ -133,7 +131,6 @@ impl LocalFolder {
             overwritten,
             is_read: false,
             text: None,
-            delays_deletion: true,
         })
     }
 
@@ -275,7 +272,7 @@ impl LocalFolder {
             Replaces::Nothing | Replaces::Everything => self.exchange(staging, files)?,
         };
         drop(locks);
-        if has_replaced && self.delays_deletion {
+        if has_replaced {
             thread::sleep(DELETION_DELAY);
         }
         Ok(())

@@ -161,7 +161,6 @@ impl OutputLocation {
             } else {
                 let mut files = files?.checked_as_plain_folder()?;
                 if let FileOutput::Folder(folder) = &mut files {
-                    folder.delays_deletion = statement.is_none();
                     folder.text = statement.and_then(|it| Some((it.text?, UTC.into())));
                 }
                 let is_new = matches!(&files, FileOutput::Folder(folder) if folder.is_new());

@@ -23,8 +23,8 @@ use super::tasks::OutputLayout;
 use super::{access, checksums, enclosing};
 use crate::{Error, Result};
 
-/// `--replace-partitions` deletes the old files this long after the swap, so that Polars fails if it had just opened an old folder.
-/// Other engines miss that partition anyway, and Tidewater lists it again. A statement does not wait: see `journal/cost-of-writes.md`.
+/// The old files are deleted this long after the swap, so that Polars fails if it had just opened an old folder.
+/// Other engines miss that partition anyway, and Tidewater lists it again. `journal/cost-of-writes.md` has the cost.
 pub(super) const DELETION_DELAY: Duration = Duration::from_millis(250);
 
 /// A result whose files have been gathered in a staging folder.
