@@ -63,6 +63,16 @@ The largest late gain repeats no work. The group exchange's merges are 4 s of ea
 - **Closing batches early while disk is short.** Smaller batches combine less, and a simulated job with a third of the disk that it needed could no longer end in time. That is now off unless the job fits.
 - **Margins.** Asking for a gain of 25%, or two thirds more latency, cost up to 1 s. The rule is not sensitive to its constants.
 
+## A late verdict of slowness
+
+On 66 noisy machines, clean nights took 16 to 22 s against 26.9 for 0.4.0, and one that lost its leader 20.8 against 30.6. Each is one run.
+In three of them the detector named a machine late in the job. Its merged runs were worth recomputing, so all its runs were given up, and with them about 100 splits. Most took a second to map again, but the last few took 3.4 to 5 s, and the job waited.
+Merging a part again reads only a 260th of that machine's map runs. So those are now weighed by themselves, and are kept unless reading them takes 2 s longer than mapping again. **The gain is not measured,** and one of those disks ran at 1% of its peers' rate, where there may be none.
+
+Reading this also showed a mistake of the first step. With the old rule it had deleted the merging again of an *excluded* owner's part, whose ranges then all went through that owner's link. That is back.
+
+A direct exchange has a like cost, 82 s against 72 in one night on 16 machines, and is unchanged. Its readers could go on with the old runs until the new ones exist. But a run that is still readable never redirects its readers, so they would stay on a machine that had nearly stopped.
+
 ## What is left
 
 - The last stage waits for every row's last merge, and a machine that slows down after its part has ended is raced only after three times the usual time and a second.

@@ -10,11 +10,11 @@ use tidewater_types::{Slowdown, WorkerId};
 
 use crate::exclusion::ExclusionTracker;
 use crate::execution::{Execution, lineage, transitions};
-use crate::graph::TaskState;
+use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
-use crate::speculation;
 use crate::workers::WorkerState;
+use crate::{reduce_side, speculation};
 
 /// With fewer other workers than this, slow ones are used like any other.
 const MIN_HEALTHY_WORKERS: usize = 2;
@@ -22,6 +22,9 @@ const MIN_HEALTHY_WORKERS: usize = 2;
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 /// Map tasks are recomputed by the workers that have replicas of their input, which are about this many.
 const MAX_RECOMPUTING_WORKERS: usize = 8;
+/// Beside a reduce-side merge, the last split to be mapped again takes at least this much longer than the mean. It is read from a
+/// busy holder, and every merge of its batch waits for it.
+const LAST_SPLIT_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub struct SlowExclusions {
@@ -82,11 +85,30 @@ impl SlowExclusions {
         }
         self.excluded.insert(worker, now + COMPARISON_INTERVAL);
         let costs = RecomputeCosts::of(job, execution, worker);
-        if costs.unread_bytes > costs.recomputing.as_secs_f64() * bytes_per_second as f64 {
-            // The runs are not dropped, so that their readers keep their progress until they are redirected.
-            lineage::invalidate_worker(execution, worker, now);
+        let outlasts = |bytes: f64, time: Duration| bytes > time.as_secs_f64() * bytes_per_second as f64;
+        let kept = costs.for_owners.filter(|&(bytes, time)| !outlasts(bytes, time + LAST_SPLIT_DELAY));
+        if !outlasts(costs.unread_bytes - kept.map_or(0.0, |(bytes, _)| bytes), costs.recomputing) {
+            return;
         }
+        // The runs are not dropped, so that their readers keep their progress until they are redirected.
+        if kept.is_none() {
+            lineage::invalidate_worker(execution, worker, now);
+            return;
+        }
+        let held = execution.runs().held_by(worker).into_iter().map(|(task, _)| task);
+        let others = Vec::from_iter(held.filter(|task| !is_mapped_for_owners(&execution.graph, task.stage)));
+        // That makes more of the map's runs needed, so they are looked at again at once.
+        if !others.is_empty() {
+            self.excluded.insert(worker, now);
+        }
+        lineage::invalidate(execution, others, now);
     }
+}
+
+/// Whether a stage is a map that feeds a reduce-side merge. Redoing one worker's later tasks then reads very little of its runs.
+fn is_mapped_for_owners(graph: &TaskGraph, stage: usize) -> bool {
+    graph[stage].is_map()
+        && graph[stage].node().consumer.is_some_and(|it| reduce_side::stays_with_owners(graph, it))
 }
 
 /// Estimates for the two ways to get what is still needed of one worker's runs.
@@ -94,6 +116,8 @@ impl SlowExclusions {
 struct RecomputeCosts {
     unread_bytes: f64,
     recomputing: Duration,
+    /// The same for those of its runs that were mapped for a reduce-side merge, if it has any.
+    for_owners: Option<(f64, Duration)>,
 }
 
 impl RecomputeCosts {
@@ -107,7 +131,8 @@ impl RecomputeCosts {
             let (first, _) = held[0];
             let stage = first.stage;
             let task_time = speculation::expected_time(job, graph, first);
-            time_so_far += task_time.saturating_mul((held.len() as u32).div_ceil(recomputers));
+            let stage_time = task_time.saturating_mul((held.len() as u32).div_ceil(recomputers));
+            time_so_far += stage_time;
             let unread_share = |&(task, _): &(TaskId, _)| match graph[stage].reader_of(task.index) {
                 _ if graph.fragments().is_repartition(task) => {
                     f64::from(graph.state(task.parent()) == TaskState::Split)
@@ -119,9 +144,14 @@ impl RecomputeCosts {
                 None => 1.0,
             };
             let unread_runs: f64 = held.iter().map(unread_share).sum();
+            let unread_bytes = unread_runs * graph[stage].metrics.mean_run_bytes().max(1) as f64;
             if unread_runs > 0.0 {
-                costs.unread_bytes += unread_runs * graph[stage].metrics.mean_run_bytes().max(1) as f64;
+                costs.unread_bytes += unread_bytes;
                 costs.recomputing = time_so_far;
+            }
+            if is_mapped_for_owners(graph, stage) {
+                let (bytes, time) = costs.for_owners.unwrap_or_default();
+                costs.for_owners = Some((bytes + unread_bytes, time + stage_time));
             }
         }
         costs

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use super::outlook::{Outlook, Part};
 use crate::containers::BitSet;
-use crate::execution::{Execution, lineage};
+use crate::execution::{Execution, State, lineage};
 use crate::ids::{TaskId, WorkerIdx};
+use crate::workers::WorkerState;
 
 /// With fewer owners, too few are idle at once to redo a part faster than its owner can finish it.
 const MIN_OWNERS: u32 = 32;
@@ -20,6 +21,8 @@ const MIN_OWNERS: u32 = 32;
 const OWNERS_PER_RELIEVED: usize = 5;
 /// An owner that would gain less than this may only have paused.
 const MIN_GAIN_S: f64 = 0.3;
+/// An excluded owner's part is merged again only if more than this share of it has yet to be reduced.
+const MIN_UNREDUCED_SHARE: f64 = 0.4;
 /// A review reads the state of every merge and range.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -50,15 +53,18 @@ impl Relief {
         let is_moving = now < self.last_start.1 + execution.absence_timeout();
         let mut spared = BitSet::default();
         for stage in 0..execution.graph.stage_count() {
-            if execution.graph[stage].shape().width >= MIN_OWNERS
-                && let Some(outlook) = Outlook::of(execution, stage, now)
-            {
+            let shape = execution.graph[stage].shape();
+            if !shape.is_reduce_side || shape.width < MIN_OWNERS {
+                continue;
+            }
+            relieve_excluded(execution, stage, now);
+            if let Some(outlook) = Outlook::of(execution, stage, now) {
                 outlook.spared().filter(|_| is_moving).for_each(|worker| _ = spared.insert(worker.into()));
                 outlook.final_paces().for_each(|(worker, pace)| execution.record_pace_as_owner(worker, pace));
                 for (part, owner) in late_parts(execution, stage, &outlook, room) {
                     self.relieved.push(owner);
                     execution.disown(stage, part, now);
-                    merge_again(execution, stage, part, owner, now);
+                    merge_again(execution, stage, part, |holder| holder == owner, now);
                 }
             }
         }
@@ -90,13 +96,38 @@ fn late_parts(execution: &Execution, stage: usize, outlook: &Outlook, room: f64)
     late.map(|(part, owner)| (part.number, owner)).collect()
 }
 
-/// Has the others repeat the merges whose runs a part's former owner holds, unless a split would have to be mapped again for that.
-fn merge_again(execution: &mut Execution, stage: usize, part: u32, owner: WorkerIdx, now: Duration) {
+/// Has the others merge again what excluded workers have merged, unless most of it has been reduced. It would all pass through
+/// one machine's link.
+fn relieve_excluded(execution: &mut Execution, stage: usize, now: Duration) {
+    let State { graph, workers, .. } = execution.state();
+    let excluded = Vec::from_iter(workers.all().filter(|&it| workers[it].state() == WorkerState::Excluded));
+    let reduce = &graph[graph.consumer(stage)];
+    if excluded.is_empty() || reduce.pass.is_some() {
+        return;
+    }
+    let is_unreduced = |&part: &u32| {
+        f64::from(reduce.batch(part).wanted)
+            > reduce.shape().tasks_of(part).len() as f64 * MIN_UNREDUCED_SHARE
+    };
+    for part in Vec::from_iter((0..graph[stage].shape().width).filter(is_unreduced)) {
+        merge_again(execution, stage, part, |holder| excluded.binary_search(&holder).is_ok(), now);
+    }
+}
+
+/// Has others repeat those merges of a part whose holders are `relieved`, unless a split would have to be mapped again for that.
+fn merge_again(
+    execution: &mut Execution,
+    stage: usize,
+    part: u32,
+    relieved: impl Fn(WorkerIdx) -> bool,
+    now: Duration,
+) {
     let merges = &execution.graph[stage];
     let tasks = super::merges_of(merges, part);
     let tasks = tasks.filter(|&task| merges.batch_of(task).is_some_and(|batch| batch.missing == 0));
     let runs = tasks.flat_map(|task| execution.graph.fragments().outputs(TaskId::whole(stage, task)));
-    let is_held = |&task: &TaskId| execution.runs().accepted(task).is_some_and(|(holder, _)| holder == owner);
+    let is_held =
+        |&task: &TaskId| execution.runs().accepted(task).is_some_and(|(holder, _)| relieved(holder));
     for task in Vec::from_iter(runs.filter(is_held)) {
         lineage::retire(execution, task, now);
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    ByteCount, JobId, LoadMetric, Member, Slowdown, TaskDescription, TaskError, TaskOutput, TaskStats,
-    WorkerId,
+    ByteCount, Exchange, JobId, LoadMetric, Member, Slowdown, TaskDescription, TaskError, TaskOutput,
+    TaskStats, WorkerId,
 };
 
 use crate::common::{exchange, member, plan};
@@ -96,6 +96,26 @@ fn a_slow_workers_runs_are_recomputed_only_if_fetching_them_would_take_longer() 
         assert!(tasks.iter().all(|task| !task.replica_targets.contains(&FIRST)));
         let redone = script.scheduler.redone();
         assert_eq!((redone.tasks, redone.lost_workers.len()), (recomputed as u64, 0));
+    }
+}
+
+/// Each worker holds 2 MiB of the map's runs and 2 MiB of merged ones. Merging one part again reads 51 KiB of the former.
+#[test]
+fn a_slow_owner_has_its_part_merged_again_and_keeps_the_runs_of_the_map_if_it_can_serve_that() {
+    for (serving_bytes_per_second, mapped_again) in [(1 << 30, 0), (100 << 10, 0), (1 << 10, 2), (0, 2)] {
+        let members = Vec::from_iter((0..40).map(|id| member(id, id, 1)));
+        let merge = Exchange { is_reduce_side_merge: true, ..exchange(40, &[(40, 40, 40)]) };
+        let plan = plan(external_table(&members, 80), vec![merge]);
+        let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+        let mut script = Script { scheduler, now: Duration::ZERO };
+        let workers = Vec::from_iter(0..40);
+        (0..4).for_each(|_| _ = script.round(&workers));
+        script.slow_down_first(serving_bytes_per_second);
+        script.slow_down_first(serving_bytes_per_second);
+        script.advance(Duration::from_millis(300));
+        script.finish(&workers[1..]);
+        let stages = script.scheduler.report().stages;
+        assert_eq!((stages[0].redone, stages[1].redone), (mapped_again, 2), "{serving_bytes_per_second}");
     }
 }
 
