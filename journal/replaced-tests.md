@@ -602,10 +602,12 @@ Still weaker than in 0.3.1: a race decides which of two ways [one test](#a-job-t
 
 ## Late owners
 
-Clean nights now [repeat some merges on purpose](late-owners.md), so three tests of the timing model asserted what is no longer meant. Their author changed them, and **nobody else has read the changes yet.**
+Clean nights now [repeat some merges on purpose](late-owners.md), so three tests of the timing model asserted what is no longer meant. An independent model reader found four of their first replacements weaker,
+and that the new fault test did not show a fault to overlap a relief. Their author then tightened them as below. That reader has not seen this version.
 
-| Test | Change | Verdict |
+| Test | Now | What stays weaker, as a cost of the design |
 |---|---|---|
-| `a_bad_night_with_a_reduce_side_merge_keeps_its_limits` | A clean night may repeat the merges of the owners that it relieved, who must be at most a tenth. The limits on time, skew and input read again are the same | Weaker in that one count |
-| `slow_owners_of_a_reduce_side_merge_get_smaller_parts` | Sized parts must save 5% in place of 7%, since relief helps equal parts too. Under 5% of the rows may be sent twice, in place of none | Weaker |
-| `owners_that_slow_down_after_the_map_lose_their_parts` | The limit is 1.2 times a clean night in place of 1.3, and owners at 0.6 must be relieved too. "No healthy owner" became a test of its own, which allows 4 of 200 equal ones | Stricter in time, weaker in that count |
+| `a_bad_night_with_a_reduce_side_merge_keeps_its_limits` | The model counts the attempts itself. A clean night repeats under 20, as before, apart from at most 2.5% of a reduce-side merge's merges | It repeats 738 of 36,800 merges |
+| `slow_owners_of_a_reduce_side_merge_get_smaller_parts` | `sizing_parts_alone_saves_time_and_sends_no_row_twice` asserts the old 7% and no row sent twice, on 30 workers, where nobody is relieved | On 800 workers sizing must save only 5%, since relief helps equal parts too, and up to 5% of the rows may be sent twice |
+| `owners_that_slow_down_after_the_map_lose_their_parts` | The four weak workers themselves must be relieved, and the limit is 1.2 times a clean night in place of 1.3. Of equal machines no owner is relieved, and no row is sent twice | Where machines differ twofold, up to 10 of 200 healthy owners may lose their parts, in place of none. Nine do |
+| `faults_while_late_owners_are_relieved_never_change_the_answer` | Each seed also has a fault just after its first relief. At least half of the seeds must have been relieving then | |

@@ -225,13 +225,17 @@ fn faults_while_late_owners_are_relieved_never_change_the_answer() {
             cluster
         };
         let mut clean = simulation();
+        let mut relieved_ms = 0;
+        while clean.scheduler.outcome().is_none() && clean.scheduler.late_owners().len() == 0 {
+            relieved_ms += 100;
+            clean.run_until(relieved_ms);
+        }
+        let first_relieved = clean.scheduler.late_owners().next();
         clean.run().unwrap();
-        with_relief += usize::from(clean.scheduler.late_owners().len() > 0);
 
-        let mut cluster = simulation();
-        for _ in 0..random.random_range(1..5) {
-            let worker = if random.random() { weak[0] } else { random.random_range(0..members.len()) };
-            let fault = match random.random_range(0..7) {
+        let random_fault = |random: &mut StdRng, suspect: usize| {
+            let worker = if random.random() { suspect } else { random.random_range(0..members.len()) };
+            match random.random_range(0..7) {
                 0 => Fault::Death { worker, silent: random.random() },
                 1 => Fault::Restart(worker),
                 2 => Fault::Notice(worker, 2_000),
@@ -239,17 +243,33 @@ fn faults_while_late_owners_are_relieved_never_change_the_answer() {
                 4 => Fault::Corruption(worker),
                 5 => Fault::Suspicion(worker, 1_000),
                 _ => Fault::NewLeader,
-            };
+            }
+        };
+        let check = |mut cluster: SimCluster| {
+            if let Err(failure) = cluster.run() {
+                let is_expected = cluster.has_lost_input() && failure.message.contains("table file");
+                assert!(is_expected, "seed {seed}: {failure}");
+            }
+        };
+        let mut cluster = simulation();
+        for _ in 0..random.random_range(1..5) {
+            let fault = random_fault(&mut random, weak[0]);
             cluster.plan_fault(random.random_range(clean.now_ms / 3..clean.now_ms), fault);
         }
-        if let Err(failure) = cluster.run() {
-            assert!(
-                cluster.has_lost_input() && failure.message.contains("table file"),
-                "seed {seed}: {failure}"
-            );
+        check(cluster);
+
+        // The first of these strikes within a tick of a relief, before its merges can have been repeated.
+        let Some(owner) = first_relieved else { continue };
+        let mut cluster = simulation();
+        for delay_ms in [1, random.random_range(1..2_000)] {
+            cluster.plan_fault(relieved_ms + delay_ms, random_fault(&mut random, owner.0 as usize));
         }
+        cluster.run_until(relieved_ms);
+        with_relief +=
+            usize::from(cluster.scheduler.late_owners().len() > 0 && cluster.scheduler.outcome().is_none());
+        check(cluster);
     }
-    assert!(2 * with_relief >= seeds.count(), "{with_relief} jobs relieved an owner");
+    assert!(2 * with_relief >= seeds.count(), "{with_relief} jobs had a fault during a relief");
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod common;
 mod model;
 
 use model::{Loss, NightModel, NightResult};
-use tidewater_types::ByteCount;
+use tidewater_types::{ByteCount, WorkerId};
 
 /// Runs a clean night, and then three nights on which 1% of the workers are lost.
 fn nights(night: NightModel) -> (NightResult, [NightResult; 3]) {
@@ -20,11 +20,12 @@ fn nights(night: NightModel) -> (NightResult, [NightResult; 3]) {
 
 fn check_limits(model: NightModel, min_transfer: ByteCount) {
     let (clean, bad) = nights(model);
-    // Each owner that is relieved has its merges repeated.
-    let merges_per_part = u64::from(clean.report.stages[1].tasks / model.workers);
-    let repeated = clean.late_owners as u64 * merges_per_part;
-    assert!(clean.report.redone.tasks + clean.report.redone.speculative_attempts < 20 + repeated);
-    assert!(clean.late_owners <= model.workers as usize / 10, "{}", clean.late_owners);
+    assert!(clean.report.redone.tasks < 20);
+    // Only a reduce-side merge repeats merges on purpose, for its late owners.
+    let max_repeated_merges = if model.source_sets > 0 { clean.report.stages[1].tasks / 40 } else { 0 };
+    let repeats = clean.repeats(1).saturating_sub(max_repeated_merges)
+        + [0, 2, 3, 4].map(|it| clean.repeats(it)).iter().sum::<u32>();
+    assert!(repeats < 20, "{:?}", clean.attempts);
     assert!(clean.progress_error < 0.2, "{}", clean.progress_error);
     for night in bad.iter().chain([&clean]) {
         assert!(night.seconds < 1.15 * clean.seconds + 5.0, "{} s against {}", night.seconds, clean.seconds);
@@ -80,6 +81,18 @@ fn slow_owners_of_a_reduce_side_merge_get_smaller_parts() {
     assert!(sized.seconds < 0.95 * equal.seconds, "{} s against {}", sized.seconds, equal.seconds);
     let [_, merge, reduce, ..] = &sized.report.stages[..] else { panic!("five stages") };
     assert!(reduce.received_bytes.0 < merge.received_bytes.0 / 20, "few rows are sent twice");
+}
+
+/// So few owners are never relieved, which leaves the gain of sizing by itself.
+#[test]
+fn sizing_parts_alone_saves_time_and_sends_no_row_twice() {
+    for seed in 0..3 {
+        let night =
+            NightModel { workers: 30, source_sets: 3, batches: [6, 1], ..NightModel::as_planned(800, seed) };
+        let (sized, equal) = (night.run(None), NightModel { ranges: [19.0, 1.0], ..night }.run(None));
+        assert!(sized.seconds < 0.93 * equal.seconds, "{} s against {}", sized.seconds, equal.seconds);
+        assert_eq!(sized.report.stages[2].received_bytes, ByteCount(0), "no row is sent twice");
+    }
 }
 
 /// With this seed, two holders of some files are lost. The third must run its last map tasks before its
@@ -246,17 +259,20 @@ fn one_wave(seed: u64) -> NightModel {
 fn owners_that_slow_down_after_the_map_lose_their_parts() {
     let night = NightModel { workers: 200, ..one_wave(0) };
     let clean = night.run(None);
-    for (speed, weak_from_s) in [(0.3, 7.0), (0.3, 20.0), (0.6, 7.0)] {
+    assert!(clean.late_owners.len() <= 10, "{:?}", clean.late_owners);
+    // At 0.6, an owner that was slow in the map too may end its small part in time.
+    for (speed, weak_from_s, min_relieved) in [(0.3, 7.0, 4), (0.3, 20.0, 4), (0.6, 7.0, 3)] {
         let slowed = NightModel { weak: (4, speed), weak_from_s, ..night }.run(None);
-        assert!(slowed.late_owners >= 4);
+        let relieved = (0..4).filter(|&weak| slowed.late_owners.contains(&WorkerId(weak))).count();
+        assert!(relieved >= min_relieved, "{:?}", slowed.late_owners);
         assert!(slowed.seconds < 1.2 * clean.seconds, "{} s against {}", slowed.seconds, clean.seconds);
     }
 }
 
 #[test]
-fn hardly_any_owner_of_equal_machines_loses_its_part() {
+fn no_owner_of_equal_machines_loses_its_part() {
     let night = NightModel { workers: 200, spread: 1.01, ..one_wave(0) }.run(None);
-    assert!(night.late_owners <= 4, "{}", night.late_owners);
+    assert_eq!((night.late_owners, night.report.stages[2].received_bytes), (Vec::new(), ByteCount(0)));
 }
 
 /// Without relief, these slots are idle for over a quarter of each night.

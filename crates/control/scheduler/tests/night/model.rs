@@ -112,7 +112,9 @@ pub struct NightResult {
     /// The mean time for which a worker had a task.
     pub busy_s: f64,
     /// The owners that had lost their parts by the end.
-    pub late_owners: usize,
+    pub late_owners: Vec<WorkerId>,
+    /// For each stage, how many attempts at whole tasks the workers were given.
+    pub attempts: BTreeMap<u16, u32>,
 }
 
 /// A run's rows, which are spread evenly over so many ranges, and its hot rows, which are all in range 0.
@@ -166,6 +168,7 @@ struct Cluster {
     runs: BTreeMap<AttemptId, Run>,
     coverage: BTreeMap<AttemptId, Coverage>,
     copies: Vec<SimCopy>,
+    attempts: BTreeMap<u16, u32>,
     busy_s: f64,
     splits_per_file: u32,
     now: Duration,
@@ -285,7 +288,8 @@ impl NightModel {
             seconds: cluster.now.as_secs_f64(),
             report: cluster.scheduler.report(),
             progress_error,
-            late_owners: cluster.scheduler.late_owners().len(),
+            late_owners: cluster.scheduler.late_owners().collect(),
+            attempts: cluster.attempts,
             busy_s: cluster.busy_s / f64::from(self.workers),
         }
     }
@@ -338,6 +342,7 @@ impl NightModel {
             runs: BTreeMap::new(),
             coverage: BTreeMap::new(),
             copies: Vec::new(),
+            attempts: BTreeMap::new(),
             busy_s: 0.0,
             now: Duration::ZERO,
             splits_per_file,
@@ -517,6 +522,7 @@ impl Cluster {
         while let attempts @ (0 | 1) = self.machines[worker].attempts.len()
             && let Some(task) = self.scheduler.next_task(WorkerId(worker as u64), attempts == 1, self.now)
         {
+            *self.attempts.entry(task.stage.0).or_default() += u32::from(task.fragment.is_none());
             let attempt = self.estimate_cost(worker, task);
             self.machines[worker].attempts.push_back(attempt);
         }
@@ -662,6 +668,11 @@ impl NightResult {
         let mut received: Vec<_> = self.report.workers.iter().map(|worker| worker.received_bytes.0).collect();
         received.sort_unstable();
         received[received.len() - 1] as f64 / received[received.len() / 2] as f64
+    }
+
+    /// How many more attempts the workers were given than a stage has tasks.
+    pub fn repeats(&self, stage: u16) -> u32 {
+        self.attempts[&stage].saturating_sub(self.report.stages[usize::from(stage)].tasks)
     }
 
     pub fn reread_fraction(&self) -> f64 {
