@@ -26,3 +26,5 @@ results are now passed on by `max_by`.
 
 **Cost.** In the Spark dialect, `min`, `max` and `collect_set` of floats have one more aggregate of truth values. `min` and `max` of a nested value with floats keep it twice, a map with float keys is built twice,
 and `mode` of such a value prints it twice. None of that was timed. On workers of 0.4.0, `first` and `max_by` give 0, as they did in that release.
+
+**Bug 3165.** An independent model tester found that `collect_set(DISTINCT z)` still gave 0. Spark drops that DISTINCT, and we had passed over every call that has one. It is now like `collect_set(z)`, in the same test.

@@ -20,3 +20,6 @@ Giving them Spark's rules outright would have changed the rows of a view that wa
 **What stays.** A table without declared columns is remembered as a bare path, byte for byte as `CREATE TABLE t LOCATION 'path'` of the default dialect is, in 0.4.0 and today. So no rule can give both their own rows. The same refusal
 would work, and was not applied: it would hit every table of the default dialect that has `month=01` or a subfolder, whenever the Spark dialect reads it, and making that table again would not help.
 `a_folders_table_without_columns_that_0_4_0_declared_follows_spark` is the expected failure.
+
+**Bug 3162.** An independent model tester found that an old view over `month=01` was refused even by a query that never reads `month`. The types were compared when the folder was listed. A differing type now fails only the queries
+that use its column. The test is `old_views_and_tables_that_both_dialects_read_alike_keep_working`.

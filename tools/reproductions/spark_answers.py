@@ -225,7 +225,7 @@ def a_negative_zero_keeps_its_sign_in_a_set_and_a_key(folder):
 
     Bug: 1913
     """
-    negative = ["collect_set(z)", "collect_set(struct(z))", "map(z, 1)", "map_from_arrays(array(z), array(1))", "min(array(z))",
+    negative = ["collect_set(z)", "collect_set(DISTINCT z)", "collect_set(struct(z))", "map(z, 1)", "map_from_arrays(array(z), array(1))", "min(array(z))",
                 "first(z)", "last(struct(z))", "max_by(array(z), 1)", "max(array(z)) OVER ()", "min_by(z, 1) OVER ()"]
     positive = ["collect_list(DISTINCT z)", "map_from_entries(array(struct(z, 1)))", "map_concat(map(z, 1))"]
     with local_cluster(folder) as cluster:

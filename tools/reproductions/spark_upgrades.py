@@ -89,9 +89,12 @@ def old_views_and_tables_that_both_dialects_read_alike_keep_working(folder):
             CREATE VIEW padded AS SELECT * FROM parquet.`{folder}/padded`; CREATE TABLE scans USING parquet AS SELECT TIMESTAMP '2027-01-01' AS t;
             CREATE TABLE declared (n BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '{folder}/p'""", binary=old))
     with local_cluster(folder, workers=1) as cluster:
-        for name in "of_parquet", "of_delta", "declared":
+        for name in "of_parquet", "of_delta", "declared", "padded":
             expect((found := answer(cluster, f"SELECT sum(n) FROM {name}")) == [[1]], f"{name} gave {found}")
         expect((found := answer(cluster, "SELECT month FROM padded")) in (None, [[1]]), f"the month is {found}, and Spark gives 1")
+        for month, total in ("1", [[1]]), ("'1'", [[1]]), ("2", [[None]]):
+            found = answer(cluster, f"SELECT sum(n) FROM padded WHERE month = {month}")
+            expect(found in (None, total), f"for the month {month}, it gave {found}")
         ok(spark(cluster, "CREATE VIEW times AS SELECT t FROM scans"))
         control(answer(cluster, "SELECT count(t) FROM times", binary=old), [[1]])
 

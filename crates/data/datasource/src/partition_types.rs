@@ -17,6 +17,8 @@ pub(crate) struct FolderColumn {
     pub name: String,
     /// Whether the listing has found such a folder. If not, they are all in the path that was given.
     pub is_discovered: bool,
+    /// Whether Spark would give it another type, and it is not known whose rules apply.
+    pub is_disputed: bool,
     values: BTreeSet<String>,
     follows_spark: bool,
 }
@@ -54,6 +56,7 @@ fn gather<'a>(
             None => columns.push_mut(FolderColumn {
                 name,
                 is_discovered: false,
+                is_disputed: false,
                 values: BTreeSet::new(),
                 follows_spark,
             }),
@@ -69,6 +72,12 @@ impl FolderColumn {
     pub fn data_type(&self) -> Result<DataType, Failure> {
         if self.follows_spark {
             return self.type_in_spark();
+        } else if self.is_disputed {
+            return Err(Failure::invalid(format!(
+                "Spark and Tidewater give the partition column \"{}\" different types, and the view that an earlier release made \
+                 of it does not say which it has. Create that view again",
+                self.name
+            )));
         }
         let values = || self.values.iter().map(String::as_str).filter(|value| !NULL_WORDS.contains(value));
         if values().next().is_none() && !self.values.is_empty() {
@@ -123,6 +132,7 @@ impl FolderColumn {
     /// Whether every folder has a value of this column of the files. A folder does not say its time zone.
     pub fn fits(&self, column: &Field) -> bool {
         !self.follows_spark
+            && !self.is_disputed
             && !matches!(column.data_type(), DataType::Null | DataType::Timestamp(_, Some(_)))
             && !column.data_type().is_nested()
             && self.values.iter().all(|value| parse_one(&Some(value.clone()), column).is_ok())

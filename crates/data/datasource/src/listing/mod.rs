@@ -122,10 +122,12 @@ fn list_found(
         Some(wildcard) => spec.path[..wildcard].rsplit_once('/').map_or("", |(folder, _)| folder),
         None => &spec.path,
     };
+    let mut disputed = Vec::new();
     let all = match rules {
         Some(spark::Rules::Spark) => spark::retain_read(&found, spec, root, declared)?,
         Some(spark::Rules::Unknown) => {
-            spark::check_read_alike(&found, spec, root, declared).map(|()| found)?
+            disputed = spark::check_read_alike(&found, spec, root, declared)?;
+            found
         }
         None => found,
     };
@@ -156,10 +158,11 @@ fn list_found(
         unfinished.insert(file.name(), refusal);
     }
     let paths = found.iter().map(|found| found.path.as_str());
-    let folder_columns = match found.first().filter(|_| follows_spark) {
+    let mut folder_columns = match found.first().filter(|_| follows_spark) {
         Some(first) => folder_columns_of_spark(spark::given_levels(spec, root, &first.path), paths),
         None => folder_columns(root, paths),
     };
+    folder_columns.iter_mut().for_each(|it| it.is_disputed = disputed.contains(&it.name));
     let files = all.into_list();
     Ok(Listing {
         format,

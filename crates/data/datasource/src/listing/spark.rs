@@ -29,30 +29,37 @@ impl Rules {
     }
 }
 
-/// Fails if Spark would read other files than these, or find other partition columns. The arguments are those of [`retain_read`].
+/// Fails if Spark would read other files than these, or find other partition columns. Returns those to which it would give another kind
+/// of type. The arguments are those of [`retain_read`].
 pub(super) fn check_read_alike(
     found: &FoundFiles,
     spec: &TableSpec,
     root: &str,
     declared: Option<Vec<String>>,
-) -> Result<(), Failure> {
+) -> Result<Vec<String>, Failure> {
     let is_declared = declared.is_some();
     // Spark's name for a path without columns has no format of text.
     let Some(first) =
         found.representatives().next().filter(|it| is_declared || it.format == InputFormat::Parquet)
     else {
-        return Ok(());
+        return Ok(Vec::new());
     };
-    let kinds = |columns: Vec<FolderColumn>| {
+    let kinds = |columns: Vec<FolderColumn>| -> (Vec<_>, Vec<_>) {
         let kind = |column: &FolderColumn| column.data_type().ok().map(|it| (!it.is_integer()).then_some(it));
-        Vec::from_iter(columns.iter().filter(|it| it.is_discovered).map(|it| (it.name.clone(), kind(it))))
+        columns
+            .iter()
+            .filter(|it| it.is_discovered && !is_declared)
+            .map(|it| (it.name.clone(), kind(it)))
+            .unzip()
     };
     let paths = || found.representatives().map(|it| it.path.as_str());
-    let has_same_columns = is_declared
-        || kinds(folder_columns(root, paths()))
-            == kinds(folder_columns_of_spark(given_levels(spec, root, &first.path), paths()));
+    let (names, own) = kinds(folder_columns(root, paths()));
+    let (names_in_spark, in_spark) =
+        kinds(folder_columns_of_spark(given_levels(spec, root, &first.path), paths()));
     match retain_read(found, spec, root, declared) {
-        Ok(read) if read.len() == found.len() && has_same_columns => Ok(()),
+        Ok(read) if read.len() == found.len() && names == names_in_spark => {
+            Ok((0..names.len()).filter(|&at| own[at] != in_spark[at]).map(|at| names[at].clone()).collect())
+        }
         _ => Err(spec.invalid(
             "Spark and Tidewater read its subfolders differently, and the table or the view that an earlier release made of it does not \
              say whose rules it has. Drop that, and create it again in the dialect that you mean",

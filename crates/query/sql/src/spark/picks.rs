@@ -29,7 +29,7 @@ pub fn follow_input(call: &mut ast::Function, name: &mut String) {
         *name = "first".into();
     }
     let has_order = list.clauses.iter().any(|it| matches!(it, ast::FunctionArgumentClause::OrderBy(_)));
-    if call.over.is_some() || is_distinct || has_order {
+    if call.over.is_some() || is_distinct && name != "collect_set" || has_order {
         return;
     }
     match (name.as_str(), &plain_arguments(list).unwrap_or_default()[..]) {
