@@ -13,7 +13,7 @@ Bug 2081, found by an independent model tester of lake tables.
 **Cost.** VACUUM reads the snapshots of each such line. An abandoned one keeps its files until its metadata files are deleted.
 
 **An entry without a commit** has no file, so [only a catalog knows of it](2750-second-entries-and-pruned-metadata.md). VACUUM asked only about its own namespace, for fear of the cost and of one broken table. It now also lists the others, and
-loads up to 1,000 of their tables, those of the same name first. One that answers with an error of its own is skipped. That takes two calls for each namespace of the catalog, whenever files have expired.
+loads up to 1,000 of their tables, those of the same name first. It skipped one that failed, [at first](3163-a-failure-hid-a-second-entry.md). That takes two calls for each namespace of the catalog, whenever files have expired.
 The test is `vacuum_keeps_the_version_of_an_idle_entry_in_another_namespace`.
 
 **No fix exists for an idle entry in another catalog.** Registering it changes no byte in the folder or in our catalog, so a VACUUM that spares its files spares those of every table. Iceberg has `gc.enabled=false` for

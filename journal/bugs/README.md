@@ -1276,5 +1276,9 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 1924 | [Parts of a merge ignored free disk](1924-parts-ignored-free-disk.md) |
 | 3101 | [Strings beside a folder's numbers lost their zeros](3101-strings-beside-a-folders-numbers.md) |
 | 3105 | [An alias hid a column that only unsampled files have](alias-hid-an-unsampled-column.md) |
+| 3160 | [The check after a Delta commit advised undoing another client's commit](3160-advice-to-restore-anothers-commit.md) |
+| 3161 | [VACUUM failed on things that it only consults](3161-vacuum-failed-on-what-it-consults.md) |
+| 3163 | [One failure of the catalog made VACUUM delete a second entry's files](3163-a-failure-hid-a-second-entry.md) |
+| 3164 | [A retry undid a correction that had kept its file](3164-correction-beside-a-swapped-file.md) |
 | 1922 | [Merges of a compact shuffle ran out of memory](compact-merges-out-of-memory.md) |
 | 2005 | [The default plan of 800 small workers merged a compact shuffle](compact-shuffle-merged-by-default.md) |

@@ -1,14 +1,18 @@
 """What RESTORE and other engines' rollbacks make of an Iceberg table's columns and partitioning, and tables with a long or broken history."""
 
 import datetime
+import os
+import re
 import shutil
+import signal
+import subprocess
 import time
 
 import pyarrow as pa
-from fixtures.keeping import Lake, folder_of, parquet, said, snapshot_of
+from fixtures.keeping import ONE_WORKER, Lake, folder_of, parquet, said, snapshot_of
 from fixtures.services import s3
 from fixtures.sharing import rest_catalog, spark_session
-from harness import case, expect, main, ok, tidewater
+from harness import case, expect, main, ok, options, tidewater, wait
 
 
 def short_log(deletes_files):
@@ -204,6 +208,27 @@ def a_commit_into_the_successor_of_a_removed_delta_table_is_no_success(folder):
             if name == "adjacent":
                 lake.run(f"RESTORE {name} VERSION AS OF 0")
             expect((found := lake.rows(f"SELECT * FROM {name}")) == ["50"], f"the new table gave {found}")
+
+
+@case
+def a_commit_that_has_moved_with_its_table_gets_no_advice_to_restore_the_successor(folder):
+    """The client is paused just after its commit, and the successor reaches the same version.
+
+    Bug: 3160
+    """
+    lake, commit, trace = Lake(folder / "lake"), folder / f"lake/t/_delta_log/{1:020}.json", folder / "trace"
+    lake.run("CREATE TABLE t AS SELECT 1 AS n")
+    trace.touch()
+    words = ["strace", "-f", "-b", "execve", "-o", trace, "-P", commit, "-e", "inject=linkat:signal=STOP:when=1",
+             options.binary, "run", "INSERT INTO t VALUES (2)", "--table", f"t={folder}/lake/t", *ONE_WORKER]
+    with subprocess.Popen(list(map(str, words)), stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as client:
+        stopped = wait(lambda: re.search(r"^(\d+) +--- stopped by SIGSTOP", trace.read_text(), re.M), "the client to stop")
+        (folder / "lake/t").rename(folder / "archived")
+        lake.run("CREATE TABLE t AS SELECT 50 AS renamed; INSERT INTO t VALUES (51)")
+        os.kill(int(stopped[1]), signal.SIGCONT)
+        error = client.communicate()[1]
+    expect(client.returncode in (0, 4) and "RESTORE" not in error, error)
+    assert lake.rows("SELECT * FROM t") == ["50", "51"]
 
 
 if __name__ == "__main__":

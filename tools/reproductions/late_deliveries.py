@@ -665,5 +665,23 @@ def a_late_delivery_does_not_refill_a_partition_that_has_gone_a_second_time(fold
             expect(("2,night" in out.rows()) == (done.returncode == 0) != comes_again, f"{out.name}: {said(done)}")
 
 
+@case
+def a_retry_whose_staged_files_are_gone_spares_a_correction_beside_its_own_file(folder):
+    """It has to write all its partitions again, so one that it has swapped must be unchanged.
+
+    Bug: 3164
+    """
+    for name in "added", "in-place":
+        flags = "--output", (out := folder / name / "t"), *PLAIN_BY_DAY
+        ok(run(folder, "SELECT range AS day, 'old' AS v FROM range(3)", *flags))
+        night = "SELECT range AS day, 'night' AS v FROM range(3)", *flags, "--request-id", "night"
+        assert killed_at(folder, "renameat2", 1, *night, path=out / "day=2")
+        for staging in out.parent.glob(".tidewater-staged-*"):
+            shutil.rmtree(staging)
+        parquet(fix := out / "day=1/fix.parquet" if name == "added" else next(out.glob("day=1/*.parquet")), v=["fix"])
+        corrected, done = fix.read_bytes(), run(folder, *night)
+        expect(done.returncode == 4 and fix.exists() and fix.read_bytes() == corrected, f"{name}: {said(done)}")
+
+
 if __name__ == "__main__":
     main()

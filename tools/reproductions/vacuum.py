@@ -16,7 +16,7 @@ from fixtures.keeping import KEEPS_NO_SNAPSHOTS, KEEPS_NOTHING, RETENTION, Lake,
 from fixtures.racing import started
 from fixtures.services import s3
 from fixtures.sharing import file_of_ids, rest_catalog, spark_session
-from harness import case, expect, main, open_bug, wait
+from harness import case, expect, main, open_bug, tidewater, wait
 
 
 def is_delta_commit(method, path, _):
@@ -656,6 +656,52 @@ def vacuum_keeps_the_version_of_an_idle_entry_in_another_namespace(folder):
         catalog.register_table("other.idle", catalog.load_table("db.t").metadata_location)
         lake.run("INSERT OVERWRITE t SELECT 2; VACUUM t")
         expect((found := lake.rows("SELECT n FROM other.idle")) == ["1"], f"the other entry gave {found}")
+
+
+@case
+def vacuum_takes_no_failure_of_its_catalog_for_the_absence_of_an_entry(folder):
+    """Nor does it overlook a namespace that differs only in case. A catalog need not list namespaces.
+
+    Bug: 3161, 3163
+    """
+    with rest_catalog(folder) as (url, catalog), services.Proxy(int(url.rsplit(":", 1)[1])) as proxy:
+        lake = Lake(proxy.url, "db")
+        for namespace in "other", "DB":
+            catalog.create_namespace(namespace)
+        faults = [("other", "/tables/idle", 500), ("other", "/other/tables", 401), ("DB", "no request", 500), ("db", "/v1/namespaces ", 501)]
+        for number, (namespace, text, status) in enumerate(faults):
+            lake.run(f"CREATE TABLE t{number} {KEEPS_NO_SNAPSHOTS} AS SELECT 1 AS n")
+            catalog.register_table(entry := f"{namespace}.idle{number}", catalog.load_table(f"db.t{number}").metadata_location)
+            lake.run(f"INSERT OVERWRITE t{number} SELECT 2")
+            healthy, once = proxy.server.RequestHandlerClass, [status]
+
+            def answer(request, text=text, once=once):
+                return request.send_error(once.pop()) if once and text in request.path.split("?")[0] + " " else request.forward()
+
+            proxy.server.RequestHandlerClass = type("Failing", (healthy,), {"do_GET": answer})
+            done = tidewater("run", f"VACUUM lake.db.t{number}", *lake.flags)
+            proxy.server.RequestHandlerClass = healthy
+            expect((done.returncode == 0) == (status != 401), f"after {status}: {said(done)}")
+            files = [task.file.file_path for task in catalog.load_table(entry).scan().plan_files()]
+            expect(files and all(os.path.exists(it.removeprefix("file:")) for it in files), f"{entry} has lost files after {status}")
+
+
+@case
+def vacuum_passes_a_damaged_metadata_file_that_has_left_the_log(folder):
+    """Another engine has expired snapshots, and left their manifest lists.
+
+    Bug: 3161
+    """
+    with rest_catalog(folder) as (url, catalog):
+        lake = Lake(url, "db")
+        properties = "'write.metadata.previous-versions-max' = '2', 'history.expire.max-snapshot-age-ms' = '0'"
+        lake.run(f"CREATE TABLE t (n BIGINT) TBLPROPERTIES ({properties});" + "INSERT INTO t VALUES (3);" * 3)
+        table = catalog.load_table("db.t")
+        table.maintenance.expire_snapshots().by_ids([it.snapshot_id for it in table.snapshots() if it != table.current_snapshot()]).commit()
+        lake.run("INSERT INTO t VALUES (3);" * 5)
+        sorted(folder_of(catalog, "t").glob("metadata/*.metadata.json"))[-5].write_text("")
+        done = lake.attempt("VACUUM t")
+        expect(done.returncode == 0 and lake.rows("SELECT count(*) FROM t") == ["8"], said(done))
 
 
 if __name__ == "__main__":

@@ -27,12 +27,7 @@ impl TableHistory for DeltaWriter {
         if self.next_version() <= position {
             return Ok(Position::Free);
         }
-        for action in self.table.all_actions(position as u64)? {
-            let action = action?;
-            if action["txn"]["appId"] == record.id && action["txn"]["version"] == record.digest {
-                return Ok(Position::OwnCommit);
-            }
-        }
-        Ok(Position::OtherCommit)
+        let is_own = self.table.has_recorded(position as u64, record)?;
+        Ok(if is_own { Position::OwnCommit } else { Position::OtherCommit })
     }
 }

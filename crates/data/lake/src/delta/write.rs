@@ -371,7 +371,8 @@ impl DeltaWriter {
             .commit(&*self.table.engine)
         {
             Ok(CommitResult::Committed(commit)) => {
-                if let Some(failure) = self.snapshot.as_ref().and_then(|it| self.table.find_stray_commit(it))
+                if let Some(failure) =
+                    self.snapshot.as_ref().and_then(|it| self.table.find_stray_commit(it, record))
                 {
                     return Ok(Reply::Misplaced(failure));
                 }

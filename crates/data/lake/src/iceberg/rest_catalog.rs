@@ -20,6 +20,11 @@ const MAX_DISTANT_TABLES: usize = 1000;
 impl RestCatalog {
     /// The levels of a nested one have dots between them.
     pub(crate) fn namespaces(&self) -> Result<Vec<String>, Failure> {
+        self.namespaces_except(|_| false)
+    }
+
+    /// Leaves out those whose listing fails with an error that `is_skipped`.
+    fn namespaces_except(&self, is_skipped: fn(&CallError) -> bool) -> Result<Vec<String>, Failure> {
         self.call("list its namespaces", async |session: &Session| {
             let mut found = Vec::<String>::new();
             let mut parents = vec![None];
@@ -32,7 +37,9 @@ impl RestCatalog {
                 );
                 let children = match session.list(session.url("namespaces"), query, "namespaces").await {
                     // Not every catalog has nested namespaces.
-                    Err(error) if parent.is_some() && error.is_unsupported() => Vec::new(),
+                    Err(error) if parent.is_some() && error.is_unsupported() || is_skipped(&error) => {
+                        Vec::new()
+                    }
                     children => children?,
                 };
                 for levels in
@@ -114,23 +121,17 @@ impl RestTable {
     /// namespace, and at [`MAX_DISTANT_TABLES`] of the others, starting with those that have its name.
     pub fn other_entries(&self, uuid: &str) -> Result<Vec<TableMetadataRef>, Failure> {
         let (own_namespace, own) = super::catalog::split_name(&self.name)?;
-        let mut namespaces = match self.catalog.namespaces() {
-            Err(failure) if failure.kind == FailureKind::Invalid => Vec::new(),
-            listed => listed?,
-        };
-        // Some catalogs ignore the case of a name.
-        namespaces.retain(|it| !it.eq_ignore_ascii_case(own_namespace));
+        let mut namespaces = self.catalog.namespaces_except(|it| is_hidden(it) || it.is_unsupported())?;
+        remove_own(&mut namespaces, own_namespace, |it| it);
         namespaces.push(own_namespace.into());
-        // One broken table must not stop every VACUUM in the catalog.
-        let is_skipped = |namespace: &str, error: &CallError| match error {
-            CallError::Status(StatusCode::FORBIDDEN | StatusCode::NOT_FOUND, _) => true,
-            CallError::Status(status, _) if namespace != own_namespace => {
-                *status == StatusCode::INTERNAL_SERVER_ERROR || !error.is_transient()
-            }
-            _ => false,
+        // Any other error may hide an entry, and so fails the VACUUM if it lasts.
+        let is_skipped = |namespace: &str, error: &CallError| {
+            is_hidden(error) || namespace != own_namespace && error.is_unsupported()
         };
+        let failed = Cell::new(None);
         let task = format!("look for other entries of {}", self.name);
-        let entries: Vec<Option<Self>> = self.catalog.call(&task, async |session: &Session| {
+        let entries = self.catalog.call(&task, async |session: &Session| {
+            failed.set(None);
             let list = async |namespace: &String| {
                 let listed =
                     match session.list(session.tables_url(namespace), Vec::new(), "identifiers").await {
@@ -143,7 +144,7 @@ impl RestTable {
             let listed = stream::iter(&namespaces).map(list).buffered(CONCURRENT_LOADS).try_concat().await?;
             let (mut near, mut distant): (Vec<_>, Vec<_>) =
                 listed.into_iter().partition(|it| it.0 == own_namespace);
-            near.retain(|(_, name)| !name.eq_ignore_ascii_case(own));
+            remove_own(&mut near, own, |(_, name)| name);
             distant.sort_by_key(|(_, name)| !name.eq_ignore_ascii_case(own));
             distant.truncate(MAX_DISTANT_TABLES);
             let if_same = async |(namespace, name): (String, String)| {
@@ -153,7 +154,11 @@ impl RestTable {
                     .await
                 {
                     Err(error) if is_skipped(&namespace, &error) => Ok(None),
-                    reply => Ok((parse_json(&reply?)?["metadata"]["table-uuid"] == uuid).then_some(entry)),
+                    Err(error) => {
+                        failed.set(Some(entry.name));
+                        Err(error)
+                    }
+                    Ok(reply) => Ok((parse_json(&reply)?["metadata"]["table-uuid"] == uuid).then_some(entry)),
                 }
             };
             stream::iter(near.into_iter().chain(distant))
@@ -161,6 +166,10 @@ impl RestTable {
                 .buffered(CONCURRENT_LOADS)
                 .try_collect()
                 .await
+        });
+        let entries: Vec<Option<Self>> = entries.map_err(|failure| match failed.take() {
+            Some(name) => failure.reworded(format!("{failure}, at the table {name}")),
+            None => failure,
         })?;
         entries.iter().flatten().filter_map(|entry| entry.load(None).transpose()).collect()
     }
@@ -220,6 +229,16 @@ impl RestTable {
             session.change(Method::POST, session.url("tables/rename"), Some(&request)).await.map(drop)
         })
     }
+}
+
+fn is_hidden(error: &CallError) -> bool {
+    matches!(error, CallError::Status(StatusCode::FORBIDDEN | StatusCode::NOT_FOUND, _))
+}
+
+/// A catalog that lists a name only in another case must be one that ignores case.
+fn remove_own<T>(listed: &mut Vec<T>, own: &str, name_of: impl Fn(&T) -> &String) {
+    let is_listed = listed.iter().any(|it| name_of(it) == own);
+    listed.retain(|it| if is_listed { name_of(it) != own } else { !name_of(it).eq_ignore_ascii_case(own) });
 }
 
 impl Session {

@@ -245,9 +245,13 @@ impl IcebergVacuum {
             let Some(number) = latest_sequence_number(allowed, &location, &self.table)? else { continue };
             let log = match &mut whole_log {
                 Some(log) => log,
-                empty => empty.insert(metadata_file::log_back_to(&self.table, i64::MIN, allowed)?),
+                empty => {
+                    let log = unless_invalid(metadata_file::log_back_to(&self.table, i64::MIN, allowed))?;
+                    empty.insert(log.unwrap_or_else(|| self.table.metadata_log().into()))
+                }
             };
-            let Some(earlier) = metadata_file::first_to_reach(number, log, allowed)? else { continue };
+            let earlier = unless_invalid(metadata_file::first_to_reach(number, log, allowed))?;
+            let Some(earlier) = earlier.flatten() else { continue };
             for snapshot in earlier.snapshots().filter(|_| earlier.uuid() == self.table.uuid()) {
                 let is_listed = lists.contains(metadata_file::name_of(snapshot.manifest_list()));
                 if is_listed && snapshot.timestamp_ms() < census.cutoff_ms {
@@ -426,5 +430,13 @@ impl VacuumTarget for IcebergVacuum {
 
     fn refuse_vacuum(&self, why: &str) -> Failure {
         self.writer.refuse(&format!("{why}, so VACUUM is refused"))
+    }
+}
+
+/// For old metadata that could only show more files to delete. If it is damaged, those stay.
+fn unless_invalid<T>(outcome: Result<T, Failure>) -> Result<Option<T>, Failure> {
+    match outcome {
+        Err(failure) if failure.kind == FailureKind::Invalid => Ok(None),
+        outcome => outcome.map(Some),
     }
 }

@@ -102,11 +102,13 @@ pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Re
     let owner_of = |path: PathBuf| if_found(path.symlink_metadata().map(|it| it.uid()));
     let has_staging = owner_of(intent.table.with_file_name(&intent.staging))?
         == owner_of(intent.table.join(INTENT_RECORD))?;
-    let (mut due, mut left) = (Vec::new(), Remainder::default());
+    let (mut due, mut swapped, mut left) = (Vec::new(), Vec::new(), Remainder::default());
     for (partition, files) in &intent.partitions {
         if has_staging && holds_exactly(&intent.staged().join(partition), files)? {
             due.push(partition.clone());
-        } else if !has_names(&intent.table.join(partition), files)? {
+        } else if has_names(&intent.table.join(partition), files)? {
+            swapped.push((partition, files));
+        } else {
             left.partitions.push(partition.clone());
             // It may be written again only if it still has its old files and was never swapped, or if that changes no row.
             let was_swapped = has_staging
@@ -116,6 +118,12 @@ pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Re
             if !is_untouched && !has_same_bytes(&intent.table.join(partition), files)? {
                 left.changed = Some(partition.clone());
             }
+        }
+    }
+    // A retry then writes all its partitions again, and so would undo any change to these.
+    for (partition, files) in swapped.into_iter().filter(|_| !left.partitions.is_empty()) {
+        if !holds_exactly(&intent.table.join(partition), files)? {
+            left.changed = Some(partition.clone());
         }
     }
     for partition in &due {
