@@ -59,7 +59,7 @@ In the slower of the two equal nights the merges waited twice as long for their 
 **The slowest machines, as sources.** A machine that loses 45% of its cores to its host maps at 0.7 of the median pace, but sends at 0.45 of it, because the network runs on the same cores. Every owner needs its runs.
 [The scheduler](late-owners.md) therefore gives such machines less to receive.
 
-**A lost SYN.** In three of ten later nights, the task that ended a stage had one connection that took 1.0 s, which is the kernel's first retransmission. A data connection is now tried again on another socket
+**A lost SYN.** In two or three of ten later nights, the task that ended a stage had one connection that took 1.0 s, which is the kernel's first retransmission. A data connection is now tried again on another socket
 every 200 ms, as control connections already were. That is worth up to 0.8 s in such a night, by arithmetic. It was not timed by itself.
 
 ## Not built

@@ -1,5 +1,7 @@
 # Where the time goes on 800 workers
 
+This is the night of 0.4.0. [A later entry](twice-the-limit.md) has the present one.
+
 **The questions.** What is the number now, and where does its time go? It was 54 s with two machines lost, and 68 s with the leader lost. The target is 35 s for the worst of three
 bad nights. `120d17b` once took 41 s on other machines, so have we regressed? No build since 0.3.0 has run at this size.
 
