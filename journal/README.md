@@ -426,3 +426,4 @@ These supersede the earlier entries on late retries, outcomes, VACUUM and listin
 - [VACUUM deletes only by proof](vacuum-by-proof.md)
 - [The time before the first task](before-the-first-task.md)
 - [What the one publisher and the request records cost small writes](cost-of-writes.md)
+- [Speed beside 0.4.0, on one machine](speed-beside-0.4.0.md)
