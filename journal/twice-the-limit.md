@@ -78,7 +78,8 @@ Together they took the merges from 15,800 slot-seconds to 12,200 here, and the s
 ## A compact shuffle lost again
 
 We forced it with `--compress true --merge-on-reducers true`, and **cancelled it after 80 s.** No task ran out of memory any more. But its map took 13 s, its merges ran at 125 MB/s for 25 s, and the distinct stage had mostly ended only at 55 s.
-The second option also forces a merge of the groups, in place of the grid. Those merges then held nearly every slot for 25 s and moved almost nothing, which we did not trace. So the last 25 s say nothing about the encoding.
+The second option also forces a merge of the groups, in place of the grid. Those merges then held nearly every slot for 25 s and moved almost nothing. Their requests of about 100 KB queued for the serving buffers of
+three machines, two of which had lost 28 and 40% of their cores. So the last 25 s say nothing about the encoding. We did not find out why those sources were not judged slow.
 On 66 machines it used 15% more processor time than the plain shuffle, for 15% fewer bytes. The planner keeps this plan plain.
 
 ## What stands in the way

@@ -10,4 +10,4 @@ Bug 2660, found by an independent model tester of the operator's tools.
 
 **Test.** `a_table_that_was_put_does_not_believe_a_false_footer` in `tools/reproductions/rescues.py`.
 
-**Cost.** Such a file is decoded twice. It was not timed.
+**Cost.** Such a file is decoded twice. It was not timed. Later, `table put` took [1.26 to 1.77 times as long](../speed-beside-0.4.0.md) as in 0.4.0, probably for this check.
