@@ -7,3 +7,20 @@ One machine cannot say, because its workers share one disk and one kernel, and a
 **The smallest cluster that answers it.** The same as before: 66 machines of four cores, each with four workers of 64 MiB that share 8 GiB of disk, half of it taken by 3.2 billion scans in three replicas.
 
 **The prediction.** Before the ledger, no night runs in passes, since repair now leaves room for jobs. But the cut still takes about 70 s, because the job reads the lost third's input again and full disks exclude workers.
+
+## Before the ledger
+
+The prediction was too gloomy. These machines were quicker than those of the first visit, and the build was `1d0b75ce`. The fault began 6 s after the command, inserts and reads ran beside every night, and every digest was exact.
+
+| Night | Seconds | The target | Input read again | What else |
+|---|---|---|---|---|
+| Clean; with a forced reduce-side merge | 12.0, 9.9; 10.5 | | 0 | |
+| A third cut off for 25 s | 38.0 | 41.4 | 53% | 1,214 attempts failed for files without a live holder |
+| The next night | **13.5** | 13.1 | 0 | The planner chose a compact shuffle, and 219 tasks ran out of memory |
+| The same cut with a merge, and the next night | 38.8; 11.3 | 40.8; 12.6 | 53% | Disks filled, **two workers were excluded for it**, and the leader changed as the cut healed |
+| A third paused for 12 s, with the leader | **33.2** | 28.4 | 51% | Compact, with 315 retries for memory |
+| The next night | **15.5** | 13.1 | 1% | Compact, with 232 |
+| A third stopped with SIGTERM for 30 s | 21.4 | 46.4 | 26% | It ended before they were back |
+| The next night | **16.8** | 13.1 | 0 | Compact, with 204 |
+
+The table took between 2.6 and 4.8 GiB of a machine, where the mean was 3.9. Repair fetched 7,258 replicas for faults that lost none. The visit cost 40 core-hours.
