@@ -198,8 +198,31 @@ impl Run {
         Ok(reader.end()?)
     }
 
-    /// Replaces the contents of `buffer` with some buckets of such a run. Returns false if they do not fit.
-    pub fn restore(
+    /// Puts all the buckets of such a run into `buffer`, as many at a time as fit, and visits each span. Only a single bucket
+    /// that does not fit by itself is visited without the buffer.
+    pub fn restore_in_spans(
+        &self,
+        codebook: &Codebook,
+        buffer: &mut BucketBuffer,
+        mut visit: impl FnMut(Range<u32>, Option<&BucketBuffer>) -> Result<(), TaskError>,
+    ) -> Result<(), TaskError> {
+        // The sizes are estimates, and the buffer also holds its lists of blocks.
+        let mut spans = self.spans(buffer.capacity() as u64 / 10 * 9)?;
+        spans.reverse();
+        while let Some(span) = spans.pop() {
+            let fits = self.restore(&span, codebook, buffer)?;
+            if fits || span.len() == 1 {
+                visit(span, fits.then_some(buffer))?;
+            } else {
+                let middle = span.start.midpoint(span.end);
+                spans.extend([middle..span.end, span.start..middle]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the contents of `buffer` with some buckets. Returns false if they do not fit.
+    fn restore(
         &self,
         buckets: &Range<u32>,
         codebook: &Codebook,

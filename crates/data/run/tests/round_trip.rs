@@ -126,6 +126,33 @@ proptest! {
 }
 
 #[test]
+fn small_buckets_are_restored_although_their_lists_take_much_of_the_buffer() {
+    let folder = tempfile::tempdir().unwrap();
+    let rows = || (0..100_000i64).map(|n| n.wrapping_mul(0x1234_5678_9abc_def1)).collect();
+    let batch = ColumnarBatch { rows: 100_000, vectors: vec![rows(), rows(), rows(), ColumnVector::ZERO] };
+    let batches = Vec::from_iter(batch.chunks(500).map(|part| (0, part)));
+    let (run, expected) = write(folder.path(), &batches, &Buckets::all(16), 0, false);
+    let mut buffer = HashPartitioner::new(Buckets::all(20_000), 1 << 20, Codebook::default()).buffer;
+    let mut found = Vec::new();
+    run.restore_in_spans(&Codebook::default(), &mut buffer, |span, restored| {
+        for bucket in span {
+            let (mut rows, mut decoder) = (0, RowDecoder::new(500, 4 << 10));
+            let mut count = |_, batch: ColumnarBatch| {
+                rows += batch.rows;
+                Ok(())
+            };
+            let mut blocks = restored.expect("each bucket fits by itself").blocks(bucket);
+            blocks.try_for_each(|block| decoder.feed(block, &mut count))?;
+            decoder.flush(&mut count)?;
+            found.push((bucket, rows));
+        }
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(found, Vec::from_iter(expected.into_iter().map(|(bucket, rows)| (bucket, rows.len()))));
+}
+
+#[test]
 fn any_flipped_bit_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let (run, _) = write(folder.path(), &sample(), &Buckets::all(2), 0, true);

@@ -202,18 +202,17 @@ impl DistinctReducer<'_> {
     /// Reads the partitions back from the disk and counts them, as many at a time as fit the buffer.
     fn count_spilled(&mut self, run: &Run, buffer: &mut BucketBuffer) -> Result<(), TaskError> {
         let codebook = self.reduce.attempt.aggregation.codebook();
-        for partitions in run.spans(buffer.capacity() as u64)? {
-            if run.restore(&partitions, &codebook, buffer)? {
-                self.count_partitions(buffer, partitions)?;
-                continue;
+        run.restore_in_spans(&codebook, buffer, |partitions, restored| {
+            if let Some(buffer) = restored {
+                return self.count_partitions(buffer, partitions);
             }
             let mut decoder = RowDecoder::new(PARTITION_ROWS as usize, BATCH_BYTES);
             let mut count_part = |id, rows: ColumnarBatch| self.count_part(id, &rows);
             run.read(&partitions, &codebook, |block| decoder.feed(block, &mut count_part))?;
             decoder.flush(&mut count_part)?;
             self.values.end_parts();
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     fn count_part(&mut self, id: RecordKindId, rows: &ColumnarBatch) -> Result<(), TaskError> {
