@@ -19,6 +19,7 @@
 //! slots and of the runs.
 
 mod download;
+mod file_map;
 mod pool;
 mod runs;
 mod scan;
@@ -28,6 +29,7 @@ mod worker;
 mod writer;
 
 pub use download::DownloadBudget;
+pub use file_map::FileMap;
 pub use pool::{MemoryPool, MemoryReservation};
 pub use runs::RunBudget;
 pub use scan::ScanBudget;

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_memory::DiskReserve;
+use tidewater_memory::{DiskReserve, FileMap};
 use tidewater_rpc::Dialer;
 use tidewater_sys::{DirectFile, sync_folder};
 use tidewater_types::{ByteCount, ClusterId, FileId, JobId};
@@ -61,7 +61,7 @@ pub(crate) struct ReplicaFolder {
     pub is_suspect: AtomicBool,
     /// This lock is never held during a disk call. It is always held while `on_change` runs, which keeps events in
     /// order.
-    inventory: Mutex<BTreeMap<FileId, ReplicaStatus>>,
+    inventory: Mutex<FileMap<ReplicaStatus>>,
     on_change: Box<dyn Fn(ReplicaEvent) + Send + Sync>,
     /// The files of jobs that want no replicas. They keep their temporary names, and are not in the inventory.
     transient: Mutex<BTreeMap<FileId, (ReplicaMeta, PathBuf)>>,
@@ -75,7 +75,7 @@ impl ReplicaFolder {
         on_change: Box<dyn Fn(ReplicaEvent) + Send + Sync>,
     ) -> io::Result<Arc<Self>> {
         fs::create_dir_all(&folder)?;
-        let mut inventory = BTreeMap::new();
+        let mut inventory = FileMap::default();
         let mut found_cluster = None;
         for entry in fs::read_dir(&folder)? {
             let path = entry?.path();
@@ -111,8 +111,11 @@ impl ReplicaFolder {
         self.folder.join(ReplicaName { cluster, meta }.to_string())
     }
 
+    /// In the order of their ids.
     pub fn inventory(&self) -> Vec<ReplicaStatus> {
-        self.inventory.lock().values().copied().collect()
+        let mut all = Vec::from_iter(self.inventory.lock().values().copied());
+        all.sort_unstable_by_key(|status| status.meta.id);
+        all
     }
 
     pub fn damaged(&self) -> Vec<ReplicaMeta> {

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
+use tidewater_memory::FileMap;
 use tidewater_types::{ByteCount, FileId, JobId, StoredFile, WorkerId};
 
 use super::file_queue::{FileQueue, QueuedFile};
@@ -37,7 +38,7 @@ const FREE_DISK_PER_SURPLUS: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct ReplicaReconciler {
-    files: BTreeMap<FileId, HeldReplica>,
+    files: FileMap<HeldReplica>,
     arrivals: Arrivals,
     has_changed: bool,
     next_sweep: Duration,
@@ -420,7 +421,7 @@ impl ReplicaReconciler {
         }
         let mut garbage = Vec::new();
         let mut needs_version = false;
-        for (&file, local) in &mut self.files {
+        for (&file, local) in self.files.iter_mut() {
             let is_garbage = match local.state {
                 ReplicaState::Listed | ReplicaState::Deleting => continue,
                 _ if self.fetches.is_running(file) || cx.catalog.jobs.is_open(local.owner) => continue,
@@ -439,6 +440,7 @@ impl ReplicaReconciler {
             events.push(WorkerEvent::VersionQuery { query_id: arrivals.latest });
         }
         if !garbage.is_empty() {
+            garbage.sort_unstable();
             cx.act(ControlAction::DeleteFiles(garbage));
         }
     }
