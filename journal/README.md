@@ -185,6 +185,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [What a merge waits for](waits-of-a-merge.md) | For TCP's first window, and for handshakes. A wide first window and connecting ahead bring it to the link's limit, and larger buffers do not | `424f2ab3` |
 | [Where the time goes on the scale model](scale-model-on-16.md) | It is within 1.15 of what its disks need. Short last splits gained nothing that could be measured, and were removed | |
 | [0.4.0 on 66 machines, under faults](faults-on-66-machines.md) | Every night was exact, but a short fault of a third of the machines made it four to six times as long | `e1ae0fae` |
+| [A third of the machines goes away](a-third-goes-away.md) | What a cut, a pause and a restart cost before and after the ledger of disk space | |
 | [A plan for the tail](plan-for-the-tail.md) | Redo late parts, connect early, and fit parts to disks. Balance alone would leave 43 s | `e1ae0fae` |
 | [Towards twice the limit on 800 workers](twice-the-limit.md) | The worst bad night takes 46 s against 66, and a clean one 35 against 55. Processor time and the leader's loss are what is left | `2c64c1ce` |
 | [Where the time goes on 800 workers](where-the-time-goes.md) | 62 s against a limit of 18, mostly in the merge and behind slow machines. A merged shuffle stays plain, and a job runs the splits that were planned | `30cd7ae8` |

@@ -1282,3 +1282,6 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3164 | [A retry undid a correction that had kept its file](3164-correction-beside-a-swapped-file.md) |
 | 1922 | [Merges of a compact shuffle ran out of memory](compact-merges-out-of-memory.md) |
 | 2005 | [The default plan of 800 small workers merged a compact shuffle](compact-shuffle-merged-by-default.md) |
+| 2342 | [A few hundred wide tables filled the catalog](2342-wide-tables-filled-the-catalog.md) |
+| 2343 | [A save of many files left a worker over its cap](2343-a-save-of-many-files-pinned-the-heap.md) |
+| | [Ordinary rows were counted as if they had a hot value](spilled-rows-taken-for-a-hot-value.md) |

@@ -1,5 +1,6 @@
 """Episodes that take the cluster to a limit: of its queue, its catalog, its kept results or a worker's slots."""
 
+import hashlib
 import signal
 import time
 
@@ -54,7 +55,8 @@ def full_catalog(nemesis, client):
 
     def create(width, exits=(0, 2, 3)):
         table = f"{prefix}{next(lab.serials)}"
-        columns = ", ".join(f"a_column_with_a_long_name_in_the_table_{table}_{n} BIGINT" for n in range(width))
+        # The catalog compresses schemas, and can only halve such names.
+        columns = ", ".join(f"c{hashlib.shake_128(b'%d' % n).hexdigest(80)} BIGINT" for n in range(width))
         (script := lab.scratch()).write_text(f"CREATE TABLE {table} ({columns})")
         if is_created := client.call({"exits": exits, "promises": "4.1"}, "run", "-f", script)["exit"] == 0:
             confirmed.append(table)

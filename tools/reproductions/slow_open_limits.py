@@ -11,7 +11,7 @@ import duckdb
 from fixtures.services import said, tmpfs
 from harness import expect, local_cluster, main, ok, open_bug, options, tidewater, wait
 from launcher import start_worker
-from steps import machines, rollup, start
+from steps import machines, start
 
 
 def many_scans(folder, rows, rows_per_file):
@@ -81,68 +81,6 @@ def the_leader_stays_within_its_cap_while_workers_join_beside_many_jobs(folder):
     assert usual <= 64, usual
     peak = peak_mib("many", 180)
     expect(peak <= 64, f"expected a peak of at most 64 MiB, as beside 3 jobs ({usual:.0f} MiB), but the leader took {peak:.0f} MiB")
-
-
-@open_bug
-def a_cluster_holds_thousands_of_tables_of_many_columns(folder):
-    """Workers of 64 MiB hold 1,000 empty tables of 100 columns, or the manual says that columns lower its limit of 70,000 tables.
-
-    Bug: 2342
-    Class: PROMISE
-    Promise: 14.11, 33.18
-    Trigger: plain use. The limit is reached at about 11,000 tables of 2 columns, 1,400 of 30, or 440 of 100.
-    Symptom: expected about 70,000 tables, or at least 13,000. Got exit 3 after about 400, and every later INSERT is refused too.
-    Cause: `TableVersion::footprint` in crates/control/control/src/catalog/tables.rs counts each table's whole Arrow schema, at about
-        60 bytes a column, against the 2.7 MiB that also holds the files. docs/operations/sizing.md leaves that out.
-    Fix: store schemas compactly and share equal ones, or give the limit in columns in the manual.
-    """
-    manual = (options.project / "docs/operations/sizing.md").read_text().partition("## Tables")[2]
-    with local_cluster(folder) as cluster:
-
-        def create(name, width):
-            columns = ", ".join(f"column_number_{n} BIGINT" for n in range(width))
-            for first in range(0, 1000, 50):
-                done = run_file(folder, ";".join(f"CREATE TABLE {name}{first + n} ({columns})" for n in range(50)), *cluster)
-                if done.returncode != 0:
-                    break
-            return done
-
-        ok(create("narrow", 1))
-        done = create("wide", 100)
-        count = len(json.loads(ok(tidewater("table", "list", "--json", *cluster)).stdout))
-        expect(done.returncode == 0 or "column" in manual, f"expected 2,000 tables, but with {count} the next gave {said(done)}")
-
-
-@open_bug
-def a_rollup_after_a_save_of_many_files_stays_within_the_cap(folder):
-    """Workers of 64 MiB stay within that for a rollup, after they have saved a table of 68,000 files.
-
-    Bug: 2343
-    Class: PROMISE
-    Promise: 3.1, B6, 33.18
-    Trigger: plain use within the stated limit of 70,000 files, with one job at a time and no fault. One job saves a table of
-        60,000 files or more on a small cluster, and any job that uses its tasks' memory follows.
-    Symptom: expected a peak of at most 64 MiB. The leader took 66 to 69 MiB. With the same table, it takes 44 MiB after a restart.
-    Cause: the save leaves 36 MiB of private memory in the leader and 28 MiB in the others, where a restarted worker has 12. That
-        is probably heap that the job's freed records have fragmented, which `trim_heap` in crates/query/executor/src/worker/pool.rs
-        cannot return. `WorkerBudget::replicas_as_plans` in crates/base/memory/src/worker.rs takes only 160 bytes a file from the tasks.
-    Fix: size each task's budget by the worker process's measured memory, or rebuild the lasting maps of files after a large job.
-    """
-    with tmpfs(folder / "memory", "3g") as place:
-        table = many_scans(place, 16_000_000, 2_000_000)
-        with local_cluster(place) as cluster:
-
-            def peak_mib():
-                for _ in range(3):
-                    ok(tidewater("run", rollup(), *table, "--save", "totals", *cluster, timeout=300))
-                workers = json.loads(ok(tidewater("cluster", "status", "--json", *cluster)).stdout)["workers"]
-                return max(worker["peak_rss_bytes"] for worker in workers) / 2**20
-
-            usual = peak_mib()
-            assert usual <= 64, usual
-            ok(tidewater("scans", "save", "many", "--rows", 68_000, "--rows-per-file", 1, *cluster, timeout=900))
-            peak = peak_mib()
-    expect(peak <= 64, f"expected a peak of at most 64 MiB, as before the save ({usual:.0f} MiB), but a worker took {peak:.1f} MiB")
 
 
 @open_bug

@@ -1,6 +1,7 @@
 """Steps that the cases of several subjects take."""
 
 import contextlib
+import hashlib
 import json
 import os
 import random
@@ -163,6 +164,11 @@ def slow_log(folder, seconds=1):
         }""")
     sh(f"cc -shared -fPIC -DSECONDS={seconds} -DFLAG='\"{folder}/slow\"' -o {folder}/slow.so {folder}/slow.c")
     return {"LD_PRELOAD": str(folder / "slow.so")}
+
+
+def long_names(count, digits=120):
+    """Names of columns that fill the catalog, since only half of their bytes can be compressed away."""
+    return ["c" + hashlib.shake_128(b"%d" % n).hexdigest(digits // 2) for n in range(count)]
 
 
 def flip_a_bit(path, fraction):

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 from harness import Bug, Cluster, case, expect, main, ok, sh, tidewater, wait
-from steps import background, disks, has_failed_cleanly, last_line, machines, numbers, rows, slow_log, small_table, start, tables
+from steps import background, disks, has_failed_cleanly, last_line, long_names, machines, numbers, rows, slow_log, small_table, start, tables
 
 
 def jobs(cluster):
@@ -302,7 +302,7 @@ def tables_can_be_read_when_the_catalog_is_full(folder):
         cluster.ready()
         ok(cluster.call("table", "put", "small", numbers(folder / "small.csv", 10)))
         for made in range(1000):
-            columns = ", ".join(f"a_column_of_wide_table_{made}_{n} BIGINT" for n in range(1000))
+            columns = ", ".join(f"{name} BIGINT" for name in long_names(1000, 100))
             if (last := cluster.call("run", f"CREATE TABLE wide{made} ({columns})")).returncode != 0:
                 break
         assert made > 0 and last.returncode in (2, 3), f"the catalog was not filled: after {made} tables, exit code {last.returncode}"
@@ -347,7 +347,7 @@ def dropped_tables_make_room_after_a_change_of_leader(folder):
     """
     with Cluster(folder, 3) as cluster:
         def create(table):
-            columns = ", ".join(f"{'a_long_name_' * 160}{table}_{n} BIGINT" for n in range(100))
+            columns = ", ".join(f"{name} BIGINT" for name in long_names(100, 1920))
             (folder / "create.sql").write_text(f"CREATE TABLE {table} ({columns})")
             return cluster.call("run", "-f", folder / "create.sql")
 

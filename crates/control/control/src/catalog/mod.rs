@@ -17,6 +17,7 @@ mod past_writes;
 mod requests;
 mod room;
 mod statements;
+pub(crate) mod stored_schema;
 mod swaps;
 mod tables;
 mod unlogged;

@@ -1,10 +1,11 @@
 //! The checks that keep the catalog's tables and plans within the memory of the smallest worker.
 
+use bytes::Bytes;
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, JobPlan, SaveMode};
 
-use super::{Catalog, TableFile, TableStatus, refusal};
+use super::{Catalog, TableFile, TableStatus, refusal, stored_schema};
 use crate::protocol::CatalogVersion;
 
 /// Unnamed results may always take the catalog's budget divided by this. That is part of format version 11.
@@ -39,11 +40,12 @@ impl Catalog {
         &self,
         name: &str,
         mode: SaveMode,
-        schema: &[u8],
+        schema: &Bytes,
         files: usize,
     ) -> Result<(), Failure> {
         self.tables.check_room_for_name(name)?;
-        self.check_footprint(self.tables.footprint_after_save(name, mode, schema, files))
+        let schema = stored_schema::pack(self.members.cluster_version(), schema);
+        self.check_footprint(self.tables.footprint_after_save(name, mode, &schema, files))
     }
 
     /// Refuses an unnamed result. Results have a little room beyond the budget, so that full tables can still be read.

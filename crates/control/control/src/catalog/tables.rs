@@ -18,7 +18,7 @@ use tidewater_types::{
 
 use super::listing::{self, MAX_REPLICAS};
 use super::swaps::{Swap, Swaps};
-use super::{Members, refusal};
+use super::{Members, refusal, stored_schema};
 use crate::protocol::{CatalogVersion, change_conflict, table_exists};
 
 /// The limit on a table's encoded schema and list of files, which must fit in the reply that opens it. The rest of a
@@ -54,6 +54,7 @@ pub(crate) struct TableVersion {
     pub status: TableStatus,
     /// The number of replicas that each file should have.
     pub replicas: u8,
+    /// In its [stored form](stored_schema).
     schema: Bytes,
     pub files: Box<[TableFile]>,
 }
@@ -169,8 +170,7 @@ impl TableVersion {
 
     pub fn manifest_of<'a>(&self, files: impl Iterator<Item = &'a TableFile>) -> TableManifest {
         TableManifest {
-            // A clone could keep a whole snapshot in memory after the log has replaced it.
-            schema: Bytes::copy_from_slice(&self.schema),
+            schema: stored_schema::unpack(&self.schema),
             files: files.map(TableFile::stored).collect(),
         }
     }
@@ -339,7 +339,7 @@ impl Tables {
         let kept = kept.filter(|&(position, _)| !removed.contains(position)).map(|(_, file)| file);
         let kept_bytes: usize = kept.map(|file| listed_bytes(file.size, file.rows)).sum();
         let added_bytes: usize = files.map(|file| listed_bytes(file.borrow().size, file.borrow().rows)).sum();
-        let schema_bytes = appended_to.map_or(schema.len(), |table| table.schema.len());
+        let schema_bytes = stored_schema::unpacked_len(appended_to.map_or(schema, |table| &table.schema));
         if schema_bytes + kept_bytes + added_bytes <= MAX_MANIFEST_BYTES {
             return Ok(());
         }

@@ -14,7 +14,7 @@ use tidewater_types::{Definition, FileId, JobId, StoredFile, WorkerId};
 use super::requests::{RequestAction, RequestHandler, WaitFor, propose};
 use super::sessions::Sessions;
 use super::{chunked_proposal, confirm_save, departures};
-use crate::catalog::{CatalogCommand, listing};
+use crate::catalog::{CatalogCommand, listing, stored_schema};
 use crate::context::ControlContext;
 use crate::event::CallId;
 use crate::protocol::{CatalogVersion, ClientReply, ClientRequest, REQUEST_TIMEOUT, WATCH_TIMEOUT};
@@ -202,7 +202,7 @@ impl PendingRequests {
             let WaitFor::ReplicaCheck(.., request) = wait else { continue };
             let ClientRequest::Publish { id, name, manifest, mode, scope } = &*request else { continue };
             let files = chunked_proposal::last(cx, *id, &listing::pack(&manifest.files));
-            let schema = manifest.schema.clone();
+            let schema = stored_schema::pack(cx.catalog.members.cluster_version(), &manifest.schema);
             let publish = CatalogCommand::Publish {
                 id: *id,
                 name: name.clone(),

@@ -13,6 +13,11 @@ use tidewater_types::{
 
 use crate::cluster::{SECOND, TestCluster};
 
+/// 900 KiB that cannot be compressed, which is a third of a small worker's catalog.
+pub fn wide_schema() -> Bytes {
+    (0..900u64 << 7).flat_map(|n| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes()).collect()
+}
+
 pub const READER: ReaderId = ReaderId(7);
 
 pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {

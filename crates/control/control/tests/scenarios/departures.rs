@@ -120,7 +120,7 @@ fn a_worker_that_is_too_small_for_the_catalog_is_refused() {
     let names = ["a", "b", "c", "d"];
     for name in names {
         let (id, manifest) = cluster.upload(1);
-        let manifest = TableManifest { schema: vec![0; 900 << 10].into(), ..manifest };
+        let manifest = TableManifest { schema: crate::client::wide_schema(), ..manifest };
         assert_eq!(cluster.publish(id, name, manifest), ClientReply::Done);
     }
     cluster.run_for(SECOND);

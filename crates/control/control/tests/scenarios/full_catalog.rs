@@ -1,15 +1,15 @@
 //! A catalog whose budget of 2.7 MiB is taken by tables that have been dropped or replaced.
 
+use bytes::Bytes;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{JobPlan, SaveMode, TableManifest};
 
-use crate::client::plan;
+use crate::client::{plan, wide_schema};
 use crate::cluster::{SECOND, TestCluster};
 
-const SCHEMA_BYTES: usize = 900 << 10;
-
 fn wide_save(name: &str, task_ms: u32) -> JobPlan {
-    JobPlan { result_schema: vec![0; SCHEMA_BYTES].into(), ..plan(1, task_ms, Some(name)) }
+    JobPlan { result_schema: wide_schema(), ..plan(1, task_ms, Some(name)) }
 }
 
 /// Returns a new leader's cluster, in which dropped tables exceed the budget until the inherited leases expire.
@@ -67,7 +67,7 @@ fn a_job_does_not_fail_at_its_end_for_a_version_that_was_replaced_meanwhile() {
     let mut cluster = TestCluster::new(3);
     let save = |cluster: &mut TestCluster, name| {
         let (id, manifest) = cluster.upload(1);
-        let manifest = TableManifest { schema: vec![0; SCHEMA_BYTES].into(), ..manifest };
+        let manifest = TableManifest { schema: wide_schema(), ..manifest };
         assert_eq!(cluster.publish(id, name, manifest), ClientReply::Done);
     };
     save(&mut cluster, "a");
@@ -76,4 +76,26 @@ fn a_job_does_not_fail_at_its_end_for_a_version_that_was_replaced_meanwhile() {
     cluster.open("a");
     save(&mut cluster, "a");
     cluster.finish(job);
+}
+
+#[test]
+fn schemas_of_either_version_come_back_whole_and_new_ones_take_less_room() {
+    let schema = Bytes::from(b"a column, ".repeat(90 << 10));
+    let mut cluster = TestCluster::upgraded(3);
+    let put = |cluster: &mut TestCluster, name: &str| {
+        let (id, manifest) = cluster.upload(1);
+        let reply = cluster.publish(id, name, TableManifest { schema: schema.clone(), ..manifest });
+        assert_eq!(reply, ClientReply::Done);
+    };
+    put(&mut cluster, "old");
+    assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::NEWEST)), ClientReply::Done);
+    let names = ["a", "b", "c", "d"];
+    names.iter().for_each(|name| put(&mut cluster, name));
+    let job = cluster.submit(JobPlan { result_schema: schema.clone(), ..plan(1, 1, Some("saved")) });
+    cluster.finish(job);
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.wait_until_up(3);
+    for name in names.into_iter().chain(["old", "saved"]) {
+        assert!(cluster.open(name).unwrap().1.schema == schema, "{name}");
+    }
 }

@@ -674,16 +674,16 @@ fn a_save_that_overfills_the_catalog_is_refused_and_tables_can_still_be_read() {
     let mut cluster = TestCluster::new(3);
     cluster.put("scans", 2);
     // The budget is 2.7 MiB.
-    let mut save = |name, schema_kib: usize| {
+    let mut save = |name| {
         let (id, manifest) = cluster.upload(1);
-        cluster.publish(id, name, TableManifest { schema: vec![0; schema_kib << 10].into(), ..manifest })
+        cluster.publish(id, name, TableManifest { schema: crate::client::wide_schema(), ..manifest })
     };
-    assert_eq!(["a", "b", "c"].map(|name| save(name, 900)), [const { ClientReply::Done }; 3]);
-    assert!(matches!(save("d", 900), ClientReply::Refused(_)));
+    assert_eq!(["a", "b", "c"].map(&mut save), [const { ClientReply::Done }; 3]);
+    assert!(matches!(save("d"), ClientReply::Refused(_)));
     // Its reader keeps the version that this replaces, so the catalog stays over its budget.
     cluster.open("a");
     let mut replacement = plan(1, 10, Some("a"));
-    replacement.result_schema = vec![0; 900 << 10].into();
+    replacement.result_schema = crate::client::wide_schema();
     let job = cluster.submit(replacement);
     cluster.finish(job);
     let job = cluster.scan("scans", 10);

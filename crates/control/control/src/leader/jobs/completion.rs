@@ -9,7 +9,7 @@ use tidewater_scheduler::CompletedJob;
 use tidewater_types::format::{self, FormatVersion};
 use tidewater_types::{Failure, JobId, JobReport, JobState, OutputDestination, SaveMode, TableManifest};
 
-use crate::catalog::{JobCompletion, listing};
+use crate::catalog::{JobCompletion, listing, stored_schema};
 use crate::context::ControlContext;
 use crate::leader::chunked_proposal;
 
@@ -63,7 +63,8 @@ pub(super) fn build(
     let result = match outcome {
         Ok(CompletedJob { manifest, receipt }) => {
             (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
-            Ok((manifest.schema, chunked_proposal::last(cx, id, &listing::pack(&manifest.files))))
+            let schema = stored_schema::pack(cx.catalog.members.cluster_version(), &manifest.schema);
+            Ok((schema, chunked_proposal::last(cx, id, &listing::pack(&manifest.files))))
         }
         Err(mut failure) => {
             let kind = failure.kind;
