@@ -61,6 +61,9 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("reproductions seaweed ", Demand::Shared(4)),
     ("reproductions dbt_", Demand::Shared(2)),
     ("reproductions racks ", Demand::Shared(2)),
+    // A worker is marked slow by comparing it with the others.
+    ("reproductions placement a_last_", Demand::Own(3)),
+    ("reproductions placement ", Demand::Shared(2)),
     ("reproductions clients ", Demand::Shared(2)),
 ];
 

@@ -118,14 +118,8 @@ pub fn conversations() -> Vec<Vec<u8>> {
     let id = JobId(1);
     let as_of = CatalogVersion(0);
     let reader = ReaderId(1);
-    let upload = ClientRequest::Upload(UploadRequest {
-        id,
-        as_of,
-        replicas: 3,
-        size: ByteCount(9),
-        first_file: 0,
-        files: 2,
-    });
+    let upload =
+        ClientRequest::Upload(UploadRequest { files: 2, ..UploadRequest::new(id, as_of, 3, ByteCount(9)) });
     let put = [
         upload,
         ClientRequest::Publish {

@@ -351,7 +351,7 @@ impl Client {
         };
         let began = self.sim.now();
         let size = ByteCount(FILE_SIZE.0 * u64::from(count));
-        let upload = UploadRequest { id, as_of, replicas: REPLICAS, size, first_file: 0, files: count };
+        let upload = UploadRequest { files: count, ..UploadRequest::new(id, as_of, REPLICAS, size) };
         let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)).await else {
             return false;
         };

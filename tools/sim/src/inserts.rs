@@ -157,7 +157,7 @@ impl Inserter {
         let id = JobId(self.sim.world().random.random());
         let count = self.sim.world().random.random_range(1..=3);
         let size = ByteCount(FILE_SIZE.0 * u64::from(count));
-        let upload = UploadRequest { id, as_of, replicas: REPLICAS, size, first_file: 0, files: count };
+        let upload = UploadRequest { files: count, ..UploadRequest::new(id, as_of, REPLICAS, size) };
         let ClientReply::Copysets(copysets) = self.client.request(ClientRequest::Upload(upload)).await else {
             return false;
         };

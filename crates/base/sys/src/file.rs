@@ -25,6 +25,9 @@ pub const fn align_up(offset: u64) -> u64 {
 pub struct DiskSpace {
     pub free_bytes: u64,
     pub size_bytes: u64,
+    /// Both are zero if the file system does not limit them.
+    pub free_inodes: u64,
+    pub inodes: u64,
 }
 
 /// Makes the creation, renaming and removal of a folder's entries durable.
@@ -48,12 +51,18 @@ fn space_beside(file: &File) -> io::Result<DiskSpace> {
         }
         let stats = stats.assume_init();
         if stats.f_blocks == 0 {
-            return Ok(DiskSpace { free_bytes: UNLIMITED_BYTES, size_bytes: UNLIMITED_BYTES });
+            return Ok(DiskSpace {
+                free_bytes: UNLIMITED_BYTES,
+                size_bytes: UNLIMITED_BYTES,
+                ..DiskSpace::default()
+            });
         }
         Ok(DiskSpace {
             free_bytes: stats.f_bavail * stats.f_frsize,
             // As in the percentage that `df` shows, blocks that are reserved for root do not count.
             size_bytes: (stats.f_blocks.saturating_sub(stats.f_bfree) + stats.f_bavail) * stats.f_frsize,
+            free_inodes: stats.f_favail,
+            inodes: stats.f_files,
         })
     }
 }

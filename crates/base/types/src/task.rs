@@ -46,6 +46,9 @@ pub struct TaskDescription {
     pub output_pass: Option<Arc<Pass>>,
     /// If the task writes files, the other workers that must each fsync a replica of them.
     pub replica_targets: Vec<WorkerId>,
+    /// Whether the files go only to those, because the worker's own disk is fuller.
+    #[serde(with = "crate::format::OptionalSince::<15>")]
+    pub skips_local_replica: bool,
 }
 
 /// The files of earlier stages that a task reads. Another attempt may get other files, which have the same rows.
@@ -55,6 +58,13 @@ pub struct MaterializedInput {
     pub scanned: Box<[StoredFile]>,
     /// All the files of each of [`crate::StagePlan::broadcasts`].
     pub broadcasts: Box<[Vec<StoredFile>]>,
+}
+
+impl TaskDescription {
+    /// Whether the worker that runs the task is among the holders of its files, unless those are transient.
+    pub fn keeps_replica_on(&self, worker: WorkerId) -> bool {
+        !self.skips_local_replica && !worker.is_elastic()
+    }
 }
 
 impl MaterializedInput {

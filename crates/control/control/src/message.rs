@@ -448,4 +448,7 @@ pub struct WorkerResources {
     pub io_limits: IoLimits,
     #[serde(with = "tidewater_types::format::OptionalSince::<14>")]
     pub store: tidewater_types::SpillStoreUse,
+    /// The size of its replicas that it will delete as soon as their files' holders have verified theirs.
+    #[serde(with = "tidewater_types::format::OptionalSince::<15>")]
+    pub surplus_disk: ByteCount,
 }

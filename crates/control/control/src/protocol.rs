@@ -258,6 +258,28 @@ pub struct UploadRequest {
     pub first_file: u64,
     /// How many copysets to return. The limit is 4,096, and 0 only renews the lease.
     pub files: u32,
+    /// The size of each of those files, or zero if it is not known.
+    #[serde(with = "tidewater_types::format::OptionalSince::<15>")]
+    pub file_size: ByteCount,
+    /// The workers that have failed to take a file of this upload.
+    #[serde(with = "tidewater_types::format::OptionalSince::<15>")]
+    pub failed: Vec<WorkerId>,
+}
+
+impl UploadRequest {
+    /// Returns the request that begins an upload, and renews its lease.
+    pub fn new(id: JobId, as_of: CatalogVersion, replicas: u8, size: ByteCount) -> Self {
+        Self {
+            id,
+            as_of,
+            replicas,
+            size,
+            first_file: 0,
+            files: 0,
+            file_size: ByteCount(0),
+            failed: Vec::new(),
+        }
+    }
 }
 
 /// The cluster as its leader sees it.

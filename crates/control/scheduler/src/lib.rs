@@ -46,7 +46,7 @@
 //! | | `result_room` | Which runs give way to the job's files |
 //! | | `remapping` | When splits are mapped again, to spread their runs over more workers |
 //! | | `splitting` | When a task is split into fragments |
-//! | | `placement`, `result`, `restoring` | The files that stages write, and their replicas |
+//! | | `placement`, `rooms`, `result`, `restoring` | The files that stages write, and their replicas |
 //! | | `metrics` | The counts for the coverage check, the report and the progress bar |
 //! | Entry | `scheduler` | [`JobScheduler`], which passes events to the other modules |
 
@@ -79,6 +79,7 @@ mod restoring;
 mod result;
 mod result_room;
 mod retry;
+mod rooms;
 mod run_checks;
 mod runs;
 mod scheduler;
@@ -93,5 +94,6 @@ pub use capacity::Weakness;
 pub use crashes::CrashRecord;
 pub use extra_slots::ExtraSlots;
 pub use placement::ReplicaPlacement;
+pub use rooms::{Fit, Rating, ReplicaRoom, ReplicaRooms};
 pub use scheduler::{CompletedJob, JobScheduler};
 pub use work::StepBudget;

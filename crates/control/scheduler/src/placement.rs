@@ -8,12 +8,17 @@
 //! different failure domains. The cutting restarts at workers that the same hash selects, as in
 //! content-defined chunking. A worker that joins or leaves therefore changes only the copysets in its own
 //! *segment*.
+//!
+//! [`ReplicaPlacement::place`] chooses the holders of every upload, save and repair. It leaves the copysets only for a worker that
+//! [fits](Fit) better, and otherwise picks among them so that the workers hold about as much each.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_types::{Member, WorkerId};
 
 use crate::containers::splitmix64;
+use crate::rooms::{Fit, Rating};
 
 /// With three replicas, four permutations give each worker eight partners.
 const PERMUTATIONS: usize = 4;
@@ -75,42 +80,37 @@ impl ReplicaPlacement {
         own.flat_map(|at| self.members[at].partners.iter().map(ids)).collect()
     }
 
-    /// Returns the workers to add to `holders` so that a file has `replicas` replicas, each in its own
-    /// failure domain.
+    /// Returns the workers to add to `holders` so that a file has `replicas` replicas, each in its own failure domain.
     ///
-    /// `serial` is any number that differs from file to file. Consecutive numbers spread a table's files
-    /// evenly. Fewer workers are returned only if no further failure domain has a `usable` worker.
-    pub fn choose(
+    /// `serial` is any number that differs from file to file. Consecutive numbers spread a table's files evenly. The file's
+    /// `writer` is among them unless others are rated better, since its replica costs no transfer. Fewer workers are returned only if
+    /// no further failure domain has one that `rate` admits. Each is rated at most once.
+    pub fn place(
         &self,
         holders: &[WorkerId],
+        writer: Option<WorkerId>,
         replicas: usize,
         serial: u64,
-        usable: impl Fn(WorkerId) -> bool,
+        rate: impl Fn(WorkerId) -> Option<Rating>,
     ) -> Vec<WorkerId> {
-        let count = self.members.len() as u64;
+        let count = self.members.len();
         let position = |id: &WorkerId| self.members.binary_search_by_key(id, |holder| holder.id).ok();
-        let mut taken: Vec<usize> = holders.iter().filter_map(position).collect();
-        let mut added = Vec::new();
-        let first_permutation = (if holders.is_empty() { serial / count.max(1) } else { serial }) as usize;
-        while holders.len() + added.len() < replicas {
-            let fits = |&at: &usize| {
-                let holder = &self.members[at];
-                taken.iter().all(|&other| self.members[other].domain != holder.domain) && usable(holder.id)
-            };
-            let partners = taken.iter().flat_map(|&at| {
-                let permutations = (0..PERMUTATIONS)
-                    .map(move |step| (first_permutation % PERMUTATIONS + step) % PERMUTATIONS);
-                permutations.flat_map(move |permutation| {
-                    self.members[at].partners[permutation].map(|other| other as usize)
-                })
-            });
-            let start = if taken.is_empty() { serial } else { splitmix64(serial) };
-            let all_members = (0..count).map(|step| ((start % count + step) % count) as usize);
-            let Some(next) = partners.chain(all_members).find(fits) else { break };
-            taken.push(next);
-            added.push(self.members[next].id);
-        }
-        added
+        let held = Vec::from_iter(holders.iter().filter_map(position));
+        let ratings = vec![OnceCell::new(); count];
+        let rating_of = |at: usize| *ratings[at].get_or_init(|| rate(self.members[at].id));
+        let search = Search { placement: self, rating_of: &rating_of, held: holders.len(), replicas, serial };
+
+        let is_new = holders.is_empty();
+        let writer = writer.as_ref().and_then(position).filter(|&at| is_new && rating_of(at).is_some());
+        let best_first = std::iter::once_with(|| search.best_first()).flatten().take(usize::from(is_new));
+        let firsts = writer.into_iter().chain(best_first).map(Some).chain((!is_new).then_some(None));
+        let turn = if is_new && writer.is_none() { serial / count.max(1) as u64 } else { serial };
+        let choices = firsts.flat_map(|first| (0..PERMUTATIONS).map(move |step| (first, step)));
+        let choices = choices.map(|(first, step)| {
+            search.complete(&held, first, (turn as usize % PERMUTATIONS + step) % PERMUTATIONS)
+        });
+        let best = first_best(choices.filter(|_| replicas > holders.len()), |choice| choice.flaws);
+        best.map_or(Vec::new(), |choice| choice.added.iter().map(|&at| self.members[at].id).collect())
     }
 
     fn add_permutation(&mut self, permutation: usize) {
@@ -183,11 +183,95 @@ impl ReplicaPlacement {
     }
 }
 
+/// One call of [`ReplicaPlacement::place`]. Workers are named by their positions.
+struct Search<'a> {
+    placement: &'a ReplicaPlacement,
+    rating_of: &'a dyn Fn(usize) -> Option<Rating>,
+    held: usize,
+    replicas: usize,
+    serial: u64,
+}
+
+struct Choice {
+    added: Vec<usize>,
+    flaws: Flaws,
+}
+
+/// What is wrong with a choice, the worst kind first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Flaws {
+    lacking: usize,
+    misfit: u32,
+    crowded: u32,
+    /// The workers from outside the copyset.
+    strays: u32,
+}
+
+impl Search<'_> {
+    fn all_from(&self, start: u64) -> impl Iterator<Item = usize> {
+        let count = self.placement.members.len() as u64;
+        (0..count).map(move |step| ((start % count + step) % count) as usize)
+    }
+
+    fn best_first(&self) -> Option<usize> {
+        let rated = self.all_from(self.serial).filter_map(|at| Some((at, (self.rating_of)(at)?)));
+        first_best(rated, |&(_, rating)| rating).map(|(at, _)| at)
+    }
+
+    /// Adds the workers that fit best, and among those the partners in this permutation first.
+    fn complete(&self, held: &[usize], first: Option<usize>, permutation: usize) -> Choice {
+        let members = &self.placement.members;
+        let mut taken = Vec::from_iter(held.iter().copied().chain(first));
+        let replicas = |taken: &[usize]| self.held + taken.len() - held.len();
+        let mut flaws = Flaws::default();
+        let has_last_resort = first.and_then(self.rating_of).is_some_and(|it| it.fit.is_last_resort());
+        while replicas(&taken) < self.replicas.min(if has_last_resort { 2 } else { usize::MAX }) {
+            let partners = taken.iter().flat_map(|&at| {
+                let permutations = (0..PERMUTATIONS).map(move |step| (permutation + step) % PERMUTATIONS);
+                permutations.flat_map(move |it| members[at].partners[it].map(|other| other as usize))
+            });
+            let rated = partners
+                .chain(self.all_from(splitmix64(self.serial)))
+                .filter(|&at| taken.iter().all(|&other| members[other].domain != members[at].domain))
+                .filter_map(|at| Some((at, (self.rating_of)(at)?.fit)))
+                .filter(|(_, fit)| replicas(&taken) < 2 || !fit.is_last_resort());
+            let Some((next, _)) = first_best(rated, |&(_, fit): &(_, Fit)| fit) else { break };
+            let is_partner = |&at: &usize| members[at].partners[permutation].contains(&(next as u32));
+            flaws.strays += u32::from(!taken.first().is_some_and(is_partner));
+            taken.push(next);
+        }
+        flaws.lacking = self.replicas.saturating_sub(replicas(&taken));
+        let added = taken.split_off(held.len());
+        for rating in added.iter().filter_map(|&at| (self.rating_of)(at)) {
+            // One worse fit outweighs any number of better ones.
+            flaws.misfit += 5u32.pow(rating.fit as u32) - 1;
+            flaws.crowded += u32::from(rating.is_crowded);
+        }
+        Choice { added, flaws }
+    }
+}
+
+/// Returns the first item with the least key. It looks no further than one whose key is the default, which must be the least of all.
+fn first_best<T, K: Ord + Default>(items: impl Iterator<Item = T>, key: impl Fn(&T) -> K) -> Option<T> {
+    let mut best: Option<T> = None;
+    for item in items {
+        if key(&item) == K::default() {
+            return Some(item);
+        } else if best.as_ref().is_none_or(|best| key(&item) < key(best)) {
+            best = Some(item);
+        }
+    }
+    best
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
+    use tidewater_types::ByteCount;
+
     use super::*;
+    use crate::rooms::ReplicaRoom;
 
     /// Worker `n` is in failure domain `n % domain_count`.
     fn placement(workers: impl Iterator<Item = u64>, domain_count: u64) -> ReplicaPlacement {
@@ -199,7 +283,7 @@ mod tests {
 
     fn table(placement: &ReplicaPlacement) -> impl Iterator<Item = Vec<WorkerId>> {
         (0..(placement.members.len() * PERMUTATIONS) as u64)
-            .map(|serial| placement.choose(&[], 3, serial, |_| true))
+            .map(|serial| placement.place(&[], None, 3, serial, |_| Some(Rating::default())))
     }
 
     fn copysets(placement: &ReplicaPlacement) -> BTreeSet<BTreeSet<WorkerId>> {
@@ -250,9 +334,43 @@ mod tests {
         let placement = placement(0..100, 100);
         let sets = copysets(&placement);
         for (serial, holders) in (0..).zip(table(&placement)) {
-            let added = placement.choose(&holders[1..], 3, serial, |id| id != holders[0]);
+            let added = placement
+                .place(&holders[1..], None, 3, serial, |id| (id != holders[0]).then(Rating::default));
             assert!(added.len() == 1 && !holders.contains(&added[0]));
             assert!(sets.iter().any(|set| set.contains(&added[0]) && set.contains(&holders[1])));
         }
+    }
+
+    #[test]
+    fn a_better_fit_comes_before_the_copysets_and_a_last_resort_takes_no_third_replica() {
+        let placement = placement(0..100, 100);
+        let place = |writer, fit_of: &dyn Fn(u64) -> Fit| {
+            let placed = placement.place(&[], Some(WorkerId(writer)), 3, 7, |id| Some(fit_of(id.0).into()));
+            BTreeSet::from_iter(placed.iter().map(|id| id.0))
+        };
+        assert_eq!(place(0, &|id| if id < 97 { Fit::Scant } else { Fit::Ample }), [97, 98, 99].into());
+        assert_eq!(place(0, &|id| if id < 2 { Fit::Slow } else { Fit::Full }), [0, 1].into());
+        assert!((0..100).all(|writer| place(writer, &|_| Fit::Tight).contains(&writer)));
+    }
+
+    /// A tenth of the workers write four times as many files as the others.
+    #[test]
+    fn uneven_writers_load_the_workers_evenly_and_add_no_copyset() {
+        let placement = placement(0..100, 100);
+        let (sets, mut loads, mut local) = (copysets(&placement), [0; 100], 0);
+        for serial in 0..13_000 {
+            let writer = WorkerId(if serial % 130 < 100 { serial % 130 } else { serial % 10 });
+            let mean = ByteCount(3 * serial / 100);
+            let rate = |id: WorkerId| {
+                let room = ReplicaRoom { stored: ByteCount(loads[id.0 as usize]), ..ReplicaRoom::UNKNOWN };
+                Some(room.rate(ByteCount(1), mean))
+            };
+            let holders = placement.place(&[], Some(writer), 3, serial / 130, rate);
+            holders.iter().for_each(|id| loads[id.0 as usize] += 1);
+            local += u64::from(holders.contains(&writer));
+            assert!(sets.contains(&BTreeSet::from_iter(holders)));
+        }
+        assert!(loads.iter().all(|&load| load < 390 * 6 / 5), "{loads:?}");
+        assert!(local > 11_000, "{local}");
     }
 }

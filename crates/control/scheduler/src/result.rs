@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_types::{
@@ -18,6 +19,7 @@ use crate::exclusion::ExclusionTracker;
 use crate::execution::Execution;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::placement::ReplicaPlacement;
+use crate::rooms::{Fit, Rating, ReplicaRoom, ReplicaRooms};
 use crate::workers::{WorkerInfo, Workers};
 
 /// How long a job waits for workers to come back, when those that are left cannot finish it.
@@ -45,6 +47,26 @@ pub struct ResultTracker {
     stalled_since: Option<Duration>,
     /// How many attempts at the result each worker has been given.
     attempts: BTreeMap<WorkerIdx, u64>,
+    pub rooms: Arc<ReplicaRooms>,
+    placed: Placed,
+}
+
+/// The replicas of a table that the job has placed, which the ledger counts only after the commit.
+#[derive(Debug, Default)]
+struct Placed {
+    /// How many attempts each worker was to hold the files of, and the sum of those.
+    counts: BTreeMap<WorkerId, u64>,
+    total: u64,
+    /// The tasks that have finished, and the size of their files.
+    tasks: u64,
+    bytes: u64,
+}
+
+/// Where one attempt's files go.
+#[derive(Debug, Default)]
+pub struct ReplicaTargets {
+    pub others: Vec<WorkerId>,
+    pub skips_writer: bool,
 }
 
 impl ResultTracker {
@@ -65,6 +87,8 @@ impl ResultTracker {
             needs_two_domains: None,
             stalled_since: None,
             attempts: BTreeMap::new(),
+            rooms: Arc::default(),
+            placed: Placed::default(),
         }
     }
 
@@ -165,6 +189,10 @@ impl ResultTracker {
             &mut files,
             self.needs_two_replicas() && task.stage == self.last_stage,
         );
+        if task.stage == self.last_stage {
+            self.placed.tasks += 1;
+            self.placed.bytes += files.iter().map(|file| file.size.0).sum::<u64>();
+        }
         if has_enough && !files.is_empty() {
             files.shrink_to_fit();
             self.files.insert(task, files);
@@ -172,41 +200,61 @@ impl ResultTracker {
         has_enough
     }
 
-    /// Chooses the workers that get a replica besides the writer. It prefers usable workers whose links are not weak, and whose
-    /// disks have room for `bytes`. If they are in too few failure domains, workers that were excluded for restarting make up the
-    /// number. Any live worker takes the second replica, even one whose disk is known to be full.
+    /// Chooses the holders of the files of a task whose input has this size.
     pub fn choose_replicas(
         &mut self,
         execution: &Execution,
         exclusions: &ExclusionTracker,
-        writer: WorkerIdx,
-        bytes: ByteCount,
+        (task, writer): (TaskId, WorkerIdx),
+        input: ByteCount,
         now: Duration,
-    ) -> Vec<WorkerId> {
+    ) -> ReplicaTargets {
         let workers = &execution.workers;
+        let wanted = if self.is_short_of_space { self.replicas_wanted.min(2) } else { self.replicas_wanted };
+        if wanted == 0 {
+            return ReplicaTargets::default();
+        }
         // A worker takes its copysets in turn, so they hold equal shares and a retry gets another one.
         let attempts = self.attempts.entry(writer).or_default();
         let serial = u64::from(writer) + *attempts;
         *attempts += 1;
         let placement = self.placement.get_or_insert_with(|| placement_of(workers));
-        let mut holders = Vec::from_iter(Some(workers[writer].id).filter(|id| !id.is_elastic()));
-        let local_replicas = holders.len();
-        let mut add = |replicas: usize, admits: &dyn Fn(WorkerIdx) -> bool| {
-            let usable = |id| workers.find(id).is_some_and(admits);
-            holders.extend(placement.choose(&holders, replicas, serial, usable));
+        let is_table = self.is_saved && task.stage == self.last_stage;
+        let typical =
+            self.placed.bytes.checked_div(self.placed.tasks).filter(|_| task.stage == self.last_stage);
+        let size = typical.map_or(input, ByteCount).max(ByteCount(1));
+        let mean = self.rooms.mean_stored(ByteCount(self.placed.total.saturating_mul(size.0)));
+        let rate = |id| {
+            let (at, worker) = workers.find(id).map(|at| (at, &workers[at]))?;
+            let listed = self.rooms.get(id);
+            let mut room = listed.unwrap_or(ReplicaRoom::UNKNOWN);
+            let placed = self.placed.counts.get(&id).map_or(0, |count| count.saturating_mul(size.0));
+            let stored = listed.filter(|_| is_table).map_or(0, |it| it.stored.0.saturating_add(placed));
+            room.stored = ByteCount(stored);
+            // The files of a query may take a part of the reserve, which the ledger's figure leaves out.
+            let for_queries = worker.disk.free().unwrap_or(room.free);
+            room.free = if self.is_saved { room.free.min(for_queries) } else { for_queries };
+            let is_weak = execution.speed(at).has_weak_link() || execution.speeds.was_weak_as_owner(at);
+            room.is_slow = at != writer && (room.is_slow || is_weak);
+            let rating = room.rate(size, mean);
+            let has_failed =
+                worker.is_disk_full(now) || worker.filled_disk_at.is_some() && rating.fit >= Fit::Scant;
+            match worker.is_usable() {
+                true if has_failed => Some(Fit::Full.into()),
+                true => Some(rating),
+                false if exclusions.may_have_recovered(workers, at) => Some(rating.at_best(Fit::Unreliable)),
+                false => is_live_member(worker).then_some(Fit::Excluded.into()),
+            }
         };
-        let has_room = |it: &WorkerInfo| {
-            it.is_usable() && !it.is_disk_full(now) && it.disk.free().is_none_or(|free| free > bytes)
-        };
-        let wanted = if self.is_short_of_space { self.replicas_wanted.min(2) } else { self.replicas_wanted };
-        let is_weak = |it| execution.speed(it).has_weak_link() || execution.speeds.was_weak_as_owner(it);
-        add(wanted, &|it| has_room(&workers[it]) && !is_weak(it));
-        add(wanted, &|it| has_room(&workers[it]));
-        add(wanted, &|it| workers[it].is_usable() && workers[it].filled_disk_at.is_none());
-        add(wanted, &|worker| exclusions.may_have_recovered(workers, worker));
-        add(wanted.min(2), &|worker| workers[worker].is_usable());
-        add(wanted.min(2), &|worker| is_live_member(&workers[worker]));
-        holders.split_off(local_replicas)
+        let writer = workers[writer].id;
+        let mut others = placement.place(&[], Some(writer), wanted, serial, rate);
+        for &holder in others.iter().filter(|&&id| is_table && self.rooms.get(id).is_some()) {
+            *self.placed.counts.entry(holder).or_default() += 1;
+            self.placed.total += 1;
+        }
+        let skips_writer = !others.is_empty() && !others.contains(&writer);
+        others.retain(|&holder| holder != writer);
+        ReplicaTargets { others, skips_writer }
     }
 
     pub fn lacking_replicas(&self) -> impl Iterator<Item = &StoredFile> {
@@ -221,8 +269,12 @@ impl ResultTracker {
         admits: impl Fn(WorkerId) -> bool,
     ) -> Option<WorkerId> {
         let placement = self.placement.get_or_insert_with(|| placement_of(workers));
-        let usable = |id| admits(id) && workers.find(id).is_some_and(|worker| workers[worker].is_usable());
-        placement.choose(&file.holders, file.holders.len() + 1, file.id.0, usable).pop()
+        let mean = self.rooms.mean_stored(ByteCount(0));
+        let rate = |id| -> Option<Rating> {
+            let is_usable = admits(id) && workers.find(id).is_some_and(|worker| workers[worker].is_usable());
+            is_usable.then(|| self.rooms.get(id).unwrap_or(ReplicaRoom::UNKNOWN).rate(file.size, mean))
+        };
+        placement.place(&file.holders, None, file.holders.len() + 1, file.id.0, rate).pop()
     }
 
     /// Records that a live worker has fsynced a replica.

@@ -113,6 +113,7 @@ impl Cluster {
             sources: SourceList::new(self.sources.clone().into(), 1),
             input_bytes: ByteCount(input_bytes),
             replica_targets: Vec::new(),
+            skips_local_replica: false,
         }
     }
 

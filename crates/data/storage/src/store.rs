@@ -29,7 +29,7 @@ use crate::scrub_position::ScrubPosition;
 use crate::transfer::{
     MAX_MESSAGE_BYTES, Section, StoreRequest, StoreResponse, TransferError, receive_into_replica, send_body,
 };
-use crate::writer::ReplicatedWriter;
+use crate::writer::{Holders, ReplicatedWriter};
 
 /// What a transfer holds between blocks: a page of checksums, and less than a page of data.
 const TRANSFER_BYTES: usize = 2 * ALIGN;
@@ -138,7 +138,7 @@ impl ReplicaStore {
 
     /// Returns the size and free space of the store's file system. It blocks.
     pub fn disk_space(&self) -> io::Result<tidewater_sys::DiskSpace> {
-        tidewater_sys::disk_space(&self.replicas.folder)
+        self.replicas.space.measure()
     }
 
     /// Returns the device number of the store's file system. It blocks.
@@ -157,22 +157,24 @@ impl ReplicaStore {
         self.replicas.space.set_queries(queries);
     }
 
-    /// Creates a file of a job's result, on this worker and on each of `targets`. It blocks.
+    /// Creates a file of a job's result, on each of `targets`, and on this worker unless it `skips_local_replica`. It blocks.
     ///
     /// The writer goes on without a target for which `is_dropped` becomes true, as long as it has another.
     pub fn create(
         &self,
         job: JobId,
         targets: &[WorkerId],
+        skips_local_replica: bool,
         is_dropped: impl Fn(WorkerId) -> bool + Send + Sync + 'static,
         memory: usize,
         cancel: &CancellationToken,
     ) -> Result<ReplicatedWriter, TaskError> {
+        let is_local = !skips_local_replica && !self.replica_client.dialer.worker_id().is_elastic();
         ReplicatedWriter::new(
             self.replicas.clone(),
             self.replica_client.clone(),
             job,
-            Some(targets),
+            Holders::Replicas { targets, is_local },
             Arc::new(is_dropped),
             memory,
             cancel,
@@ -193,7 +195,7 @@ impl ReplicaStore {
             self.replicas.clone(),
             client,
             job,
-            None,
+            Holders::Transient,
             Arc::new(|_| false),
             memory.min(MAX_MEMORY),
             cancel,

@@ -7,7 +7,7 @@
 //! The buffers belong to the task, so a holder that stalls delays no other transfer. When the leader finds a holder
 //! lost, the writer goes on with the others, and repair adds the missing replica after the commit.
 //!
-//! An elastic worker stores no replicas, so it only sends. A *transient* file has none, and stays with any writer.
+//! An elastic worker stores no replicas, so it only sends. So does a member that the leader has passed over. A *transient* file has none, and stays with any writer.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -58,6 +58,11 @@ pub struct ReplicatedWriter {
     replication: JoinHandle<Result<Vec<Upload>, TaskError>>,
 }
 
+pub(crate) enum Holders<'a> {
+    Transient,
+    Replicas { targets: &'a [WorkerId], is_local: bool },
+}
+
 struct FilledBuffer {
     buffer: PageBuffer,
     filled: usize,
@@ -73,15 +78,17 @@ impl ReplicatedWriter {
         replicas: Arc<ReplicaFolder>,
         replica_client: ReplicaClient,
         owner: JobId,
-        targets: Option<&[WorkerId]>,
+        holders: Holders,
         is_dropped: IsDropped,
         memory: usize,
         cancel: &CancellationToken,
     ) -> Result<Self, TaskError> {
         let meta = ReplicaMeta { id: FileId(rand::random()), owner, size: ByteCount(0) };
-        let local_holder =
-            Some(replica_client.dialer.worker_id()).filter(|me| targets.is_none() || !me.is_elastic());
-        let created = local_holder.map(|_| replicas.create_temp(meta.id, Some(owner)));
+        let (targets, is_local) = match holders {
+            Holders::Transient => (None, true),
+            Holders::Replicas { targets, is_local } => (Some(targets), is_local),
+        };
+        let created = is_local.then(|| replicas.create_temp(meta.id, Some(owner)));
         let (temp, replica) = created.transpose().map_err(local)?.unzip();
         let (full, pieces) = mpsc::channel(BUFFERS);
         let (emptied, mut empty) = mpsc::channel(BUFFERS);

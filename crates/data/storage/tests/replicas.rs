@@ -122,7 +122,7 @@ fn content(size: usize) -> Vec<u8> {
 }
 
 fn create(store: &ReplicaStore, targets: &[u64]) -> ReplicatedWriter {
-    store.create(JOB, &workers(targets), |_| false, 1 << 20, &CancellationToken::default()).unwrap()
+    store.create(JOB, &workers(targets), false, |_| false, 1 << 20, &CancellationToken::default()).unwrap()
 }
 
 fn save(store: &ReplicaStore, bytes: &[u8], targets: &[u64]) -> Result<StoredFile, TaskError> {
@@ -251,7 +251,7 @@ fn a_save_that_fails_or_is_cancelled_leaves_nothing_here() {
     let cancel = CancellationToken::default();
     cancel.cancel();
     assert_eq!(
-        cluster.stores[0].create(JOB, &[FROZEN], |_| false, 0, &cancel).unwrap().save(0),
+        cluster.stores[0].create(JOB, &[FROZEN], false, |_| false, 0, &cancel).unwrap().save(0),
         Err(TaskError::Cancelled)
     );
     drop(create(&cluster.stores[0], &[]));
@@ -292,7 +292,7 @@ fn a_replica_grows_with_the_file_and_counts_only_once_saved() {
 fn a_writer_that_waits_for_a_frozen_holder_can_be_cancelled() {
     let cluster = Cluster::new(1);
     let cancel = CancellationToken::default();
-    let mut writer = cluster.stores[0].create(JOB, &[FROZEN], |_| false, 0, &cancel).unwrap();
+    let mut writer = cluster.stores[0].create(JOB, &[FROZEN], false, |_| false, 0, &cancel).unwrap();
     let writing = std::thread::spawn(move || writer.write_all(&content(SEGMENT)).map(|()| writer.save(1)));
     cancel.cancel();
     assert_eq!(writing.join().unwrap().unwrap(), Err(TaskError::Cancelled));
@@ -306,8 +306,14 @@ fn a_writer_goes_on_without_a_dropped_holder_unless_that_is_its_only_one() {
     let write = |targets: &[WorkerId]| {
         let started = std::time::Instant::now();
         let is_dropped = move |target| target == FROZEN && started.elapsed() > Duration::from_millis(100);
-        let mut writer =
-            cluster.stores[0].create(JOB, targets, is_dropped, 1 << 20, &CancellationToken::default())?;
+        let mut writer = cluster.stores[0].create(
+            JOB,
+            targets,
+            false,
+            is_dropped,
+            1 << 20,
+            &CancellationToken::default(),
+        )?;
         writer.write_all(&bytes).unwrap();
         writer.save(1)
     };

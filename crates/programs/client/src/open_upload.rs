@@ -37,8 +37,7 @@ impl OpenUpload {
     /// Asks the leader for room for `replicas` replicas of about `size` bytes.
     pub async fn begin(client: &Client, size: ByteCount, replicas: u8) -> Result<Self> {
         let as_of = client.cluster().await?.as_of;
-        let request =
-            UploadRequest { id: JobId(rand::random()), as_of, replicas, size, first_file: 0, files: 0 };
+        let request = UploadRequest::new(JobId(rand::random()), as_of, replicas, size);
         client.leader.call(&ClientRequest::Upload(request.clone())).await?;
         Ok(Self {
             client: client.clone(),
@@ -91,7 +90,7 @@ impl OpenUpload {
         let mut attempts = 1;
         loop {
             let id = FileId(rand::random());
-            let holders = self.without_failing(self.copyset().await?);
+            let holders = self.without_failing(self.copyset(size).await?);
             let replica = ReplicaMeta { id, owner: self.id(), size };
             match self.client.replicas.upload(replica, read_at.clone(), &holders).await {
                 Ok(()) => return Ok(StoredFile { id, size, rows, holders }),
@@ -116,9 +115,11 @@ impl OpenUpload {
         holders
     }
 
-    async fn copyset(&self) -> Result<Vec<WorkerId>> {
+    async fn copyset(&self, file_size: ByteCount) -> Result<Vec<WorkerId>> {
         let first_file = self.next_copyset.fetch_add(1, Ordering::Relaxed);
-        let request = ClientRequest::Upload(UploadRequest { first_file, files: 1, ..self.request });
+        let failed = self.failures.lock().keys().copied().collect();
+        let request =
+            ClientRequest::Upload(UploadRequest { first_file, files: 1, file_size, failed, ..self.request });
         match self.client.leader.call(&request).await? {
             ClientReply::Copysets(mut copysets) => copysets.pop().ok_or_else(unexpected_reply),
             _ => Err(unexpected_reply()),

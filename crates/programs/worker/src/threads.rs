@@ -370,6 +370,7 @@ impl ThreadContext {
             peak_rss: memory.peak,
             io_limits: self.io_limits,
             store: self.spill_store.as_ref().map(StoreAccess::current_use).unwrap_or_default(),
+            ..WorkerResources::default()
         };
         send_event(&self.events, ControlEvent::Resources(vitals));
     }

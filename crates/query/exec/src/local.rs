@@ -216,6 +216,7 @@ fn task(job: JobId, stage: StageId, ranges: HashRanges) -> TaskDescription {
         materialized: Default::default(),
         consumer: None,
         replica_targets: Vec::new(),
+        skips_local_replica: false,
     }
 }
 

@@ -91,6 +91,9 @@ pub(crate) enum CatalogCommand {
     ForgetSplitDomains(u64),
     #[serde(serialize_with = "Since::<15>::variant")]
     Publication(Box<PublicationRequest>),
+    /// Replaces [`super::Catalog::unread`].
+    #[serde(serialize_with = "Since::<15>::variant")]
+    RecordUnread(Vec<(CatalogVersion, Duration)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,6 +173,7 @@ impl CatalogCommand {
                 | Self::RecordCrash { .. }
                 | Self::RecordAges(_)
                 | Self::RecordStarts(_)
+                | Self::RecordUnread(_)
                 | Self::RecordStatement(_)
                 | Self::DismissAlertsOf(_)
                 | Self::Claim(..)

@@ -24,6 +24,7 @@ mod unlogged;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,9 @@ pub(crate) struct Catalog {
     claims: Claims,
     #[serde(with = "Since::<14>")]
     outcomes: Outcomes,
+    /// For how long, at least, no reader has had a lease renewed on each of these retired versions.
+    #[serde(with = "Since::<15>")]
+    pub unread: BTreeMap<CatalogVersion, Duration>,
 }
 
 /// The effects of a command that the leader and worker roles react to.
@@ -155,6 +159,10 @@ impl Catalog {
             CatalogCommand::RecordAges(ages) => {
                 ages.into_iter().for_each(|(id, age)| self.jobs.record_age(id, age));
                 changes.push(CatalogChange::JobsAged);
+                Ok(())
+            }
+            CatalogCommand::RecordUnread(times) => {
+                self.unread = times.into_iter().collect();
                 Ok(())
             }
             CatalogCommand::RecordStarts(starts) => {

@@ -16,6 +16,9 @@ const DOMAINS_PER_ABSENT_DOMAIN: usize = 10;
 #[derive(Default, PartialEq)]
 pub(super) struct Absences {
     members: BTreeSet<WorkerId>,
+    /// The dead members for which no file waits any longer, and the absent ones that are neither those nor draining.
+    given_up: BTreeSet<WorkerId>,
+    awaited: BTreeSet<WorkerId>,
     /// A rolling restart never causes this, since it stops one failure domain at a time.
     pub are_widespread: bool,
 }
@@ -31,7 +34,23 @@ impl Absences {
         let domains = BTreeSet::from_iter(recent.map(|member| &member.failure_domain)).len();
         let are_widespread =
             domains > 1 && domains * DOMAINS_PER_ABSENT_DOMAIN >= cx.catalog.members.active_domains();
-        Self { members, are_widespread }
+        let stays = |&worker: &WorkerId| {
+            cx.catalog.members.get(worker).is_some() && !cx.catalog.members.is_draining(worker)
+        };
+        let awaited = members.difference(given_up).copied().filter(stays).collect();
+        Self { members, given_up: given_up.clone(), awaited, are_widespread }
+    }
+
+    pub fn is_given_up(&self, worker: WorkerId) -> bool {
+        self.given_up.contains(&worker)
+    }
+
+    pub fn may_return(&self, worker: WorkerId) -> bool {
+        self.awaited.contains(&worker)
+    }
+
+    pub fn may_any_return(&self) -> bool {
+        !self.awaited.is_empty()
     }
 
     pub fn contains(&self, worker: WorkerId) -> bool {

@@ -1,6 +1,8 @@
 //! The start and the end of a drain. In between, [repair](super::repair) moves the worker's replicas, and the worker
 //! deletes each one after its new holders have verified theirs.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tidewater_types::{Failure, WorkerId};
 
 use super::departures::check_voters;
@@ -20,12 +22,19 @@ pub(super) fn check(cx: &ControlContext, sessions: &Sessions, worker: WorkerId) 
     }
     check_voters(cx, sessions, worker)?;
     let stays = |id| id != worker && !members.is_draining(id);
-    let room =
-        |id| sessions.get(id).filter(|it| it.is_ready()).map_or(u64::MAX, |it| it.room_for_replicas().0);
+    // The workers of one disk draw on the same room. One of whose disk nothing is known is taken to have enough.
+    let ready = |id| sessions.get(id).filter(|it| it.is_ready());
+    let mut disks = Vec::from_iter(sessions.disks(cx).into_iter().filter_map(|workers| {
+        let room = workers.iter().filter_map(|&id| ready(id)).map(|it| it.room_for_replicas().0).min()?;
+        Some((workers, room))
+    }));
+    disks.push((Vec::new(), u64::MAX));
+    let disk_of =
+        BTreeMap::from_iter((0..).zip(&disks).flat_map(|(at, it)| it.0.iter().map(move |&id| (id, at))));
     let staying = members.active().filter(|member| member.id != worker);
-    let mut rooms = Vec::from_iter(staying.map(|member| (&member.failure_domain, room(member.id))));
-    rooms.sort_unstable();
-    let domains_after = rooms.chunk_by(|a, b| a.0 == b.0).count();
+    let disk_of = |id| disk_of.get(&id).copied().unwrap_or(disks.len() - 1);
+    let places = BTreeSet::from_iter(staying.map(|member| (&member.failure_domain, disk_of(member.id))));
+    let domains_after = BTreeSet::from_iter(places.iter().map(|(domain, _)| domain)).len();
     let domains_before = members.active_domains();
     for (name, table) in tables.names().filter_map(|(name, version)| Some((name, tables.get(version)?))) {
         let wanted = table.wanted_replicas(domains_before).max(table.fewest_replicas());
@@ -40,15 +49,16 @@ pub(super) fn check(cx: &ControlContext, sessions: &Sessions, worker: WorkerId) 
             let mut taken =
                 Vec::from_iter(others.filter_map(|holder| Some(&members.get(holder)?.failure_domain)));
             while taken.len() < wanted {
-                let free =
-                    rooms.iter_mut().filter(|(domain, room)| !taken.contains(domain) && *room > file.size.0);
-                let Some((domain, room)) = free.max_by_key(|(_, room)| *room) else {
+                let free = places
+                    .iter()
+                    .filter(|(domain, disk)| !taken.contains(domain) && disks[*disk].1 > file.size.0);
+                let Some(&(domain, disk)) = free.max_by_key(|(_, disk)| disks[*disk].1) else {
                     return Err(refusal(format!(
                         "without {worker}, the workers that stay have too little free disk for the replicas of the table \
                          \"{name}\": first drop a table or add a worker"
                     )));
                 };
-                *room -= file.size.0;
+                disks[disk].1 -= file.size.0;
                 taken.push(domain);
             }
         }

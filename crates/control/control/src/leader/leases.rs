@@ -2,7 +2,7 @@
 //! temporary tables.
 //!
 //! Only the leader tracks leases, so they cost no log entries. A new leader cannot know who held a lease, so
-//! it acts as if every lease had just been renewed.
+//! it acts as if every lease had just been renewed, unless [the log says otherwise](super::inherited_readers).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +11,7 @@ use tidewater_types::{
     ByteCount, Failure, JobId, NameAction, NameChange, ObjectKind, Statement, StatementState,
 };
 
+use super::inherited_readers::InheritedReaders;
 use crate::catalog::{CatalogCommand, TableStatus, refusal};
 use crate::context::ControlContext;
 use crate::protocol::{CatalogVersion, LEASE_DURATION, NameRequest, ReaderId};
@@ -33,12 +34,19 @@ pub(super) struct Leases {
     uploads: BTreeMap<JobId, Duration>,
     statements: BTreeMap<JobId, Duration>,
     temporary_schemas: BTreeMap<String, Duration>,
-    /// Versions up to the first value may have readers from an earlier term, until the second value.
-    inherited: (CatalogVersion, Duration),
+    inherited: InheritedReaders,
     /// For each unnamed or retired version, its status and when this leader first saw that status.
     noticed: BTreeMap<CatalogVersion, (TableStatus, Duration)>,
     /// The versions whose purge has been proposed. They can get no new leases.
     forgetting: BTreeSet<CatalogVersion>,
+}
+
+pub(super) enum Hold {
+    Granted,
+    /// The reader must ask again in a moment.
+    Pending,
+    /// The version no longer exists.
+    Gone,
 }
 
 impl Leases {
@@ -48,27 +56,27 @@ impl Leases {
             uploads: BTreeMap::new(),
             statements: BTreeMap::new(),
             temporary_schemas: BTreeMap::new(),
-            inherited: (cx.catalog.version, cx.uptime + LEASE_DURATION),
+            inherited: InheritedReaders::new(cx),
             noticed: BTreeMap::new(),
             forgetting: BTreeSet::new(),
         }
     }
 
-    /// Begins or renews a lease. Returns whether the version still exists.
+    /// Begins or renews a lease.
     pub fn hold(
         &mut self,
         cx: &ControlContext,
         version: CatalogVersion,
         reader: ReaderId,
-    ) -> Result<bool, Failure> {
+    ) -> Result<Hold, Failure> {
         if !self.can_keep(cx, version) {
-            return Ok(false);
+            return Ok(Hold::Gone);
         }
         if self.readers.len() >= MAX_LEASES && !self.readers.contains_key(&(version, reader)) {
             return Err(refusal(format!("{MAX_LEASES} readers have tables open: try again later")));
         }
         self.readers.insert((version, reader), cx.uptime + LEASE_DURATION);
-        Ok(true)
+        Ok(if self.inherited.admit(cx, version) { Hold::Granted } else { Hold::Pending })
     }
 
     /// Whether the version exists, and its purge has not been proposed.
@@ -104,6 +112,7 @@ impl Leases {
         for (&id, _) in self.uploads.iter().filter(|(_, until)| now >= **until) {
             cx.propose(&CatalogCommand::Abandon(id));
         }
+        self.inherited.log(cx);
         self.expire_statements(cx);
         cx.unlogged.expire_results(now);
         self.expire_schemas(cx);
@@ -185,7 +194,7 @@ impl Leases {
     }
 
     fn may_be_read(&self, cx: &ControlContext, version: CatalogVersion) -> bool {
-        (version <= self.inherited.0 && cx.uptime < self.inherited.1) || self.has_reader(cx, version)
+        self.inherited.may_read(cx, version) || self.has_reader(cx, version)
     }
 
     fn has_reader(&self, cx: &ControlContext, version: CatalogVersion) -> bool {

@@ -15,8 +15,10 @@ mod departures;
 mod drain;
 mod graceful_shutdown;
 mod healing;
+mod inherited_readers;
 mod jobs;
 mod leases;
+mod ledger;
 mod placement;
 mod rebalance;
 mod repair;
@@ -289,6 +291,7 @@ impl Leader {
         self.jobs.sync_suspects(cx, &mut self.sessions);
         self.jobs.check_links(cx, &mut self.sessions);
         self.review_slow_workers(cx);
+        self.sessions.ledger.track_retired(cx);
         self.jobs.tick(cx, &self.sessions, budget);
         let has_new_absence = self.repair.review_absences(cx, &self.sessions);
         let is_maintenance_due = has_new_absence || cx.uptime >= self.next_maintenance;
@@ -300,11 +303,13 @@ impl Leader {
             self.leases.expire(cx);
             self.split_review.advance(cx);
             self.healing.give_up(cx, &self.sessions);
-            self.repair.set_given_up(&self.healing.given_up);
+            self.repair.set_given_up(cx, &self.sessions, &self.healing.given_up);
+            self.repair.review_ledger(cx, &mut self.sessions, self.jobs.demand());
+            self.jobs.set_replica_rooms(&self.sessions);
             // A move names its file by a position, which a purge may change. Repair goes first, so purges cannot starve it.
             if cx.catalog.version >= cx.last_purge {
                 let placement = self.placement.get(cx);
-                self.repair.run_pass(cx, &mut self.sessions, placement, self.jobs.reserved_disk());
+                self.repair.run_pass(cx, &mut self.sessions, placement);
                 self.leases.expire_versions(cx);
             }
         }
@@ -497,7 +502,7 @@ impl Leader {
 
     /// Handles the end of a worker's session. Jobs lose every attempt and run that the worker had.
     fn handle_session_lost(&mut self, cx: &ControlContext, worker: WorkerId, session: &sessions::Session) {
-        self.repair.worker_lost(cx, worker);
+        self.repair.worker_lost(worker);
         if session.is_up() {
             self.jobs.worker_lost(cx, worker, session);
         }

@@ -6,7 +6,10 @@
 //! refusal, waits until a majority has confirmed the leader's term, which makes reads linearizable.
 
 use bytes::Bytes;
+use std::collections::BTreeSet;
+
 use tidewater_consensus::ReadId;
+use tidewater_scheduler::Fit;
 use tidewater_scheduler::JobScheduler;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{
@@ -15,7 +18,7 @@ use tidewater_types::{
 };
 
 use super::jobs::JobManager;
-use super::leases::Leases;
+use super::leases::{Hold, Leases};
 use super::placement::PlacementCache;
 use super::replica_check::ReplicaCheck;
 use super::sessions::Sessions;
@@ -156,14 +159,15 @@ impl RequestHandler<'_> {
             }
             ClientRequest::Open { what, reader } => match (what, self.open(cx, what, *reader)?) {
                 // The files of a state never change, and its lease is no surer than a renewal, which is not confirmed either.
-                (ReadTarget::State(state), reply) if matches!(&reply, ClientReply::Opened { manifest, .. } if manifest.files.len() == state.files as usize) => {
+                (ReadTarget::State(state), Some(reply)) if matches!(&reply, ClientReply::Opened { manifest, .. } if manifest.files.len() == state.files as usize) => {
                     RequestAction::Reply(reply)
                 }
-                (_, reply) => RequestAction::IfCurrent(reply),
+                (_, reply) => reply.map_or(RequestAction::Busy, RequestAction::IfCurrent),
             },
             &ClientRequest::Renew { version, reader } => match self.leases.hold(cx, version, reader)? {
-                true => RequestAction::Reply(ClientReply::Done),
-                false => RequestAction::IfCurrent(ClientReply::NotFound),
+                Hold::Granted => RequestAction::Reply(ClientReply::Done),
+                Hold::Pending => RequestAction::Busy,
+                Hold::Gone => RequestAction::IfCurrent(ClientReply::NotFound),
             },
             &ClientRequest::Close { version, reader } => {
                 self.leases.close(version, reader);
@@ -423,12 +427,13 @@ impl RequestHandler<'_> {
         }
     }
 
+    /// Returns `None` if the reader must ask again.
     fn open(
         &mut self,
         cx: &ControlContext,
         what: &ReadTarget,
         reader: ReaderId,
-    ) -> Result<ClientReply, Failure> {
+    ) -> Result<Option<ClientReply>, Failure> {
         let tables = &cx.catalog.tables;
         let (version, own_files) = match what {
             ReadTarget::Table(name) => (tables.named(name), None),
@@ -436,10 +441,12 @@ impl RequestHandler<'_> {
             ReadTarget::State(state) => (Some(CatalogVersion(state.version)), Some(state.files as usize)),
         };
         let Some((version, table)) = version.and_then(|version| Some((version, tables.get(version)?))) else {
-            return Ok(ClientReply::NotFound);
+            return Ok(Some(ClientReply::NotFound));
         };
-        if !self.leases.hold(cx, version, reader)? {
-            return Ok(ClientReply::NotFound);
+        match self.leases.hold(cx, version, reader)? {
+            Hold::Granted => {}
+            Hold::Pending => return Ok(None),
+            Hold::Gone => return Ok(Some(ClientReply::NotFound)),
         }
         let mut manifest = match own_files {
             Some(count) => table.manifest_of(tables.files_of(version).into_iter().take(count)),
@@ -448,11 +455,11 @@ impl RequestHandler<'_> {
         for file in &mut manifest.files {
             file.holders.sort_by_key(|&holder| !self.sessions.has_replica(holder, file.id));
         }
-        Ok(ClientReply::Opened { version, manifest, replicas: table.replicas })
+        Ok(Some(ClientReply::Opened { version, manifest, replicas: table.replicas }))
     }
 
     fn upload(&mut self, cx: &mut ControlContext, upload: &UploadRequest) -> Result<RequestAction, Failure> {
-        let &UploadRequest { id, as_of, replicas, size, first_file, files } = upload;
+        let &UploadRequest { id, as_of, replicas, size, first_file, files, file_size, ref failed } = upload;
         check_replicas(replicas)?;
         cx.catalog.members.check_failure_domains()?;
         let placement = self.placement.get(cx);
@@ -465,19 +472,17 @@ impl RequestHandler<'_> {
             return Ok(propose(cx, &CatalogCommand::BeginUpload { id, as_of, replicas }, None, Some(again)));
         }
         self.leases.renew_upload(cx, id);
-        let usable = |worker| {
-            self.sessions
-                .get(worker)
-                .is_some_and(|session| session.is_active() && session.room_for_replicas().0 > 0)
-        };
+        let failed = BTreeSet::from_iter(failed.iter().take(cx.catalog.members.count()));
         // Each upload starts at its own offset, so that small tables do not all land on the same workers.
         let serials = (0..u64::from(files.min(MAX_COPYSETS)))
             .map(|file| (id.0 >> 32).wrapping_add(first_file).wrapping_add(file));
-        // A slow worker takes a replica only if no other can.
         let choose = |serial| {
-            let is_fast = |worker| usable(worker) & self.sessions.slow.get(worker).is_none();
-            let mut holders = placement.choose(&[], replicas.into(), serial, is_fast);
-            holders.extend(placement.choose(&holders, replicas.into(), serial, usable));
+            let rate = |worker| {
+                let rating = self.sessions.ledger.rate_for_upload(self.sessions, worker, file_size, size)?;
+                Some(if failed.contains(&worker) { rating.at_best(Fit::Unreliable) } else { rating })
+            };
+            let holders = placement.place(&[], None, replicas.into(), serial, rate);
+            holders.iter().for_each(|&holder| self.sessions.ledger.expect(holder, file_size, cx.uptime));
             holders
         };
         let copysets: Vec<_> = serials.map(choose).collect();

@@ -2,11 +2,13 @@
 //!
 //! Some files fail for ever, such as one whose every replica is corrupt. So retries take turns, and together they get
 //! at most half of the time while other files wait for their first try.
+//!
+//! A last replica may be on a slow disk. So once the running files have taken long, an urgent one from another source starts beside them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, FileId};
+use tidewater_types::{ByteCount, FileId, WorkerId};
 
 use crate::catalog::FileRef;
 use crate::context::ControlContext;
@@ -20,6 +22,8 @@ const MIN_THROTTLED_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(30);
 /// The limit for first tries, and again for retries. The other files are queued by a later refill.
 const MAX_QUEUED_FILES: usize = 256;
+const OVERTAKING_DELAY: Duration = Duration::from_secs(1);
+const MAX_RUNNING_FILES: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct QueuedFile {
@@ -27,10 +31,19 @@ pub(super) struct QueuedFile {
     pub at: FileRef,
     /// An urgent file gets its first try before the others, and is not throttled.
     pub is_urgent: bool,
+    /// The only worker from which it can be fetched, if that is so.
+    pub sole_source: Option<WorkerId>,
+}
+
+impl QueuedFile {
+    pub fn new(id: FileId, at: FileRef, is_urgent: bool) -> Self {
+        Self { id, at, is_urgent, sole_source: None }
+    }
 }
 
 struct RunningFile {
     id: FileId,
+    sole_source: Option<WorkerId>,
     size: ByteCount,
     since: Duration,
 }
@@ -45,7 +58,7 @@ pub(super) struct FileQueue {
     failed: BTreeMap<FileId, Duration>,
     /// Those of them that have been pushed since the refill began.
     still_wanted: BTreeSet<FileId>,
-    running: Option<RunningFile>,
+    running: Vec<RunningFile>,
     throttled_until: Duration,
     /// Until then, first tries go ahead of retries.
     retries_yield_until: Duration,
@@ -77,8 +90,14 @@ impl FileQueue {
 
     /// Takes the next file, if one may start now. The caller passes it to [`Self::start`], or drops it.
     pub fn pop(&mut self, cx: &ControlContext) -> Option<QueuedFile> {
-        if self.running.is_some() {
-            return None;
+        if let Some(latest) = self.running.last() {
+            let may_overtake =
+                self.running.len() < MAX_RUNNING_FILES && cx.now >= latest.since + OVERTAKING_DELAY;
+            let is_apart = |next: &QueuedFile| {
+                next.sole_source.is_some() && self.running.iter().all(|it| it.sole_source != next.sole_source)
+            };
+            return may_overtake
+                .then(|| Some(self.first_tries.extract_if(.., |_, it| is_apart(it)).next()?.1))?;
         }
         let is_throttled = cx.now < self.throttled_until && cx.catalog.jobs.all_open().next().is_some();
         let first_try = self.first_tries.first_entry().filter(|next| next.get().is_urgent || !is_throttled);
@@ -89,13 +108,15 @@ impl FileQueue {
         }
     }
 
-    pub fn start(&mut self, id: FileId, size: ByteCount, now: Duration) {
-        self.running = Some(RunningFile { id, size, since: now });
+    pub fn start(&mut self, file: QueuedFile, size: ByteCount, now: Duration) {
+        self.running.push(RunningFile { id: file.id, sole_source: file.sole_source, size, since: now });
     }
 
     /// Records the outcome of a file's try, and returns whether that file was running.
     pub fn ended(&mut self, file: FileId, has_succeeded: bool, now: Duration) -> bool {
-        let Some(running) = self.running.take_if(|running| running.id == file) else { return false };
+        let Some(running) = self.running.extract_if(.., |running| running.id == file).next() else {
+            return false;
+        };
         let took = now - running.since;
         let at_lowest_rate = Duration::from_secs_f64(running.size.0 as f64 / MIN_THROTTLED_BYTES_PER_SECOND);
         self.throttled_until = now + (took * THROTTLE_FACTOR).min(at_lowest_rate).min(MAX_THROTTLE_DELAY);
@@ -109,11 +130,11 @@ impl FileQueue {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.running.is_none()
+        self.running.is_empty()
     }
 
     pub fn is_running(&self, file: FileId) -> bool {
-        self.running.as_ref().is_some_and(|running| running.id == file)
+        self.running.iter().any(|running| running.id == file)
     }
 
     pub fn has_failed(&self, file: FileId) -> bool {

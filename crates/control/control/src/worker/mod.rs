@@ -438,7 +438,7 @@ impl Worker {
                 interval,
                 votes: self.votes,
                 stopping: self.stop.as_mut().map(|stop| stop.report(cx.now)),
-                resources: self.resources,
+                resources: WorkerResources { surplus_disk: self.reconciler.surplus, ..self.resources },
                 health: self.take_health_report(),
                 lease_request: self
                     .lease

@@ -58,6 +58,8 @@ pub(crate) struct ReplicaReconciler {
     /// The files that have been verified since the last sweep. A verification counts for only one sweep.
     verified: BTreeSet<FileId>,
     pub(super) free_disk: ByteCount,
+    /// See [`crate::message::WorkerResources::surplus_disk`].
+    pub(super) surplus: ByteCount,
     /// What the leader has been told in this session.
     reported: ReplicaReport,
 }
@@ -223,7 +225,7 @@ impl ReplicaReconciler {
     /// Starts the next fetch and the next verification. The catalog may have changed since they were queued, and a swap
     /// may have put another file in their place.
     pub(super) fn start_next(&mut self, cx: &mut ControlContext, down: &BTreeSet<WorkerId>) {
-        while let Some(QueuedFile { id, at, .. }) = self.fetches.pop(cx) {
+        while let Some(queued @ QueuedFile { id, at, .. }) = self.fetches.pop(cx) {
             let Some(file) = cx.catalog.tables.file(at).filter(|it| it.id == id && self.needs_fetch(cx, id))
             else {
                 continue;
@@ -237,20 +239,20 @@ impl ReplicaReconciler {
                 Some(ReplicaState::Surplus) => ControlAction::RebuildReplica(stored),
                 _ => continue,
             };
-            self.fetches.start(id, file.size, cx.now);
+            self.fetches.start(queued, file.size, cx.now);
             cx.act(action);
         }
         if let Some((file, are_intact)) = self.verifier.take_outcome(cx, down) {
             self.verification_ended(cx, file, are_intact);
         }
-        while let Some(QueuedFile { id, at, .. }) = self.verifications.pop(cx) {
+        while let Some(queued @ QueuedFile { id, at, .. }) = self.verifications.pop(cx) {
             if let Some((table, file)) = cx.catalog.tables.get(at.version).zip(cx.catalog.tables.file(at))
                 && file.id == id
                 && (self.replaced.contains_key(&id)
                     || !is_listed(cx, file) && has_enough_holders(cx, table, file, down))
             {
                 let stored = StoredFile { holders: live_holders(cx, file, down).collect(), ..file.stored() };
-                self.verifications.start(id, file.size, cx.now);
+                self.verifications.start(queued, file.size, cx.now);
                 self.verifier.ask_holders(stored);
             }
         }
@@ -319,7 +321,8 @@ impl ReplicaReconciler {
             let can_try = sources > 0 || is_here;
             if can_try {
                 let is_urgent = sources < 2 || is_here || self.endangered.contains(&file.id);
-                self.fetches.push(QueuedFile { id: file.id, at, is_urgent }, cx.now);
+                let sole_source = live_holders(cx, file, down).next().filter(|_| sources == 1);
+                self.fetches.push(QueuedFile { id: file.id, at, is_urgent, sole_source }, cx.now);
             }
             if !can_try || self.fetches.has_failed(file.id) {
                 push_bounded(&mut unfetchable, file.id);
@@ -338,6 +341,7 @@ impl ReplicaReconciler {
     /// Queues the verification of the surplus replicas. Returns those to offer to repair, sorted.
     fn sweep_surplus(&mut self, cx: &ControlContext, down: &BTreeSet<WorkerId>) -> Vec<FileId> {
         let mut offered = Vec::new();
+        self.surplus = ByteCount(0);
         if self.files.values().all(|local| local.state != ReplicaState::Unreferenced) {
             return offered;
         }
@@ -359,13 +363,15 @@ impl ReplicaReconciler {
             if !can_verify {
                 self.verified.remove(&id);
             } else if local.arrival <= self.arrivals.known && !self.verified.contains(&id) {
-                self.verifications.push(QueuedFile { id, at, is_urgent }, cx.now);
+                self.verifications.push(QueuedFile::new(id, at, is_urgent), cx.now);
             }
             if !can_verify || self.verifications.has_failed(id) {
                 match local.is_intact {
                     true => push_bounded(&mut offered, id),
-                    false => self.fetches.push(QueuedFile { id, at, is_urgent: false }, cx.now),
+                    false => self.fetches.push(QueuedFile::new(id, at, false), cx.now),
                 }
+            } else {
+                self.surplus += file.size;
             }
         }
         offered.sort_unstable();
@@ -384,7 +390,7 @@ impl ReplicaReconciler {
         if !self.replaced.is_empty() {
             for (at, _, file) in cx.catalog.tables.files() {
                 if file.is_held_by(cx.me) && self.replaced.contains_key(&file.id) {
-                    self.verifications.push(QueuedFile { id: file.id, at, is_urgent: false }, cx.now);
+                    self.verifications.push(QueuedFile::new(file.id, at, false), cx.now);
                 }
             }
         }

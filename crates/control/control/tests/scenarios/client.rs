@@ -135,7 +135,7 @@ impl TestCluster {
 
     pub fn upload_replicas(&mut self, files: u32, replicas: u8) -> (JobId, TableManifest) {
         let (id, as_of) = (JobId(self.next_id()), self.cluster_status().as_of);
-        let upload = UploadRequest { id, as_of, replicas, size: ByteCount(100), first_file: 0, files };
+        let upload = UploadRequest { files, ..UploadRequest::new(id, as_of, replicas, ByteCount(100)) };
         let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)) else { panic!() };
         let store = |holders: Vec<WorkerId>| {
             let file = FileId(self.next_id());

@@ -58,6 +58,8 @@ pub struct Machine {
     pub is_full: bool,
     /// Whether every fetch fails with an error that is not damage, as when no file can be opened.
     pub fails_fetches: bool,
+    /// Whether no fetch ever ends.
+    pub hangs_fetches: bool,
     /// How much longer each write of the log takes than on an idle disk.
     pub write_delay: Duration,
     /// When the machine's link will have sent everything that is queued on it.
@@ -419,7 +421,7 @@ impl TestCluster {
             stats.grouped_rows = if task.ranges.start == 0 { task.coverage.count().into() } else { 0 };
             let holders: Vec<_> = [self.id(index)]
                 .into_iter()
-                .filter(|id| !id.is_elastic())
+                .filter(|&id| task.keeps_replica_on(id))
                 .chain(task.replica_targets.iter().copied())
                 .collect();
             let id = FileId(self.next_id());
@@ -495,6 +497,7 @@ impl TestCluster {
                 self.inject(index, ControlEvent::RunsChecked { job, lost });
             }
             ControlAction::DropJob(job) => machine.runs.retain(|run| run.0 != job),
+            ControlAction::FetchReplica(_) if machine.hangs_fetches => {}
             ControlAction::FetchReplica(file) => self.fetch(index, &file),
             ControlAction::VerifyReplica { file, .. } => self.verify_replica(index, file),
             ControlAction::RebuildReplica(file) => self.rebuild(index, file.id),

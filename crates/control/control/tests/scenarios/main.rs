@@ -8,6 +8,7 @@ mod elastic;
 mod full_catalog;
 mod healing;
 mod jobs;
+mod ledger;
 mod lists;
 mod members;
 mod names;

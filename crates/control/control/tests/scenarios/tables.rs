@@ -195,8 +195,7 @@ fn an_upload_is_not_refused_while_a_restarted_worker_syncs() {
         cluster.machines[4].is_paused = true;
         cluster.state_of(id) == Some(WorkerLiveness::Joining)
     });
-    let upload =
-        UploadRequest { id: JobId(1), as_of, replicas: 3, size: ByteCount(1), first_file: 0, files: 1 };
+    let upload = UploadRequest { files: 1, ..UploadRequest::new(JobId(1), as_of, 3, ByteCount(1)) };
     let call_id = cluster.send_request(cluster.leader().unwrap(), ClientRequest::Upload(upload.clone()));
     assert!(matches!(cluster.reply(call_id), ClientReply::NotLeader { .. }), "the client must retry");
     cluster.machines[4].is_paused = false;
@@ -331,14 +330,23 @@ fn new_workers_get_their_share_of_a_table_and_no_file_ever_lacks_a_replica() {
 }
 
 #[test]
-fn repair_waits_for_the_job_that_a_death_interrupted_but_not_for_ever() {
-    let mut cluster = TestCluster::new(6);
-    let table = cluster.put("scans", 12);
-    cluster.submit(plan(100_000, 200, None));
-    cluster.run_for(SECOND);
-    cluster.crash(cluster.follower());
-    let took = cluster.run_until(330 * SECOND, |cluster| cluster.is_fully_replicated(&table));
-    assert!(took > 60 * SECOND, "{took:?}");
+fn repair_begins_beside_the_job_that_a_death_interrupted_and_is_throttled() {
+    let [idle, busy] = [false, true].map(|has_job| {
+        let mut cluster = TestCluster::new(6);
+        let (id, mut table) = cluster.upload(60);
+        table.files.iter_mut().for_each(|file| file.size = ByteCount::mib(8));
+        assert_eq!(cluster.publish(id, "scans", table.clone()), ClientReply::Done);
+        if has_job {
+            cluster.submit(plan(100_000, 200, None));
+        }
+        cluster.run_for(SECOND);
+        cluster.fetch_delay = SECOND / 5;
+        cluster.crash(cluster.follower());
+        let began = cluster.run_until(15 * SECOND, |cluster| cluster.files() > 180);
+        assert!(began > 10 * SECOND, "{began:?}");
+        cluster.run_until(60 * SECOND, |cluster| cluster.is_fully_replicated(&table))
+    });
+    assert!(busy > 4 * idle, "{busy:?} beside a job, and {idle:?} without");
 }
 
 #[test]
@@ -388,50 +396,58 @@ fn an_unlisted_last_replica_is_listed_again_and_copied() {
     assert!(listed.contains(&cluster.id(holders[0])), "{listed:?}");
 }
 
-/// Replaces one holder of a new table's only file while it is down, and damages all the listed replicas unnoticed.
-/// Returns the table, and the former holder, which is still down.
-fn corrupt_all_but_a_surplus_replica(cluster: &mut TestCluster) -> (TableManifest, usize) {
+/// Gives a new table's only file a fourth replica on a worker that is down, and damages the other three unnoticed. That worker is
+/// a holder for which repair has made a stand-in, or else is not listed. Returns the table, and that worker.
+fn corrupt_all_but_a_surplus_replica(is_listed: bool) -> (TestCluster, TableManifest, usize) {
+    let mut cluster = TestCluster::new(5);
     let table = cluster.put("scans", 1);
     let file = table.files[0].id;
-    let away = cluster.index_of(table.files[0].holders[0]);
+    let is_holder = |&index: &usize| cluster.machines[index].disk.files.contains_key(&file);
+    let away = (0..5).find(|index| is_holder(index) == is_listed).unwrap();
+    let replica = cluster.machines[(0..5).find(is_holder).unwrap()].disk.files[&file];
+    let id = cluster.id(away);
     cluster.crash(away);
+    cluster.machines[away].disk.files.insert(file, replica);
     cluster.run_for(30 * SECOND);
-    let listed = cluster.open("scans").unwrap().1.files.remove(0).holders;
-    assert!(listed.len() == 3 && !listed.contains(&table.files[0].holders[0]), "{listed:?}");
+    let mut listed = cluster.open("scans").unwrap().1.files.remove(0).holders;
+    assert_eq!(listed.contains(&id), is_listed);
+    listed.retain(|&holder| holder != id);
+    assert_eq!(listed.len(), 3);
     for holder in listed {
         let index = cluster.index_of(holder);
         cluster.machines[index].disk.files.get_mut(&file).unwrap().1 = false;
     }
-    (table, away)
+    (cluster, table, away)
 }
 
 #[test]
 fn a_surplus_replica_repairs_listed_ones_whose_damage_was_not_known() {
-    let mut cluster = TestCluster::new(5);
-    let (table, away) = corrupt_all_but_a_surplus_replica(&mut cluster);
-    cluster.restart(away);
-    cluster.run_for(30 * SECOND);
-    let replicas = cluster.machines.iter().filter_map(|machine| machine.disk.files.get(&table.files[0].id));
-    assert_eq!(Vec::from_iter(replicas.map(|&(_, is_intact)| is_intact)), [true; 3]);
-    assert!(cluster.is_fully_replicated(&table));
+    for (mut cluster, table, away) in [false, true].map(corrupt_all_but_a_surplus_replica) {
+        cluster.restart(away);
+        cluster.run_for(30 * SECOND);
+        let replicas =
+            cluster.machines.iter().filter_map(|machine| machine.disk.files.get(&table.files[0].id));
+        assert_eq!(Vec::from_iter(replicas.map(|&(_, is_intact)| is_intact)), [true; 3]);
+        assert!(cluster.is_fully_replicated(&table));
+    }
 }
 
 /// Its other pages may be the only ones left.
 #[test]
 fn a_corrupt_surplus_replica_is_kept_until_the_holders_can_serve_the_file() {
-    let mut cluster = TestCluster::new(5);
-    let (table, away) = corrupt_all_but_a_surplus_replica(&mut cluster);
-    let file = table.files[0].id;
-    cluster.machines[away].disk.files.get_mut(&file).unwrap().1 = false;
-    cluster.restart(away);
-    cluster.inject(away, tidewater_control::ControlEvent::FileDamaged(file));
-    cluster.run_for(30 * SECOND);
-    assert!(cluster.machines[away].disk.files.contains_key(&file));
+    for (mut cluster, table, away) in [false, true].map(corrupt_all_but_a_surplus_replica) {
+        let file = table.files[0].id;
+        cluster.machines[away].disk.files.get_mut(&file).unwrap().1 = false;
+        cluster.restart(away);
+        cluster.inject(away, tidewater_control::ControlEvent::FileDamaged(file));
+        cluster.run_for(30 * SECOND);
+        assert!(cluster.machines[away].disk.files.contains_key(&file));
 
-    let holder = cluster.open("scans").unwrap().1.files[0].holders[0];
-    let holder = cluster.index_of(holder);
-    cluster.machines[holder].disk.files.get_mut(&file).unwrap().1 = true;
-    cluster.run_until(60 * SECOND, |cluster| cluster.files() == 3);
+        let holder = cluster.open("scans").unwrap().1.files[0].holders[0];
+        let holder = cluster.index_of(holder);
+        cluster.machines[holder].disk.files.get_mut(&file).unwrap().1 = true;
+        cluster.run_until(60 * SECOND, |cluster| cluster.files() == 3);
+    }
 }
 
 #[test]
@@ -466,13 +482,13 @@ fn corrupt_unlisted_replicas_are_listed_again_only_once_one_has_been_rebuilt() {
 
 #[test]
 fn a_surplus_replica_of_a_dropped_table_is_deleted_without_verification() {
-    let mut cluster = TestCluster::new(5);
-    let (_, away) = corrupt_all_but_a_surplus_replica(&mut cluster);
-    let drop = cluster.drop_request("scans");
-    assert_eq!(cluster.request(drop), ClientReply::Done);
-    cluster.run_until(2 * LEASE_DURATION, |cluster| cluster.files() == 1);
-    cluster.restart(away);
-    cluster.run_until(5 * SECOND, |cluster| cluster.files() == 0);
+    for (mut cluster, _, away) in [false, true].map(corrupt_all_but_a_surplus_replica) {
+        let drop = cluster.drop_request("scans");
+        assert_eq!(cluster.request(drop), ClientReply::Done);
+        cluster.run_until(2 * LEASE_DURATION, |cluster| cluster.files() == 1);
+        cluster.restart(away);
+        cluster.run_until(5 * SECOND, |cluster| cluster.files() == 0);
+    }
 }
 
 fn submit_in_mode(cluster: &mut TestCluster, task_ms: u32, mode: SaveMode) -> JobId {

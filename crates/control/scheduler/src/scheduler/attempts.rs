@@ -14,6 +14,7 @@ use crate::execution::{RunningAttempt, batching, lineage};
 use crate::faults::FailedAttempt;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
+use crate::result::ReplicaTargets;
 use crate::workers::WorkerState;
 use crate::{extra_slots, preemption, redirects, speculation, splitting, work};
 
@@ -235,15 +236,16 @@ impl JobScheduler {
         now: Duration,
     ) -> TaskDescription {
         let execution = &mut self.execution;
-        let mut replicas = Vec::new();
+        let mut replicas = ReplicaTargets::default();
         if execution.graph.writes_files(task) {
             let bytes = ByteCount(execution.graph.input_bytes(task));
-            replicas = self.result.choose_replicas(execution, &self.faults.exclusions, worker, bytes, now);
+            replicas =
+                self.result.choose_replicas(execution, &self.faults.exclusions, (task, worker), bytes, now);
         }
         let inputs = execution.inputs_of(task);
         self.metrics.connections.add(worker, &inputs.holders);
         self.metrics.count_start(&self.job, execution, task, now);
-        let attempt = execution.start_attempt(task, worker, replicas.clone(), is_queued, now);
+        let attempt = execution.start_attempt(task, worker, replicas.others.clone(), is_queued, now);
         let node = execution.graph[task.stage].node();
         let fragment = execution.graph.fragments().describe(task);
         let description = TaskDescription {
@@ -264,7 +266,8 @@ impl JobScheduler {
             input_bytes: ByteCount(execution.graph.input_bytes(task)),
             max_input_bytes: splitting::max_input_bytes(execution, task)
                 .filter(|_| execution.graph.has_inputs(task)),
-            replica_targets: replicas,
+            replica_targets: replicas.others,
+            skips_local_replica: replicas.skips_writer,
         };
         redirects::attempt_started(execution, task, worker, now);
         description

@@ -233,6 +233,17 @@ impl JobScheduler {
         self.space.held()
     }
 
+    /// The part of [`Self::held_space`] that the job gives back at its end, whatever it saves.
+    pub fn held_runs(&self) -> ByteCount {
+        let files = self.result.stored_bytes(0..self.execution.graph.stage_count());
+        ByteCount(self.held_space().0.saturating_sub(files.0))
+    }
+
+    /// Gives the job the ledger's latest figures, by which it places replicas.
+    pub fn set_replica_rooms(&mut self, rooms: Arc<crate::ReplicaRooms>) {
+        self.result.rooms = rooms;
+    }
+
     /// Says whether a holder of an input file is expected back. Meanwhile, failures to read the file use up no retries.
     pub fn set_file_awaited(&mut self, file: FileId, is_awaited: bool) {
         match is_awaited {

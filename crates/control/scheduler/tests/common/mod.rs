@@ -23,7 +23,10 @@ pub fn table(members: &[Member], files: u64, splits_per_file: u64, split_size: B
     let placement = ReplicaPlacement::new(members);
     let file = |serial| {
         InputFile::new(
-            FileLocation::Stored { id: FileId(serial), holders: placement.choose(&[], 3, serial, |_| true) },
+            FileLocation::Stored {
+                id: FileId(serial),
+                holders: placement.place(&[], None, 3, serial, |_| Some(Default::default())),
+            },
             ByteCount(split_size.0 * splits_per_file),
         )
     };
@@ -64,7 +67,11 @@ pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
 
 /// Returns what a worker would report for a successful attempt.
 pub fn succeed(worker: WorkerId, task: TaskDescription, stats: TaskStats) -> TaskOutput {
-    let holders = [worker].into_iter().chain(task.replica_targets.iter().copied()).collect();
+    let holders = (!task.skips_local_replica)
+        .then_some(worker)
+        .into_iter()
+        .chain(task.replica_targets.iter().copied())
+        .collect();
     let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };
     let files = if task.replica_targets.is_empty() { Vec::new() } else { vec![file] };
     TaskOutput::new(&task, task.coverage.clone(), files, stats)

@@ -399,7 +399,9 @@ impl SimCluster {
         for (&file, holders) in &mut self.holders {
             if holders.iter().any(|&id| is_alive(id)) && !holders.iter().all(|&id| is_alive(id)) {
                 holders.retain(|&id| is_alive(id));
-                holders.extend(placement.choose(holders, 3, file.0, is_alive));
+                holders.extend(
+                    placement.place(holders, None, 3, file.0, |id| is_alive(id).then(Default::default)),
+                );
                 self.scheduler.file_moved(file, holders, now);
             }
         }
@@ -628,8 +630,11 @@ impl SimCluster {
                     (0..self.splits.count()).map(rows_of).sum::<u64>() * u64::from(self.plan.work_factor);
             }
         }
-        let holders =
-            [WorkerId(worker as u64)].into_iter().chain(task.replica_targets.iter().copied()).collect();
+        let holders = [WorkerId(worker as u64)]
+            .into_iter()
+            .filter(|&id| task.keeps_replica_on(id))
+            .chain(task.replica_targets.iter().copied())
+            .collect();
         // The model stores the file's range in its row count, and marks a corrupt file with a size of zero.
         let is_corrupt = self.corrupts_files && !is_last && hash(task.attempt).is_multiple_of(16);
         let size = if is_corrupt { ByteCount(0) } else { self.file_size };

@@ -167,7 +167,7 @@ async fn publish_long_table(leader: &mut Connection, dialer: Dialer) {
     let ClientReply::Cluster(status) = ask(&ClientRequest::Cluster).await else { panic!() };
     let id = JobId(1);
     let size = ByteCount(1);
-    let upload = UploadRequest { id, as_of: status.as_of, replicas: 3, size, first_file: 0, files: 1 };
+    let upload = UploadRequest { files: 1, ..UploadRequest::new(id, status.as_of, 3, size) };
     let ClientReply::Copysets(copysets) = ask(&ClientRequest::Upload(upload)).await else { panic!() };
     let file = StoredFile { id: FileId(12_000), size, rows: 1, holders: copysets[0].clone() };
     status.members().for_each(|worker| dialer.set_address(worker.member.id, &worker.member.address));

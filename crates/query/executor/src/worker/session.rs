@@ -235,6 +235,7 @@ impl<'a> AttemptSession<'a> {
         self.open_file = Some(self.worker.store.create(
             self.task.job,
             &self.task.replica_targets,
+            self.task.skips_local_replica,
             move |target| redirects.has_dropped_target(target),
             memory,
             &self.attempt.cancel,

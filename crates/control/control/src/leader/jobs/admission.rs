@@ -11,8 +11,9 @@ use tidewater_types::{ByteCount, Cause, Failure, FailureKind, JobId};
 
 use super::queue::Queue;
 use super::running::{RunningJob, RunningJobs};
-use crate::catalog::{CatalogCommand, OpenJob, TableStatus, refusal};
+use crate::catalog::{CatalogCommand, OpenJob, refusal};
 use crate::context::ControlContext;
+use crate::leader::ledger::RoomForJobs;
 use crate::leader::sessions::Sessions;
 use crate::protocol::CatalogVersion;
 
@@ -38,8 +39,6 @@ pub(super) struct Admission {
     short_of_disk: BTreeMap<JobId, Duration>,
     /// When a job last ended, and the disk space that will be free once its runs are deleted.
     last_cleanup: Option<(Duration, ByteCount)>,
-    /// When each retired version of a table was last in the catalog, and the size of its replicas.
-    retired: BTreeMap<CatalogVersion, (Duration, ByteCount)>,
     pub queue: Queue,
     /// The position of the latest [`CatalogCommand::RecordAges`].
     ages_logged_at: CatalogVersion,
@@ -92,18 +91,6 @@ impl Admission {
         if self.recent_reclaimable_disk(cx) <= room {
             self.last_cleanup = Some((cx.uptime, room));
         }
-    }
-
-    /// Returns the space of dropped and replaced tables, which the workers may not report as free yet. Call it at every tick.
-    pub fn track_retired_space(&mut self, cx: &ControlContext) -> ByteCount {
-        for (version, table) in cx.catalog.tables.iter().filter(|(_, it)| it.status == TableStatus::Retired) {
-            let sizes =
-                table.files.iter().map(|file| file.size.0.saturating_mul(file.holders().count() as u64));
-            let entry = self.retired.entry(version);
-            entry.or_insert_with(|| (cx.uptime, ByteCount(sizes.fold(0, u64::saturating_add)))).0 = cx.uptime;
-        }
-        self.retired.retain(|_, (seen, _)| cx.uptime < *seen + CLEANUP_PERIOD);
-        ByteCount(self.retired.values().map(|(_, size)| size.0).fold(0, u64::saturating_add))
     }
 
     pub fn log_ages(&mut self, cx: &mut ControlContext) {
@@ -175,27 +162,17 @@ impl Admission {
 }
 
 /// Tells each job how much space it could take now without taking any that the others were admitted with.
-pub(super) fn offer_space(
-    cx: &ControlContext,
-    sessions: &Sessions,
-    running: &mut RunningJobs,
-    retired: ByteCount,
-) {
+pub(super) fn offer_space(cx: &ControlContext, sessions: &Sessions, running: &mut RunningJobs) {
     if running.is_empty() {
         return;
     }
     let reserved = reserved_disk(running).0;
-    let free = sessions.free_disk(cx).0;
     let memory: ByteCount = cx.workers().map(|it| WorkerBudget::new(it.memory, it.cores).runs).sum();
     let held: ByteCount = running.values().map(|job| job.schedule.held_space()).sum();
-    // The members that are down may return with as much free disk as the others have.
-    let members = cx.catalog.members.count();
-    let present = members.saturating_sub(sessions.liveness.probably_dead().count()).max(1);
+    let RoomForJobs { free: ByteCount(free), awaited } = sessions.ledger.room_for_jobs(cx, sessions, held);
     let at_hand = free.saturating_add(held.0);
-    let absent = at_hand as f64 * members.saturating_sub(present) as f64 / present as f64;
-    let awaited = retired.0.saturating_add(absent as u64);
     for job in running.values_mut() {
-        job.schedule.set_max_space(ByteCount(at_hand), ByteCount(awaited));
+        job.schedule.set_max_space(ByteCount(at_hand), awaited);
         let disk = free.saturating_sub(reserved - unused(job)).max(unused(job).min(free));
         job.schedule.offer_space(ByteCount(disk) + memory);
     }
@@ -217,5 +194,5 @@ fn max_age(job: &RunningJob) -> Duration {
 /// Estimates the disk space that will be free once the running jobs have released theirs.
 fn reclaimable_disk(cx: &ControlContext, sessions: &Sessions, running: &RunningJobs) -> ByteCount {
     let in_use: f64 = running.values().map(|job| job.disk.0 as f64 * job.schedule.progress()).sum();
-    ByteCount(sessions.free_disk(cx).0.saturating_add(in_use as u64))
+    ByteCount(sessions.ledger.reclaimable(cx, sessions).0.saturating_add(in_use as u64))
 }

@@ -40,6 +40,7 @@ use self::pools::Pools;
 use self::running::{RunningJob, RunningJobs, saves};
 use self::waiters::Waiters;
 use self::weak_workers::WeakWorkers;
+use super::ledger::Demand;
 use super::sessions::{Session, Sessions};
 
 use crate::catalog::{CatalogCommand, OpenJob, PlanSize};
@@ -349,8 +350,15 @@ impl JobManager {
         cx.propose(&CatalogCommand::End { id, ending }).is_some() && self.ending.insert(id)
     }
 
-    pub fn reserved_disk(&self) -> ByteCount {
-        admission::reserved_disk(&self.running)
+    pub fn demand(&self) -> Demand {
+        let runs = self.running.values().map(|job| job.schedule.held_runs()).sum();
+        Demand { unwritten: admission::reserved_disk(&self.running), runs }
+    }
+
+    pub fn set_replica_rooms(&mut self, sessions: &Sessions) {
+        self.running
+            .values_mut()
+            .for_each(|job| job.schedule.set_replica_rooms(sessions.ledger.rooms().clone()));
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext, sessions: &Sessions, budget: StepBudget) {
@@ -362,7 +370,7 @@ impl JobManager {
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.weak_workers.review(cx, sessions, &mut self.running);
-        admission::offer_space(cx, sessions, &mut self.running, self.admission.track_retired_space(cx));
+        admission::offer_space(cx, sessions, &mut self.running);
         self.running.iter_mut().for_each(|(&id, job)| set_store_uses(cx, sessions, id, &mut job.schedule));
         self.running.values_mut().for_each(|job| job.schedule.tick_within(budget, cx.uptime));
         self.is_step_spent |= budget.is_spent();
@@ -491,6 +499,7 @@ impl JobManager {
             self.losses.apply(&mut schedule, cx.worker_count(), cx.uptime);
             schedule.set_weak_workers(self.weak_workers.find(cx, sessions));
             set_store_uses(cx, sessions, id, &mut schedule);
+            schedule.set_replica_rooms(sessions.ledger.rooms().clone());
             sessions.disks(cx).iter().for_each(|workers| schedule.set_shared_disk(workers));
             crashes::replay(cx, open, &mut schedule);
             RunningJob::new(cx, sessions, open, &plan, schedule, awaited)

@@ -96,7 +96,8 @@ impl Queue {
             .min_by_key(|open| (open.accepted, Reverse(cx.age(open.job.id))))
             .map(|open| open.job.id);
         let reserved = running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
-        let mut free = sessions.free_disk(cx).0.saturating_sub(reserved.sum::<f64>() as u64);
+        let mut free =
+            sessions.ledger.free_for_jobs(cx, sessions).0.saturating_sub(reserved.sum::<f64>() as u64);
         let mut places_taken = BTreeMap::<_, usize>::new();
         let mut admitted = Vec::new();
         self.waiting_for_disk.clear();

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_memory::DiskReserve;
-use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
+use tidewater_types::{AttemptId, FileId, JobId, WorkerId};
 
 use self::briefings::Briefings;
 use self::congestion::{Congestion, Lateness};
@@ -31,6 +31,7 @@ pub(super) use self::session::Session;
 use self::session::SessionPhase;
 pub(super) use self::suspicion::busy_heartbeat_interval;
 use self::suspicion::{SUSPICION_TIMEOUT, Silence, Suspects};
+use super::ledger::Ledger;
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -59,6 +60,7 @@ pub(super) struct Sessions {
     announced_elastic_workers: u32,
     pub suspects: Suspects,
     pub slow: SlowWorkerDetector,
+    pub ledger: Ledger,
     pub congestion: Congestion,
     /// The latest [`WorkerCommand::Silent`].
     silent: Arc<[WorkerId]>,
@@ -161,23 +163,15 @@ impl Sessions {
 
     /// Whether some member is about to become usable, or to be declared dead.
     pub fn is_anyone_starting(&self) -> bool {
-        let has_no_disk_yet = |session: &Session| session.resources == WorkerResources::default();
         self.liveness.awaits_anyone()
             || self.liveness.is_anyone_returning()
-            || self.of_members().any(|(_, session)| !session.is_ready() || has_no_disk_yet(session))
-    }
-
-    /// Returns the space that jobs may take on the active workers that are up. A file system that several share is counted once.
-    ///
-    /// Workers in containers on one machine have different addresses, so a common failure domain counts like a common
-    /// host. The id alone is not enough, because virtual machines that are restored from one snapshot share it.
-    pub fn free_disk(&self, cx: &ControlContext) -> ByteCount {
-        let free =
-            self.disks(cx).into_iter().filter_map(|workers| Some(self.get(workers[0])?.disk_for_queries().0));
-        ByteCount(free.fold(0, u64::saturating_add))
+            || self.of_members().any(|(_, session)| !session.is_ready() || !session.has_measured())
     }
 
     /// Returns the workers that are up, grouped by their disks.
+    ///
+    /// Workers in containers on one machine have different addresses, so a common failure domain counts like a common
+    /// host. The id alone is not enough, because virtual machines that are restored from one snapshot share it.
     pub fn disks(&self, cx: &ControlContext) -> Vec<Vec<WorkerId>> {
         let (mut by_host, mut by_domain) = (BTreeMap::new(), BTreeMap::new());
         let mut disks: Vec<Vec<WorkerId>> = Vec::new();

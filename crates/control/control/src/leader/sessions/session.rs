@@ -73,6 +73,10 @@ impl Session {
         ByteCount(self.resources.free_disk.0.saturating_sub(reserve.0))
     }
 
+    pub fn has_measured(&self) -> bool {
+        WorkerResources { surplus_disk: ByteCount(0), ..self.resources } != WorkerResources::default()
+    }
+
     pub fn is_up(&self) -> bool {
         self.phase > SessionPhase::Opening
     }

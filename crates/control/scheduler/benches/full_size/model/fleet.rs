@@ -275,7 +275,7 @@ impl Fleet {
         }
         let (bytes, size) = (cost.written_bytes, ByteCount(cost.written_bytes as u64));
         let writes_file = task.output_tag().is_none();
-        let writer = Some(id_of(worker)).filter(|id| !writes_file || !id.is_elastic());
+        let writer = Some(id_of(worker)).filter(|id| !writes_file || task.keeps_replica_on(*id));
         let holders = Vec::from_iter(writer.into_iter().chain(task.replica_targets.iter().copied()));
         if let Some(&full) = holders.iter().find(|&&it| self.machines[index_of(it)].free_disk < bytes) {
             self.full_disks += 1;

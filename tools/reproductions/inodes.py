@@ -1,26 +1,16 @@
-"""Open bugs of disks that run out of inodes."""
+"""Disks that run out of inodes."""
 
 import os
 
-from harness import expect, main, ok, open_bug, sh
+from harness import case, expect, main, ok, sh
 from steps import last_line, machines, start
 
 
-@open_bug
+@case
 def a_cluster_whose_tables_have_taken_every_inode_can_drop_one(folder):
     """A cluster whose tables' files have used up its disks' inodes still answers a small query, and can drop a table.
 
     Bug: 2665
-    Class: HANG
-    Promise: 4.6, 28.14
-    Trigger: small inserts on ext4, and nothing else on the disks. Each takes an inode and about 8 KiB, so even the default of one inode
-        for 16 KiB runs out before the bytes. The case uses `-T largefile` to need only 233 inserts, and long views to reach the log's
-        next compaction soon.
-    Symptom: with 97% of the bytes free, so that no alert warns, every query fails after 20 s. At the next compaction no worker can write
-        its log, the cluster has no leader, and `table drop` exits with 4. No inode can then be freed.
-    Cause: `SpaceGuard::check_on` in crates/data/storage/src/reserve.rs reserves only bytes. `LogFile::replace` needs two new inodes,
-        for log.new and an origin marker, and the ballast frees one.
-    Fix: reserve inodes too, and count them in the free disk that workers report.
     """
     mounted = []
     try:

@@ -1,4 +1,4 @@
-"""Open bugs of where replicas go."""
+"""Where replicas go."""
 
 import concurrent.futures
 import contextlib
@@ -8,7 +8,7 @@ import time
 
 from fixtures.filling import noise, part
 from fixtures.services import tmpfs
-from harness import expect, main, ok, open_bug, sh, wait
+from harness import case, expect, main, ok, sh, wait
 from steps import eventually, holders, last_line, machines, replicas, rollup, start, wait_until_down
 
 WORKERS = 12
@@ -38,21 +38,11 @@ def leave_room(cluster, workers, mib):
     time.sleep(3)
 
 
-@open_bug
+@case
 def an_upload_passes_over_workers_that_have_no_room_for_its_file(folder):
     """`table put` succeeds while four empty machines can take its file, although the other eight have room only for less.
 
     Bug: 2490
-    Class: REFUSAL
-    Promise: 4.1, 4.6
-    Trigger: an ordinary state. Many disks have some room left, but less than one file. Repair leaves every disk that it fills so, as when
-        a third of the machines were paused for 12 s. A full cluster to which workers have just been added is in the same state.
-    Symptom: expected the table to be stored, as it is when those eight disks are quite full. After 12 s it exits with 1 and "w6 could not
-        be reached: it did not store a replica of file ...: its disk is full".
-    Cause: `RequestHandler::upload` in crates/control/control/src/leader/requests.rs offers any worker whose room is above zero, and is not
-        told the file's size. `OpenUpload::store` in crates/programs/client/src/open_upload.rs asks for twelve copysets, and can only leave
-        one holder out of each. It cannot ask for other workers.
-    Fix: send the file's size, and the workers that have refused it, with each request for a copyset.
     """
     source = noise(folder / "in.parquet", 400_000)
 
@@ -68,20 +58,11 @@ def an_upload_passes_over_workers_that_have_no_room_for_its_file(folder):
     expect(not nearly_full, f"a file of 3.3 MiB was not stored: {nearly_full}")
 
 
-@open_bug
+@case
 def a_small_job_saves_on_the_workers_that_have_room(folder):
     """A job saves 160 KiB on a full cluster to which four empty machines have been added, as `table put` does.
 
     Bug: 2494
-    Class: REFUSAL
-    Promise: 4.1, 4.6
-    Trigger: an ordinary state. Most disks are full of tables, and a few are empty, as after adding workers or after a rack's return.
-    Symptom: expected the save to succeed. After about a minute it exits with 1, since its task "failed 24 times" on full disks. With half
-        or two thirds of the disks full, a save of 0.1 s takes 7 to 35 s.
-    Cause: crates/control/control/src/leader/jobs/mod.rs gives a save `Session::disk_for_queries` as its free disk, which counts a part of
-        the reserve that saves may not use. So `choose_replicas` in crates/control/scheduler/src/result.rs takes full disks for roomy ones.
-        `RetryTracker::choose_worker` in crates/control/scheduler/src/retry.rs ignores free disk, and keeps half of the tries on the holders.
-    Fix: give a save `room_for_replicas` of every worker when it starts, and use it to choose both writers and replicas.
     """
     source = noise(folder / "in.parquet", 20_000)
     with small_disks(folder, workers=28) as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
@@ -97,19 +78,11 @@ def a_small_job_saves_on_the_workers_that_have_room(folder):
         expect(not failures, f"{len(failures)} of 3 saves failed, with these MiB of room: {rooms(cluster)}: {failures[:1]}")
 
 
-@open_bug
+@case
 def small_saves_are_spread_over_the_workers(folder):
     """Forty small results that jobs save one after another are spread over the disks, as forty small uploads are.
 
     Bug: 2491
-    Class: PROMISE
-    Promise: 2.9, 4.1
-    Trigger: plain use. Jobs save results that have fewer files than the cluster has workers, such as one table of totals for each day.
-    Symptom: expected about ten replicas on each of twelve workers. The same three workers hold all 40 files, and the others none. Those
-        disks fill while the cluster is a quarter full, and later jobs meet full disks. The loss of those three loses every such table.
-    Cause: the first task of every job goes to the same idle worker, which keeps a replica. `ResultTracker::choose_replicas` in
-        crates/control/scheduler/src/result.rs starts every job at the same copyset. Small tables are never rebalanced.
-    Fix: start each job at its own worker and copyset, by its id, as an upload does. Prefer the disks that have the most room.
     """
     source = noise(folder / "in.parquet", 60_000)
 
@@ -162,19 +135,11 @@ def one_faulty_disk(place):
         yield cluster, faulty
 
 
-@open_bug
+@case
 def a_last_replica_is_not_copied_to_a_slow_disk(folder):
     """A file that has one replica left gets a second within 15 s, although the cluster has a worker that is marked `slow`.
 
     Bug: 2496
-    Class: PROMISE
-    Promise: 2.9
-    Trigger: two ordinary faults. One disk is very slow, and another machine dies.
-    Symptom: expected every such file to be copied at once and at full speed, which takes under a second after the death is declared.
-        Some wait in a queue behind the slow disk, while four healthy workers are idle. A queue can hold 48 files.
-    Cause: `can_receive` and `ReplicaHealth::choose_target` in crates/control/control/src/leader/repair.rs ignore `sessions.slow`, which an
-        upload's placement does use. `MOVE_TIMEOUT` is ten minutes, and a move that times out is planned to the same target again.
-    Fix: give a slow worker a move only if no other can take it, and give an urgent move that makes no progress another target.
     """
 
     def failure(name, is_slow):

@@ -1,22 +1,16 @@
-"""Open bugs of space under leaders that keep changing."""
+"""Space under leaders that keep changing."""
 
 import time
 
-from harness import expect, main, ok, open_bug, wait
+from harness import case, expect, main, ok, wait
 from steps import machines, start
 
 
-@open_bug
+@case
 def a_dropped_table_frees_its_space_although_the_leader_keeps_changing(folder):
     """The files of a dropped table that nobody reads are gone within a minute, although the leader restarts every few seconds.
 
     Bug: 1505
-    Class: PROMISE
-    Promise: 7.16, and 4.1 once the disks are full.
-    Takes: leaders that last under 15 s. The control drops a table under one leader. The ten minutes of a kept result start again likewise.
-    Cause: confirmed. A new leader keeps every version that it inherits for `LEASE_DURATION` (crates/control/control/src/leader/leases.rs), in case
-        it has a reader, and its successor counts that time from zero.
-    Fix: measure leases and retention by a clock that the log passes from leader to leader.
     """
     with machines(folder, 3) as cluster:
         start(cluster)
