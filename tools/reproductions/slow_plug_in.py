@@ -1,10 +1,10 @@
-"""Open bugs of the Spark plug-in under faults."""
+"""The Spark plug-in under faults."""
 
 import json
 import os
 import subprocess
 
-from harness import expect, local_cluster, main, ok, open_bug, options, tidewater
+from harness import case, expect, local_cluster, main, ok, options, tidewater
 
 PLUGIN_SETTINGS = {"spark.sql.extensions": "tidewater.spark.TidewaterExtensions", "spark.ui.enabled": "false", "spark.sql.shuffle.partitions": "2",
                    "spark.sql.session.timeZone": "UTC"}
@@ -53,19 +53,11 @@ spark.stop()
 """
 
 
-@open_bug
+@case
 def a_query_can_be_cancelled_after_one_reset_connection(folder):
     """Cancelling a Spark query ends it and its Tidewater job, also after one TCP connection from an executor to the driver was reset.
 
     Bug: 2642
-    Class: PROMISE
-    Promise: 18.4
-    Trigger: While the job runs, the executor's connection to the driver's file server is reset once. No executor is lost.
-    Symptom: The placeholder job succeeds early. `cancelJobGroup` finds no job, Tidewater's job runs to its end, and the cancelled query succeeds,
-        so a write would be made. By the code, dynamic allocation also loses the idle task that keeps that executor.
-    Cause: `awaitEnd` in spark/src/main/scala/tidewater/spark/execution/CancellationWatch.scala takes any failed fetch of the marker for the job's
-        end, and `check` submits a new placeholder only after a failure.
-    Fix: Submit it again whenever it has succeeded before `close`.
     """
     assert "BUGS_OWN_NETWORK" in os.environ
     ok(tidewater("scans", "write", folder / "t", "--rows=400000"))
