@@ -5,7 +5,7 @@ import sys
 import deltalake
 import pyarrow as pa
 import pyarrow.parquet as pq
-from fixtures.connecting import in_both_dialects, package_variables
+from fixtures.connecting import in_both_dialects, package_variables, rows
 from fixtures.projects import incremental, projects, snapshot, values
 from harness import case, expect, main, options
 
@@ -226,6 +226,34 @@ def dbt_compares_new_rows_in_the_tables_types(folder):
         project.build({"m": incremental("SELECT * FROM tidewater.public.night", "unique_key='depot'")}, failing=["m"])
         project.build({"m": incremental("SELECT *, 1 AS more FROM tidewater.public.night", f"unique_key='depot', {APPEND}")}, failing=["m"])
         project.expect_rows("SELECT id, depot FROM m", "007,a", "7,2", "12,1.10")
+
+
+@in_both_dialects
+@case
+def dbt_prints_no_field_of_a_text_file_into_a_column_of_text(folder):
+    """Where the adapter converts a column itself, the field is stored as it is written. A part of a struct needs `types` for that.
+
+    Bug: 3230
+    """
+    # The extension, the two nights, the key, the column and what it must hold.
+    files = {"fraction": ("json", '{"s": {"v": "x"}}', '{"s": {"v": 1.10}, "more": 1}', None, "s.v", ["1.10", "x"]),
+             "nested": ("json", '{"s": {"v": "x"}}', '{"s": {"v": -0}, "more": 1}', None, "s.v", ["-0", "x"]),
+             "marker": ("csv", "n,v\n1,DE", "n,v,more\n6,NA,q\n7,7,q", None, "v", ["7", "DE", "NA"]),
+             "marked_key": ("csv", "n,v\n1,NA\n2,DE", "n,v\n6,NA\n7,7", "v", "v", ["7", "DE", "NA"]),
+             "spaced": ("csv", "n,v\n1,A\n2,B\n3,0", "n,v\n6,-0\n7,7 ", "v", "v", ["-0", "0", "7 ", "A", "B"]),
+             "day": ("csv", "n,v\n1,A\n2,B\n3,2027-01-02", "n,v\n7,2027-1-2", "v", "v", ["2027-01-02", "2027-1-2", "A", "B"])}
+    with projects(folder, "cluster") as [project]:
+        for night in 1, 2:
+            models = {}
+            for name, (extension, *texts, key, column, _) in files.items():
+                (path := folder / f"{name}.{extension}").write_text(texts[night - 1] + "\n")
+                for model, options in (name, ""), (f"{name}_typed", f"#types={column}:VARCHAR"):
+                    rows(project.cluster, f"CREATE TABLE IF NOT EXISTS {model}_file LOCATION '{path}{options}'")
+                    models[model] = incremental(f"SELECT * FROM tidewater.public.{model}_file", f"unique_key={key!r}, {APPEND}")
+            project.build(models, failing=["fraction", "nested"] if night == 2 else ())
+        for name, (*_, column, wanted) in files.items():
+            project.expect_rows(f"SELECT {column} FROM {name}_typed", *wanted)
+            project.expect_rows(f"SELECT {column} FROM {name}", *(wanted if column == "v" else ["x"]))
 
 
 if __name__ == "__main__":

@@ -383,5 +383,25 @@ def dbt_retry_does_not_repeat_the_first_write_of_a_table_that_reads_itself(folde
             project.expect_rows("SELECT day FROM m", "1")
 
 
+@in_both_dialects
+@case
+def dbts_datediff_takes_a_string_with_an_offset_for_its_instant_beside_a_date(folder):
+    """The string may be a literal or a column, and dates and local times keep their own differences.
+
+    Bug: 3102
+    """
+    pairs = [("d", "'2027-02-01 02:00:00+00:00'", "hour"), ("d", "s", "hour"), ("s", "t", "hour"), ("d", "midnight", "day"), ("t", "s", "month"),
+             ("d", "DATE '2027-04-01'", "hour"), ("t", "TIMESTAMP_NTZ '2027-04-01 00:00:00'", "hour")]
+    spans = ", ".join(f"{{{{ dbt.datediff{pair} }}}} AS c{n}" for n, pair in enumerate(pairs))
+    row = values("(DATE '2027-01-01', TIMESTAMP_NTZ '2027-01-01 00:00:00', '2027-02-01 02:00:00+00:00', '2027-02-01 00:00:00Z')", "d, t, s, midnight")
+    (folder / "days.csv").write_text("id,d\n1,01/31/2027\n")
+    of_file = """SELECT {{ dbt.datediff('d', "DATE '2027-02-02'", 'day') }} AS n FROM tidewater.public.days"""
+    with projects(folder, "cluster", profile=", time_zone: America/New_York") as [project]:
+        rows(project.cluster, f"CREATE TABLE days LOCATION '{folder}/days.csv'")
+        table = "{{ config(materialized='table') }}"
+        project.build({"m": f"{table} SELECT {spans} FROM ({row})", "of_file": f"{table} {of_file}"})
+        project.expect_rows("SELECT * FROM m, of_file", "741,741,-741,30,0,2160,2160,2")
+
+
 if __name__ == "__main__":
     main()

@@ -117,6 +117,16 @@ impl<'a> ExprLowerer<'a> {
                 let _strict = spark::rules::strictly();
                 self.lower(Dialect::of_operation(value).map_or(value, |(_, operation)| operation))
             }
+            Expr::ScalarFunction(call)
+                if let (functions::spark::STORED_AS_TEXT, [value]) = (call.name(), &call.args[..]) =>
+            {
+                let column = arrow::datatypes::Field::new("text", DataType::Utf8, true);
+                self.written_cast(
+                    value,
+                    &insert::cast_target(&column, insert::Matching::ByPosition),
+                    OnFailure::Error,
+                )
+            }
             Expr::ScalarFunction(call) => self.call(call, None),
             _ => not_impl_err!("{}", display_name(expr)),
         }

@@ -38,9 +38,16 @@ def is_same_type(given: pa.DataType, stored: pa.DataType, is_in_lake: bool) -> b
     return given == stored or _both(types.is_time, given, stored) or is_in_lake and stored in LAKE_TYPES.get(given, [])
 
 
-def has_one_spelling(given: pa.DataType, stored: pa.DataType) -> bool:
-    """Whether a cast gives what an INSERT would store. That keeps a CSV or JSON field as it is written, such as 1.10, which a cast prints as 1.1."""
-    return not types.is_string(stored) or _is_exact(given) and not _scale(given) or types.is_date(given) or types.is_null(given) or _is_bytes(given)
+def is_printed(given: pa.DataType, stored: pa.DataType) -> bool:
+    """Whether a cast prints a value, or a part of it, as text."""
+    if _have_same_shape(given, stored):
+        return any(is_printed(own.type, other.type) for own, other in zip(parts_of(given), parts_of(stored), strict=True))
+    return types.is_string(stored) and not types.is_null(given) and not _is_bytes(given)
+
+
+def has_one_spelling(data_type: pa.DataType) -> bool:
+    """Whether every engine prints such a value alike, so that a stored text can be compared with it."""
+    return _is_exact(data_type) and not _scale(data_type) or bool(types.is_date(data_type))
 
 
 def loss_condition(dialect: Dialect, value: str, given: pa.DataType, stored: pa.DataType) -> str:

@@ -87,9 +87,15 @@ class Increment:
             # A comparison would find a common type, in which 7 equals '007', and so would a UNION. INSERT and MERGE cast what they store.
             is_compared = re.search(rf"(?<!\w){re.escape(column.name)}(?!\w)", " ".join(keys), re.IGNORECASE)
             needs_cast = self.changes_columns or is_compared and not casts.is_same_type(column.given, column.planned, is_in_lake=True)
-            if needs_cast and not casts.has_one_spelling(column.given, column.planned):
+            if not needs_cast:
+                items.append(f"{name} AS {name}")
+            elif not casts.is_printed(column.given, column.planned):
+                items.append(self._cast(name, column.given, column.planned))
+            elif casts.has_one_spelling(column.given):
+                # An INSERT keeps a field of CSV or JSON as it is written, where a cast would make 0 of `-0`, and NULL of `NA`.
+                items.append(f"stored_as_text({name}) AS {name}")
+            else:
                 raise DbtRuntimeError(problem)
-            items.append(self._cast(name, column.given, column.planned) if needs_cast else f"{name} AS {name}")
         if drift := _any_of([it for it in drifts if it]):
             assertions.append(self._never(drift, "A type of the model has changed while it ran. Run it again."))
         return f"(SELECT {', '.join([*items, *self.others])} FROM (\n{self.query}\n){_where(assertions)})"

@@ -30,6 +30,8 @@ pub const PIVOTED: &str = "of_spark.pivoted";
 
 /// Evaluates its argument in ANSI mode, in which Spark always converts what it stores.
 pub const STRICTLY: &str = "in_ansi_mode";
+/// Gives what a column of text would store, which for a field of CSV or JSON is no cast of its value. dbt's adapter writes it.
+pub const STORED_AS_TEXT: &str = "stored_as_text";
 /// Gives NULL for an empty string and for the name of NULL's folder, as a partition's folder does.
 pub const PARTITION_VALUE: &str = "as_partition_value";
 /// Takes a column of a lasting view and the name of the type that it was made with. It is TRUE, or else the statement is refused.
@@ -55,6 +57,7 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&[NUMBER_OR_TIME]).lowered(number_or_time),
     unlisted(&[WITH_HOURS]).lowered(with_hours),
     unlisted(&[STRICTLY]).lowered(|call| call.mismatch()),
+    unlisted(&[STORED_AS_TEXT]).lowered(|call| call.mismatch()),
     unlisted(&[PARTITION_VALUE]).lowered(partition_value),
     unlisted(&[HAS_TYPE]).lowered(has_type),
     unlisted(&[WITHIN_LENGTH]).lowered(within_length),

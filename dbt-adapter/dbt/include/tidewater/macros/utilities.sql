@@ -6,14 +6,30 @@
 {% macro tidewater__datediff(first_date, second_date, datepart) %}
   {% set unit = datepart | trim(" '") | lower %}
   {% set micros = {'hour': 3600000000, 'minute': 60000000, 'second': 1000000, 'millisecond': 1000, 'microsecond': 1}.get(unit.rstrip('s')) %}
+  {# Beside a local time, and in the default dialect beside a date, a string with an offset would become a local time too. #}
+  {% set has_offset = tidewater_has_offset(first_date) ~ ' OR ' ~ tidewater_has_offset(second_date) %}
+  {% set first_instant, second_instant = dbt.default__dateadd('second', 0, first_date), dbt.default__dateadd('second', 0, second_date) %}
   {% if target.dialect == 'spark' and micros %}
-    {{ tidewater_elapsed_units(first_date, second_date, micros) }}
+    if({{ has_offset }}, {{ tidewater_elapsed_units(first_instant, second_instant, micros) }}, {{ tidewater_elapsed_units(first_date, second_date, micros) }})
   {% elif target.dialect == 'spark' %}
     CAST({{ tidewater_period_number(second_date, unit.rstrip('s')) }} - {{ tidewater_period_number(first_date, unit.rstrip('s')) }} AS BIGINT)
   {% elif unit.rstrip('s') == 'week' %}
     date_diff('week', date_trunc('week', {{ first_date }}), date_trunc('week', {{ second_date }}))
-  {% else %}
+  {% elif (target.time_zone or env_var('TIDEWATER_TIME_ZONE', 'UTC')) | upper == 'UTC' %}
     date_diff('{{ unit }}', {{ first_date }}, {{ second_date }})
+  {% else %}
+    if({{ has_offset }}, date_diff('{{ unit }}', {{ first_instant }}, {{ second_instant }}), date_diff('{{ unit }}', {{ first_date }}, {{ second_date }}))
+  {% endif %}
+{% endmacro %}
+
+{# Whether a value is a string with an offset. Unless it is a literal, the offset shows only if it moves the local time.
+   So does a skipped midnight, which is exempt. #}
+{% macro tidewater_has_offset(time) %}
+  {% if modules.re.fullmatch("'[^']*:[0-9.]+ ?(Z|[+-][0-9:]+)'", time | string | trim) %}
+    true
+  {% else %}
+    {% set local, day, instant = 'TRY_CAST(' ~ time ~ ' AS TIMESTAMP_NTZ)', 'TRY_CAST(' ~ time ~ ' AS DATE)', dbt.default__dateadd('second', 0, time) %}
+    ({{ local }} <> CAST({{ instant }} AS TIMESTAMP_NTZ) AND NOT ({{ instant }} = {{ day }} AND {{ local }} = {{ day }}))
   {% endif %}
 {% endmacro %}
 
