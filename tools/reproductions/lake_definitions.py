@@ -574,5 +574,21 @@ def a_retry_without_a_cluster_leaves_the_successor_of_a_table_that_another_engin
         expect(not catalog.table_exists("db.made"), f"the retry of a creation gave {said(retry)}")
 
 
+@case
+def a_table_with_a_change_feed_gains_no_column_that_the_feed_reserves(folder):
+    """No engine could read it afterwards. A table without a feed may have such a column.
+
+    Bug: 3804
+    """
+    from deltalake import write_deltalake
+
+    lake = Lake(folder)
+    write_deltalake(folder / "t", pa.table({"n": [1]}), configuration={"delta.enableChangeDataFeed": "true"})
+    for name in "_change_type", "_Commit_Version", "_commit_timestamp":
+        for done in lake.attempt(f"ALTER TABLE t ADD COLUMN {name} INT"), tidewater("run", f"SELECT 2 AS n, 2 AS {name}", "--output", folder / "t", "--add-columns"):
+            expect(done.returncode == 2 and lake.rows("SELECT * FROM t") == ["1"], f"adding {name} gave {said(done)}")
+    assert lake.rows("CREATE TABLE u AS SELECT 1 AS n; ALTER TABLE u ADD COLUMN _change_type INT; SELECT * FROM u") == ["1,"]
+
+
 if __name__ == "__main__":
     main()

@@ -1,8 +1,10 @@
 """What is left of some bugs of lake tables, where nothing in the table or its catalog shows the danger."""
 
 import json
+import shutil
 
-from fixtures.keeping import KEEPS_NO_SNAPSHOTS, KEEPS_NOTHING, RETENTION, Lake, said
+from fixtures.keeping import KEEPS_NO_SNAPSHOTS, KEEPS_NOTHING, RETENTION, Lake, refusing, said
+from fixtures.services import Proxy, s3
 from fixtures.sharing import rest_catalog, spark_session
 from harness import expect, main, open_bug
 
@@ -92,6 +94,44 @@ def a_current_spark_with_legacy_settings_replaces_the_first_rows_of_its_table(fo
         lake.attempt("INSERT INTO t VALUES (1, TIMESTAMPTZ '2027-01-01 06:00:00Z')")
         spark(f"INSERT OVERWRITE {table} VALUES (9, TIMESTAMP '2027-01-01 06:00:00')")
     expect((found := lake.rows("SELECT id FROM t")) == ["9"], f"after Spark's overwrite, the table has {found}")
+
+
+@open_bug
+def the_successor_of_a_removed_delta_table_gets_no_commit_of_the_old_one(folder):
+    """A table that is started afresh in S3 is readable, although a client of the old one was paused just before its commit.
+
+    Bug: 3039
+    Cause: A conditional put shows only that its own version is free, and another writer may build on it at once.
+    Fix: None is possible, since S3 cannot make a put depend on another object.
+    """
+    with s3(folder) as proxy:
+        lake = Lake("s3://lake/night")
+
+        def start_afresh():
+            shutil.rmtree(folder / "s3/lake/night/t")
+            lake.run("CREATE TABLE t AS SELECT 50 AS n")
+
+        lake.run("CREATE TABLE t AS SELECT 1 AS n")
+        proxy.once(lambda method, path, _: method == "PUT" and "_delta_log" in path, start_afresh)
+        assert lake.attempt("INSERT INTO t VALUES (4)").returncode == 4
+        expect((found := lake.rows("SELECT n FROM t")) == ["50"], f"the new table gave {found}")
+
+
+@open_bug
+def vacuum_passes_another_table_that_its_catalog_cannot_load(folder):
+    """One broken table does not stop the VACUUM of the others.
+
+    Bug: 3163
+    Cause: That table may be a second entry of the one that is vacuumed, and only loading it would tell.
+    Fix: None is safe.
+    """
+    with rest_catalog(folder) as (url, _), Proxy(int(url.rsplit(":", 1)[1])) as proxy:
+        lake = Lake(proxy.url, "db")
+        lake.run(f"CREATE TABLE broken (n INT); CREATE TABLE t {KEEPS_NO_SNAPSHOTS} AS SELECT 1 AS n; INSERT OVERWRITE t SELECT 2")
+        with refusing(proxy, "/tables/broken", 400):
+            done = lake.attempt("VACUUM t")
+        assert done.returncode == 0 or "db.broken" in done.stderr, said(done)
+        expect(done.returncode == 0, said(done))
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """What RESTORE and other engines' rollbacks make of an Iceberg table's columns and partitioning, and tables with a long or broken history."""
 
+import contextlib
 import datetime
 import os
 import re
@@ -7,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
+from unittest.mock import patch
 
 import pyarrow as pa
 from fixtures.keeping import ONE_WORKER, Lake, folder_of, parquet, said, snapshot_of
@@ -229,6 +231,53 @@ def a_commit_that_has_moved_with_its_table_gets_no_advice_to_restore_the_success
         error = client.communicate()[1]
     expect(client.returncode in (0, 4) and "RESTORE" not in error, error)
     assert lake.rows("SELECT * FROM t") == ["50", "51"]
+
+
+@case
+def a_dropped_delta_table_that_others_may_have_used_is_not_created_over(folder):
+    """Only another engine has filled it, emptied it and cleaned its log. It keeps its settings until a statement says to replace it.
+
+    Bug: 3062
+    """
+    from deltalake import DeltaTable, write_deltalake
+
+    lake = Lake(folder)
+    lake.run("CREATE TABLE t TBLPROPERTIES ('delta.logRetentionDuration' = 'interval 1 seconds', 'owner' = 'ops') AS SELECT 1 AS n; DROP TABLE t")
+    write_deltalake(folder / "t", pa.table({"n": [2]}), mode="append")
+    DeltaTable(folder / "t").delete()
+    time.sleep(2)
+    (table := DeltaTable(folder / "t")).alter.set_table_properties({"delta.checkpointInterval": "10"})
+    table.create_checkpoint()
+    table.cleanup_metadata()
+    assert not (folder / f"t/_delta_log/{3:020}.json").exists()
+    for clause in "IF NOT EXISTS", "":
+        done = lake.attempt(f"CREATE TABLE {clause} t (other INT)")
+        settings = DeltaTable(folder / "t").metadata().configuration
+        expect(done.returncode == 2 and "CREATE OR REPLACE" in done.stderr and "owner" in settings, f"{said(done)}, and the table has {settings}")
+    assert lake.rows("CREATE OR REPLACE TABLE t AS SELECT 5 AS other; SELECT other FROM t") == ["5"]
+
+
+@case
+def a_commit_whose_log_cannot_be_checked_afterwards_is_no_success(folder):
+    """The table is started afresh just before the commit arrives, and the store then refuses to show the log.
+
+    Bug: 3039
+    """
+    with s3(folder) as proxy, contextlib.ExitStack() as refusal:
+        lake = Lake("s3://lake/night")
+
+        def start_afresh():
+            shutil.rmtree(folder / "s3/lake/night/t")
+            lake.run("CREATE TABLE t AS SELECT 50 AS renamed")
+            healthy = proxy.server.RequestHandlerClass
+            # Connections that are open keep their handlers, so the class itself changes.
+            for method in "do_GET", "do_HEAD":
+                refusal.enter_context(patch.object(healthy, method, lambda request: request.send_error(403)))
+
+        lake.run("CREATE TABLE t AS SELECT 1 AS n")
+        proxy.once(lambda method, path, _: method == "PUT" and "_delta_log" in path, start_afresh)
+        done = lake.attempt("INSERT INTO t VALUES (4)")
+        expect(done.returncode == 4, said(done))
 
 
 if __name__ == "__main__":

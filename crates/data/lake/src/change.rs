@@ -113,6 +113,12 @@ pub(crate) trait SwapTarget: TableHistory {
     /// Whether every commit since `read` is an append that the table's level of isolation lets this operation overlook.
     fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> Result<bool, Failure>;
 
+    /// Whether a statement has put another table in the place of the one that was `opened`, and has kept its UUID. A format
+    /// whose layout shows that need not say so.
+    fn was_replaced_since(&self, _opened: &Self) -> Result<bool, Failure> {
+        Ok(false)
+    }
+
     /// The swap's files were written for the table as it was `opened`.
     fn send_swap(&self, swap: &FileSwap, opened: &Self) -> Result<Reply, Failure>;
 }
@@ -251,6 +257,10 @@ fn commit_swap<T: SwapTarget>(opened: &T, swap: &FileSwap, read: Option<&LakeVer
             Ok(layout) if layout == swap.layout => {}
             Err(failure) if failure.kind == FailureKind::Faults => return Err(failure.into()),
             _ => return Err(Rejection::Redefined),
+        }
+        // A layout matches columns by name, but the statement may have filled them by position.
+        if !swap.intent.defines_table() && latest.was_replaced_since(opened)? {
+            return Err(Rejection::Redefined);
         }
         if let Some(read) = read
             && !latest.has_only_appends_since(read.snapshot, swap.intent.operation)?

@@ -2,7 +2,8 @@
 //!
 //! It stays dropped until CREATE or RESTORE removes the mark. Other engines see an empty table, and keep the mark in their commits.
 //! If one of them adds rows, the table is in use again, since hiding it would lose those. The commits that show this
-//! are cleaned up in time, so our next commit removes the mark.
+//! are cleaned up in time, so our next commit removes the mark. If they go first, nothing shows whether the table is in use, and
+//! only CREATE OR REPLACE may take its place.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -86,6 +87,21 @@ impl DeltaEngine {
 impl DeltaWriter {
     pub fn is_dropped(&self) -> bool {
         self.is_dropped
+    }
+
+    /// Refuses to take a table for dropped, and so to discard its columns and settings, if it may have been in use since.
+    pub fn check_unused_since_drop(&self) -> Result<(), Failure> {
+        let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.is_dropped) else { return Ok(()) };
+        let marked: u64 = snapshot.metadata_configuration()[DROPPED].parse().expect("it is dropped");
+        for version in marked + 1..=snapshot.version() {
+            if self.table.actions_if_kept(version)?.is_none() {
+                return Err(self.refuse(&format!(
+                    "was dropped in version {marked}, but its log no longer shows whether other engines have used it since. To \
+                     discard its columns and settings, use CREATE OR REPLACE TABLE. To keep them, unset {DROPPED} in another engine"
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn check_not_dropped(&self) -> Result<(), Failure> {

@@ -41,6 +41,23 @@ impl DeltaWriter {
         }
         Ok(!has_files || passes_appends && is_blind && !is_serializable)
     }
+
+    /// Whether this version gives the table a new definition without keeping its rows, even if it had none to remove.
+    pub(super) fn may_replace_table(&self, version: u64) -> Result<bool, Failure> {
+        let Some(actions) = self.table.actions_if_kept(version)? else { return Ok(true) };
+        let (mut redefines, mut empties) = (false, false);
+        for action in actions {
+            let action = action?;
+            let info = &action["commitInfo"];
+            let operation = info["operation"].as_str().unwrap_or_default();
+            redefines |= action.get("metaData").is_some();
+            empties |= action.get("remove").is_some()
+                || info["operationParameters"]["mode"] == "Overwrite"
+                || operation != "REPLACE COLUMNS"
+                    && ["CREATE", "REPLACE", "RESTORE", "CLONE"].iter().any(|it| operation.starts_with(it));
+        }
+        Ok(redefines && empties)
+    }
 }
 
 /// delta-rs does not say whether an append is blind. Its appends take their rows from outside the table.

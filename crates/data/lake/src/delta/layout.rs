@@ -38,6 +38,7 @@ impl DeltaWriter {
                         field.name()
                     )));
                 }
+                self.check_column_name(field.name())?;
                 let added = self.layout_of_new_table(&Schema::new([field.clone()]), &[])?;
                 fields.push(added.schema.field(0).clone());
                 continue;

@@ -52,6 +52,13 @@ impl DeltaWriter {
             let old = old.map(|it| if self.is_dropped { it.without_chosen_settings() } else { it });
             return Definition::new(layout, &intent.description, old).map_err(|why| self.refuse(&why));
         };
+        match alteration {
+            Alteration::AddColumns => {
+                layout.schema.fields().iter().try_for_each(|it| self.check_column_name(it.name()))?
+            }
+            Alteration::RenameColumn { to, .. } => self.check_column_name(to)?,
+            _ => {}
+        }
         let mut definition = Definition::of(snapshot);
         match alteration {
             Alteration::Restore(moment) => {

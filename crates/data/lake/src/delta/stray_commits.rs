@@ -24,57 +24,68 @@ impl DeltaEngine {
         Ok(false)
     }
 
-    /// Call this once the commit after `read` has been stored. Returns why it does not count, if that can be shown.
+    /// Call this once the commit after `read` has been stored. Returns why it does not count, unless it is shown to.
     pub(super) fn find_stray_commit(&self, read: &SnapshotRef, record: CommitRecord) -> Option<Failure> {
+        self.look_for_stray_commit(read, record).unwrap_or_else(|failure| {
+            Some(Failure::data(format!(
+                "it was stored, but the log could not be read to confirm it: {failure}"
+            )))
+        })
+    }
+
+    fn look_for_stray_commit(
+        &self,
+        read: &SnapshotRef,
+        record: CommitRecord,
+    ) -> Result<Option<Failure>, Failure> {
         let storage = self.engine.storage_handler();
-        let url_of = |name: String| self.url.join(&format!("{LOG_FOLDER}/{name}")).ok();
+        let url_of =
+            |name: String| self.url.join(&format!("{LOG_FOLDER}/{name}")).expect("the name is plain");
         let (previous, own) = (read.version(), read.version() + 1);
-        let own_url = url_of(format!("{own:020}.json"))?;
-        // A listing has finer times than a request for one object.
-        let identity = |file: &FileMeta| (file.size, file.last_modified / 1000);
+        // In S3, a listing has finer times than a request for one object.
+        let identity =
+            |file: &FileMeta| (file.size, file.last_modified / if self.is_in_s3() { 1000 } else { 1 });
         let was = read.log_segment().listed.latest_commit_file.as_ref().map(|it| identity(&it.location));
-        let is = storage.head(&url_of(format!("{previous:020}.json"))?).ok().map(|it| identity(&it));
+        let is = storage.head(&url_of(format!("{previous:020}.json"))).ok().map(|it| identity(&it));
         if is.is_some() && is == was {
-            return None;
+            return Ok(None);
+        }
+        let listed = storage.list_from(&url_of(format!("{previous:020}")));
+        let files =
+            listed.and_then(Iterator::collect::<Result<Vec<_>, _>>).map_err(|error| self.failure(error))?;
+        let version_of =
+            |file: &FileMeta| file.location.path_segments()?.next_back()?.split_once('.')?.0.parse().ok();
+        let versions = Vec::<u64>::from_iter(files.iter().filter_map(version_of));
+        // With nothing just before it, no engine can read the commit, and so none has built on it.
+        let follows_gap = versions == [own];
+        let other = match versions.contains(&previous) {
+            true => Some(self.snapshot_at(previous)?),
+            false if follows_gap || versions.is_empty() => None,
+            false => self.latest_snapshot()?,
+        };
+        if !follows_gap && other.is_none_or(|it| uuid_of(&it) == uuid_of(read)) {
+            return Ok(None);
         }
         // The table may also have been moved just after the commit, and its successor may have one of its own there.
-        let if_not_own = || {
-            let why = format!(
+        if !(follows_gap || versions.contains(&previous))
+            || !matches!(self.has_recorded(own, record), Ok(true))
+        {
+            return Ok(Some(Failure::data(format!(
                 "the Delta table {} was moved or removed, and may have taken this commit with it",
                 self.name
-            );
-            (!matches!(self.has_recorded(own, record), Ok(true))).then(|| Failure::data(why))
-        };
-        let advice = if is.is_some() {
-            if uuid_of(&self.snapshot_at(previous).ok()?) == uuid_of(read) {
-                return None;
-            } else if let Some(unknown) = if_not_own() {
-                return Some(unknown);
-            }
+            ))));
+        }
+        let advice = if !follows_gap {
             // Another writer may already have built on it, so it stays.
             format!("It is version {own} of the new table: RESTORE that to version {previous}")
+        } else if storage.delete(&url_of(format!("{own:020}.json"))).is_ok() {
+            "It has been taken back".into()
         } else {
-            // With nothing just before it, no engine can read the commit, and so none has built on it.
-            let listed = storage.list_from(&url_of(format!("{previous:020}"))?).ok()?;
-            let mut files = listed.collect::<Result<Vec<_>, _>>().ok()?;
-            let name_of = |file: &FileMeta| file.location.path_segments()?.next_back().map(String::from);
-            files.retain(|it| {
-                name_of(it).is_some_and(|name| name.starts_with(|it: char| it.is_ascii_digit()))
-            });
-            let [only] = &files[..] else { return None };
-            if name_of(only)? != format!("{own:020}.json") {
-                return None;
-            } else if let Some(unknown) = if_not_own() {
-                return Some(unknown);
-            }
-            match storage.delete(&own_url) {
-                Ok(()) => "It has been taken back".into(),
-                Err(_) => format!("Delete {LOG_FOLDER}/{own:020}.json there"),
-            }
+            format!("Delete {LOG_FOLDER}/{own:020}.json there")
         };
-        Some(Failure::data(format!(
+        Ok(Some(Failure::data(format!(
             "the Delta table {} was removed just before this commit. {advice}",
             self.name
-        )))
+        ))))
     }
 }

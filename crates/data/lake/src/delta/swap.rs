@@ -83,6 +83,21 @@ impl SwapTarget for DeltaWriter {
         Ok(read <= latest.version())
     }
 
+    fn was_replaced_since(&self, opened: &Self) -> Result<bool, Failure> {
+        let Some((latest, opened)) = self.snapshot.as_ref().zip(opened.snapshot.as_ref()) else {
+            return Ok(false);
+        };
+        if latest.table_configuration().metadata() == opened.table_configuration().metadata() {
+            return Ok(false);
+        }
+        for version in opened.version() + 1..=latest.version() {
+            if self.may_replace_table(version)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn send_swap(&self, swap: &FileSwap, _: &Self) -> Result<Reply, Failure> {
         let mut added = NewFiles {
             layout: &swap.layout,

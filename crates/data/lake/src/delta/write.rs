@@ -47,6 +47,7 @@ const COMMIT_SETTINGS: [&str; 6] = [
 ];
 /// Spark honors the older name too.
 const CHANGE_FEED_SETTINGS: [&str; 2] = ["delta.enableChangeDataFeed", "delta.enableChangeDataCapture"];
+const CHANGE_FEED_COLUMNS: [&str; 3] = ["_change_type", "_commit_version", "_commit_timestamp"];
 /// The settings that forbid replacing partitions.
 const REMOVAL_SETTINGS: [&str; 2] = ["delta.appendOnly", "delta.enableChangeDataFeed"];
 
@@ -186,15 +187,11 @@ impl DeltaWriter {
             self.table.check_settings(snapshot, &REMOVAL_SETTINGS)?;
         }
         let properties = snapshot.table_properties();
-        let has_change_feed = snapshot.metadata_configuration().iter().any(|(key, value)| {
-            CHANGE_FEED_SETTINGS.iter().any(|it| it.eq_ignore_ascii_case(key))
-                && value.eq_ignore_ascii_case("true")
-        });
         if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
             return Err(self.refuse("uses column mapping, which Tidewater cannot write"));
         } else if self.removes_files && properties.append_only == Some(true) {
             return Err(self.refuse("is append-only, so none of its rows can be replaced or deleted"));
-        } else if self.removes_files && has_change_feed {
+        } else if self.removes_files && self.has_change_feed() {
             return Err(self.refuse("has a change data feed, to which Tidewater can only append"));
         }
         let failure = |error| self.table.failure(error);
@@ -204,6 +201,21 @@ impl DeltaWriter {
         }
         let update = self.begin_update(snapshot, UpdateKind::WRITE, &CountingCommitter::default());
         update.and_then(|update| update.write_state()).map(drop).map_err(failure)
+    }
+
+    fn has_change_feed(&self) -> bool {
+        self.snapshot.iter().flat_map(|it| it.metadata_configuration()).any(|(key, value)| {
+            CHANGE_FEED_SETTINGS.iter().any(|it| it.eq_ignore_ascii_case(key))
+                && value.eq_ignore_ascii_case("true")
+        })
+    }
+
+    /// Refuses a name for a column with which no engine would read the table.
+    pub(super) fn check_column_name(&self, name: &str) -> Result<(), Failure> {
+        match CHANGE_FEED_COLUMNS.iter().any(|it| it.eq_ignore_ascii_case(name)) && self.has_change_feed() {
+            true => Err(self.refuse(&format!("has a change data feed, which reserves the name \"{name}\""))),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn was_created_by_us(&self) -> Result<bool, Failure> {

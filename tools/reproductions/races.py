@@ -1,4 +1,4 @@
-"""Open bugs of statements that race."""
+"""Statements that race."""
 
 import contextlib
 import json
@@ -7,7 +7,8 @@ import signal
 
 from fixtures.changing import Database, database, parquet
 from fixtures.racing import started
-from harness import expect, main, ok, open_bug, tidewater, wait
+from harness import case, expect, main, ok, tidewater, wait
+
 # It takes about a second on the table of `with_numbers`.
 SLOW = "SELECT count(DISTINCT md5(CAST(i AS STRING))) AS n FROM numbers"
 
@@ -47,18 +48,11 @@ def paused_during_its_job(db, sql, *flags):
         yield finish
 
 
-@open_bug
+@case
 def an_insert_beside_a_replacement_of_a_delta_table_fits_one_order(folder):
     """An INSERT comes before a replacement, which removes its rows, or after it, and then fills the new columns by position.
 
     Bug: 2051
-    Class: PROMISE
-    Promise: 2.11, 14.2
-    Trigger: A rare race. CREATE OR REPLACE gives a Delta table the same columns in another order while an INSERT runs.
-    Symptom: The row is in the new table, with its values placed by the old table's order. Iceberg starts the INSERT again, and a
-        cluster table fails it.
-    Cause: `commit_swap` in crates/data/lake/src/change.rs compares only the layouts, which match columns by name.
-    Fix: Start a statement again after any replacement of its table.
     """
     with database(folder) as plain:
         db = attached(with_numbers(plain), lake=folder / "lake")
