@@ -183,5 +183,61 @@ def recover_does_not_prefer_an_earlier_runs_log_to_the_present_ones(folder):
     expect(got == ["confirmed"], f"recover exited with 0, and has the version {got}")
 
 
+@case
+def no_export_or_failed_request_runs_again_after_a_recovery(folder):
+    """A retry on the new cluster does not undo a correction, nor deliver a removed output again, nor publish under a closed id.
+
+    Bug: 3260
+    """
+    def export(cluster, kind, value):
+        flags = "--output", folder / kind, "--output-format", kind, "--partition-by", "day", "--replace-partitions"
+        return run(cluster, f"SELECT '{value}' AS v, 1 AS day", *flags, "--request-id", f"{kind}-{value}")
+
+    kinds, old = ("parquet", "delta"), subfolder(folder, "old")
+    delivery = "SELECT 1 AS n", "--output", folder / "delivered", "--request-id", "delivery"
+    failure = "SELECT 1 // (k - 1) AS n FROM t", "--output", folder / "failed", "--request-id", "failure"
+    with local_cluster(old, memory="128MiB") as cluster:
+        ok(run(cluster, "CREATE TABLE t AS SELECT 1 AS k"))
+        assert run(cluster, *failure).returncode == 1
+        ok(run(cluster, *delivery))
+        shutil.rmtree(folder / "delivered")
+        for kind in kinds:
+            ok(export(cluster, kind, "bad"))
+            shutil.rmtree(folder / kind)
+            ok(export(cluster, kind, "fixed"))
+    recover(old, folder / "rescued")
+    with local_cluster(subfolder(folder, "new"), memory="128MiB") as cluster:
+        ok(tidewater("table", "put", "t", folder / "rescued/tables/t", *cluster))
+        ok(run(cluster, "UPDATE t SET k = 2"))
+        for kind in kinds:
+            found = [export(cluster, kind, value).returncode for value in ("bad", "fixed")], rows(cluster, f"SELECT v FROM '{folder / kind}'")
+            expect(found == ([2, 0], ["fixed"]), f"the retries' exit codes and the rows of the {kind} output are {found}")
+            ok(export(cluster, kind, "next"))
+        for request in delivery, failure:
+            expect((done := run(cluster, *request)).returncode == 2 and not request[2].exists(), f"{request} gave {done.returncode}: {done.stderr}")
+
+
+@case
+def a_recovery_names_its_tables_and_orders_its_definitions_for_loading(folder):
+    """A table "a.b" stays in the default schema, and a remembered folder that is gone stops no definition that does not need it.
+
+    Bug: 3800, 3801
+    """
+    (path := folder / "gone.csv").write_text("n\n1\n")
+    with local_cluster(old := subfolder(folder, "old"), memory="128MiB") as cluster:
+        ok(run(cluster, f"""CREATE TABLE "a.b" AS SELECT 1 AS n; CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 2 AS n; CREATE TABLE b LOCATION '{path}';
+                            CREATE VIEW c AS SELECT * FROM b; CREATE VIEW d AS SELECT * FROM '{path}'; CREATE MACRO m(x) AS x + 1;
+                            CREATE VIEW z AS SELECT m(n) AS n FROM s.t"""))
+    path.unlink()
+    data = sorted((old / "cluster/workers").iterdir())
+    report = json.loads(ok(tidewater("recover", "--data", *data, "--output", folder / "rescued", "--not-rolled-back", "--json")).stdout)
+    with local_cluster(subfolder(folder, "new"), memory="128MiB") as cluster:
+        for table in report["tables"]:
+            ok(tidewater("table", "put", table.get("put_as", table["name"]), table["path"], *cluster))
+        assert "gone.csv" in tidewater("run", "-f", folder / "rescued/definitions.sql", *cluster).stderr
+        expect((found := rows(cluster, "SHOW SCHEMAS")) == ["public", "s"], f"the new cluster has the schemas {found}")
+        expect((found := rows(cluster, "SHOW TABLES")) == ["a.b", "s.t", "z"], f"the new cluster has {found}")
+
+
 if __name__ == "__main__":
     main()

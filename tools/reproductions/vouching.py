@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from fixtures.joining import part, read, save
-from harness import Cluster, case, expect, local_cluster, main, ok, options, released, sh, tidewater, wait
+from harness import Cluster, case, expect, local_cluster, main, ok, open_bug, options, released, sh, tidewater, wait
 from steps import counts_its_rows, flip_a_bit, last_line, machines, slow_log, small_table, start, wait_until_down
 
 
@@ -384,6 +384,38 @@ def recover_does_not_vouch_for_a_snapshot_of_a_volume(folder):
     expect(found == (4, {"t": "old"}), f"'new' was confirmed, and `recover` gave {found}")
     found = recover(folder / "all", *map(cluster.data, range(3)), vouches=False)
     expect(found == (0, {"t": "new"}), f"three logs outvote an old one, and `recover` gave {found}")
+
+
+@open_bug
+def recover_does_not_vouch_for_volumes_that_were_rolled_back_together(folder):
+    """`recover` does not exit with 0 and an old table, although both folders that had a save have been rolled back with all their inodes.
+
+    Bug: 1158
+    Cause: The folders are then those of a cluster that stopped before the save.
+    Fix: None is possible without a witness outside the cluster.
+    """
+    with machines(folder, 3) as cluster:
+        start(cluster)
+        cluster.ready()
+        save(cluster, "old")
+        time.sleep(1)
+        cluster.kill(0, 1, 2)
+        start(cluster, 0, 1)
+        save(cluster, "old")
+        logs, snapshots = [cluster.data(n) / "log" for n in (0, 1)], []
+        for n in 0, 1:
+            cluster.processes[n].send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, cluster.processes[n].pid, os.WSTOPPED)
+            snapshots.append((next(logs[n].glob("origin-*")), (logs[n] / "log").read_bytes()))
+            sh(f"cp -a {cluster.data(n)}/files {folder}/files{n}")
+            cluster.processes[n].send_signal(signal.SIGCONT)
+        save(cluster, "new")
+    for n, (marker, log) in enumerate(snapshots):
+        next(logs[n].glob("origin-*")).rename(marker)
+        (logs[n] / "log").write_bytes(log)
+        sh(f"rm -r {cluster.data(n)}/files && mv {folder}/files{n} {cluster.data(n)}/files")
+    found = recover(folder / "out", *map(cluster.data, range(3)), vouches=False)
+    expect(found != (0, {"t": "old"}), f"'new' was confirmed, and `recover` gave {found}")
 
 
 def rehearse(folder, rehearsal):

@@ -43,7 +43,7 @@ impl ReplayedCatalog {
         self.0.definitions.matching(None)
     }
 
-    /// A filter of every request id that has saved a table.
+    /// A filter of every request id that has written something, or is closed.
     pub fn write_filter(&self) -> Vec<WriteFilterPiece> {
         self.0.jobs.write_filter()
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, panic, thread};
 
-use tidewater_sql::{PLANNING_STACK_BYTES, TableName, summarize};
+use tidewater_sql::{PLANNING_STACK_BYTES, TableName, TableRef, summarize};
 use tidewater_types::{Definition, Namespace, TEMPORARY_PREFIX};
 
 /// A namespace, and a name in lower case.
@@ -14,10 +14,22 @@ pub(crate) fn script(definitions: Vec<(String, Definition)>) -> io::Result<Strin
     Ok(parser.join().unwrap_or_else(|payload| panic::resume_unwind(payload)))
 }
 
-/// Each definition comes after those that it uses, since CREATE VIEW checks its query.
+pub(crate) fn schemas_in(definitions: &[(String, Definition)]) -> BTreeSet<String> {
+    definitions.iter().filter(|it| it.1 == Definition::Schema).map(|(name, _)| name.clone()).collect()
+}
+
+/// `table put a.b` would create the schema `a`.
+pub(crate) fn put_as(name: &str, schemas: &BTreeSet<String>) -> String {
+    match TableName::schema_in(name) {
+        Some(schema) if !schemas.contains(&schema) => identifier(name),
+        _ => name.into(),
+    }
+}
+
+/// Each definition comes after those that it uses, since CREATE VIEW checks its query. Those that need files outside the cluster
+/// come last, so that a folder which is gone stops none of the others.
 fn statements(mut definitions: Vec<(String, Definition)>) -> String {
-    let is_schema = |(_, definition): &&(String, Definition)| *definition == Definition::Schema;
-    let schemas = BTreeSet::from_iter(definitions.iter().filter(is_schema).map(|(name, _)| name.clone()));
+    let schemas = schemas_in(&definitions);
     definitions.retain(|(name, _)| {
         let first = name.split('.').next().unwrap_or_default();
         !(first.starts_with(TEMPORARY_PREFIX) && schemas.contains(first))
@@ -28,30 +40,37 @@ fn statements(mut definitions: Vec<(String, Definition)>) -> String {
     let positions = BTreeMap::from_iter(definitions.iter().map(key_of).zip(0..));
     let mut visited = BTreeSet::new();
     let mut stack = Vec::from_iter((0..definitions.len()).rev().map(|position| (position, false)));
-    let mut script = String::new();
+    let mut needing_files = BTreeSet::new();
+    let mut parts = [String::new(), String::new()];
     while let Some((position, has_inputs)) = stack.pop() {
         let (name, definition) = &definitions[position];
+        let (keys, has_path) = inputs_of(definition);
+        let mut inputs = keys.iter().filter_map(|key| positions.get(key).copied());
         if has_inputs {
+            let needs_files = has_path || inputs.any(|it| needing_files.contains(&it));
+            needing_files.extend(needs_files.then_some(position));
             // A text may end in a comment, so the semicolon has its own line.
-            script += &(statement(name, definition, &schemas) + "\n;\n");
+            parts[usize::from(needs_files)] += &(statement(name, definition, &schemas) + "\n;\n");
         } else if visited.insert(position) {
             stack.push((position, true));
-            stack.extend(inputs_of(definition).iter().filter_map(|key| Some((*positions.get(key)?, false))));
+            stack.extend(inputs.map(|it| (it, false)));
         }
     }
-    script
+    parts.concat()
 }
 
-fn inputs_of(definition: &Definition) -> Vec<Key> {
+/// Also returns whether it names a path.
+fn inputs_of(definition: &Definition) -> (Vec<Key>, bool) {
     let summary = match definition {
         Definition::View(query) => summarize(query, &Default::default()).ok(),
         Definition::Macro { body, .. } => summarize(&format!("SELECT {body}"), &Default::default()).ok(),
         Definition::Location(_) | Definition::Schema => None,
     };
-    let Some(summary) = summary else { return Vec::new() };
+    let Some(summary) = summary else { return (Vec::new(), matches!(definition, Definition::Location(_))) };
+    let has_path = summary.tables.iter().any(|key| matches!(TableRef::from_key(key), TableRef::Path(_)));
     let tables = summary.tables.iter().map(|key| (Namespace::Relations, TableName::from_key(key).joined()));
     let macros = summary.calls.into_iter().map(|name| (Namespace::Macros, name));
-    tables.chain(macros).map(|(namespace, name)| (namespace, name.to_lowercase())).collect()
+    (tables.chain(macros).map(|(namespace, name)| (namespace, name.to_lowercase())).collect(), has_path)
 }
 
 fn statement(name: &str, definition: &Definition, schemas: &BTreeSet<String>) -> String {

@@ -112,6 +112,8 @@ fn assemble(
     };
     let has_every_confirmed_save = logs.have_every_confirmed_save();
     let changing = BTreeSet::from_iter(latest.tables().filter(is_newer).map(|(name, ..)| name));
+    let [committed_schemas, latest_schemas] =
+        [&committed, &latest].map(|it| definitions::schemas_in(&it.definitions()));
     let mut tables = Vec::new();
     for (name, version, manifest) in committed.tables() {
         let status = match (has_every_confirmed_save, changing.contains(name)) {
@@ -119,12 +121,28 @@ fn assemble(
             (false, true) => CommitStatus::Previous,
             (false, false) => CommitStatus::Unconfirmed,
         };
-        tables.push(assemble_table(output, status, name, version, &manifest, &mut warnings)?);
+        tables.push(assemble_table(
+            output,
+            status,
+            &committed_schemas,
+            name,
+            version,
+            &manifest,
+            &mut warnings,
+        )?);
     }
     let mut uncommitted = Vec::new();
     for (name, version, manifest) in latest.tables().filter(is_newer) {
         let status = CommitStatus::Unconfirmed;
-        uncommitted.push(assemble_table(output, status, name, version, &manifest, &mut warnings)?);
+        uncommitted.push(assemble_table(
+            output,
+            status,
+            &latest_schemas,
+            name,
+            version,
+            &manifest,
+            &mut warnings,
+        )?);
     }
     if logs.has_uncommitted_entries() {
         for (name, ..) in committed.tables().filter(|(name, ..)| !latest.has_table(name)) {
@@ -159,6 +177,7 @@ fn assemble(
 fn assemble_table(
     output: &mut OutputFolder,
     status: CommitStatus,
+    schemas: &BTreeSet<String>,
     name: &str,
     version: CatalogVersion,
     manifest: &TableManifest,
@@ -173,6 +192,7 @@ fn assemble_table(
     let missing_files: Vec<_> = missing.map(MissingFile::new).collect();
     let path = missing_files.is_empty().then(|| output.publish(status, name, manifest)).transpose()?;
     Ok(RecoveredTable {
+        put_as: definitions::put_as(name, schemas),
         name: name.into(),
         version: version.0,
         committed: status == CommitStatus::Committed,

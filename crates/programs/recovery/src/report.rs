@@ -45,6 +45,8 @@ pub enum LogState {
 #[derive(Debug, Serialize)]
 pub struct RecoveredTable {
     pub name: String,
+    /// The name to give to `table put`. It has quotes if a dot in it would be taken for that after a schema.
+    pub put_as: String,
     /// The index of the log entry that published the table.
     pub version: u64,
     /// Whether this is the table's last confirmed save. It is false if no log records that the entry was committed, or if

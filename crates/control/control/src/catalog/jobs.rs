@@ -302,11 +302,15 @@ impl Jobs {
         [&mut self.past_writes, &mut self.past_exports].into_iter().find(|filter| filter.is_crowded())
     }
 
-    /// Returns a filter of every request id that has written a table.
+    /// Returns a filter of every request id that has written a table or an output, or may have, or is closed.
     pub fn write_filter(&self) -> Vec<WriteFilterPiece> {
-        let recent = self.named.iter().chain(&self.older_writes).filter(|entry| self.is_write(entry));
-        self.past_writes
-            .pieces_with(&Vec::from_iter(recent.map(|entry| entry.id).chain(self.requests.writes())))
+        let is_export = |it: &RememberedOutcome| {
+            it.outcome.is_ok() && !self.without_export.contains(&it.id) && !self.is_undelivered(it.id)
+        };
+        let queued =
+            self.named.iter().chain(&self.older_writes).filter(|it| self.is_write(it) || is_export(it));
+        let recent = Vec::from_iter(queued.map(|entry| entry.id).chain(self.requests.spent()));
+        [self.past_writes.pieces_with(&recent), self.past_exports.pieces_with(&[])].concat()
     }
 
     /// The inherited layers may take `limit` together, and a new one no more than `free`.
@@ -364,8 +368,8 @@ impl Jobs {
 
     pub fn check_never_saved(&self, id: JobId) -> Result<(), Failure> {
         if self.past_writes.may_have(id) {
-            let message = "a job with this request id has almost certainly saved a table or changed one, too long ago for its outcome to be kept or \
-                 before a recovery, so nothing ran now. Use a new request id only if this request should run in addition to it";
+            let message = "a job with this request id has almost certainly saved a table or changed one, too long ago for its outcome to be kept, or \
+                 has written or failed before a recovery, so nothing ran now. Use a new request id only if this request should run in addition to it";
             return Err(Failure::invalid(message).because(Cause::SavedLongAgo));
         }
         Ok(())
@@ -390,7 +394,9 @@ impl Jobs {
 
     pub(super) fn accept(&mut self, job: NewJob, at: CatalogVersion) -> Result<(), Failure> {
         self.check_not_forgotten(job.id, job.as_of)?;
-        if job.fingerprint.is_some() && job.destination.table.is_some() {
+        // An export is otherwise left to its output's receipts, but after a recovery nothing knows what it first saw there.
+        let is_recovered = self.requests.is_in_use() && self.past_writes.may_have_inherited(job.id);
+        if job.fingerprint.is_some() && (job.destination.table.is_some() || is_recovered) {
             self.check_never_saved(job.id)?;
         }
         self.check_queue(job.id, job.plan.len(), job.room_for_plans)?;
@@ -499,7 +505,8 @@ impl Jobs {
         }
         self.check_not_forgotten(id, as_of)?;
         if self.uploads.len() >= MAX_OPEN_UPLOADS {
-            return Err(refusal(format!("{MAX_OPEN_UPLOADS} uploads are under way: try again later")));
+            return Err(refusal(format!("{MAX_OPEN_UPLOADS} uploads are under way: try again later"))
+                .because(tidewater_types::Cause::QueueFull));
         }
         self.uploads.insert(id, UploadRecord { accepted: at, replicas });
         Ok(())

@@ -512,6 +512,9 @@ impl Catalog {
                 let is_idle =
                     self.changes_no_row(id, job.destination.mode, &job.destination.removed_files, &files);
                 self.statements.table_written(table, id, is_idle);
+                if is_idle && self.has_records() {
+                    self.statements.job_changed_no_row(id);
+                }
             }
             let table = TableVersion::new(id, job.destination.replicas, schema, &files, &self.members);
             let OutputDestination { table: name, mode, removed_files, .. } = job.destination;

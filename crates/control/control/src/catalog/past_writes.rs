@@ -62,7 +62,11 @@ impl PastWrites {
     }
 
     pub fn may_have(&self, id: JobId) -> bool {
-        self.layers().any(|bits| positions(id, bits.len()).all(|(byte, mask)| bits[byte] & mask != 0))
+        self.layers().any(|bits| has(bits, id))
+    }
+
+    pub fn may_have_inherited(&self, id: JobId) -> bool {
+        self.inherited.values().any(|bits| has(bits, id))
     }
 
     /// Whether further ids should go to a new layer.
@@ -123,6 +127,10 @@ impl PastWrites {
             .chain([&self.bits])
             .filter(|bits| !bits.is_empty())
     }
+}
+
+fn has(bits: &[u8], id: JobId) -> bool {
+    positions(id, bits.len()).all(|(byte, mask)| bits[byte] & mask != 0)
 }
 
 /// The id is a hash of the request id already, so double hashing needs only its two halves.

@@ -210,6 +210,13 @@ impl Statements {
             .for_each(|record| record.was_done_before = true);
     }
 
+    pub(super) fn job_changed_no_row(&mut self, job: JobId) {
+        self.records
+            .iter_mut()
+            .filter(|record| record.id == job)
+            .for_each(|record| record.affected_rows = Some(0));
+    }
+
     /// `writer` is the job or the upload. One that changes no row ends only the alert of its own request, and so does any
     /// other if that alert is unsettled.
     pub(super) fn table_written(&mut self, table: &str, writer: JobId, is_idle: bool) {

@@ -61,7 +61,7 @@ pub fn execute(args: RecoverArgs) -> Result<()> {
 fn print_tables(report: &RecoveryReport) -> std::io::Result<()> {
     let row = |table: &RecoveredTable| {
         vec![
-            table.name.clone(),
+            table.put_as.clone(),
             table.version.to_string(),
             if table.committed { "committed" } else { "unconfirmed" }.into(),
             HumanCount(table.rows).to_string(),

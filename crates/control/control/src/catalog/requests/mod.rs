@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use tidewater_types::{ByteCount, JobId};
 
-use self::record::{FirstSeen, Record};
+use self::record::{FirstSeen, Record, Role};
 use super::Jobs;
 use super::jobs::RememberedOutcome;
 use crate::protocol::{CatalogVersion, RequestPhase};
@@ -59,8 +59,11 @@ impl Requests {
         self.older_writes.retain(|&it| it != id);
     }
 
-    pub(super) fn writes(&self) -> impl Iterator<Item = JobId> {
-        self.records.iter().filter(|(_, record)| record.is_write()).map(|(&id, _)| id)
+    /// The ids under which nothing new may run.
+    pub(super) fn spent(&self) -> impl Iterator<Item = JobId> {
+        let is_spent =
+            |it: &Record| it.is_write() || it.phase != RequestPhase::Open || it.has_any(Role::Copying);
+        self.records.iter().filter(move |(_, record)| is_spent(record)).map(|(&id, _)| id)
     }
 }
 
