@@ -49,7 +49,7 @@ class QueryOptions(_CommonOptions, total=False):
     save: str
     replicas: int
     request_id: str
-    deadline: str
+    deadline: str | datetime.timedelta
     priority: Literal["low", "normal", "high"]
 
 
@@ -176,5 +176,8 @@ def _to_flags(flag: str, value: object) -> list[str]:
         return [flag] if value else []
     if isinstance(value, (bytes, bytearray)):
         raise InvalidQueryError(f"{flag} takes a string, not {value!r}")
+    if isinstance(value, datetime.timedelta):
+        # Its own text would be taken for a time of day.
+        value = f"{max(0, value // datetime.timedelta(milliseconds=1))}ms"
     values = value if isinstance(value, Sequence) and not isinstance(value, str) else [value]
     return [f"{flag}={os.fspath(each) if isinstance(each, os.PathLike) else _unwrapped(each)}" for each in values]

@@ -698,7 +698,7 @@ def a_killed_dbt_run_leaves_a_model_under_its_name(folder):
     Promise: 19.1
     Takes: a kill in the few milliseconds between two renames. No rows are lost, and the next run restores the name.
     Cause: `swap_relation` (dbt-adapter/dbt/adapters/tidewater/adapter.py) needs two statements, since none replaces a table by a view.
-    Fix: a rename that replaces its target, in one entry of the log.
+    Fix: a statement that moves two names in one entry of the log, which would be a new feature.
     """
     package_variables(folder)
     (wrapper := folder / "bin/tidewater").unlink()

@@ -12,7 +12,7 @@ from fixtures.changing import database, said
 from fixtures.reading import REFUSED, lines, parquet, records, text, value
 from fixtures.retrying import BY_DAY, OSLO, PLAIN_BY_DAY, last_line, rows, run
 from fixtures.services import SLOW, SLOW_ROWS, answer, beside_slow_job, slow_input
-from harness import case, expect, local_cluster, main, ok, sh, tidewater
+from harness import case, expect, local_cluster, main, ok, racy_bug, sh, tidewater
 
 
 @case
@@ -708,6 +708,25 @@ def a_chmod_of_a_large_input_does_not_spend_a_request_id(folder):
             assert len(list((folder / "out/_delta_log").glob("*.json"))) == 1, words
         other = tidewater("run", "SELECT 1 AS n", "--request-id", "night", *cluster)
         assert other.returncode == 2 and "different SQL" in other.stderr, other
+
+
+@racy_bug
+def a_chmod_of_a_large_input_does_not_fail_a_detached_job(folder):
+    """A detached job succeeds beside `chmod`, although it has too many files for digests.
+
+    Bug: 797
+    Cause: Without a digest, `chmod` looks like `cp -p`, and only a client can plan the job again.
+    Fix: None is safe. See journal/bugs/touched-input-spent-a-request-id.md.
+    """
+    (folder / "t").mkdir()
+    path = slow_input(folder / "t/slow.csv", 1)
+    header = path.read_text().partition("\n")[0]
+    for number in range(10_000):
+        (folder / f"t/a{number}.csv").write_text(header + "\n")
+    with local_cluster(folder, workers=1) as cluster:
+        job = ok(tidewater("run", services.SLOW, "--table", f"t={folder / 't'}", "--split-size", "1MiB", "--save", "s", "--detach", *cluster))
+        path.chmod(0o664)
+        expect((done := tidewater("job", "wait", job.stdout.strip(), *cluster)).returncode == 0, services.said(done))
 
 
 @case

@@ -1,11 +1,13 @@
 """Alerts, the example scripts and the changelog."""
 
+import contextlib
 import json
 import os
 import re
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -16,7 +18,7 @@ from fixtures import connecting, operating
 from fixtures.operating import REPLACE, add_scans, gateway, nightly, script_environment, unwritten
 from fixtures.retrying import rows, run
 from fixtures.services import parquet
-from harness import case, expect, local_cluster, main, ok, options, released, tidewater
+from harness import case, expect, local_cluster, main, ok, options, released, tidewater, wait
 
 
 @case
@@ -403,6 +405,55 @@ def the_nightly_script_exports_a_day_whose_saved_table_has_changed(folder):
         assert codes_after("2027-01-01", "SELECT * FROM {}") == ([0, 0, 0], True)
         codes, is_exported = codes_after("2027-01-02", "DELETE FROM {} WHERE depot = 'Oslo'")
         expect(codes == [0, 0, 0] and is_exported, f"expected the first of three runs to export the day, and they exited with {codes}")
+
+
+@case
+def a_write_of_no_rows_is_not_the_tables_last_save(folder):
+    """`table_saved_timestamp_seconds` stays, so that a night with an empty feed raises the alert.
+
+    Bug: 3261
+    """
+    idle = ["DELETE FROM t WHERE k < 0", "INSERT INTO t SELECT * FROM t WHERE k < 0", "INSERT INTO t SELECT 1, 1 WHERE false",
+            "INSERT OVERWRITE t PARTITION (p) SELECT * FROM t WHERE k < 0", "TRUNCATE t PARTITION (p = 9)"]
+    with local_cluster(folder) as cluster, gateway(folder, cluster) as fetch:
+        def stamp_after(sql, number):
+            ok(run(folder, f"{sql}; CREATE TABLE after{number} AS SELECT 1 AS n", *cluster))
+            wait(lambda: f'saved_timestamp_seconds{{table="after{number}"}}' in fetch("/metrics"), "the gateway's poll")
+            return re.search(r'saved_timestamp_seconds\{table="t"\} (\S+)', fetch("/metrics"))[1]
+
+        first = stamp_after("CREATE TABLE t (k INT, p INT); INSERT INTO t VALUES (1, 1)", "")
+        for number, sql in enumerate(idle):
+            expect(stamp_after(sql, number) == first, f"{sql} counts as a save")
+        assert stamp_after("INSERT INTO t VALUES (2, 2)", "_all") != first
+
+
+@case
+def the_gateway_stops_without_waiting_for_a_connection_that_has_not_begun_tls(folder):
+    """It closes that connection as soon as it stops, and not at the end of its grace period for requests.
+
+    Bug: 3802
+    """
+    ok(tidewater("credentials", "new", folder / "keys"))
+    (token := folder / "token").touch(0o600)
+    token.write_text(connecting.TOKEN)
+    words = [options.binary, "serve", "--cluster", f"127.0.0.1:{operating.free_port()}", "--credentials", folder / "keys", "--token-file", token,
+             "--flight", "127.0.0.1:0", "--http", "127.0.0.1:0"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as server, contextlib.ExitStack() as stack:
+        stack.callback(server.kill)
+        address = "127.0.0.1", int([server.stdout.readline() for _ in range(2)][1].rpartition(":")[2])
+        idle, plain = (stack.enter_context(socket.create_connection(address)) for _ in range(2))
+        slow = stack.enter_context(ssl.create_default_context(cafile=folder / "keys/ca.pem").wrap_socket(plain, server_hostname=address[0]))
+        # A request whose body has not come keeps the gateway running for the whole grace period.
+        slow.sendall(b"POST / HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\n"
+                     b"Content-Type: application/x-www-form-urlencoded\r\nContent-Length: 7\r\n\r\n")
+        assert b" 100 " in (reply := slow.recv(999)), reply
+        server.terminate()
+        assert not idle.recv(1)
+        reply = b""
+        with contextlib.suppress(OSError):
+            slow.sendall(b"token=a")
+            reply = slow.makefile("rb").read()
+        expect(b"not this gateway" in reply, "the unused connection stayed open until the end of the grace period")
 
 
 if __name__ == "__main__":

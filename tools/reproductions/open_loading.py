@@ -1,13 +1,8 @@
-"""Open bugs of nested JSON, scripts and Python."""
+"""Open bugs of nested JSON."""
 
 import json
-import re
-import subprocess
-import sys
-import time
 
-from fixtures.connecting import package_variables
-from harness import expect, local_cluster, main, ok, open_bug, options, tidewater
+from harness import expect, main, ok, open_bug, tidewater
 
 ONE_WORKER = "--workers", 1, "--cores", 1, "--memory", "256MiB"
 MERGE = "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
@@ -73,65 +68,6 @@ def json_objects_are_merged_whatever_the_order_of_their_keys(folder):
     advised, _ = landed(folder, "advised", kind, [partial, whole], shown, f"INSERT INTO t SELECT id, CAST(v AS {kind}) FROM s")
     expect(stored == wanted or done.returncode == 2 and "CAST the value" not in done.stderr,
            f"expected both rows, and got {said(done)}. The advised cast gave {said(advised)}")
-
-
-@open_bug
-def a_write_after_a_setting_takes_a_request_id(folder):
-    """A file with SET TIME ZONE or USE before its one write runs with `--request-id`, or the guide to scripts says that it cannot.
-
-    Bug: 2459
-    Class: REFUSAL
-    Promise: guide/scripts.md, "Give every scheduled write a request id" and "`run` also takes several statements"
-    Trigger: Plain use. The rollup's file begins with `SET TIME ZONE 'Europe/Oslo';`, as reference/sql.md advises, and nightly.sh runs it.
-    Symptom: It exits with 2: "--detach and --request-id are for one statement, not for several". No page of the manual states that limit.
-    Cause: `run_script` in crates/programs/cli/src/commands/run/mod.rs also counts the statements that only choose a setting.
-    Fix: Count only the statements that run, and state the remaining limit in guide/scripts.md.
-    """
-    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
-        def save(before, *flags):
-            return tidewater("run", f"{before}SELECT 1 AS n", "--save", "t", *flags, *cluster)
-
-        setting = "SET TIME ZONE 'Europe/Oslo'; "
-        ok(save(setting))
-        ok(save("", "--request-id", "plain"))
-        done = save(setting, "--request-id", "zoned")
-    is_stated = re.search(r"request.id[^.]*\b(one|single) statement|\b(one|single) statement[^.]*request.id",
-                          (options.project / "docs/guide/scripts.md").read_text(), re.I)
-    expect(done.returncode == 0 or is_stated, f"expected a saved table or a stated limit, and got {said(done)}")
-
-
-@open_bug
-def a_deadline_that_is_a_timedelta_is_not_a_time_of_day(folder):
-    """In Python, `deadline=timedelta(minutes=90)` means in 90 minutes, or is refused.
-
-    Bug: 2460
-    Class: PROMISE
-    Promise: 9.11
-    Trigger: A scheduler passes its own timedelta, and not the string "90m". The type hint asks for a string, but nothing checks it.
-    Symptom: The deadline becomes the next 01:30 on the clock, up to a day away. A late job then raises no alert and gets no larger share.
-    Cause: `_to_flags` in python/tidewater_engine/_api.py prints any value with `str`, which gives "1:30:00".
-    Fix: Convert a timedelta to seconds with a unit, and refuse the types that an option does not take.
-    """
-    program = """
-import datetime, logging, sys, tidewater_engine as tw
-logging.basicConfig(level="INFO", format="%(message)s", stream=sys.stdout)
-try:
-    tw.connect(sys.argv[1]).sql("SELECT sum(n) AS n FROM s", {"s": sys.argv[3]}, save="t", deadline=eval(sys.argv[2]))
-except (tw.InvalidQueryError, TypeError):
-    print("refused")
-"""
-    (source := folder / "s.csv").write_text("n\n1\n2\n")
-    # It is about noon in this zone.
-    zone = f"LOCAL{time.gmtime().tm_hour - 12:+d}"
-    with local_cluster(folder, workers=1, memory="256MiB") as cluster:
-        def spare(deadline):
-            done = subprocess.run([sys.executable, "-c", program, cluster[1], deadline, source],
-                                  env=package_variables(folder) | {"TZ": zone}, capture_output=True, text=True)
-            return re.search(r"refused|\d+ h", ok(done).stdout)[0]
-
-        assert spare("'90m'") == "1 h"
-        found = spare("datetime.timedelta(minutes=90)")
-        expect(found in ("1 h", "refused"), f"expected about 90 minutes to spare, and got over {found}")
 
 
 if __name__ == "__main__":

@@ -400,5 +400,23 @@ def overwrites_leave_only_one_receipt_beside_those_of_requests(folder):
         assert days_on_disk(table) == [("day=1", 2)]
 
 
+@case
+def an_overwrite_of_a_partition_says_that_its_table_was_overwritten_meanwhile(folder):
+    """Its staged rows go with the old folder. It publishes nothing, and names the cause.
+
+    Bug: 3803
+    """
+    with spark(folder) as db:
+        table = create(db, "t")
+        db.run("INSERT OVERWRITE t VALUES (1, 1)")
+        words = "run", "INSERT OVERWRITE t PARTITION (day = 1) VALUES (2)", "--report", folder / "report.json", *db.flags
+        with stopped_at(folder / "trace", None, "fsync", *words) as client:
+            assert list(table.glob(".tidewater-staged-*"))
+            db.run("INSERT OVERWRITE t VALUES (3, 1)")
+        assert (client.returncode, days_on_disk(table)) == (1, [("day=1", 3)])
+        report = (folder / "report.json").read_text()
+        expect(f"another writer has overwritten or removed {table}" in report, report)
+
+
 if __name__ == "__main__":
     main()

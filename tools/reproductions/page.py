@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shlex
 import sys
 import warnings
 from concurrent.futures import ThreadPoolExecutor
@@ -147,6 +148,28 @@ def the_page_searches_whole_statements_and_keeps_columns_current(folder):
         shows(page, ".sql", "needle")
         page.get(f"{page.home}job/0123456789abcdef")
         shows(page, ".job", "when its leader changes")
+
+
+@case
+def the_page_lists_views_and_remembered_tables_and_a_command_that_runs(folder):
+    """Each has its columns, and the command that dismisses an alert names the cluster.
+
+    Bug: 2524
+    """
+    (folder / "depots.csv").write_text("depot_number\n1\n")
+    with signed_in(folder) as (cluster, page):
+        rows(cluster, f"CREATE TABLE depots LOCATION '{folder}/depots.csv'; CREATE VIEW first AS SELECT depot_number AS lowest FROM depots")
+        for name, kind, column in ("depots", "remembered", "depot_number"), ("first", "view", "lowest"):
+            shows(page, f".tables button[value={name}]", kind)
+            page.click(f".tables button[value={name}]")
+            shows(page, ".tables", column)
+        assert tidewater("run", "SELECT 1 // (depot_number - 1) AS n FROM depots", "--save", "totals", "--request-id", "night", *cluster).returncode == 1
+        shows(page, ".banner", "totals failed")
+        [alert] = page.execute_script("return (await fetch('/api/overview')).json()")["unwritten"]
+        page.get(f"{page.home}job/{alert['job']}")
+        shows(page, ".unwritten", "tidewater job dismiss")
+        command = page.execute_script("return document.querySelector('.unwritten code').textContent")
+        expect((done := tidewater(*shlex.split(command)[1:])).returncode == 0, f"{command} gave {done.stderr}")
 
 
 if __name__ == "__main__":

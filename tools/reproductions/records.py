@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fixtures.changing import Catalog, Database, database, parquet, said
 from fixtures.operating import gateway, unwritten
 from fixtures.racing import started
-from fixtures.retrying import killed_at
+from fixtures.retrying import BY_DAY, killed_at
 from harness import case, expect, main, ok, tidewater, wait
 
 
@@ -202,12 +202,15 @@ def a_creation_that_found_its_table_keeps_its_outcome_beside_job_cancel(folder):
 def a_refusal_whose_cause_can_go_away_leaves_its_id_open_and_says_so(folder):
     """Only bad SQL and a reused id exit with 2, since no other attempt could publish after those.
 
-    Bug: 1919
+    Bug: 1919, 3200
     """
     with database(folder) as plain:
         db = attached(plain, lake=folder / "lake")
         db.run("CREATE TABLE taken AS SELECT 1 AS n; CREATE TABLE lake.night.taken AS SELECT 1 AS n; CREATE VIEW seen AS SELECT 1 AS n")
         parquet(folder / "full/other.parquet", n=[1])
+        db.run("CREATE TABLE lake.night.kept (n INT) TBLPROPERTIES ('delta.appendOnly' = 'true'); CREATE VIEW shown AS SELECT 1 AS n")
+        parquet(folder / "days/day=2/a.parquet", other=[1])
+        (folder / "empty.csv").touch()
         cases = [
             (["SELECT * FROM 'late.parquet'", "--save", "a"], lambda: parquet(folder / "late.parquet", n=[1])),
             (["SELECT * FROM 'later/*.parquet'", "--output", "b"], lambda: parquet(folder / "later/1.parquet", n=[1])),
@@ -218,6 +221,11 @@ def a_refusal_whose_cause_can_go_away_leaves_its_id_open_and_says_so(folder):
             (["CREATE TABLE lake.night.taken AS SELECT 2 AS n"], "DROP TABLE lake.night.taken"),
             (["CREATE TABLE seen AS SELECT 2 AS n"], "DROP VIEW seen"),
             (["CREATE TABLE s.t AS SELECT 2 AS n"], "CREATE SCHEMA s"),
+            (["SELECT 1 AS n, 2 AS more", "--output", "lake/night/kept"], "ALTER TABLE lake.night.kept ADD COLUMN more INT"),
+            (["DELETE FROM lake.night.kept"], "ALTER TABLE lake.night.kept SET TBLPROPERTIES ('delta.appendOnly' = 'false')"),
+            (["SELECT 1 AS day, 2 AS v", "--output", "days", *BY_DAY], lambda: parquet(folder / "days/day=2/a.parquet", v=[1])),
+            (["SELECT n FROM 'empty.csv'", "--save", "filled"], lambda: (folder / "empty.csv").write_text("n\n1\n")),
+            (["INSERT INTO shown SELECT 1"], "DROP VIEW shown; CREATE TABLE shown (n INT)"),
         ]
         for number, (words, remedy) in enumerate(cases):
             assert db.attempt(*words).returncode == 2

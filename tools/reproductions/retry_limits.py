@@ -48,5 +48,21 @@ def a_retry_does_not_refill_a_partition_that_another_program_added_and_deleted(f
         expect(rows(folder, f"SELECT day, v FROM '{out}'") == ["1,old"], said(done))
 
 
+@open_bug
+def a_request_that_was_refused_for_an_unknown_column_never_publishes(folder):
+    """Exit code 2 is only for what every attempt would meet.
+
+    Bug: 3200
+    Cause: A misspelt name cannot be told from one that a table gains later.
+    Fix: Exit with 4 for bad SQL, or let it spend its id. See journal/bugs/1919-exit-code-2-leaves-the-id-open.md.
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(folder, "CREATE TABLE t (a INT)", *cluster))
+        request = "INSERT INTO t (a, b) SELECT 1, 2", "--request-id", "night", *cluster
+        first = run(folder, *request).returncode
+        ok(run(folder, "ALTER TABLE t ADD COLUMN b INT", *cluster))
+        expect((codes := (first, run(folder, *request).returncode)) != (2, 0), f"the two attempts exited with {codes}")
+
+
 if __name__ == "__main__":
     main()

@@ -84,29 +84,6 @@ def the_leader_stays_within_its_cap_while_workers_join_beside_many_jobs(folder):
 
 
 @open_bug
-def the_planning_timeout_bounds_a_script_of_the_spark_dialect(folder):
-    """`run --dialect spark` ends near its `--planning-timeout`, however long the script takes to translate.
-
-    Bug: 2344
-    Class: HANG
-    Promise: 4.10
-    Trigger: rare. One expression with thousands of subscripts in a row, which is 60 KiB of text.
-    Symptom: expected exit 2 or 3 after about 1 s, as in the other dialect and in the gateway. The command still ran after 30 s.
-    Cause: crates/programs/cli/src/commands/run/spark_steps.rs calls `translate_script` in the client's own process, before any
-        limit on time or memory applies. `expression` in crates/query/sql/src/spark/rewrite.rs copies the whole chain for each subscript.
-    Fix: translate in the planner's process, as the gateway does, and move the root of a chain in place of copying it.
-    """
-    with local_cluster(folder) as cluster:
-
-        def run(dialect):
-            return run_file(folder, "SELECT a" + "[1]" * 20_000, "--dialect", dialect, "--planning-timeout", "1s", *cluster, timeout=30)
-
-        assert run("tidewater").returncode in (2, 3)
-        done = run("spark")
-        expect(done.returncode in (2, 3), f"expected a refusal after about 1 s, but after 30 s it had {said(done)}")
-
-
-@open_bug
 def a_printed_query_needs_no_passes_beside_a_spill_store(folder):
     """With a healthy spill store, a query whose shuffle exceeds the disks runs without passes, whether it is saved or printed.
 

@@ -1,6 +1,8 @@
 """The Spark dialect gives Spark's answer or an error. What the cases say of Spark was seen in Spark 4.1."""
 
-from fixtures.dialects import answer, control, rows, spark
+import contextlib
+
+from fixtures.dialects import answer, control, gateway_of, rows, spark
 from fixtures.services import fetch, gateway, parquet
 from harness import case, expect, local_cluster, main, ok, tidewater
 
@@ -372,6 +374,29 @@ def a_lasting_views_null_stays_without_a_type(folder):
             found = answer(cluster, f"CREATE OR REPLACE VIEW {view}; {query}")
             wanted = [["007", [None] * view.count("(NULL)") + ["007"]], ["0150", ["0150"]]]
             expect(found == wanted, f"{view} gave {found}, and Spark gives {wanted}")
+
+
+@case
+def a_gateway_makes_the_folder_of_a_new_table(folder):
+    """It does so only for a user who may write, and only where paths are allowed.
+
+    Bug: 2638
+    """
+    from adbc_driver_flightsql import dbapi
+
+    (allowed := folder / "allowed").mkdir()
+    (allowed / "link").symlink_to(folder)
+    flags = "--dialect", "spark", "--allow-path", allowed, "--paths-in-sql"
+    with local_cluster(folder, workers=1) as cluster, gateway_of(folder, cluster, {"writer": "may_write = true", "reader": ""}, *flags) as (_, connect):
+        def creates(user, path):
+            with connect(user) as connection, connection.cursor() as cursor, contextlib.suppress(dbapi.Error):
+                cursor.execute(f"CREATE TABLE t (n INT) USING parquet LOCATION '{path}'")
+                cursor.fetchall()
+            return path.exists()
+
+        for user, path in ("reader", allowed / "t"), ("writer", folder / "t"), ("writer", allowed / "link/new/t"), ("writer", allowed / "new/../../t"):
+            expect(not creates(user, path) and not (folder / "new").exists(), f"the {user} has made {path}")
+        expect(creates("writer", allowed / "night/t") and answer(cluster, "SELECT count(*) FROM t") == [[0]], "the table was not made")
 
 
 if __name__ == "__main__":

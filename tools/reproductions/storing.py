@@ -414,7 +414,7 @@ def no_result_has_a_string_in_a_type_that_a_file_was_guessed_to_have(folder):
 def no_string_takes_the_type_that_a_folders_name_was_guessed_to_have(folder):
     """Nor that of a file of which no row is read.
 
-    Bug: 3101
+    Bug: 3101, 3231
     """
     for kind in "csv", "parquet":
         (folder / kind / "v=5678").mkdir(parents=True)
@@ -424,7 +424,10 @@ def no_string_takes_the_type_that_a_folders_name_was_guessed_to_have(folder):
     with local_cluster(folder, workers=1) as cluster:
         ok(run(cluster, "CREATE TABLE t AS SELECT '01234' AS v"))
         for path in folder / "csv", folder / "parquet", folder / "s.csv":
-            for sql in ["SELECT v FROM t UNION SELECT v FROM s", "SELECT v FROM t UNION ALL (SELECT v FROM s LIMIT 0)",
+            listed = [f"SELECT v FROM t {operator} SELECT v FROM partitions(s)" for operator in ("UNION", "EXCEPT") if path.is_dir()]
+            for sql in ["SELECT v FROM t UNION SELECT v FROM s", "SELECT v FROM t UNION ALL (SELECT v FROM s LIMIT 0)", *listed,
+                        "SELECT v FROM (SELECT v FROM t UNION (SELECT v FROM s LIMIT 0)) WHERE (SELECT max(id) FROM s) > 0",
+                        "SELECT v FROM t UNION SELECT v FROM s WHERE v = '1'",
                         "INSERT OVERWRITE t SELECT v FROM t EXCEPT SELECT v FROM s; SELECT v FROM t"]:
                 done = run(cluster, sql, "--table", f"s={path}")
                 expect(done.returncode == 2 and "types=v:" in done.stderr, f"over {path.name}, {sql} gave {done.stdout}{done.stderr}")

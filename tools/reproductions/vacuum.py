@@ -239,7 +239,7 @@ def another_engine_can_read_its_restored_table_after_a_killed_vacuum(folder):
 
     Bug: 1929
     Cause: Only a missing file makes another engine's RESTORE fail, and only Tidewater knows where it has been set aside.
-    Fix: Delete the expired commits instead, against the log's own retention.
+    Fix: None is possible within the log's retention. See journal/bugs/1902-restore-beside-vacuum.md.
     """
     from deltalake import DeltaTable
 

@@ -1,6 +1,7 @@
 //! The tables and settings that a statement is planned with.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::future::BoxFuture;
@@ -57,6 +58,8 @@ pub struct QueryEnvironment {
     pub only_describes: bool,
     /// Whether no cluster outlasts the statement, so that none can remember its request id.
     pub has_no_standing_cluster: bool,
+    /// The limit of each [look at the storage](Self::look_at_storage).
+    pub planning_timeout: Duration,
 }
 
 /// Which paths SQL may use, besides those of [`QueryEnvironment::paths`].
@@ -85,6 +88,7 @@ impl QueryEnvironment {
             export: None,
             only_describes: false,
             has_no_standing_cluster: false,
+            planning_timeout: Duration::MAX,
         }
     }
 
@@ -139,9 +143,15 @@ impl QueryEnvironment {
         }
     }
 
-    /// The text that identifies a request. The zone changes its meaning as much as the SQL does.
+    /// The text that identifies a request. The zone and USE change its meaning as much as the SQL does.
     pub(crate) fn request_text(&self, sql: &str) -> String {
-        format!("{}{}", self.time_zone.as_deref().unwrap_or_default(), sql.trim())
+        let schema = (self.current != SchemaName::default()).then(|| format!("USE {};", self.current));
+        format!(
+            "{}{}{}",
+            schema.unwrap_or_default(),
+            self.time_zone.as_deref().unwrap_or_default(),
+            sql.trim()
+        )
     }
 
     /// Returns the columns of a table of any kind, or of a view.

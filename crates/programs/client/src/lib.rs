@@ -26,6 +26,7 @@ mod lease;
 mod links;
 mod long_lists;
 mod names;
+mod new_folder;
 mod open_upload;
 mod options;
 mod output;
@@ -37,6 +38,7 @@ mod request_claim;
 mod small_query;
 mod snapshot;
 mod statement;
+mod storage_waits;
 mod table_files;
 mod table_names;
 mod target;
@@ -63,6 +65,7 @@ pub use query::{JobIdentity, PreparedJob, unix_ms};
 pub use request_claim::Permission;
 pub use snapshot::TableSnapshot;
 pub use statement::{CheckedQuery, Frontend, LastStep, LocalResult, PlanningTarget, QueryStep};
+pub use storage_waits::within_planning_timeout;
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     ClusterStatus, IntendedExport, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,

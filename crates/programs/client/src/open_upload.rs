@@ -8,12 +8,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
 use tidewater_storage::ReplicaMeta;
-use tidewater_types::{ByteCount, FileId, JobId, SaveMode, StoredFile, TableManifest, TaskError, WorkerId};
+use tidewater_types::{
+    ByteCount, Cause, FileId, JobId, SaveMode, StoredFile, TableManifest, TaskError, WorkerId,
+};
 use tokio::time::sleep;
 
 use crate::lease::Lease;
 use crate::target::mode_to_send;
-use crate::{Client, Result, unexpected_reply};
+use crate::{Client, Error, Result, unexpected_reply};
 
 /// The most replicas that the cluster lets a file have.
 pub(crate) const MAX_REPLICAS: u8 = 4;
@@ -34,11 +36,20 @@ pub(crate) struct OpenUpload {
 }
 
 impl OpenUpload {
-    /// Asks the leader for room for `replicas` replicas of about `size` bytes.
+    /// Asks the leader for room for `replicas` replicas of about `size` bytes. It waits while too many uploads are open, each
+    /// of which ends with its client's lease at the latest.
     pub async fn begin(client: &Client, size: ByteCount, replicas: u8) -> Result<Self> {
-        let as_of = client.cluster().await?.as_of;
-        let request = UploadRequest::new(JobId(rand::random()), as_of, replicas, size);
-        client.leader.call(&ClientRequest::Upload(request.clone())).await?;
+        let id = JobId(rand::random());
+        let request = loop {
+            let as_of = client.cluster().await?.as_of;
+            let request = UploadRequest::new(id, as_of, replicas, size);
+            match client.leader.call(&ClientRequest::Upload(request.clone())).await {
+                Err(Error::Failed(refusal)) if refusal.cause == Cause::QueueFull => {
+                    sleep(RETRY_DELAY.mul_f64(0.5 + rand::random::<f64>())).await
+                }
+                reply => break reply.map(|_| request)?,
+            }
+        };
         Ok(Self {
             client: client.clone(),
             request,

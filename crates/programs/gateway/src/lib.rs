@@ -23,6 +23,8 @@ pub use users::{User, Users};
 
 pub struct Gateway {
     pub client: Client,
+    /// What `--cluster` was given, for the commands that the page shows.
+    pub cluster_argument: String,
     pub users: Users,
     /// The external tables, and where their files may be.
     pub environment: QueryEnvironment,

@@ -177,12 +177,17 @@ impl GatewayListener {
     }
 }
 
-async fn handshake(stream: TcpStream, tls: Option<TlsAcceptor>, state: ConnectionState) {
+async fn handshake(stream: TcpStream, tls: Option<TlsAcceptor>, mut state: ConnectionState) {
     if stream.set_nodelay(true).is_err() || timeout(PEER_TIMEOUT, stream.readable()).await.is_err() {
         return;
     }
     let Some(tls) = tls else { return serve_connection(stream, state).await };
-    match timeout(PEER_TIMEOUT, tls.accept(stream)).await.unwrap_or_else(|late| Err(late.into())) {
+    let accepted = tokio::select! {
+        accepted = timeout(PEER_TIMEOUT, tls.accept(stream)) => accepted,
+        // It has no request that the gateway could owe an answer.
+        _ = state.stopping.changed() => return,
+    };
+    match accepted.unwrap_or_else(|late| Err(late.into())) {
         Ok(stream) => serve_connection(stream, state).await,
         Err(error) => tracing::debug!(%error, "a handshake failed"),
     }

@@ -4,9 +4,11 @@
 
 use clap::{Args, ValueEnum};
 use tidewater_worker::QueuedStderr;
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{fmt, registry};
+
+const DELTA_LIBRARY: &str = "delta_kernel";
 
 #[derive(Clone, Debug, Args)]
 pub struct LoggingArgs {
@@ -31,7 +33,14 @@ impl LoggingArgs {
     pub fn start(&self) {
         // A log on a full disk must not end the process.
         let lines = fmt::layer().with_writer(|| QueuedStderr).log_internal_errors(false).with_ansi(false);
-        let filtered = registry().with(self.log_level.clone());
+        let mut levels = self.log_level.clone();
+        // The Delta library logs several lines for each table that is opened.
+        if levels.default_level() == Some(LevelFilter::INFO)
+            && levels.iter().all(|(module, _)| !module.starts_with(DELTA_LIBRARY))
+        {
+            levels = levels.with_target(DELTA_LIBRARY, LevelFilter::WARN);
+        }
+        let filtered = registry().with(levels);
         match self.log_format {
             LogFormat::Text => filtered.with(lines).init(),
             LogFormat::Json => filtered.with(lines.json().flatten_event(true).with_span_list(false)).init(),

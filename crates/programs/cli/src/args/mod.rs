@@ -437,7 +437,7 @@ pub struct PlanningArgs {
     /// How long planning may take before the query is refused. CSV input adds 1 s for each 10 MiB
     #[arg(long, value_name = "TIME", env = "TIDEWATER_PLANNING_TIMEOUT", default_value = "5m")]
     #[arg(value_parser = humantime::parse_duration)]
-    planning_timeout: Duration,
+    pub planning_timeout: Duration,
     /// The memory limit for planning one query [default: 512MiB in a gateway, and otherwise half of what is available, up to 8GiB]
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_PLANNING_MEMORY", value_parser = planning_memory)]
     planning_memory: Option<ByteCount>,
@@ -501,6 +501,11 @@ impl PlanningArgs {
     pub fn client_memory() -> ByteCount {
         let Some(available) = tidewater_sys::available_memory() else { return Self::CLIENT_MEMORY };
         ByteCount::mib((available / 2) >> 20).clamp(Self::MIN_CLIENT_MEMORY, Self::CLIENT_MEMORY)
+    }
+
+    /// Returns a planner for one statement of a client.
+    pub fn planner(&self) -> tidewater_client::Planner {
+        tidewater_client::Planner::new(self.limits(Self::client_memory()))
     }
 
     pub fn limits(&self, default_memory: ByteCount) -> PlannerLimits {

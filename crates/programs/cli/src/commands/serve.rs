@@ -60,11 +60,16 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     let describe = |report: &_| describe_within(report, usize::MAX);
     let gateway = Gateway {
         client: client.clone(),
+        cluster_argument: match ClusterLocation::of(&args.cluster)? {
+            ClusterLocation::Local(_) => std::path::absolute(&args.cluster)?.display().to_string(),
+            ClusterLocation::Addresses(addresses) => addresses.join(","),
+        },
         users,
         environment: QueryEnvironment {
             allowed,
             time_zone: args.planning.time_zone.clone(),
             path_access,
+            planning_timeout: args.planning.planning_timeout,
             catalogs: AttachedCatalog::parse_all(&args.catalogs)?,
             ..QueryEnvironment::unrestricted(args.tables)
         },

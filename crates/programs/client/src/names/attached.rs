@@ -6,7 +6,7 @@ use tidewater_sql::{CATALOG, SCHEMA, SchemaName, TableName};
 use tidewater_types::{Definition, Failure};
 
 use super::{Access, Listing, Relation};
-use crate::{Client, QueryEnvironment, Result, run_blocking};
+use crate::{Client, QueryEnvironment, Result};
 
 /// A catalog's tables are `name.namespace.table`.
 #[derive(Clone)]
@@ -89,21 +89,24 @@ impl QueryEnvironment {
             }
             (None, _) => name.is_empty(),
         };
-        if exists { Ok(()) } else { Err(Failure::invalid(format!("there is no schema {chosen}")).into()) }
+        if exists {
+            Ok(())
+        } else {
+            Err(Failure::invalid(format!("there is no schema {chosen}")).for_now().into())
+        }
     }
 
     pub(crate) async fn namespaces(&self, name: &str) -> Result<Vec<String>> {
-        let (catalog, allowed) = (self.require_catalog(name)?.clone(), self.allowed.clone());
-        let mut namespaces = run_blocking(move || Ok(catalog.namespaces(&allowed)?)).await?;
+        let catalog = self.require_catalog(name)?.clone();
+        let mut namespaces = self.look_at_storage(move |allowed| Ok(catalog.namespaces(&allowed)?)).await?;
         namespaces.retain(|namespace| self.allows_schema(name, namespace, Access::Read));
         Ok(namespaces)
     }
 
     pub(crate) async fn tables_in(&self, name: &str, namespace: &str) -> Result<Vec<String>> {
         self.check_schema(name, namespace, Access::Read)?;
-        let (catalog, allowed, namespace) =
-            (self.require_catalog(name)?.clone(), self.allowed.clone(), namespace.to_owned());
-        run_blocking(move || Ok(catalog.tables(&allowed, &namespace)?)).await
+        let (catalog, namespace) = (self.require_catalog(name)?.clone(), namespace.to_owned());
+        self.look_at_storage(move |allowed| Ok(catalog.tables(&allowed, &namespace)?)).await
     }
 }
 

@@ -43,6 +43,16 @@ impl Client {
         Ok(tables)
     }
 
+    /// Lists the cluster's lasting views and remembered tables.
+    pub async fn defined_relations(&self) -> Result<Vec<(String, ObjectKind)>> {
+        let all = self.definitions().await?.into_iter().map(|(name, definition)| (name, definition.kind()));
+        Ok(all
+            .filter(|(name, kind)| {
+                kind.namespace() == Namespace::Relations && !name.starts_with(TEMPORARY_PREFIX)
+            })
+            .collect())
+    }
+
     pub(crate) async fn definitions(&self) -> Result<Vec<(String, Definition)>> {
         match self.leader.call(&ClientRequest::Definitions(None)).await? {
             ClientReply::Definitions(definitions) => Ok(definitions),

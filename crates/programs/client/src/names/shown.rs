@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_control::protocol::{CatalogEntry, ReadTarget};
+use tidewater_datasource::AllowedPaths;
 use tidewater_lake::{FileTally, LakeWriter, time_text};
 use tidewater_sql::{CATALOG, SCHEMA, SchemaName, Shown, TableRef, sql_type_name};
 use tidewater_types::{Definition, Failure, TableDescription};
@@ -130,9 +131,10 @@ impl Lister<'_> {
     async fn description(&self, key: &str) -> Result<TableDescription> {
         match (self.find(key).await?, self.client) {
             (Found::Path(path), _) => {
-                let allowed = self.environment.allowed.clone().for_table(&path)?;
-                run_blocking(move || Ok(tidewater_lake::describe_table(&path, &allowed)?.unwrap_or_default()))
-                    .await
+                let describe = move |allowed: AllowedPaths| {
+                    Ok(tidewater_lake::describe_table(&path, &allowed.for_table(&path)?)?.unwrap_or_default())
+                };
+                self.environment.look_at_storage(describe).await
             }
             (Found::Table(name), Some(client)) => {
                 let snapshot = TableSnapshot::open(client, ReadTarget::Table(name)).await?;
@@ -165,8 +167,8 @@ impl Lister<'_> {
 
     async fn history(&self, key: &str, limit: Option<u64>) -> Result<Rows> {
         let path = self.lake_path(key, "DESCRIBE HISTORY").await?;
-        let allowed = self.environment.allowed.clone().for_table(&path)?;
-        let entries = run_blocking(move || {
+        let entries = self.environment.look_at_storage(move |allowed| {
+            let allowed = allowed.for_table(&path)?;
             Ok(tidewater_lake::table_history(&path, &allowed, limit.unwrap_or(u64::MAX) as usize)?)
         });
         let row = |it: tidewater_lake::HistoryEntry| {
@@ -183,15 +185,14 @@ impl Lister<'_> {
 
     async fn dry_run(&self, key: &str, retain_s: Option<u64>) -> Result<Rows> {
         let path = self.lake_path(key, "VACUUM").await?;
-        let allowed = self.environment.allowed.clone().for_table(&path)?;
-        let no_lake =
-            Failure::invalid(format!("VACUUM is for Delta and Iceberg tables, and \"{key}\" is neither"));
-        let report = run_blocking(move || {
-            Ok(LakeWriter::open(&path, &allowed)?
-                .ok_or(no_lake)?
-                .plan_vacuum(retain_s, &allowed)?
-                .dry_run()?)
+        let opening = self.environment.look_at_storage(move |allowed| {
+            let allowed = allowed.for_table(&path)?;
+            Ok(LakeWriter::open(&path, &allowed)?.map(|table| (table, allowed)))
         });
+        let (table, allowed) = opening.await?.ok_or_else(|| {
+            Failure::invalid(format!("VACUUM is for Delta and Iceberg tables, and \"{key}\" is neither"))
+        })?;
+        let report = run_blocking(move || Ok(table.plan_vacuum(retain_s, &allowed)?.dry_run()?));
         let mut rows = Vec::new();
         for (verdict, FileTally { files, size, mut named }) in report.await?.tallies {
             named.sort();

@@ -64,6 +64,8 @@ pub(super) struct LocalFolder {
     /// The files that a folder to be overwritten had when it was checked, and whether the result is computed from them.
     overwritten: Option<FolderState>,
     is_read: bool,
+    /// The nearest folder above it that existed when it was checked, and that one's inode.
+    parent: (PathBuf, u64),
     /// If the rows are to become one file of text, its format and its time zone.
     pub text: Option<(TextFormat, String)>,
 }
@@ -122,6 +124,7 @@ impl LocalFolder {
         let overwritten = (replaces == Replaces::Everything).then(|| FolderState::of(&path));
         let overwritten = overwritten.transpose().map_err(unusable)?;
         Ok(Self {
+            parent: (parent.into(), parent.metadata().map_err(unusable)?.ino()),
             path,
             owner,
             replaces,
@@ -136,6 +139,12 @@ impl LocalFolder {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// The rows are staged beside the output, so they go with a folder above it that is overwritten. Returns that folder if it has been.
+    pub fn replaced_parent(&self) -> Option<&Path> {
+        let (folder, inode) = &self.parent;
+        if_found(folder.metadata()).is_ok_and(|now| now.is_none_or(|it| it.ino() != *inode)).then_some(folder)
     }
 
     /// Whether nothing shows that this has been a folder of plain files before.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_control::protocol::change_conflict;
-use tidewater_datasource::{AllowedPaths, LakeVersion, PathOpener};
+use tidewater_datasource::{LakeVersion, PathOpener};
 use tidewater_export::check_partition_columns;
 use tidewater_lake::{
     ChangeIntent, CommitOutcome, FileSwap, LakeLayout, LakeWriter, Rejection, WrittenStatistics,
@@ -20,7 +20,9 @@ use super::dispatch::{ExportDispatcher, ExportSummary};
 use super::tasks::{ExportSources, OutputLayout};
 use super::{JobStaging, write_data_folder};
 use crate::planner::ChangeEffect;
-use crate::{Error, Planner, PreparedJob, PublicationRecord, Result, TableSnapshot, run_blocking};
+use crate::{
+    Error, Planner, PreparedJob, PublicationRecord, QueryEnvironment, Result, TableSnapshot, run_blocking,
+};
 
 /// A table that was opened before the statement read it, and that allows its change.
 pub(crate) struct LakeTarget {
@@ -79,9 +81,12 @@ impl WrittenSwap {
     }
 }
 
-pub(crate) async fn open_lake_table(path: &str, allowed: &AllowedPaths) -> Result<Option<LakeWriter>> {
-    let (path, allowed) = (path.to_owned(), allowed.clone());
-    run_blocking(move || Ok(LakeWriter::open(&path, &allowed)?)).await
+pub(crate) async fn open_lake_table(
+    path: &str,
+    environment: &QueryEnvironment,
+) -> Result<Option<LakeWriter>> {
+    let path = path.to_owned();
+    environment.look_at_storage(move |allowed| Ok(LakeWriter::open(&path, &allowed)?)).await
 }
 
 /// The id under which a table records the commit of a statement. An export of that job would have the same.
@@ -90,17 +95,23 @@ pub(crate) fn commit_id(job: JobId) -> String {
 }
 
 impl LakeTarget {
-    pub async fn prepare(name: String, mut writer: LakeWriter, intent: ChangeIntent) -> Result<Self> {
-        run_blocking(move || {
-            let layout = writer.prepare(&intent)?;
-            if matches!(&writer, LakeWriter::Delta(table) if !table.exists()) {
-                check_free_for_table(Path::new(&writer.data_folder()?))?;
-            }
-            let partition_columns = check_partition_columns(&layout.schema, &layout.partition_by)?;
-            let folder = Path::new(&writer.data_folder()?).join(writer.data_folder_name(rand::random()));
-            Ok(Self { name, writer, intent, layout, partition_columns, folder, staging: None })
-        })
-        .await
+    pub async fn prepare(
+        name: String,
+        mut writer: LakeWriter,
+        intent: ChangeIntent,
+        environment: &QueryEnvironment,
+    ) -> Result<Self> {
+        environment
+            .look_at_storage(move |_| {
+                let layout = writer.prepare(&intent)?;
+                if matches!(&writer, LakeWriter::Delta(table) if !table.exists()) {
+                    check_free_for_table(Path::new(&writer.data_folder()?))?;
+                }
+                let partition_columns = check_partition_columns(&layout.schema, &layout.partition_by)?;
+                let folder = Path::new(&writer.data_folder()?).join(writer.data_folder_name(rand::random()));
+                Ok(Self { name, writer, intent, layout, partition_columns, folder, staging: None })
+            })
+            .await
     }
 
     /// The version that the table had when it was opened.

@@ -324,6 +324,21 @@ impl OutputLocation {
         Ok(())
     }
 
+    /// Adds the likely cause to a failure for a missing file, if the output's surroundings show it.
+    pub fn explain(&self, failure: Failure) -> Failure {
+        let is_for_missing_file =
+            failure.message.contains(&std::io::Error::from(rustix::io::Errno::NOENT).to_string());
+        match &self.storage {
+            Storage::Files(FileOutput::Folder(folder))
+                if is_for_missing_file && let Some(parent) = folder.replaced_parent() =>
+            {
+                let parent = parent.display();
+                failure.reworded(format!("another writer has overwritten or removed {parent}, and with it the rows that were staged there ({failure})"))
+            }
+            _ => failure,
+        }
+    }
+
     pub fn is_delta(&self) -> bool {
         matches!(self.storage, Storage::Delta(_))
     }
@@ -429,11 +444,19 @@ impl OutputLocation {
     }
 
     fn layout(&self, schema: &Schema) -> Result<OutputLayout, Failure> {
-        self.layout_as_typed(schema).or_else(|refusal| {
+        let layout = self.layout_as_typed(schema).or_else(|refusal| {
             // A folder's names give no type to a partition column.
             let partition_by = if self.is_delta() { &[][..] } else { &self.partition_by };
             self.layout_as_typed(&crate::empty_columns::with_null_types(schema, partition_by).ok_or(refusal)?)
-        })
+        });
+        // The columns of an output that exists can change, unlike those that the options name.
+        let exists = match &self.storage {
+            Storage::Delta(table) => table.writer.exists(),
+            Storage::Files(FileOutput::Folder(folder)) => !folder.is_new(),
+            Storage::Files(FileOutput::S3(_)) => false,
+        };
+        let may_pass = || exists && check_partition_columns(schema, &self.partition_by).is_ok();
+        layout.map_err(|refusal| if may_pass() { refusal.for_now() } else { refusal })
     }
 
     fn layout_as_typed(&self, schema: &Schema) -> Result<OutputLayout, Failure> {

@@ -32,7 +32,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tidewater_datasource::{AllowedPaths, FileOpener, decode_schema};
-use tidewater_sql::{SessionNames, StatementSummary};
+use tidewater_sql::{SessionNames, SparkSession, StatementSummary, Step};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -130,13 +130,18 @@ impl Planner {
     }
 
     /// Respells a statement of the Spark dialect, if there is a `session`.
-    pub async fn translate(
-        &self,
-        sql: String,
-        session: Option<&tidewater_sql::SparkSession>,
-    ) -> Result<String> {
-        let Some(session) = session.cloned() else { return Ok(sql) };
+    pub async fn translate(&self, sql: String, session: Option<&SparkSession>) -> Result<Step> {
+        let Some(session) = session.cloned() else { return Ok(Step { sql, ..Step::default() }) };
         self.run(PlannerStep::Translate { sql, session }).await
+    }
+
+    /// Calls [`SparkSession::translate_script`] in the child, and returns the session as the script leaves it.
+    pub async fn translate_script(
+        &self,
+        script: String,
+        session: SparkSession,
+    ) -> Result<(Vec<Step>, SparkSession)> {
+        self.run(PlannerStep::TranslateScript { script, session }).await
     }
 
     /// Returns how many values a statement with placeholders takes.

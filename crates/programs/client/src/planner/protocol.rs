@@ -47,6 +47,10 @@ pub enum PlannerStep {
         sql: String,
         names: tidewater_sql::SessionNames,
     },
+    TranslateScript {
+        script: String,
+        session: tidewater_sql::SparkSession,
+    },
     Translate {
         sql: String,
         session: tidewater_sql::SparkSession,

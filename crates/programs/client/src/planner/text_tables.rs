@@ -19,31 +19,48 @@ pub(super) fn plan_over(
         input.table.read_structs_whole(&tidewater_sql::starred_names(sql, &catalog.names)?);
         info.schema = input.table.schema.clone();
     }
+    // Each call of `partitions` is a table too, after the others.
+    let tables = inputs.len() + catalog.partitions.len();
     if inputs.iter().all(|input| input.table.format == InputFormat::Parquet) {
         let plan = StatementPlan::new(sql, catalog.clone())?;
         if inputs.iter().any(|input| input.table.has_guessed_partitions()) {
-            let mut uses = vec![ColumnUses::default(); inputs.len()];
+            let mut uses = vec![ColumnUses::default(); tables];
             plan.add_uses(&mut uses)?;
-            settle(&plan, inputs, &uses)?;
+            settle(&plan, catalog, inputs, &uses)?;
         }
         return Ok(plan);
     }
     let named = tidewater_sql::column_names(sql, &catalog.names)?;
-    let uses = vec![ColumnUses { named, ..ColumnUses::default() }; inputs.len()];
+    let uses = vec![ColumnUses { named, ..ColumnUses::default() }; tables];
     inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.settle_headers(uses));
     let trial =
         Trial::best(sql, catalog, inputs, &uses).map_err(|it| with_likely_cause(it, inputs, &uses))?;
-    settle(&trial.plan, inputs, &trial.uses)?;
+    settle(&trial.plan, catalog, inputs, &trial.uses)?;
     Ok(trial.plan)
 }
 
-/// A scan reports the doubts that are left. But a table that is not scanned, as under `LIMIT 0`, still gives its types to a union.
-fn settle(plan: &StatementPlan, inputs: &mut [BoundTable], uses: &[ColumnUses]) -> Result<(), Failure> {
+/// A scan reports the doubts that are left. But a column that is not scanned, as under `LIMIT 0` or in `partitions`, still gives its
+/// type to a union.
+fn settle(
+    plan: &StatementPlan,
+    catalog: &PlanningCatalog,
+    inputs: &mut [BoundTable],
+    uses: &[ColumnUses],
+) -> Result<(), Failure> {
     let reads = plan.plan().table_reads();
+    let (uses, uses_of_listings) = uses.split_at(inputs.len());
     for (position, (input, uses)) in inputs.iter_mut().zip(uses).enumerate() {
         input.table.settle_doubts(uses);
-        if reads.iter().all(|read| read.table != position) {
-            input.table.check_retyping(uses)?;
+        let mut unscanned = uses.clone();
+        for field in reads.iter().filter(|read| read.table == position).flat_map(|read| read.columns.fields())
+        {
+            unscanned.by_path.remove(&field.name().to_lowercase());
+        }
+        input.table.check_retyping(&unscanned)?;
+        for ((name, _), uses) in catalog.partitions.iter().zip(uses_of_listings) {
+            if *name == catalog.tables[position].name {
+                input.table.check_retyping(uses)?;
+            }
         }
     }
     Ok(())
@@ -120,5 +137,6 @@ fn with_likely_cause(mut failure: Failure, inputs: &[BoundTable], uses: &[Column
     if let Err(doubt) = inputs.iter().zip(uses).try_for_each(likely_cause) {
         failure.message = format!("{failure}\n{doubt}");
     }
-    failure
+    // A file may be empty only because it is still being written.
+    if inputs.iter().any(|it| it.table.schema.fields().is_empty()) { failure.for_now() } else { failure }
 }

@@ -4,7 +4,8 @@
 //! cluster's own, that job is the statement's last, and its end is the commit. A lake table gets its commit from the client,
 //! and records the request id itself, so all of that statement's jobs are intermediate ones.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use arrow::datatypes::Schema;
 use tidewater_control::protocol::JobSummary;
@@ -22,6 +23,8 @@ use crate::written_types::as_in_lake;
 use crate::{Client, Error, JobIdentity, Result, StatementTracker, TableSnapshot, run_blocking};
 
 const CONFLICT_PAUSE: Duration = Duration::from_millis(200);
+/// How long a rival may take from one job to its next, or to its commit, before others stop giving way to it.
+const IDLE_RIVAL_PATIENCE: Duration = Duration::from_secs(20);
 
 /// How far a statement has come with its lake table.
 #[derive(Default)]
@@ -84,7 +87,9 @@ impl CheckedQuery {
                     None => Ok(true),
                 }
             }
-            Err(Error::Failed(failure)) if failure.kind == FailureKind::Faults => {
+            Err(Error::Failed(failure))
+                if matches!(failure.kind, FailureKind::Faults | FailureKind::Refused) =>
+            {
                 Err(Error::CommitUnknown(format!("an earlier attempt may have made it, and {failure}")))
             }
             Err(error) => Err(error.for_now()),
@@ -113,7 +118,7 @@ impl CheckedQuery {
             self.lake = LakeProgress::Action(action);
             return self.bind_tables(client).await;
         }
-        let writer = open_lake_table(path, &self.environment.allowed).await.map_err(Error::for_now)?.ok_or_else(|| {
+        let writer = open_lake_table(path, &self.environment).await.map_err(Error::for_now)?.ok_or_else(|| {
             refusal("and SQL can change only a cluster's own tables, and those of Delta and Iceberg. To create a Delta table, add #format=delta")
         })?;
         let may_be_idle = self.accepts_existing_table() && writer.exists()
@@ -143,13 +148,13 @@ impl CheckedQuery {
             }
             _ => {
                 let intent = self.intent(&name, &writer)?;
-                let opened = writer.version();
-                match LakeTarget::prepare(name, writer, intent).await {
+                let (opened, exists) = (writer.version(), writer.exists());
+                match LakeTarget::prepare(name, writer, intent, &self.environment).await {
                     // The planner has opened the table later, and so may have seen a column that the writer lacks.
                     Err(Error::Failed(failure))
                         if failure.kind == FailureKind::Invalid
                             && self.conflicts < MAX_CONFLICTS
-                            && open_lake_table(path, &self.environment.allowed)
+                            && open_lake_table(path, &self.environment)
                                 .await?
                                 .is_some_and(|latest| latest.version() != opened) =>
                     {
@@ -158,6 +163,8 @@ impl CheckedQuery {
                         self.planner = self.planner.renewed();
                         return Ok(());
                     }
+                    // The table's columns and settings can be altered.
+                    Err(refusal) if exists => return Err(refusal.for_now()),
                     prepared => LakeProgress::Prepared(prepared?.into()),
                 }
             }
@@ -343,12 +350,23 @@ impl CheckedQuery {
     }
 
     /// Waits for the older changes of its lake table that have had to start again, which quicker ones would beat every time.
+    /// That is only for fairness, so it stops waiting for those that run no jobs, as when their own mount hangs.
     pub(super) async fn give_way_in_lake(&self, client: &Client, tracker: &StatementTracker) -> Result<()> {
         let comes_first =
             |job: &JobSummary| job.metadata.statement.as_ref().is_some_and(|it| tracker.gives_way_to(it));
+        let (mut seen, mut last_progress) = (BTreeSet::new(), Instant::now());
         while matches!(self.kind(), StatementKind::Change { .. })
-            && client.overview().await?.jobs.iter().any(comes_first)
+            && last_progress.elapsed() < IDLE_RIVAL_PATIENCE
         {
+            let rivals = Vec::from_iter(client.overview().await?.jobs.into_iter().filter(comes_first));
+            if rivals.is_empty() {
+                break;
+            }
+            for job in rivals {
+                if seen.insert(job.id) || !job.state.has_ended() {
+                    last_progress = Instant::now();
+                }
+            }
             tokio::time::sleep(CONFLICT_PAUSE).await;
         }
         Ok(())

@@ -134,9 +134,10 @@ impl CheckedQuery {
         let has_sent_nothing =
             matches!(last, LastStep::Done(_)) && client.record.state() == PublicationState::NothingSent;
         let has_found_table = has_sent_nothing && self.accepts_existing_table();
-        frontend
-            .tracker()
-            .set_affected_rows(self.changed_rows().or(self.is_restated_alteration().then_some(0)));
+        let has_inserted_nothing = matches!(self.kind(), StatementKind::Insert { .. })
+            && matches!(&last, LastStep::Saved { manifest, .. } if manifest.rows() == 0);
+        let keeps_rows = has_inserted_nothing || self.is_restated_alteration();
+        frontend.tracker().set_affected_rows(self.changed_rows().or(keeps_rows.then_some(0)));
         if has_found_table || self.has_left_lake_rows() {
             frontend.tracker().set_done_before();
         }

@@ -1,6 +1,6 @@
 //! The statements on a lake that have no job and no commit of their own: VACUUM, and changes to the names in a catalog.
 
-use tidewater_lake::{CommitOutcome, LakeWriter, Rejection, VacuumReport, Verdict};
+use tidewater_lake::{CommitOutcome, LakeCatalog, LakeWriter, Rejection, VacuumReport, Verdict};
 use tidewater_sql::{StatementKind, TableName};
 use tidewater_types::{
     Alteration, Cause, Definition, Failure, FailureKind, NameAction, NameChange, ObjectKind,
@@ -8,7 +8,7 @@ use tidewater_types::{
 
 use super::CheckedQuery;
 use crate::output::open_lake_table;
-use crate::{Error, PublicationRecord, Result};
+use crate::{Error, PublicationRecord, QueryEnvironment, Result};
 
 /// It blocks, and says what happened.
 pub(super) type LakeAction = Box<dyn FnOnce(&PublicationRecord) -> Result<String> + Send + Sync>;
@@ -16,10 +16,12 @@ pub(super) type LakeAction = Box<dyn FnOnce(&PublicationRecord) -> Result<String
 impl CheckedQuery {
     /// Returns `None` for a statement that commits to its table.
     pub(super) async fn lake_action(&self, name: &str, path: &str) -> Result<Option<LakeAction>> {
-        let (name, allowed) = (name.to_owned(), self.environment.allowed.clone().for_table(path)?);
+        let (name, table) = (name.to_owned(), path.to_owned());
+        let allowed = self.environment.look_at_storage(move |allowed| Ok(allowed.for_table(&table)?)).await?;
+        let confined = QueryEnvironment { allowed: allowed.clone(), ..self.environment.clone() };
         let action: LakeAction = match *self.kind() {
             StatementKind::Vacuum { retain_s, .. } => {
-                let writer = open_lake_table(path, &allowed).await?;
+                let writer = open_lake_table(path, &confined).await?;
                 let writer = writer.ok_or_else(|| {
                     Failure::invalid(format!(
                         "VACUUM is for Delta and Iceberg tables, and \"{name}\" is neither"
@@ -48,7 +50,7 @@ impl CheckedQuery {
                 .into());
             }
             StatementKind::Alter { alteration: Alteration::Drop { must_exist }, .. } => {
-                match open_lake_table(path, &allowed).await? {
+                match open_lake_table(path, &confined).await? {
                     Some(writer @ LakeWriter::Iceberg(_)) => drop_or_rename(writer, name, None, !must_exist),
                     _ => return Ok(None),
                 }
@@ -78,7 +80,7 @@ impl CheckedQuery {
             NameAction::Drop { kind: ObjectKind::Schema, cascades: false } => false,
             NameAction::Rename { to } => {
                 let to = TableName::from_key(to);
-                return match open_lake_table(path, &allowed).await? {
+                return match open_lake_table(path, &self.environment).await? {
                     Some(writer @ LakeWriter::Iceberg(_)) if to.schema == given.schema && to.name.contains('.') => {
                         catalog.table_path(&to.name)?;
                         Ok(drop_or_rename(writer, name, Some(to.name), is_optional))
@@ -99,6 +101,12 @@ impl CheckedQuery {
                 .into());
             }
         };
+        if let LakeCatalog::Folder(folder) = catalog.clone()
+            && !folder.contains("://")
+        {
+            // The change cannot be abandoned once it has begun, so a mount that hangs must show first.
+            self.environment.look_at_storage(move |_| Ok(std::fs::read_dir(folder).is_ok())).await?;
+        }
         Ok(Box::new(move |record| {
             let pending = record.begin()?;
             let outcome = if creates {

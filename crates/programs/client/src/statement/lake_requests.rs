@@ -50,16 +50,16 @@ impl CheckedQuery {
 
     /// Returns the digest that the table at `path`, or its catalog, has recorded with the request's id.
     pub(super) async fn receipt_in(&self, path: &str) -> Result<Option<i64>> {
-        let (id, allowed, catalog) =
-            (self.identity.id, self.environment.allowed.clone(), self.catalog_of_drop());
-        let table = open_lake_table(path, &allowed).await?;
-        run_blocking(move || {
-            match (table.map_or(Ok(None), |table| table.recorded(&commit_id(id)))?, catalog) {
-                (None, Some(catalog)) => Ok(catalog.idle_request(&allowed, id)?),
-                (recorded, _) => Ok(recorded),
-            }
-        })
-        .await
+        let (id, catalog) = (self.identity.id, self.catalog_of_drop());
+        let table = open_lake_table(path, &self.environment).await?;
+        self.environment
+            .look_at_storage(move |allowed| {
+                match (table.map_or(Ok(None), |table| table.recorded(&commit_id(id)))?, catalog) {
+                    (None, Some(catalog)) => Ok(catalog.idle_request(&allowed, id)?),
+                    (recorded, _) => Ok(recorded),
+                }
+            })
+            .await
     }
 
     /// Like [`Self::receipt_in`], for a request that has succeeded without a commit.
@@ -183,8 +183,7 @@ impl CheckedQuery {
                 .map_err(|error| Error::CommitUnknown(format!("there is no table to drop, but {error}")))?;
         }
         if let Some(path) = self.changed_path().filter(|_| self.accepts_existing_table()) {
-            let (id, table) =
-                (commit_id(self.identity.id), open_lake_table(path, &self.environment.allowed).await?);
+            let (id, table) = (commit_id(self.identity.id), open_lake_table(path, &self.environment).await?);
             // An Iceberg table that has just been dropped has no folder.
             let table = table.filter(|it| it.version().is_some());
             let recording =

@@ -93,9 +93,17 @@ impl CheckedQuery {
                 Failure::invalid(format!("\"{name}\" can only be USING {format}, and not {stated}")).into()
             );
         }
+        if let (LakeWriter::Delta(table), false) = (writer, if_exists == IfExists::Replace) {
+            let table = table.clone();
+            self.environment
+                .look_at_storage(move |_| Ok(table.check_unused_since_drop().map_err(Failure::for_now)?))
+                .await?;
+        }
         if let Some(catalog) = self.environment.catalog_of(&name).cloned() {
-            let (name, allowed) = (name.name.clone(), self.environment.allowed.clone());
-            crate::run_blocking(move || Ok(catalog.check_new_table(&allowed, &name)?)).await?;
+            let name = name.name.clone();
+            self.environment
+                .look_at_storage(move |allowed| Ok(catalog.check_new_table(&allowed, &name)?))
+                .await?;
         }
         if !self.remembers_path() {
             return Ok(true);

@@ -26,6 +26,11 @@ const MAX_RESOLUTIONS: usize = 100;
 
 type OpenTables = BTreeMap<(String, TableState), Arc<TableSnapshot>>;
 
+fn is_a_view(name: &TableName) -> Failure {
+    Failure::invalid(format!("\"{name}\" is a view: change it with CREATE OR REPLACE VIEW, or DROP VIEW"))
+        .for_now()
+}
+
 impl CheckedQuery {
     /// Says which of the statement's tables have paths, as far as their names have been resolved.
     pub(super) fn locate_tables(&mut self) -> Result<()> {
@@ -249,6 +254,12 @@ impl CheckedQuery {
             {
                 return Err(Failure::invalid(format!("the view \"{target}\" would read itself")).into());
             }
+            if matches!(self.kind(), StatementKind::Insert { .. } | StatementKind::Change { .. })
+                && self.target_name().as_ref() == Some(&name)
+                && self.definition(Namespace::Relations, &name.to_string())?.is_some()
+            {
+                return Err(is_a_view(&name).into());
+            }
             match information_view(&name, &self.environment, client, &self.planner.renewed()).await? {
                 Some((text, rows)) => {
                     self.listed_rows.insert(name.name.to_lowercase(), rows);
@@ -282,8 +293,7 @@ impl CheckedQuery {
         let NewName { name, scope } = match (found, self.kind()) {
             _ if self.lake_path.is_some() => return Ok(()),
             (Some((_, CatalogEntry::Defined(Definition::View(_)))), _) => {
-                let advice = "change it with CREATE OR REPLACE VIEW, or DROP VIEW";
-                return Err(Failure::invalid(format!("\"{given}\" is a view: {advice}")).for_now().into());
+                return Err(is_a_view(&given).into());
             }
             (Some((_, CatalogEntry::Defined(_))), StatementKind::DropTable { name, must_exist }) => {
                 let action = NameAction::Drop { kind: ObjectKind::Table, cascades: false };

@@ -12,7 +12,7 @@ use futures::future::Shared;
 use tidewater_client::{
     CheckedQuery, Client, Error, ExplainMode, Frontend, JobIdentity, JobOptions, LastStep, LocalResult,
     PlanningTarget, PreparedJob, PublicationRecord, PublicationState, ReadTarget, Result, StatementKind,
-    StatementTracker, TableSnapshot,
+    StatementTracker, Step, TableSnapshot, Target,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination, StatementState};
 use tokio::runtime::Handle;
@@ -43,10 +43,11 @@ pub struct JobGuard {
     is_cleaned_up: bool,
 }
 
-/// Parses a statement, and refuses one that this caller may not run. Dropping the future stops the planning.
-async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<CheckedQuery> {
+/// Parses a statement, and refuses one that this caller may not run. Dropping the future stops the planning. It also returns the
+/// folder that must be made before the statement is bound, if there is one.
+async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<(CheckedQuery, Option<String>)> {
     let planner = gateway.planners.planner();
-    let sql = planner.translate(sql, caller.spark.as_deref()).await?;
+    let Step { sql, target, .. } = planner.translate(sql, caller.spark.as_deref()).await?;
     let query = CheckedQuery::check(sql, caller.environment(gateway), planner).await?;
     if let StatementKind::SetTimeZone(_) = query.kind() {
         return Err(Failure::invalid("the gateway keeps no sessions: start it with --time-zone").into());
@@ -60,7 +61,7 @@ async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<Checke
         let whose = caller.user.name.as_ref().map(|name| format!(" for {name}")).unwrap_or_default();
         return Err(Failure::invalid(format!("this gateway is read-only{whose}")).into());
     }
-    Ok(query)
+    Ok((query, if let Target::NewFolder(location) = target { Some(location) } else { None }))
 }
 
 /// Returns the columns of a statement's result, and runs nothing. One that changes a table has none, which is
@@ -75,7 +76,7 @@ pub async fn describe(
     is_preparing: bool,
 ) -> Result<SchemaRef> {
     let tracker = new_tracker(JobIdentity::new(None), caller, &sql);
-    let mut query = check(gateway, caller, sql).await?;
+    let (mut query, None) = check(gateway, caller, sql).await? else { return Ok(Schema::empty().into()) };
     let bound = query.bind(Some(&gateway.client)).await;
     let would_write =
         caller.has_auto_commit && !only_reads(query.kind()) && query.explain_mode() != ExplainMode::Plan;
@@ -144,9 +145,12 @@ async fn try_execute(
     let tracker = new_tracker(final_job, &call.caller, &call.sql);
     // A statement that is refused is listed too.
     *tracked = Some(tracker.clone());
-    let mut query =
+    let (mut query, new_folder) =
         cancellable(abandoned.clone(), check(gateway, &call.caller, std::mem::take(&mut call.sql))).await?;
     call.check(query.kind(), query.explain_mode())?;
+    if let Some(location) = new_folder {
+        cancellable(abandoned.clone(), call.caller.environment(gateway).make_table_folder(location)).await?;
+    }
     // Connection pools send `SELECT 1` all day, and it must not need the cluster.
     *tracked = (query.has_tables() && query.explain_mode() != ExplainMode::Plan).then(|| tracker.clone());
     let bound = cancellable(abandoned.clone(), query.bind(Some(client))).await;

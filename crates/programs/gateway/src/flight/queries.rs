@@ -106,7 +106,7 @@ impl QueryRegistry {
         }
         let _turn = self.admit(caller).await;
         let planner = self.gateway.planners.planner();
-        let sql = planner.translate(sql.into(), caller.spark.as_deref()).await.map_err(status)?;
+        let sql = planner.translate(sql.into(), caller.spark.as_deref()).await.map_err(status)?.sql;
         planner.count_parameters(sql).await.map_err(status)
     }
 
@@ -122,7 +122,7 @@ impl QueryRegistry {
         let _turn = self.admit(caller).await;
         let planner = self.gateway.planners.planner();
         // A value is written as Tidewater spells it, so the text must be respelled first.
-        let own = planner.translate(sql.clone(), caller.spark.as_deref()).await.map_err(status)?;
+        let own = planner.translate(sql.clone(), caller.spark.as_deref()).await.map_err(status)?.sql;
         let bound = planner.bind_parameters(own.clone(), messages).await.map_err(status)?;
         Ok(if bound == own { sql } else { bound })
     }

@@ -108,6 +108,8 @@ fn describe(view: &ClusterView, gateway: &Gateway) -> Value {
         "unwritten": Value::from_iter(view.alerts.iter().rev().map(alert)),
         "dismissed": Value::from_iter(view.dismissed.iter().map(ToString::to_string)),
         "tables": Value::from_iter(view.tables.iter().map(table)),
+        "cluster": gateway.cluster_argument,
+        "defined_tables": Value::from_iter(view.defined.iter().map(|(name, kind)| json!({"name": name, "kind": kind.word()}))),
         "external_tables": Value::from_iter(gateway.environment.paths.iter().map(|(name, _)| name.as_str())),
     })
 }

@@ -87,9 +87,10 @@ impl ClusterPoller {
         let (ended, mut open): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|job| job.has_ended());
         open.retain(|job| listed.contains(&job.summary.id));
 
-        let mut tables = before.tables.clone();
+        let (mut tables, mut defined) = (before.tables.clone(), before.defined.clone());
         if Instant::now() >= *tables_due || ended.iter().any(|job| job.table().is_some()) {
             tables = self.client.tables().await?.into();
+            defined = self.client.defined_relations().await?.into();
             *tables_due = Instant::now() + TABLE_POLL_INTERVAL;
         }
         let cluster = self.client.cluster().await?;
@@ -120,6 +121,7 @@ impl ClusterPoller {
             open,
             ended,
             tables,
+            defined,
             alerts,
             dismissed,
             error: None,

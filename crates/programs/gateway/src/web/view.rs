@@ -6,7 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
 use tidewater_client::{ClusterStatus, JobSummary, TableSummary, WorkerLiveness, WorkerStatus, unix_ms};
-use tidewater_types::{Alert, Failure, JobId, JobReport, JobState, Statement, StatementReport, WorkerId};
+use tidewater_types::{
+    Alert, Failure, JobId, JobReport, JobState, ObjectKind, Statement, StatementReport, WorkerId,
+};
 
 /// An election takes about 3 s, and should not be reported as an outage.
 pub const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -21,6 +23,8 @@ pub struct ClusterView {
     pub open: Vec<Arc<JobView>>,
     pub ended: Vec<Arc<JobView>>,
     pub tables: Arc<[TableSummary]>,
+    /// The views and the remembered tables.
+    pub defined: Arc<[(String, ObjectKind)]>,
     pub alerts: Vec<Alert>,
     pub dismissed: Vec<JobId>,
     /// While no leader responds, these hold the last error and the workers that are reachable.

@@ -114,9 +114,14 @@ impl SparkSession {
     }
 
     /// Translates the one statement of a client that has no session. A text that was translated before stays as it is.
-    pub fn translate_alone(mut self, sql: &str) -> Result<String, Failure> {
+    pub fn translate_alone(self, sql: &str) -> Result<String, Failure> {
+        self.only_step(sql).map(|step| step.sql)
+    }
+
+    /// Like [`Self::translate_alone`]. The step's only possible target is a new folder.
+    pub fn only_step(mut self, sql: &str) -> Result<Step, Failure> {
         if Dialect::of_statement(sql).is_spark() {
-            return Ok(sql.into());
+            return Ok(Step { sql: sql.into(), ..Step::default() });
         }
         let statements = spark_statements_of(sql);
         let [statement] = statements[..] else {
@@ -131,7 +136,7 @@ impl SparkSession {
             Ok([Step { target: Target::Folder(_) | Target::Csv(_), .. }]) => {
                 statements::unsupported("through the gateway, writing a directory or inferring columns")
             }
-            Ok([step]) => Ok(step.resolved(None)?.sql),
+            Ok([step]) => step.resolved(None),
             Err(_) => Err(Failure::invalid(
                 "this statement needs a session, and the gateway keeps none: start it with --var",
             )),

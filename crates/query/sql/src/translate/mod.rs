@@ -263,7 +263,9 @@ impl<'a> Translator<'a> {
             columns.push(column);
             values.push(Value { typed, name: field.name().clone() });
         }
-        let Some(known) = self.context.known_rows.get(&table) else {
+        // Only a scan shows where a traced column comes from.
+        let is_traced = self.context.noting.get() != crate::column_uses::notes::Noting::Nothing;
+        let Some(known) = self.context.known_rows.get(&table).filter(|_| !is_traced) else {
             columns.extend(self.scanned_texts(table, &values));
             return Ok(Rows::unordered(Rel::Scan { table, columns }, values));
         };

@@ -5,7 +5,6 @@ mod output;
 mod report_file;
 mod spool;
 
-use std::path::Path;
 use std::time::Duration;
 
 use tidewater_client::{
@@ -17,7 +16,7 @@ use tidewater_types::{
 };
 use tokio::time::timeout;
 
-use self::report_file::{check_report_path, overwrite};
+use self::report_file::{check_report_path, overwrite, within_limit};
 use super::outcome::state_after;
 use crate::args::DeliveryArgs;
 use crate::args::deadline::Deadline;
@@ -86,7 +85,7 @@ impl JobMonitor {
             has_listed_input: false,
             may_be_unlogged: false,
         };
-        monitor.delivery.report.as_deref().map_or(Ok(()), check_report_path)?;
+        monitor.delivery.report.as_deref().map_or(Ok(()), |path| within_limit(path, check_report_path))?;
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
         Ok(monitor)
@@ -320,6 +319,10 @@ impl JobMonitor {
     /// Writes the report of a command that has failed, and returns the error to end it with.
     pub fn record_failure(&mut self, error: Error) -> Error {
         let id = self.id;
+        let error = match (error, &self.output) {
+            (Error::Failed(failure), Some(output)) => output.explain(failure).into(),
+            (error, _) => error,
+        };
         self.statement = Some(Statement::new(id, error.outcome().into()).into());
         if self.report.state == JobState::Queued
             && let Some(report) = self.intermediate_report.take()
@@ -377,8 +380,9 @@ impl JobMonitor {
     }
 
     fn write_report(&self) -> Result<()> {
-        let write =
-            |path: &Path| overwrite(path, &(serde_json::to_string_pretty(&self.statement_report())? + "\n"));
-        Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(invalid_path(path)))?)
+        let Some(path) = &self.delivery.report else { return Ok(()) };
+        let text =
+            serde_json::to_string_pretty(&self.statement_report()).map_err(std::io::Error::from)? + "\n";
+        within_limit(path, move |path| Ok(overwrite(path, &text).map_err(invalid_path(path))?))
     }
 }

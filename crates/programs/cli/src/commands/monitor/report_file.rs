@@ -3,11 +3,27 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use serde::de::IgnoredAny;
-use tidewater_types::Failure;
+use tidewater_types::{Failure, FailureKind};
 
 use crate::error::{Result, invalid_path};
+
+/// The file's mount may hang, and the command cannot take Ctrl-C while it waits.
+const MAX_WAIT: Duration = Duration::from_secs(20);
+
+/// Runs `work` on the file, and leaves its thread behind if that hangs.
+pub fn within_limit(path: &Path, work: impl FnOnce(&Path) -> Result<()> + Send + 'static) -> Result<()> {
+    let (done, outcome) = std::sync::mpsc::channel();
+    let file = path.to_owned();
+    std::thread::Builder::new().spawn(move || done.send(work(&file)).is_ok())?;
+    outcome.recv_timeout(MAX_WAIT).unwrap_or_else(|_| {
+        let message =
+            format!("the storage of the report {} has not answered for {MAX_WAIT:?}", path.display());
+        Err(Failure::new(FailureKind::Refused, message).into())
+    })
+}
 
 /// Refuses to overwrite a file that has anything but an earlier report, such as the query or its input.
 pub fn check_report_path(path: &Path) -> Result<()> {

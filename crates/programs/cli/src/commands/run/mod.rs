@@ -14,6 +14,7 @@ use tidewater_client::{
     OutputOptions, OutputRequest, PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob,
     PublicationState, QueryEnvironment, RequestFingerprint, SchemaName, StatementKind, StatementTracker,
     Step, Target, TemporarySchema, UTC, check_table_names, defines_names, is_plainly_a_query,
+    within_planning_timeout,
 };
 use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
 
@@ -60,14 +61,15 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     // The options for the result apply to the last statement, but are checked before the first one runs.
     let script = interrupts
         .guard(async {
-            monitor.check_output().await?;
-            read_script(&args).await
+            within_planning_timeout(args.planning.planning_timeout, monitor.check_output()).await?;
+            steps_of(&read_script(&args).await?, &args).await
         })
         .await;
-    let script = script.and_then(|script| steps_of(&script, &args));
     let statements = script.as_deref().unwrap_or_default();
     let mut _workers = None;
-    if args.cluster.is_none() && statements.len() > 1 && statements.iter().any(|it| defines_names(&it.sql)) {
+    let has_session =
+        statements.len() > 1 && !name.repeatable && statements.iter().any(|it| defines_names(&it.sql));
+    if args.cluster.is_none() && has_session {
         (args.cluster, _workers) =
             Some(interrupts.guard(TemporaryCluster::for_session(args.size)).await?).unzip();
     }
@@ -173,13 +175,11 @@ impl QueryRun<'_> {
         let statements = script?;
         self.tracker.set_sql(statements.last().map_or("", |it| &it.sql));
         let needs_one_job = self.args.detach || self.name.repeatable;
-        if statements.len() > 1 && needs_one_job {
-            return Err(
-                Failure::invalid("--detach and --request-id are for one statement, not for several").into()
-            );
-        }
         let mut statements = statements.into_iter().peekable();
         while let Some(statement) = statements.next() {
+            if needs_one_job && statements.peek().is_some() {
+                interrupts.guard(self.require_setting(&statement)).await?;
+            }
             let statement = interrupts.guard(self.resolved(statement)).await?;
             if statements.peek().is_none() {
                 return self.run(&statement, interrupts).await;
@@ -190,6 +190,17 @@ impl QueryRun<'_> {
         self.is_recorded = false;
         self.monitor.succeed_locally(None);
         Ok(())
+    }
+
+    /// A statement before the one that has a request id runs again in each retry, so it may have no effect beyond its script.
+    async fn require_setting(&self, step: &Step) -> Result<()> {
+        match CheckedQuery::parse(step.sql.clone(), self.environment(), self.planner()).await?.kind() {
+            StatementKind::SetTimeZone(_) | StatementKind::Use(_) => Ok(()),
+            _ => Err(Failure::invalid(
+                "--detach and --request-id are for one statement, after any SET and USE, and not for several",
+            )
+            .into()),
+        }
     }
 
     /// Runs a statement to which the command's options for the result do not apply.
@@ -262,7 +273,8 @@ impl QueryRun<'_> {
         self.time_zone = step.time_zone.clone().or(self.time_zone.take());
         self.tracker.set_sql(&sql);
         if let Target::Folder(export) = &step.target {
-            interrupts.guard(self.write_to_folder(export)).await?;
+            let limit = self.args.planning.planning_timeout;
+            interrupts.guard(within_planning_timeout(limit, self.write_to_folder(export))).await?;
         }
         let delivers = self.args.detach || self.monitor.has_output() || self.save.is_some();
         self.only_reads = !delivers && is_plainly_a_query(&sql);
@@ -502,12 +514,13 @@ impl QueryRun<'_> {
             catalogs: self.catalogs.clone(),
             current: self.current.clone(),
             has_no_standing_cluster: self.args.cluster.is_none(),
+            planning_timeout: self.args.planning.planning_timeout,
             ..QueryEnvironment::unrestricted(self.args.tables.clone())
         }
     }
 
     fn planner(&self) -> Planner {
-        Planner::new(self.args.planning.limits(crate::args::PlanningArgs::client_memory()))
+        self.args.planning.planner()
     }
 
     fn options(&self) -> JobOptions {

@@ -1,15 +1,13 @@
 //! Divides a script into steps, and completes those of the Spark dialect that depend on what is in the catalog or on the disk.
 
-use std::path::Path;
-
 use tidewater_client::{CheckedQuery, SchemaName, SessionNames, Step, Target, UTC, split_script};
 
 use super::{QueryRun, csv_columns};
 use crate::args::RunArgs;
-use crate::error::{Result, invalid_path};
+use crate::error::Result;
 
 /// A script in the Spark dialect has no steps if it only sets variables.
-pub(super) fn steps_of(script: &str, args: &RunArgs) -> Result<Vec<Step>> {
+pub(super) async fn steps_of(script: &str, args: &RunArgs) -> Result<Vec<Step>> {
     let Some(mut session) = args.planning.spark_session()? else {
         return Ok(split_script(script)?
             .into_iter()
@@ -18,7 +16,7 @@ pub(super) fn steps_of(script: &str, args: &RunArgs) -> Result<Vec<Step>> {
     };
     session.names = SessionNames::new(&args.catalogs, &args.tables);
     session.names.current = args.current_schema.clone().unwrap_or_default();
-    let mut steps = session.translate_script(script)?;
+    let (mut steps, session) = args.planning.planner().translate_script(script.into(), session).await?;
     // To a program its connection looks like a session, but each script has its own.
     if args.events {
         session.check_nothing_is_lost()?;
@@ -36,18 +34,13 @@ impl QueryRun<'_> {
             self.environment().learn_temporary_names(&self.connect(cluster)?).await?;
         }
         match step.target.clone() {
-            Target::NewFolder(location)
-                if !location.contains("://") && !location.contains(['*', '?', '[']) =>
-            {
-                let folder = Path::new(&location);
-                if !folder.exists() {
-                    std::fs::create_dir_all(folder).map_err(invalid_path(folder))?;
-                }
-                Ok(step)
+            Target::NewFolder(location) => {
+                Ok(self.environment().make_table_folder(location).await.map(|()| step)?)
             }
             Target::Csv(source) => {
-                let columns = tokio::task::spawn_blocking(move || csv_columns::of(&source));
-                Ok(step.with_columns(&columns.await.map_err(std::io::Error::from)??)?)
+                let environment = self.environment();
+                let columns = environment.look_at_storage(move |_| Ok(csv_columns::of(&source)));
+                Ok(step.with_columns(&columns.await??)?)
             }
             Target::Table(_) => {
                 let mut query =

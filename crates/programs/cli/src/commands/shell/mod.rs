@@ -20,16 +20,16 @@ use rustyline::completion::Completer;
 use rustyline::{Helper, Highlighter, Hinter, Validator};
 use signal_hook::consts::SIGINT;
 use tidewater_client::{
-    Client, ScalarFunction, SessionNames, SparkSession, StatementKind, TemporarySchema, creates_temporary,
-    is_complete_script, is_complete_spark_script, is_in_transaction_after, on_planning_stack,
-    spark_statements_of, statements_of,
+    Client, Planner, PlannerLimits, ScalarFunction, SessionNames, SparkSession, StatementKind,
+    TemporarySchema, creates_temporary, is_complete_script, is_complete_spark_script,
+    is_in_transaction_after, on_planning_stack, spark_statements_of, statements_of,
 };
 use tidewater_types::{Failure, FailureKind};
 
 use self::input::{Input, Line};
 use self::keyboard::Keyboard;
 use super::ClusterLocation;
-use crate::args::{ShellArgs, settings};
+use crate::args::{PlanningArgs, ShellArgs, settings};
 use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
 use crate::local::TemporaryCluster;
@@ -62,6 +62,7 @@ pub async fn shell(args: ShellArgs) -> Result<()> {
         names: SessionNames::new(&args.catalogs, &args.tables),
         time_zone: None,
         spark: args.planning.spark_session()?,
+        planner_limits: args.planning.limits(PlanningArgs::client_memory()),
         keyboard,
         is_signalled,
         words: OnceCell::new(),
@@ -160,6 +161,7 @@ struct Session {
     time_zone: Option<String>,
     /// What the statements so far have set, in the Spark dialect.
     spark: Option<SparkSession>,
+    planner_limits: PlannerLimits,
     keyboard: Option<Arc<Keyboard>>,
     /// No statement starts while this is set. The signal handler sets it, whereas [`Interrupts`] counts a moment later.
     is_signalled: Arc<AtomicBool>,
@@ -198,7 +200,10 @@ impl Session {
     fn execute_spark(&mut self, statement: &str, schema: &TemporarySchema, client: &Client) -> Result<()> {
         let mut after = self.spark.clone().expect("the dialect is Spark's");
         after.names = self.names.clone();
-        for step in after.translate_script(statement)? {
+        let planner = Planner::new(self.planner_limits);
+        let translating = planner.translate_script(statement.into(), after);
+        let (steps, after) = tokio::runtime::Handle::current().block_on(translating)?;
+        for step in steps {
             self.share_temporary_schema(&step.sql, schema, client)?;
         }
         self.execute(statement)?;

@@ -2,7 +2,7 @@
 
 import { h } from './dom.js';
 import { exclusion, isShortOfDisk } from './workers.js';
-import { clock, count, duration, jobName, number, percent, some } from './format.js';
+import { clock, count, dismissCommand, duration, jobName, number, percent, some } from './format.js';
 
 /** A missed deadline, or a failure that has no destination, stays at the top of the page for this long, or until it is dismissed. */
 const ALERT_LASTS_MS = 12 * 3600e3;
@@ -129,7 +129,7 @@ function missedDeadlines(cluster) {
   return ended.filter(wasLate).map(job => ({
     level: 'warn',
     title: `${jobName(job)} missed its deadline`,
-    detail: `It was due at ${clock(job.due_ms, now_ms)}, and was ${outlook(job, now_ms).margin}. To end this alert, run tidewater job dismiss ${job.id}.`,
+    detail: `It was due at ${clock(job.due_ms, now_ms)}, and was ${outlook(job, now_ms).margin}. To end this alert, run: ${dismissCommand(cluster, job.id)}`,
     href: `#job/${job.id}`,
   }));
 }

@@ -41,3 +41,6 @@ export function some(names, most = 8) {
 }
 
 export const jobName = job => job.request_id ?? job.table ?? job.output ?? `Query ${job.id.slice(0, 8)}`;
+
+const shellWord = text => /^[\w.,:/-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`;
+export const dismissCommand = (overview, job) => `tidewater job dismiss ${job} --cluster ${shellWord(overview.cluster)}`;

@@ -5,7 +5,7 @@ import { graph } from './graph.js';
 import { stages } from './stages.js';
 import { hasFailed, isOpen, outlook } from './alerts.js';
 import { workerMap } from './workers.js';
-import { bytes, clock, count, duration, jobName, number, percent, roughly, some } from './format.js';
+import { bytes, clock, count, dismissCommand, duration, jobName, number, percent, roughly, some } from './format.js';
 
 const MAX_LOSSES = 6;
 
@@ -27,7 +27,7 @@ function alertAdvice(cluster, id, requestId) {
       : 'It may have been written, or may yet be. Make sure that its client has ended, and look at the rows before you run it again.'),
     h('p', own.some(alert => alert.is_unsettled) ? 'The alert stays until this very statement is settled. If it never will be, run '
       : `The alert stays until something writes ${own.map(alert => alert.destination).join(' and ')}. If nothing should, run `,
-      h('code', `tidewater job dismiss ${own[0].job}`), '.'));
+      h('code', dismissCommand(cluster, own[0].job)), '.'));
 }
 
 const links = jobs => jobs.map(({ id }) => [' ', h('a', { href: `#job/${id}` }, h('code', id))]);

@@ -50,20 +50,20 @@ function jobs(all, { now_ms }, choices) {
     uncertain > 0 && h('small', `Only the start of the SQL could be searched in ${count(uncertain, 'other statement')}.`));
 }
 
-function tables({ tables, external_tables: external }, choices) {
+function tables({ tables, defined_tables: defined, external_tables: external }, choices) {
   const size = ({ rows, bytes: stored, copies }) =>
     [`${roughly(rows)} rows · ${bytes(stored)} · `, h('span', { class: copies < 2 ? 'bad' : null }, count(copies, 'copy', 'copies'))];
   const row = table => {
-    const isHidden = table.rows != null && external.includes(table.name);
+    const isHidden = (table.rows ?? table.kind) != null && external.includes(table.name);
     const answer = !isHidden && choices.columns.get(table.name);
     return h('div',
       h('button.row', { 'data-action': isHidden ? null : 'columns', value: table.name, 'aria-expanded': Boolean(answer) },
         h('span.name', h('b', table.name), isHidden && h('small', 'hidden by an external table')),
-        h('small.figure', table.rows == null ? 'external' : size(table))),
+        h('small.figure', table.rows == null ? { view: 'view', table: 'remembered' }[table.kind] ?? 'external' : size(table))),
       answer && columns(answer));
   };
   return card('tables', 'Tables', h('small', 'Select one for its columns'),
-    list('allTables', [...external.map(name => ({ name })), ...tables], row, choices));
+    list('allTables', [...external.map(name => ({ name })), ...tables, ...defined], row, choices));
 }
 
 function columns({ text, error }) {
