@@ -23,7 +23,7 @@ No statement replaces a table by a view, or the reverse.
 | Build, rename both, read the new one, drop the old one | Chosen. After a failure the old one gets its name back |
 
 A run that is killed between the two renames loses nothing, but leaves the name unused until the next run. The relations are then `NAME__dbt_backup` and `NAME__dbt_tmp`.
-The next run first renames the backup back, or an incremental model would start afresh without its history. The gap itself is bug 1026, which is open.
+The next run first renames the backup back, or an incremental model would start afresh without its history. The gap itself is bug 1026, which is open. One statement that exchanges two names would close it, and was left out as a new feature.
 
 ## The exact rules
 

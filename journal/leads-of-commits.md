@@ -15,3 +15,9 @@ Testers had seen these once, or suspected them from the code.
 | The month-to-date script after its ids become text | Fixed, as [bug 1025](bugs/month-to-date-id-type.md) |
 | A partition value of 300 bytes in Iceberg | Fixed, as [bug 1134](bugs/long-iceberg-partition-value.md) |
 | `job cancel` exits with 0 when it is too late | Not a bug. Codes 1 to 3 promise that nothing was published, and 4 asks for a repeat, so each would be false. Scripts of 0.3.0 also cancel jobs that may have ended. The manual and the help now say so, and point to `job wait` |
+| A column `_change_type` beside a change feed | Fixed, as [bug 3804](bugs/3804-a-column-broke-a-change-feed.md) |
+| Iceberg's REPLACE reuses ids and ignores LOCATION | Fixed, as [bug 2086](bugs/2086-iceberg-restore-and-replace.md) |
+| VACUUM erases nothing in a versioned bucket | Not a bug. Keeping deleted objects is what versioning is turned on for, and the manual says so |
+| VACUUM can remove an empty folder under a writer | Judged from the code only. It removes a folder only while that is empty, so the writer fails before its commit, and no file is lost |
+| A detached change does not restart after a conflict | Not a bug. Only a client can plan it again. It fails and changes nothing, and the manual now says so |
+| The gateway logs the Delta library's lines | At the default level it now logs only that library's warnings |

@@ -15,7 +15,7 @@ Take any set of folders for which it exits with 0, as they are at time 1. In one
 | Tolerate two | A cluster of three could never exit with 0, and three rollbacks would be the next bug |
 | A witness outside the cluster | It is a new dependency of every save, and a feature. It can be rolled back too |
 
-Every success prints the assumption that it made.
+Every success prints the assumption that it made. The expected failure is in `tools/reproductions/vouching.py`.
 
 ## A wrong `--trust-disk` (1906)
 

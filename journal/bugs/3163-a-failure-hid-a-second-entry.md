@@ -11,3 +11,6 @@ Bug 3163, found by an independent model tester of the latest fixes.
 **Test.** `vacuum_takes_no_failure_of_its_catalog_for_the_absence_of_an_entry` in `tools/reproductions/vacuum.py`.
 
 **Cost.** A table that the catalog cannot load stops every VACUUM there that has expired files. The error names it.
+
+That refusal stays, with an expected failure in `tools/reproductions/lake_limits.py`. A catalog that cannot load a table says nothing of its UUID or its folder, so a second entry gives the same replies as any other table.
+Going on without deleting would exit with 0 from an erasure that has not happened.

@@ -1285,3 +1285,22 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2342 | [A few hundred wide tables filled the catalog](2342-wide-tables-filled-the-catalog.md) |
 | 2343 | [A save of many files left a worker over its cap](2343-a-save-of-many-files-pinned-the-heap.md) |
 | | [Ordinary rows were counted as if they had a hot value](spilled-rows-taken-for-a-hot-value.md) |
+| 2051 | [An INSERT filled a replaced table by the old order of its columns](2051-an-insert-kept-the-old-order-of-columns.md) |
+| 2344 | [A script of the Spark dialect ignored the planning timeout](2344-a-spark-script-ignored-the-planning-timeout.md) |
+| 2459 | [A setting before a write refused its request id](2459-a-setting-refused-a-request-id.md) |
+| 2460 | [In Python, a `timedelta` was taken for a time of day](2460-a-timedelta-was-a-time-of-day.md) |
+| 2524 | [The page lacked views and remembered tables](2524-the-page-lacked-views.md) |
+| 2603 | [A statement on a hung mount ignored the planning timeout](2603-a-hung-lake-ignored-the-planning-timeout.md) |
+| 2604 | [Over 256 small inserts at once were refused](2604-small-inserts-were-refused.md) |
+| 2605 | [A stuck rival held up every change of its table](2605-a-stuck-rival-held-up-every-change.md) |
+| 2642 | [The Spark plug-in ignored a cancel after a reset connection](2642-the-plug-in-ignored-a-cancel.md) |
+| 3230 | [dbt stored a field of a text file otherwise than it is written](3230-dbt-printed-a-files-field.md) |
+| 3231 | [Strings lost their zeros beside a column that is not scanned](3231-strings-beside-an-unscanned-column.md) |
+| 3260 | [Exports ran again after a recovery](3260-exports-ran-again-after-a-recovery.md) |
+| 3261 | [An INSERT of no rows counted as the table's last save](3261-no-rows-counted-as-a-save.md) |
+| 3800 | [`recover` named a table with a dot ambiguously](3800-recover-named-a-table-ambiguously.md) |
+| 3801 | [A recovery's definitions stopped at a missing folder](3801-definitions-stopped-at-a-missing-folder.md) |
+| 3802 | [The gateway waited for a connection that had not begun TLS](3802-the-gateway-waited-for-an-unused-connection.md) |
+| 3803 | [An overwrite of a partition failed with a raw error beside one of its table](3803-a-raw-error-beside-an-overwrite.md) |
+| 3102 | [`dbt.datediff` misplaced a string with an offset](3102-datediff-ignored-an-offset.md) |
+| 3804 | [A new column made a table with a change feed unreadable](3804-a-column-broke-a-change-feed.md) |

@@ -17,3 +17,6 @@ A larger job passes its request id to a successor, from format 14 on: see [one o
 **What was rejected.** Restarting under an id that is derived from the first. The catalog forgets a failed id sooner than a save, so a late retry would run again.
 
 Release 0.3.1 could not pass the id on safely: an attempt that could not restart reported a failure without closing the id, and a paused attempt could then apply the write again.
+
+**Why a large detached job still fails.** `stat` gives the same answers after `chmod` and after `cp -p` of other bytes, and the plan has pruned by the old ones. So the job must either compare a digest from before the change, for
+which the client would read terabytes first, or be planned again, which takes a client. The touch may come before any worker has read the file, so their digests are too late. The case is marked as a racy bug in the same file.
