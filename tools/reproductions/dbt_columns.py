@@ -5,7 +5,8 @@ import sys
 import deltalake
 import pyarrow as pa
 import pyarrow.parquet as pq
-from fixtures.connecting import in_both_dialects, package_variables, rows
+from fixtures import connecting
+from fixtures.connecting import in_both_dialects, package_variables
 from fixtures.projects import incremental, projects, snapshot, values
 from harness import case, expect, main, options
 
@@ -247,8 +248,8 @@ def dbt_prints_no_field_of_a_text_file_into_a_column_of_text(folder):
             models = {}
             for name, (extension, *texts, key, column, _) in files.items():
                 (path := folder / f"{name}.{extension}").write_text(texts[night - 1] + "\n")
-                for model, options in (name, ""), (f"{name}_typed", f"#types={column}:VARCHAR"):
-                    rows(project.cluster, f"CREATE TABLE IF NOT EXISTS {model}_file LOCATION '{path}{options}'")
+                for model, suffix in (name, ""), (f"{name}_typed", f"#types={column}:VARCHAR"):
+                    connecting.rows(project.cluster, f"CREATE TABLE IF NOT EXISTS {model}_file LOCATION '{path}{suffix}'")
                     models[model] = incremental(f"SELECT * FROM tidewater.public.{model}_file", f"unique_key={key!r}, {APPEND}")
             project.build(models, failing=["fraction", "nested"] if night == 2 else ())
         for name, (*_, column, wanted) in files.items():
