@@ -8,8 +8,8 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
-from fixtures.services import said, tmpfs
-from harness import expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from fixtures.services import tmpfs
+from harness import expect, main, ok, open_bug, options, tidewater, wait
 from launcher import start_worker
 from steps import machines, start
 
@@ -17,11 +17,6 @@ from steps import machines, start
 def many_scans(folder, rows, rows_per_file):
     ok(tidewater("scans", "write", folder / "scans", "--rows", rows, "--rows-per-file", rows_per_file, timeout=300))
     return "--table", f"scans={folder / 'scans'}"
-
-
-def run_file(folder, sql, *flags, timeout=240):
-    (path := folder / "statement.sql").write_text(sql)
-    return tidewater("run", "--file", path, "--format", "csv", *flags, timeout=timeout)
 
 
 @open_bug
