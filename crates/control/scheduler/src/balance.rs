@@ -44,6 +44,9 @@ impl LoadBalancer {
     /// Assigns idle workers to the overloaded groups of the first `open_stages` stages, and wakes every
     /// idle worker that has something to do.
     pub fn rebalance(&mut self, execution: &mut Execution, open_stages: usize, now: Duration) {
+        if execution.wait.is_some() {
+            return wake_workers_with_tasks(execution, now);
+        }
         let mut overloaded = Vec::new();
         for stage in 0..open_stages {
             for group in 0..execution.graph[stage].groups.len() {

@@ -14,6 +14,8 @@
 //!
 //! Around a reduce-side merge, an owner that is late, slow or short of disk takes no task of another part. A late one's merges of
 //! later stages come after its own part, so that the rest of its row can steal them.
+//!
+//! While the job [waits](crate::waiting) for absent members, a worker takes only the first kind, and at most its own share of the rest.
 
 use std::time::Duration;
 
@@ -23,6 +25,7 @@ use crate::execution::{Execution, State};
 use crate::graph::{MemberQueue, QueueKind, TaskState};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::retry::RetryTracker;
+use crate::waiting::Wait;
 use crate::{balance, capacity, redirects, reduce_side};
 
 /// A task is queued behind a running one only while each slot has this many more tasks to run. Even a worker
@@ -63,6 +66,8 @@ impl Dispatcher<'_> {
         let takes_only_retries = crashes.awaits_retry(self.execution, id);
         loop {
             let task = match (takes_only_retries, slot) {
+                (false, Slot::Free) if self.execution.wait.is_some() => self.take_while_waiting()?,
+                (false, _) if self.execution.wait.is_some() => return None,
                 (false, Slot::Free) => match self.take_for_free_slot() {
                     Some(task) => task,
                     None => return self.take_blocked(crashes, retries),
@@ -100,6 +105,12 @@ impl Dispatcher<'_> {
             .or_else(|| self.take_local(false))
             .or_else(|| (0..self.open_stages).find_map(|stage| self.steal_merge(stage)))
             .or_else(|| self.take_remote())
+    }
+
+    fn take_while_waiting(&mut self) -> Option<TaskId> {
+        let stages = if self.execution.wait == Some(Wait::OwnShares) { self.open_stages } else { 0 };
+        (self.execution.pop_pinned(self.worker))
+            .or_else(|| (0..stages).find_map(|stage| self.execution.pop_own_share(self.worker, stage)))
     }
 
     /// Takes a task that lacks an input. One that has failed on this worker is left for a retry, which chooses its worker.

@@ -37,6 +37,8 @@
 //! | Policies | `crashes`, `retry`, `exclusion` | The failure history of tasks and of workers |
 //! | | `speculation` | Speculative attempts and timeouts |
 //! | | `run_checks` | When a worker reads its own runs to find the corrupt ones |
+//! | | `full_disks` | Which workers take no tasks for a while, because their disks are full |
+//! | | `waiting` | When the job waits for absent members, and does not redo their work |
 //! | | `faults` | What each error is evidence of |
 //! | | `slow` | Excluding slow workers, and whether to fetch or recompute their runs |
 //! | | `capacity` | How fast each worker is, and when it leaves a task to a faster one or to one with more disk |
@@ -64,6 +66,7 @@ mod exclusion;
 mod execution;
 mod extra_slots;
 mod faults;
+mod full_disks;
 mod graph;
 mod ids;
 mod job;
@@ -86,6 +89,7 @@ mod scheduler;
 mod slow;
 mod speculation;
 mod splitting;
+mod waiting;
 mod work;
 mod workers;
 

@@ -23,6 +23,7 @@ use crate::execution::{Execution, lineage};
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::result::ResultTracker;
+use crate::waiting::Room;
 
 /// A pass is sized to fill this share of the space. The rest is for the tasks' own spills, and for errors.
 const TARGET_FILL: f64 = 0.85;
@@ -35,8 +36,10 @@ const MIN_FILL_TO_PROJECT: f64 = 0.1;
 const MAX_WHOLE_SHARE: f64 = 0.7;
 /// A pass that is given up throws its runs away, so the next has at most this share of its ranges.
 const MAX_NARROWED_SHARE: f64 = 0.8;
-/// A task is taken to fit no disk once it has filled this many, or those of half of the workers.
+/// A task is taken to fit no disk once it has filled this many, or those of most workers.
 const MAX_DISKS_FILLED_BY_TASK: usize = 4;
+/// Less than this share of the space at hand is not worth waiting for.
+const MIN_AWAITED_SHARE: f64 = 0.1;
 /// The time of a pass is projected from the median of at least this many, so that one fault does not decide it.
 const MIN_TIMED_PASSES: usize = 3;
 /// A stage's files are projected before any disk is full from the smallest of at least this many tasks.
@@ -47,6 +50,9 @@ pub struct DiskSpace {
     last_pass: PassId,
     /// The most space that the job has been offered. What is free now is less by the job's own runs.
     offered: Option<ByteCount>,
+    /// The latest offer, and what is missing from it for only a while.
+    free: ByteCount,
+    returning: ByteCount,
     /// The most that it could have had without the other jobs.
     max_space: Option<ByteCount>,
     /// The most that has been missing from its offers for only a while.
@@ -92,6 +98,8 @@ impl DiskSpace {
         Self {
             last_pass: PassId { term, serial: 0 },
             offered: None,
+            free: ByteCount(0),
+            returning: ByteCount(0),
             max_space: None,
             awaited: ByteCount(0),
             held: ByteCount(0),
@@ -108,6 +116,49 @@ impl DiskSpace {
 
     pub fn offer(&mut self, space: ByteCount) {
         self.offered = self.offered.max(Some(space));
+        self.free = space;
+    }
+
+    pub fn set_returning(&mut self, space: ByteCount) {
+        self.returning = space;
+    }
+
+    /// Compares the job's needs with the space at hand, if more is about to return.
+    pub fn room(&self, execution: &Execution, files: &ResultTracker) -> Room {
+        let has_full_disk = !self.full.is_empty();
+        let Some(offered) = self.offered.filter(|_| self.returning.0 > 0) else {
+            return Room { has_full_disk, ..Room::default() };
+        };
+        let (held, expected) = self.totals(&execution.graph, files);
+        let at_hand = self.free.0 as f64 + held;
+        let whole = (at_hand + self.returning.0 as f64).max(offered.0 as f64);
+        let overflows = expected > MAX_FILL * at_hand
+            && held >= MIN_FILL_TO_PROJECT * at_hand
+            && !overflows_to_store(execution);
+        let has_filled = self.is_full(execution) || self.tasks_that_fit_no_disk(execution).next().is_some();
+        Room {
+            is_partly_away: self.returning.0 as f64 >= MIN_AWAITED_SHARE * at_hand,
+            is_short: (overflows || has_filled) && expected <= MAX_FILL * whole,
+            has_full_disk,
+        }
+    }
+
+    /// Call this when a wait has ended. The job no longer counts on space that is still away, and the disks that filled say nothing
+    /// of what has returned.
+    pub fn wait_ended(&mut self, execution: &Execution, files: &ResultTracker) {
+        if self.room(execution, files).is_partly_away {
+            let (held, _) = self.totals(&execution.graph, files);
+            self.offered = self.offered.min(Some(self.free + ByteCount(held as u64)));
+        }
+        self.full.clear();
+        self.full_by_task.clear();
+    }
+
+    fn totals(&self, graph: &TaskGraph, files: &ResultTracker) -> (f64, f64) {
+        totals(
+            &ExchangeSize::all(graph, &self.transient),
+            files.stored_bytes(0..graph.stage_count()).0 as f64,
+        )
     }
 
     pub fn set_max_space(&mut self, at_hand: ByteCount, awaited: ByteCount) {
@@ -139,10 +190,10 @@ impl DiskSpace {
         self.full_by_task.entry(task).or_default().push(worker);
     }
 
-    /// Whether the job's runs seem to have filled the disks. If only a few are full, their workers are excluded instead.
-    pub fn is_full(&self, execution: &Execution) -> bool {
+    /// Whether the job's runs seem to have filled the disks. If only a few are full, the others take their tasks.
+    fn is_full(&self, execution: &Execution) -> bool {
         let full = self.full.iter().filter(|&&worker| execution.holds_runs(worker)).count();
-        full > 0 && 2 * full >= execution.workers.iter().filter(|it| it.state().serves_runs()).count()
+        2 * full > execution.workers.iter().filter(|it| it.state().serves_runs()).count()
     }
 
     /// Continues the pass that a reduce stage's exchange was in under an earlier leader. Workers may hold runs of different passes, and
@@ -185,7 +236,12 @@ impl DiskSpace {
             let deferred =
                 last.tasks().filter(|&task| last.is_deferred(task) && last.state(task).is_wanted());
             let share_left = deferred.count() as f64 / f64::from(last.shape().ranges);
-            let passes = share_left / chain.iter().map(|it| self.pass_shares[it]).product::<f64>();
+            // Other exchanges may have much of the space now, and leave it to these when they end.
+            let sizes = ExchangeSize::all(graph, &self.transient);
+            let allotment =
+                TARGET_FILL * self.trust * self.offered.unwrap_or_default().0 as f64 / chain.len() as f64;
+            let best_share = |it: &usize| self.pass_shares[it].max(allotment / sizes[*it].whole).min(1.0);
+            let passes = share_left / chain.iter().map(best_share).product::<f64>();
             let seconds = passes * times[(times.len() - 1) / 2].as_secs_f64();
             if seconds > bound.as_secs_f64() {
                 let needed = ByteCount(
@@ -285,7 +341,7 @@ impl DiskSpace {
         let fits_no_disk = |full: &[WorkerIdx]| {
             let workers = execution.workers.iter().filter(|it| it.state().serves_runs()).count();
             full.len() > 1
-                && BTreeSet::from_iter(full).len() >= workers.div_ceil(2).min(MAX_DISKS_FILLED_BY_TASK)
+                && BTreeSet::from_iter(full).len() >= (workers / 2 + 1).min(MAX_DISKS_FILLED_BY_TASK)
         };
         let wanted = self.full_by_task.iter().filter(|&(&task, _)| execution.graph.state(task).is_wanted());
         wanted.filter(move |(_, full)| fits_no_disk(full)).map(|(&task, _)| task)
@@ -347,9 +403,8 @@ impl DiskSpace {
         let graph = &execution.graph;
         let sizes = ExchangeSize::all(graph, &self.transient);
         let file_bytes = files.stored_bytes(0..graph.stage_count()).0 as f64;
-        let held = file_bytes + sizes.iter().map(|it| it.held).sum::<f64>();
+        let (held, expected) = totals(&sizes, file_bytes);
         self.held = ByteCount(held as u64);
-        let expected = file_bytes + sizes.iter().map(|it| it.expected).sum::<f64>();
         if !std::mem::replace(&mut self.counts_adopted_runs, true) {
             *offered += ByteCount(held as u64);
         }
@@ -485,6 +540,13 @@ impl ExchangeSize {
         }
         sizes
     }
+}
+
+/// Returns the bytes that the job holds, and those that it is expected to hold.
+fn totals(sizes: &[ExchangeSize], file_bytes: f64) -> (f64, f64) {
+    sizes
+        .iter()
+        .fold((file_bytes, file_bytes), |(held, expected), it| (held + it.held, expected + it.expected))
 }
 
 /// Returns the exchanges that must run in passes, and the part of the `space` that each of them gets. Every pass of an exchange

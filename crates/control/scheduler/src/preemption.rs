@@ -159,7 +159,8 @@ fn demand(execution: &Execution, now: Duration) -> Vec<Demand> {
     let State { graph, workers, attempts, .. } = execution.state();
     let timeout = execution.absence_timeout();
     let mut demand = Vec::new();
-    for (stage, tasks) in graph.stages().iter().enumerate() {
+    let is_running = execution.wait.is_none();
+    for (stage, tasks) in graph.stages().iter().enumerate().filter(|_| is_running) {
         for (number, group) in tasks.groups.iter().enumerate().filter(|(_, group)| group.ready() > 0) {
             let needs_help = group.workers().all(|worker| workers[worker].is_absent(now, timeout));
             let members: Vec<_> =
@@ -183,7 +184,7 @@ fn demand(execution: &Execution, now: Duration) -> Vec<Demand> {
         }
     }
     let fragments = graph.fragments().ready().len();
-    if fragments > 0 {
+    if fragments > 0 && is_running {
         demand.push(Demand { workers: workers.all().collect(), ready: fragments, ..Demand::default() });
     }
     for worker in workers.all().filter(|&worker| !workers[worker].pinned.is_empty()) {
@@ -232,7 +233,8 @@ pub fn wanted_workers(execution: &Execution, open_stages: usize, share: usize) -
                 && (!graph[stage].is_merge() || group.has_tasks_for(membership.member))
         };
         let info = &workers[worker];
-        has_fragments || !info.pinned.is_empty() || info.memberships().iter().any(has_task)
+        !info.pinned.is_empty()
+            || (execution.wait.is_none() && (has_fragments || info.memberships().iter().any(has_task)))
     };
     workers.usable().filter(is_wanted).map(|worker| workers[worker].id).collect()
 }

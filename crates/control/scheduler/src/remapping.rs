@@ -43,7 +43,7 @@ impl Remapper {
         never_away.retain(|&worker| {
             is_available(execution, worker) || now < execution.workers[worker].seen_at() + REVIEW_INTERVAL
         });
-        if now < self.next_review || self.moves_made == MAX_MOVES_PER_JOB {
+        if now < self.next_review || self.moves_made == MAX_MOVES_PER_JOB || execution.wait.is_some() {
             return;
         }
         self.next_review = now + REVIEW_INTERVAL;

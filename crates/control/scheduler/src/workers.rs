@@ -21,13 +21,15 @@ const FULL_DISK_MEMORY: Duration = Duration::from_secs(60);
 /// | State | Gets tasks and replicas | Keeps its attempts | Its runs are read | Its replicas count |
 /// |---|---|---|---|---|
 /// | `Up` | yes | yes | yes | yes |
-/// | `Draining` | | yes | yes | yes |
+/// | `Full`, `Draining` | | yes | yes | yes |
 /// | `Excluded` | | | yes | yes |
 /// | `Unreachable` | | | | yes |
 /// | `Dead` | | | | |
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WorkerState {
     Up,
+    /// Its disk has just refused a write.
+    Full,
     /// The worker is leaving or stopping, runs another build than the leader, or leads a large cluster.
     Draining,
     /// The worker is slow, keeps failing, or cannot run tasks that other workers can.

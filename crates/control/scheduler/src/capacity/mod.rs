@@ -23,6 +23,7 @@ pub use self::speeds::{Speed, Speeds, Weakness};
 use crate::execution::{Execution, State};
 use crate::graph::TaskGraph;
 use crate::ids::WorkerIdx;
+use crate::workers::WorkerInfo;
 
 /// Tasks differ in size, and the figure of a disk's free space is up to a second old.
 const DISK_MARGIN: u64 = 3;
@@ -92,6 +93,12 @@ pub fn is_short_of_disk(execution: &Execution, worker: WorkerIdx, stage: usize, 
         let roomy = workers.usable().filter(|&it| !lacks_disk(it) && !workers[it].is_absent(now, timeout));
         2 * roomy.map(|it| workers[it].slots()).sum::<u32>() >= execution.usable_slots()
     }
+}
+
+/// Whether a copy of this size leaves a worker room for its own tasks.
+pub fn has_room_for_copy(worker: &WorkerInfo, bytes: u64) -> bool {
+    worker.store.is_usable()
+        || worker.disk.room().is_none_or(|room| room / DISK_MARGIN / u64::from(worker.slots() + 1) >= bytes)
 }
 
 /// Returns about how many bytes of runs a stage's task reads, and how many it writes.

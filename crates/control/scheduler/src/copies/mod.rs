@@ -18,7 +18,7 @@ use crate::execution::{Execution, lineage};
 use crate::graph::{InputRun, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
-use crate::{redirects, work};
+use crate::{capacity, redirects, work};
 
 const MAX_COPIES_PER_HOLDER: usize = 3;
 /// A run of this size fills a link by itself. Several at once would all end late, and all be lost if the holder is.
@@ -301,13 +301,18 @@ impl Copier {
         }
     }
 
-    /// Returns a usable worker of another failure domain, or if there is none, any other usable worker.
+    /// Returns a usable worker that has room, and is in another failure domain if any such is.
     fn next_target(&mut self, execution: &Execution, task: TaskId, holder: WorkerIdx) -> Option<WorkerIdx> {
         let workers = &execution.workers;
         let in_turn = (self.last_target + 1..workers.all().end).chain(0..=self.last_target);
         let has_run =
             |other| other == holder || execution.runs().spares().of(task).any(|spare| spare == other);
-        let mut others = in_turn.filter(|&other| !has_run(other) && workers[other].is_usable());
+        let bytes = departure::run_bytes(&execution.graph, task) as u64;
+        let mut others = in_turn.filter(|&other| {
+            !has_run(other)
+                && workers[other].is_usable()
+                && capacity::has_room_for_copy(&workers[other], bytes)
+        });
         let is_apart =
             |&other: &WorkerIdx| workers[other].failure_domain() != workers[holder].failure_domain();
         let has_good_link = |&other: &WorkerIdx| !execution.speed(other).has_weak_link();

@@ -301,7 +301,7 @@ impl ExclusionTracker {
     }
 
     /// Lets every exclusion that is not conclusive expire now, and returns whether there were any.
-    pub fn pardon(&mut self, now: Duration) -> bool {
+    fn pardon(&mut self, now: Duration) -> bool {
         let mut doubtful = Vec::from_iter(self.current.values_mut().filter(|it| !it.cause.is_conclusive()));
         doubtful.iter_mut().for_each(|exclusion| exclusion.until = now);
         !doubtful.is_empty()

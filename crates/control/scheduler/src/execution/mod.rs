@@ -36,6 +36,7 @@ use crate::ids::{TaskId, WorkerIdx};
 use crate::loss_series::LossSeries;
 use crate::reduce_side::{self, PartSizer};
 use crate::runs::{BatchInputs, RunTable, Staleness};
+use crate::waiting::Wait;
 use crate::workers::Workers;
 
 /// A straggler has taken this many times the expected time. Machines differ twofold.
@@ -58,6 +59,8 @@ pub struct State {
     pub planned_splits: BTreeMap<TaskId, u32>,
     /// The workers that are too late or too slow to take on the work of a part that has no owner.
     pub spared: BitSet,
+    /// Present while the job [waits](crate::waiting) for absent members.
+    pub wait: Option<Wait>,
     /// How often a worker has changed its state.
     pub worker_changes: u64,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
@@ -95,6 +98,7 @@ impl Execution {
             attempts: Attempts::new(term),
             planned_splits: BTreeMap::new(),
             spared: BitSet::default(),
+            wait: None,
             has_started: false,
             worker_changes: 0,
             losses: LossSeries::default(),
@@ -401,6 +405,18 @@ impl Execution {
             }
         }
         None
+    }
+
+    /// Ends the backoff of every held task.
+    pub fn hasten_retries(&mut self, now: Duration) {
+        let later = self.held.split_off(&(now, TaskId::whole(0, 0)));
+        self.held.extend(later.into_iter().map(|(_, task)| (now, task)));
+    }
+
+    pub fn set_wait(&mut self, wait: Option<Wait>, now: Duration) {
+        if std::mem::replace(&mut self.state.wait, wait) != wait {
+            self.wake_idle(usize::MAX, now);
+        }
     }
 
     /// Takes back the retries that were pinned to a worker. Its speculative attempts are dropped.

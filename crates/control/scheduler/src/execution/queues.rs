@@ -80,6 +80,17 @@ impl Execution {
         Some(TaskId::whole(stage, index))
     }
 
+    /// Takes a task that a worker would run if no other were away: one of its own splits or merges, or a range of its column.
+    pub fn pop_own_share(&mut self, worker: WorkerIdx, stage: usize) -> Option<TaskId> {
+        let tasks = &mut self.state.graph[stage];
+        let is_reduce = !tasks.is_map() && !tasks.is_merge();
+        let index = self.state.workers[worker].memberships_in(stage).find_map(|it| match is_reduce {
+            true => tasks.pop(it.group as usize, QueueKind::Shared),
+            false => reduce_side::pop_own_merge(tasks, it, false),
+        })?;
+        Some(TaskId::whole(stage, index))
+    }
+
     /// Takes a task from a group. A member whose own queue is empty steals the back half of the longest queue.
     pub fn pop_or_steal(&mut self, membership: GroupMembership) -> Option<TaskId> {
         let (stage, group) = (usize::from(membership.stage), membership.group as usize);

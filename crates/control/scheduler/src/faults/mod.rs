@@ -18,6 +18,7 @@ use crate::backoff::backoff;
 use crate::crashes::{CrashRecord, CrashTracker};
 use crate::exclusion::{ExclusionTracker, Symptom};
 use crate::execution::{Execution, RunningAttempt};
+use crate::full_disks::FullDisks;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
@@ -41,6 +42,7 @@ pub struct FaultTracker {
     /// The input files that have a holder which is expected back.
     pub awaited_files: BTreeSet<FileId>,
     crashes: CrashTracker,
+    full_disks: FullDisks,
     run_checks: RunChecks,
     /// For each task, the live workers that could not serve it a run.
     holders_of_lost_inputs: BTreeMap<TaskId, BTreeSet<WorkerIdx>>,
@@ -56,6 +58,7 @@ impl FaultTracker {
             retries: RetryTracker::default(),
             awaited_files: BTreeSet::new(),
             crashes: CrashTracker::default(),
+            full_disks: FullDisks::default(),
             run_checks: RunChecks::default(),
             holders_of_lost_inputs: BTreeMap::new(),
             last_failure: None,
@@ -67,12 +70,10 @@ impl FaultTracker {
         self.retries.record_full_disk(task);
     }
 
-    /// Records that runs have been deleted. If they `had_filled` most disks, that may have been all that was wrong with their workers.
-    pub fn disks_freed(&mut self, had_filled: bool, now: Duration) {
+    /// Records that the disks which were full may have room now.
+    pub fn disks_freed(&mut self, now: Duration) {
         self.retries.forget_full_disks();
-        if had_filled {
-            self.exclusions.pardon(now);
-        }
+        self.full_disks.room_made(now);
     }
 
     pub fn retries(&self) -> &RetryTracker {
@@ -116,6 +117,7 @@ impl FaultTracker {
         let &FailedAttempt { task, worker, .. } = failed;
         let has_less_memory = || execution.workers.has_less_memory_than_most(worker);
         let message = error.to_string();
+        let full_disk = error.full_disk(execution.workers[worker].id);
         if error != TaskError::Cancelled {
             self.last_failure = Some((task, worker, message.clone()));
         }
@@ -143,6 +145,18 @@ impl FaultTracker {
                 self.count_crash(execution, execution.graph.key_of(task), crash)?;
                 self.handle_local_error(execution, failed, &message, now)
             }
+            // Room is on its way, so this uses up no retry.
+            _ if full_disk.is_some() && execution.wait.is_some() => {
+                execution.back_off(worker, now);
+                execution.requeue_if_stopped(task, now);
+                Ok(())
+            }
+            TaskError::Local(_) if full_disk.is_some() => {
+                execution.back_off(worker, now);
+                self.full_disks.filled(execution, worker, now);
+                self.retries.record_local_error(worker, &message, now);
+                self.retry(execution, task, worker, FailureCause::Other, &message, now)
+            }
             TaskError::Local(_) | TaskError::InputTooLarge { .. } => {
                 self.handle_local_error(execution, failed, &message, now)
             }
@@ -157,7 +171,7 @@ impl FaultTracker {
                 Ok(())
             }
             // The link works, and so does the caller. The retry sends its replicas elsewhere.
-            TaskError::Peer { .. } if error.full_disk(execution.workers[worker].id).is_some() => {
+            TaskError::Peer { .. } if full_disk.is_some() => {
                 self.retry(execution, task, worker, FailureCause::Other, &message, now)
             }
             TaskError::Peer { peer, .. } => {
@@ -203,6 +217,7 @@ impl FaultTracker {
         attempt: &RunningAttempt,
     ) {
         execution.reset_backoff(worker);
+        self.full_disks.attempt_succeeded(worker, attempt.started);
         let inputs = execution.graph.has_inputs(task).then(|| execution.inputs_of(task));
         let reached = |peer: WorkerIdx| {
             inputs.as_ref().is_some_and(|inputs| inputs.holders.contains(peer.into()))
@@ -261,12 +276,14 @@ impl FaultTracker {
     pub fn tick(&mut self, execution: &mut Execution, now: Duration) -> Result<(), Failure> {
         self.exclusions.review_if_due(execution, now);
         let excluded = self.exclusions.current().map(|(worker, ..)| worker);
+        let excluded = excluded.chain(self.full_disks.paused(execution));
         // Most of the workers that are in use may be failing only because those that have recovered are still excluded.
         if let Err(failure) = self.retries.check_progress(&execution.workers, excluded, now)
             && !self.exclusions.pardon_once(now)
         {
             return Err(failure);
         }
+        self.full_disks.tick(execution, now);
         self.exclusions.end_exclusions(execution, now);
         let slow = speculation::find_slow_attempts(&self.job, execution, &self.retries, now);
         for (task, worker, elapsed) in slow.timed_out {

@@ -42,7 +42,7 @@ impl Relief {
 
     /// The former owners keep their merged runs, so the repeated ones must fit in `room` bytes.
     pub fn review(&mut self, execution: &mut Execution, room: f64, now: Duration) {
-        if !execution.has_started || now < self.next_review {
+        if !execution.has_started || now < self.next_review || execution.wait.is_some() {
             return;
         }
         self.next_review = now + REVIEW_INTERVAL;

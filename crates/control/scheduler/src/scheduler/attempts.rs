@@ -91,7 +91,9 @@ impl JobScheduler {
     fn choose_and_split(&mut self, worker: WorkerIdx, slot: Slot, now: Duration) -> Option<TaskId> {
         loop {
             let task = self.choose_task(worker, slot, now)?;
-            if !splitting::split_for_idle_slots(&mut self.execution, task, now) {
+            if self.execution.wait.is_some()
+                || !splitting::split_for_idle_slots(&mut self.execution, task, now)
+            {
                 return Some(task);
             }
             self.metrics.count_start(&self.job, &mut self.execution, task, now);
@@ -375,6 +377,7 @@ impl JobScheduler {
         }
         let is_recomputation = execution.graph[task.stage].metrics.was_accepted(task.index);
         self.yielded.remove(&task);
+        self.waiter.task_accepted(execution, task);
         execution.cancel_all(task, now);
         execution.mark_done(task, worker, output.attempt);
         self.metrics.count_accepted(execution, task, worker, &output.stats);

@@ -35,6 +35,7 @@ use crate::result::ResultTracker;
 use crate::result_room::ResultRoom;
 use crate::runs::InvariantChecks;
 use crate::slow::SlowExclusions;
+use crate::waiting::Waiter;
 use crate::work::StepBudget;
 use crate::{preemption, redirects};
 
@@ -79,6 +80,7 @@ pub struct JobScheduler {
     copier: Copier,
     space: DiskSpace,
     result_room: ResultRoom,
+    waiter: Waiter,
     faults: FaultTracker,
     slow: SlowExclusions,
     result: ResultTracker,
@@ -123,6 +125,7 @@ impl JobScheduler {
             copier: Copier::new(limits.copies),
             space: DiskSpace::new(term),
             result_room: ResultRoom::default(),
+            waiter: Waiter::default(),
             faults: FaultTracker::new(job.clone()),
             slow: SlowExclusions::default(),
             result: ResultTracker::new(&job.plan.destination, last_stage, StageShape::max_files(&members)),
@@ -228,6 +231,23 @@ impl JobScheduler {
         self.space.set_max_space(at_hand, awaited);
     }
 
+    /// Says which absent members are expected back, and how much space is missing for only a while. Call it with every tick.
+    pub fn set_awaited(
+        &mut self,
+        members: impl IntoIterator<Item = WorkerId>,
+        space: ByteCount,
+        now: Duration,
+    ) {
+        let members = members.into_iter().filter_map(|id| self.execution.workers.find(id)).collect();
+        self.waiter.set_awaited(&mut self.execution, members, now);
+        self.space.set_returning(space);
+    }
+
+    /// Returns whether the job cannot end without absent members or their space, and so leaves their work undone.
+    pub fn is_waiting(&self) -> bool {
+        self.execution.wait.is_some()
+    }
+
     /// Returns about how much space the job's runs and files take.
     pub fn held_space(&self) -> ByteCount {
         self.space.held()
@@ -272,6 +292,7 @@ impl JobScheduler {
             return;
         }
         let own = StepBudget::begin();
+        self.review_wait(now);
         self.ticks_without_review += 1;
         let may_wait = |ticks| budget.is_spent() && ticks <= MAX_TICKS_WITHOUT_REVIEW;
         // The next step settles the losses, when it polls the actions.
@@ -304,7 +325,7 @@ impl JobScheduler {
 
     /// Returns whether any task is waiting only for a slot.
     pub fn has_ready_tasks(&self) -> bool {
-        self.execution.graph.has_ready_tasks(self.open_stages())
+        !self.is_waiting() && self.execution.graph.has_ready_tasks(self.open_stages())
     }
 
     /// Returns about how many tasks are waiting only for slots.
@@ -415,6 +436,18 @@ impl JobScheduler {
         batching::close_idle_batches(&mut self.execution, has_spare_disk, now);
     }
 
+    fn review_wait(&mut self, now: Duration) {
+        let room = self.space.room(&self.execution, &self.result);
+        let wait = self.waiter.review(&mut self.execution, room, now.saturating_sub(self.job.created), now);
+        if self.is_waiting() && wait.is_none() {
+            self.space.wait_ended(&self.execution, &self.result);
+        }
+        if self.is_waiting() != wait.is_some() {
+            self.faults.disks_freed(now);
+        }
+        self.execution.set_wait(wait, now);
+    }
+
     fn review_owners(&mut self, now: Duration) {
         let room = self.space.room_for_repeats(&self.execution.graph);
         self.relief.review(&mut self.execution, room, now);
@@ -435,6 +468,9 @@ impl JobScheduler {
     }
 
     fn make_room(&mut self, now: Duration) {
+        if self.is_waiting() {
+            return;
+        }
         let room = self.space.check_room_for_files(&self.execution, &self.result);
         if let Err(failure) = room.and(self.space.check_projected_files(&self.execution.graph, &self.result))
         {
@@ -443,11 +479,10 @@ impl JobScheduler {
         self.result.is_short_of_space =
             self.space.is_reserved_for_result(&self.execution.graph, &self.result);
         self.result_room.review(&mut self.execution, self.result.replicas_wanted(), now);
-        let was_full = self.space.is_full(&self.execution);
         let deleted = self.space.review(&mut self.execution, &self.result, now);
         if !deleted.is_empty() {
             self.copier.runs_deleted(&deleted);
-            self.faults.disks_freed(was_full, now);
+            self.faults.disks_freed(now);
             if let Err(failure) = self.space.check_time_of_passes(&self.execution.graph, self.job.timeout) {
                 self.fail(failure);
             }

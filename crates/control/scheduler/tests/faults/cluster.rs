@@ -38,6 +38,8 @@ pub enum Fault {
     Notice(usize, u64),
     /// The worker is declared dead, and returns with its runs after this many milliseconds.
     FalseDeath(usize, u64),
+    /// These workers are silent for this many milliseconds, and are expected back. They keep their runs if the flag is set.
+    Absence(Vec<usize>, u64, bool),
     /// Both holders of the run that was copied last restart.
     LossOfRunAndCopy,
     Degrade(usize, Health),
@@ -119,7 +121,11 @@ pub struct SimCluster {
     pub disk_size: Option<ByteCount>,
     /// Whether each offer is less by the runs on the disks, as a real leader's is.
     pub offers_only_free_space: bool,
+    /// The size of each worker's disk. The scheduler is then offered what is free on those of the live workers.
+    pub own_disk_size: Option<ByteCount>,
     pub full_disk_errors: u32,
+    pub repairs: bool,
+    awaited: BTreeSet<usize>,
     /// Whether workers offer their running attempts to a new leader.
     pub offers_attempts: bool,
     pub has_late_reports: bool,
@@ -185,7 +191,10 @@ impl SimCluster {
             offered_space: None,
             disk_size: None,
             offers_only_free_space: false,
+            own_disk_size: None,
             full_disk_errors: 0,
+            repairs: true,
+            awaited: BTreeSet::new(),
             offers_attempts: false,
             has_late_reports: true,
             skipping: BTreeSet::new(),
@@ -254,6 +263,15 @@ impl SimCluster {
                         disks.flat_map(|it| it.runs.values()).map(|(it, _)| it.stats.run_bytes.0).sum();
                     self.scheduler.offer_space(ByteCount(space.0.saturating_sub(used)));
                 }
+                let size = self.own_disk_size.unwrap_or_default().0;
+                if size > 0 {
+                    let live = self.machines.iter().filter(|it| !it.is_declared);
+                    self.scheduler
+                        .offer_space(live.map(|it| ByteCount(size.saturating_sub(it.run_bytes()))).sum());
+                }
+                let away = self.awaited.iter().filter(|&&it| self.machines[it].is_declared).count() as u64;
+                let awaited = self.awaited.iter().map(|&it| WorkerId(it as u64));
+                self.scheduler.set_awaited(awaited, ByteCount(away * size), now);
                 self.scheduler.tick(now);
                 assert!(self.scheduler.progress() >= self.progress && self.scheduler.progress() <= 1.0);
                 self.progress = self.scheduler.progress();
@@ -262,6 +280,11 @@ impl SimCluster {
             Event::Fault(fault) => self.inject(fault),
             Event::End(worker, attempt) => self.end(worker, attempt),
             Event::Report(worker, attempt, result) => {
+                if let Err(TaskError::FileUnreadable { file, .. }) = result {
+                    let holders = self.holders.get(&file).into_iter().flatten();
+                    let is_awaited = holders.into_iter().any(|it| self.awaited.contains(&(it.0 as usize)));
+                    self.scheduler.set_file_awaited(file, is_awaited);
+                }
                 match result {
                     Ok(output) => self.scheduler.attempt_succeeded(WorkerId(worker as u64), output, now),
                     Err(error) => self.scheduler.attempt_failed(WorkerId(worker as u64), attempt, error, now),
@@ -272,7 +295,9 @@ impl SimCluster {
             Event::Declare(worker) if !self.machines[worker].is_alive => {
                 self.machines[worker].is_declared = true;
                 self.scheduler.worker_lost(WorkerId(worker as u64), now);
-                self.repair();
+                if self.repairs {
+                    self.repair();
+                }
             }
             Event::Clear(worker) if self.machines[worker].is_alive => {
                 self.scheduler.worker_cleared(WorkerId(worker as u64), now)
@@ -287,6 +312,7 @@ impl SimCluster {
                 self.handle(Event::Declare(worker));
             }
             Event::Resume(worker, runs) => {
+                self.awaited.remove(&worker);
                 self.handle(Event::Return(worker));
                 runs.values().for_each(|(output, _)| {
                     self.scheduler.adopt(WorkerId(worker as u64), output.clone(), now)
@@ -334,6 +360,16 @@ impl SimCluster {
                 self.inject(Fault::Death { worker, silent: true });
                 self.handle(Event::Declare(worker));
                 self.after(away_ms, Event::Resume(worker, runs));
+            }
+            Fault::Absence(workers, away_ms, keeps_runs) => {
+                for worker in workers {
+                    let mut runs = std::mem::take(&mut self.machines[worker].runs);
+                    runs.retain(|_, _| keeps_runs);
+                    self.awaited.insert(worker);
+                    self.inject(Fault::Death { worker, silent: true });
+                    self.after(500, Event::Fault(Fault::Suspicion(worker, 0)));
+                    self.after(away_ms + hash(worker) % 1_000, Event::Resume(worker, runs));
+                }
             }
             Fault::LossOfRunAndCopy => self
                 .copies
@@ -486,7 +522,7 @@ impl SimCluster {
                 SchedulerAction::CheckRuns(_) => {}
                 SchedulerAction::DropRun(worker, run) => {
                     // The command can be lost with its leader, and the next one then finds the run.
-                    if self.random.random_bool(0.5) || self.disk_size.is_some() {
+                    if self.random.random_bool(0.5) || self.disk_size.or(self.own_disk_size).is_some() {
                         self.machines[worker.0 as usize].runs.remove(&run);
                     }
                 }
@@ -609,6 +645,9 @@ impl SimCluster {
                 && runs.map(|(it, _)| it.stats.run_bytes).sum::<ByteCount>() + run_bytes > size
         }) {
             return Err(TaskError::Local(std::io::Error::from_raw_os_error(28).to_string()));
+        }
+        if self.own_disk_size.is_some_and(|size| self.machines[worker].run_bytes() + run_bytes.0 > size.0) {
+            return Err(TaskError::Local("the disk is full".into()));
         }
         let mut stats = TaskStats { run_bytes, ..TaskStats::default() };
         let (coverage, mut value) =
@@ -775,6 +814,10 @@ impl SimCluster {
 }
 
 impl Machine {
+    fn run_bytes(&self) -> u64 {
+        self.runs.values().filter(|(it, _)| it.files.is_empty()).map(|(it, _)| it.stats.run_bytes.0).sum()
+    }
+
     fn new(member: Member) -> Self {
         Self {
             member,

@@ -19,6 +19,7 @@ mod resuming;
 mod saving;
 mod slow;
 mod splitting;
+mod waiting;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -323,16 +324,17 @@ fn a_minority_lost_one_by_one_does_not_use_up_the_retries() {
 }
 
 #[test]
-fn a_worker_with_a_bad_disk_is_excluded() {
-    for (health, within_ms, are_runs_recomputed) in
-        [(Health::FullDisk, 20_000, false), (Health::HungDisk, 50_000, true)]
+fn a_worker_is_excluded_if_its_disk_hangs_and_only_spared_if_that_is_full() {
+    for (health, within_ms, expected) in
+        [(Health::FullDisk, 20_000, &[][..]), (Health::HungDisk, 50_000, &[("w5", true)])]
     {
         let mut cluster = grid();
         cluster.plan_fault(2_000, Fault::Degrade(5, health));
         cluster.run().unwrap();
         let report = cluster.scheduler.report();
         let excluded = report.excluded_workers.iter().map(|it| (&*it.id, it.are_runs_recomputed));
-        assert_eq!(Vec::from_iter(excluded), [("w5", are_runs_recomputed)]);
+        assert_eq!(Vec::from_iter(excluded), expected);
+        assert!(cluster.full_disk_errors <= 10, "{} attempts met the full disk", cluster.full_disk_errors);
         assert_eq!(report.redone.lost_workers, [""; 0]);
         assert!(cluster.now_ms < within_ms, "{health:?} took {} ms", cluster.now_ms);
     }

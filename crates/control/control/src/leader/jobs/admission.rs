@@ -3,12 +3,13 @@
 //! Admission depends on free disk. Space that running jobs and recently ended jobs hold counts as available,
 //! because they will release it. The [`Queue`] decides when an accepted job starts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_types::{ByteCount, Cause, Failure, FailureKind, JobId};
 
+use super::awaited;
 use super::queue::Queue;
 use super::running::{RunningJob, RunningJobs};
 use crate::catalog::{CatalogCommand, OpenJob, refusal};
@@ -171,7 +172,16 @@ pub(super) fn offer_space(cx: &ControlContext, sessions: &Sessions, running: &mu
     let held: ByteCount = running.values().map(|job| job.schedule.held_space()).sum();
     let RoomForJobs { free: ByteCount(free), awaited } = sessions.ledger.room_for_jobs(cx, sessions, held);
     let at_hand = free.saturating_add(held.0);
-    for job in running.values_mut() {
+    let recently_absent = awaited::recently_absent(cx, sessions);
+    let dead = Vec::from_iter(sessions.liveness.probably_dead());
+    let of_one_member = at_hand / cx.catalog.members.count().saturating_sub(dead.len()).max(1) as u64;
+    for (&id, job) in running.iter_mut() {
+        let expected =
+            recently_absent.iter().copied().filter(|&it| awaited::is_expected(cx, sessions, id, job, it));
+        let expected = BTreeSet::from_iter(expected);
+        let given_up = dead.iter().filter(|it| !expected.contains(it)).count() as u64;
+        let returning = ByteCount(awaited.0.saturating_sub(of_one_member.saturating_mul(given_up)));
+        job.set_awaited(id, expected, returning, cx.uptime);
         job.schedule.set_max_space(ByteCount(at_hand), awaited);
         let disk = free.saturating_sub(reserved - unused(job)).max(unused(job).min(free));
         job.schedule.offer_space(ByteCount(disk) + memory);

@@ -7,34 +7,12 @@ use tidewater_types::{
     AttemptId, FileId, JobId, OngoingAttempt, Pass, StageId, TaskError, TaskOutput, WorkerId,
 };
 
-use super::running::RunningJob;
+use super::awaited::is_holder_expected;
 use super::{JobManager, crowding};
 use crate::context::ControlContext;
-use crate::leader::sessions::{Session, Sessions};
+use crate::leader::sessions::Sessions;
 use crate::message::WorkerCommand;
 use crate::protocol::CatalogVersion;
-
-/// A job that cannot read a file waits for its holders until they have been away for this long.
-const MAX_HOLDER_ABSENCE: Duration = Duration::from_secs(90);
-
-/// Whether a holder of this input file has only just gone away. Each leader times an absence anew, so the job's own record
-/// of the loss limits the wait too.
-fn is_holder_expected(
-    cx: &ControlContext,
-    sessions: &Sessions,
-    id: JobId,
-    job: &RunningJob,
-    file: FileId,
-) -> bool {
-    let is_expected = |holder: WorkerId| {
-        !sessions.get(holder).is_some_and(Session::is_ready)
-            && sessions.liveness.down_since(holder).is_none_or(|since| cx.uptime < since + MAX_HOLDER_ABSENCE)
-            && cx.age(id).as_secs_f64() < job.latest_loss_s(holder) + MAX_HOLDER_ABSENCE.as_secs_f64()
-    };
-    let versions = cx.open_job(id).into_iter().flat_map(|open| open.job.reads.iter().flatten());
-    let mut files = versions.flat_map(|&version| cx.catalog.tables.files_of(version));
-    files.find(|it| it.id == file).is_some_and(|it| it.holders().any(is_expected))
-}
 
 impl JobManager {
     /// Continues a pass that an earlier leader began.

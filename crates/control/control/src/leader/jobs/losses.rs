@@ -7,6 +7,7 @@
 //! Its runs are recomputed only if it stays up too briefly to serve them. On a long night, they may be hours of work.
 //!
 //! If most workers are lost in turn, none is worse than the others. So a worker is excluded only for its losses beyond the median.
+//! Nor does a loss count that many workers share, as when a rack is cut off, unless the worker had only just returned.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +21,12 @@ const MIN_EXCLUSION: Duration = Duration::from_secs(60);
 const MAX_DOUBLINGS: u32 = 5;
 /// A worker has a clean record once its last loss is this old.
 const LOSS_RETENTION: Duration = Duration::from_secs(3600);
+/// Losses are shared if one worker in this many, and at least the second number, are lost within this time.
+const WORKERS_PER_SHARED_LOSS: usize = 10;
+const MIN_SHARED_LOSSES: usize = 3;
+const SHARED_LOSS_WINDOW: Duration = Duration::from_secs(10);
+/// Workers that are lost together again within this time of their return keep restarting together.
+const MIN_STAY: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct LossHistory(BTreeMap<WorkerId, LossRecord>);
@@ -32,6 +39,8 @@ struct LossRecord {
     returned_at: Option<Duration>,
     /// Whether it had been back for at least [`MIN_EXCLUSION`] before its last loss.
     had_stayed_up: bool,
+    /// Whether its last loss has been counted, and will not be if it turns out to be shared.
+    may_be_excused: bool,
 }
 
 impl LossRecord {
@@ -50,11 +59,17 @@ impl LossHistory {
         self.0.retain(|_, record| now < record.lost_at + LOSS_RETENTION);
         let median = self.median_losses(workers);
         let is_excluded = self.0.get(&worker).is_some_and(|it| it.excluded_until(median, now).is_some());
-        if is_excluded || was_needed {
-            let record = self.0.entry(worker).or_default();
-            record.losses += u32::from(!is_excluded);
-            record.lost_at = now;
-            record.had_stayed_up = record.returned_at.take().is_some_and(|it| now >= it + MIN_EXCLUSION);
+        if !is_excluded && !was_needed {
+            return;
+        }
+        let record = self.0.entry(worker).or_default();
+        record.losses += u32::from(!is_excluded);
+        record.lost_at = now;
+        record.may_be_excused = !is_excluded && record.returned_at.is_none_or(|it| now >= it + MIN_STAY);
+        record.had_stayed_up = record.returned_at.take().is_some_and(|it| now >= it + MIN_EXCLUSION);
+        let recent = Vec::from_iter(self.0.values_mut().filter(|it| now < it.lost_at + SHARED_LOSS_WINDOW));
+        if recent.len() >= MIN_SHARED_LOSSES.max(workers / WORKERS_PER_SHARED_LOSS) {
+            recent.into_iter().for_each(|it| it.losses -= u32::from(std::mem::take(&mut it.may_be_excused)));
         }
     }
 
@@ -86,8 +101,24 @@ fn a_worker_that_keeps_restarting_stands_out_although_all_have_been_lost_before(
     let mut history = LossHistory::default();
     let mut is_excluded_after_loss = |worker| {
         history.worker_lost(WorkerId(worker), true, 5, Duration::ZERO);
+        history.worker_returned(WorkerId(worker), Duration::ZERO);
         history.0[&WorkerId(worker)].excluded_until(history.median_losses(5), Duration::ZERO).is_some()
     };
     assert_eq!([0, 1, 2, 3, 4, 0].map(&mut is_excluded_after_loss), [false; 6]);
     assert!(is_excluded_after_loss(0));
+}
+
+#[test]
+fn a_rack_that_is_cut_off_is_excluded_only_if_it_does_not_stay() {
+    let excluded_after_cuts = |stay_s: u64| {
+        let (mut history, mut now) = (LossHistory::default(), Duration::ZERO);
+        for _ in 0..3 {
+            now += Duration::from_secs(stay_s);
+            (0..8).for_each(|worker| history.worker_lost(WorkerId(worker), true, 24, now));
+            now += Duration::from_secs(25);
+            (0..8).for_each(|worker| history.worker_returned(WorkerId(worker), now));
+        }
+        history.0.values().filter(|it| it.excluded_until(history.median_losses(24), now).is_some()).count()
+    };
+    assert_eq!([20, 5].map(excluded_after_cuts), [0, 8]);
 }

@@ -4,6 +4,7 @@
 
 mod admission;
 mod attempts;
+mod awaited;
 mod completion;
 mod coordinators;
 mod crashes;

@@ -51,6 +51,7 @@ pub(super) struct RunningJob {
     pub slow_workers: Vec<SlowWorkerReport>,
     /// How many of the job's late owners have been logged.
     late_owners: usize,
+    was_waiting: bool,
     pub crowding: Crowding,
     /// The time that the job has lost because other jobs had slots that its tasks were ready for.
     pub time_behind_others: Duration,
@@ -83,6 +84,7 @@ impl RunningJob {
             earlier_timeline: Timeline::default(),
             slow_workers: Vec::new(),
             late_owners: 0,
+            was_waiting: false,
             crowding: Crowding::default(),
             time_behind_others: Duration::ZERO,
         };
@@ -138,6 +140,18 @@ impl RunningJob {
                 });
             }
         }
+    }
+
+    pub fn set_awaited(&mut self, id: JobId, members: std::collections::BTreeSet<WorkerId>, space: ByteCount, now: Duration) {
+        let is_waiting = self.schedule.is_waiting();
+        match (std::mem::replace(&mut self.was_waiting, is_waiting), is_waiting) {
+            (false, true) => {
+                tracing::warn!(job = %id, absent = members.len(), %space, "job waits for input or disk space that is away")
+            }
+            (true, false) => tracing::info!(job = %id, "job has stopped waiting"),
+            _ => {}
+        }
+        self.schedule.set_awaited(members, space, now);
     }
 
     pub fn time_lost_to_others(&self, now: Duration) -> Duration {
