@@ -40,7 +40,7 @@ def a_report_names_the_worker_whose_pause_cost_work(folder):
     """
     for report in work_redone_after_pauses(folder):
         redone = report["redone"]
-        reasons = redone["lost_workers"], report["slow_workers"], report["excluded_workers"], redone["speculative_attempts"]
+        reasons = redone["lost_workers"], redone["silent_workers"], report["slow_workers"], report["excluded_workers"], redone["speculative_attempts"]
         expect(any(reasons), f"the report explains nothing of {json.dumps(redone)}")
 
 

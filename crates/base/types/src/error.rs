@@ -151,6 +151,11 @@ impl TaskError {
         causes.iter().any(|cause| detail.contains(cause)).then_some(worker)
     }
 
+    /// Whether the spill store has lost or changed a run, or has not taken one.
+    pub fn is_fault_of_spill_store(&self) -> bool {
+        matches!(self, Self::RunLost { detail, .. } | Self::ObjectStoreOutage(detail) if detail.contains("spill store"))
+    }
+
     /// The cause of a job's failure, if it ends with this error.
     pub fn cause(&self) -> Cause {
         match self {

@@ -56,6 +56,11 @@ pub struct JobReport {
     pub taken_over_at_s: Option<f64>,
     /// Whether the job is so old that only its state, its output and the kind of its error have been kept.
     pub forgotten: bool,
+    /// How many further workers `slow_workers` and `excluded_workers` had no room for.
+    #[serde(default, with = "OptionalSince::<15>")]
+    pub unlisted_slow_workers: u32,
+    #[serde(default, with = "OptionalSince::<15>")]
+    pub unlisted_excluded_workers: u32,
 }
 
 impl JobReport {
@@ -147,6 +152,9 @@ pub struct RedoneReport {
     /// When each worker was last declared lost, in seconds after the job's acceptance. For some that is the end of the
     /// job.
     pub lost_at_s: BTreeMap<String, f64>,
+    /// The workers that were silent for long enough to have their work taken from them, but not to be declared lost.
+    #[serde(default, with = "OptionalSince::<15>")]
+    pub silent_workers: Vec<String>,
 }
 
 impl RedoneReport {
@@ -157,10 +165,14 @@ impl RedoneReport {
         self.input_bytes += later.input_bytes;
         self.tasks += later.tasks;
         self.speculative_attempts += later.speculative_attempts;
-        let known = std::collections::BTreeSet::from_iter(&self.lost_workers);
-        later.lost_workers.retain(|worker| !known.contains(worker));
-        self.lost_workers.append(&mut later.lost_workers);
-        self.lost_workers.truncate(Self::MAX_LOST_WORKERS);
+        for (list, mut more) in
+            [(&mut self.lost_workers, later.lost_workers), (&mut self.silent_workers, later.silent_workers)]
+        {
+            let known = std::collections::BTreeSet::from_iter(list.iter());
+            more.retain(|worker| !known.contains(worker));
+            list.append(&mut more);
+            list.truncate(Self::MAX_LOST_WORKERS);
+        }
         self.lost_at_s.append(&mut later.lost_at_s);
     }
 }

@@ -49,6 +49,9 @@ pub struct TaskDescription {
     /// Whether the files go only to those, because the worker's own disk is fuller.
     #[serde(with = "crate::format::OptionalSince::<15>")]
     pub skips_local_replica: bool,
+    /// Whether its job has given up the spill store, so that its run must not overflow there.
+    #[serde(with = "crate::format::OptionalSince::<15>")]
+    pub avoids_store: bool,
 }
 
 /// The files of earlier stages that a task reads. Another attempt may get other files, which have the same rows.

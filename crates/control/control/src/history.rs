@@ -18,6 +18,17 @@ pub(crate) struct AttemptCounts {
     pub speculative_attempts: u64,
 }
 
+/// The tasks that all of a job's leaders have started in one stage, without speculative attempts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StageCounts {
+    /// The starts that their leader took for a task's first.
+    pub first: u32,
+    pub redone: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CountsByStage(BTreeMap<StageId, StageCounts>);
+
 /// For each stage, the job's age when its first attempt started and when its latest attempt succeeded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline(BTreeMap<StageId, (Duration, Duration)>);
@@ -31,17 +42,45 @@ impl AttemptCounts {
         }
     }
 
-    /// Fills in the report's redone work. Nobody knows which attempts were lost with a leader. But once a job
-    /// has succeeded, any work that was assigned beyond its input and its tasks must have been redone.
+    /// Fills in the report's redone input. Nobody knows which attempts were lost with a leader. But once a job
+    /// has succeeded, whatever was assigned beyond its input must have been read again.
     pub fn complete(self, report: &mut JobReport) {
         let redone = &mut report.redone;
         redone.speculative_attempts = redone.speculative_attempts.max(self.speculative_attempts);
         if report.coverage.is_some() {
-            let tasks: u64 = report.stages.iter().map(|stage| u64::from(stage.tasks)).sum();
             let read_again = ByteCount(self.input_bytes.0.saturating_sub(report.input.bytes.0));
-            redone.tasks = redone.tasks.max(self.attempts.saturating_sub(tasks));
             redone.input_bytes = redone.input_bytes.max(read_again);
         }
+    }
+}
+
+impl CountsByStage {
+    /// Counts only grow, so the largest are the latest.
+    pub fn record(&mut self, stage: StageId, counts: StageCounts) {
+        let known = self.0.entry(stage).or_default();
+        *known =
+            StageCounts { first: known.first.max(counts.first), redone: known.redone.max(counts.redone) };
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(stage, counts)| self.record(stage, counts));
+    }
+
+    pub fn plus(&self, stage: StageId, later: StageCounts) -> StageCounts {
+        let StageCounts { first, redone } = self.0.get(&stage).copied().unwrap_or_default();
+        StageCounts { first: first.saturating_add(later.first), redone: redone.saturating_add(later.redone) }
+    }
+
+    /// Adds the earlier leaders' redone tasks to a report, given the present leader's counts. A task that was lost with one leader
+    /// seems new to the next, so the first starts beyond a stage's tasks were redone too.
+    pub fn complete(&self, report: &mut JobReport, later: impl Fn(StageId) -> StageCounts) {
+        for (number, stage) in
+            (0..).map(StageId).zip(&mut report.stages).filter(|(it, _)| self.0.contains_key(it))
+        {
+            let StageCounts { first, redone } = self.plus(number, later(number));
+            stage.redone = redone.saturating_add(first.saturating_sub(stage.tasks));
+        }
+        report.redone.tasks = report.stages.iter().map(|stage| u64::from(stage.redone)).sum();
     }
 }
 
@@ -108,7 +147,14 @@ mod tests {
         let mut timeline = Timeline::default();
         timeline.merge_until(of_worker, Duration::from_secs(8));
         timeline.complete(&mut report);
-        AttemptCounts { attempts: 34, ..AttemptCounts::default() }.complete(&mut report);
+        let mut earlier = CountsByStage::default();
+        earlier.record(StageId(0), StageCounts { first: 10, redone: 1 });
+        earlier.record(StageId(1), StageCounts { first: 7, redone: 0 });
+        earlier.complete(&mut report, |stage| StageCounts {
+            first: [0, 6, 10][usize::from(stage.0)],
+            redone: 0,
+        });
+        assert_eq!(Vec::from_iter(report.stages.iter().map(|stage| stage.redone)), [1, 3, 0]);
 
         let spans: Vec<_> = report.stages.iter().map(|stage| (stage.started_s, stage.ended_s)).collect();
         assert_eq!(spans, [(0.0, 3.0), (3.0, 9.0), (9.0, 10.0)]);

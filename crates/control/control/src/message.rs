@@ -21,7 +21,7 @@ use tidewater_types::{
 
 use crate::channel::Batch;
 use crate::crash::CrashReport;
-use crate::history::{AttemptCounts, Timeline};
+use crate::history::{AttemptCounts, CountsByStage, StageCounts, Timeline};
 use crate::protocol::CatalogVersion;
 
 #[derive(Clone, Debug)]
@@ -230,6 +230,9 @@ pub(crate) enum WorkerCommand {
         /// Whether it runs in one of the worker's [`tidewater_scheduler::ExtraSlots`].
         #[serde(with = "Since::<14>")]
         is_extra: bool,
+        /// Those of the task's stage, which workers also keep for the next leader.
+        #[serde(with = "OptionalSince::<15>")]
+        stage_counts: StageCounts,
     },
     Cancel(JobId, AttemptId),
     Redirect(JobId, AttemptId, Redirect),
@@ -360,6 +363,8 @@ pub(crate) enum WorkerEvent {
         job: JobId,
         counts: AttemptCounts,
         timeline: Timeline,
+        #[serde(with = "OptionalSince::<15>")]
+        stage_counts: CountsByStage,
     },
     /// The sync is complete. The listed attempts are from earlier sessions, and still occupy slots.
     Ready {

@@ -6,11 +6,11 @@ use std::time::Duration;
 use tidewater_types::{
     ByteCount, CoverageReport, ExchangeCoverageReport, Failure, HotKeyTracker, InputReport, JobInput,
     JobReport, OutputReport, PrunedReport, RedoneReport, RowTally, ShuffleReport, StageKind, StageReport,
-    StageSource, StoreTraffic, TaskReport, TaskStats, WorkerReport,
+    StageSource, StoreTraffic, TaskReport, TaskStats, WorkerId, WorkerReport,
 };
 
 use crate::connections::ConnectionSet;
-use crate::execution::{Execution, State};
+use crate::execution::Execution;
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
@@ -85,7 +85,9 @@ impl JobMetrics {
         });
         self.input_bytes_started += bytes;
         let is_repeat = is_speculative || graph.was_started(task);
-        execution.stage_metrics(task.stage).record_start(is_repeat && !is_speculative, now);
+        let is_first =
+            !is_repeat && !task.is_fragment() && !graph[task.stage].metrics.was_accepted(task.index);
+        execution.stage_metrics(task.stage).record_start(is_first, is_repeat && !is_speculative, now);
         self.further_fragments += u64::from(!is_repeat && task.fragment > 1);
         if is_repeat {
             self.redone.input_bytes += bytes;
@@ -211,7 +213,8 @@ impl JobMetrics {
     pub fn redone(&self, workers: &Workers, has_ended: bool) -> RedoneReport {
         let lost_workers =
             workers.lost(has_ended).take(RedoneReport::MAX_LOST_WORKERS).map(ToString::to_string).collect();
-        RedoneReport { lost_workers, ..self.redone.clone() }
+        let silent_workers = workers.interrupted().map(ToString::to_string).collect();
+        RedoneReport { lost_workers, silent_workers, ..self.redone.clone() }
     }
 
     /// Builds the report, except for `progress` and `redone`, which depend on the job's outcome.
@@ -245,7 +248,7 @@ impl JobMetrics {
             },
             shuffle: self.shuffle_report(job, execution),
             stages: (0..execution.graph.stage_count())
-                .map(|stage| stage_report(job, execution, stage))
+                .map(|stage| stage_report(job, &execution.graph, stage))
                 .collect(),
             workers: workers.collect(),
             hot_keys: match receipt {
@@ -295,13 +298,13 @@ fn running_tasks_done(execution: &Execution, stage: usize, task_s: f64, now: Dur
     worked.map(|worked_s| max_part * worked_s / worked_s.hypot(max_part * task_s)).sum()
 }
 
-fn stage_report(job: &JobInfo, State { graph, workers, .. }: &State, number: usize) -> StageReport {
+fn stage_report(job: &JobInfo, graph: &TaskGraph, number: usize) -> StageReport {
     let stage = &graph[number];
     let node = stage.node();
     let split_tasks = || graph.fragments().split_tasks().filter(|task| task.stage == number);
-    let task_report = |&(elapsed, task, worker): &(Duration, u32, WorkerIdx)| TaskReport {
+    let task_report = |&(elapsed, task, worker): &(Duration, u32, WorkerId)| TaskReport {
         input: if stage.is_map() { format!("split {task}") } else { stage.ranges_of(task).to_string() },
-        worker: workers[worker].id.to_string(),
+        worker: worker.to_string(),
         seconds: elapsed.as_secs_f64(),
     };
     StageReport {

@@ -150,7 +150,9 @@ impl MissingInputs {
         let id = |holder: WorkerIdx| execution.workers[holder].id;
         let (mut holders, is_skippable) = if graph[stage].is_merge() {
             let missing = Vec::from_iter(stale.missing(graph));
+            // What a merge leaves out goes to any worker, and the lost runs of a job that waits will probably return.
             let is_skippable = graph[stage].shape().is_splittable
+                && execution.wait.is_none()
                 && 2 * missing.len() < graph[stage].batch(batch).inputs.len()
                 && missing.iter().all(|it| !it.task().is_fragment());
             (Vec::from_iter(missing.iter().map(|it| id(it.holder))), is_skippable)

@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::execution::Execution;
-use crate::graph::LocalityGroup;
 use crate::ids::{TaskId, WorkerIdx};
 
 /// Members that went together return within moments of each other, so a wait lasts this long after each return.
@@ -38,7 +37,6 @@ pub struct Room {
 
 #[derive(Debug, Default)]
 pub struct Waiter {
-    awaited: BTreeSet<WorkerIdx>,
     last_return: Option<Duration>,
     /// The split of absent holders that is being tried.
     trial: Option<TaskId>,
@@ -49,17 +47,17 @@ pub struct Waiter {
 
 impl Waiter {
     pub fn set_awaited(&mut self, execution: &mut Execution, awaited: BTreeSet<WorkerIdx>, now: Duration) {
-        if self.awaited.difference(&awaited).any(|&it| execution.workers[it].state().serves_runs()) {
+        if execution.awaited.difference(&awaited).any(|&it| execution.workers[it].state().serves_runs()) {
             self.last_return = Some(now);
             execution.hasten_retries(now);
         }
-        self.can_read_from_absent &= awaited.is_subset(&self.awaited) && !awaited.is_empty();
-        self.awaited = awaited;
+        self.can_read_from_absent &= awaited.is_subset(&execution.awaited) && !awaited.is_empty();
+        execution.set_awaited(awaited);
     }
 
     pub fn task_accepted(&mut self, execution: &Execution, task: TaskId) {
         if self.trial.take_if(|trial| *trial == task).is_some() {
-            self.can_read_from_absent = self.lacks_holders(execution, task);
+            self.can_read_from_absent = execution.lacks_holders(task);
         }
     }
 
@@ -80,19 +78,19 @@ impl Waiter {
         if self.room_deadline.is_some_and(|deadline| now < deadline) || (lacks_input && room.has_full_disk) {
             return Some(Wait::Halted);
         }
-        let are_more_returning =
-            !self.awaited.is_empty() && self.last_return.is_some_and(|at| now < at + TIME_BETWEEN_RETURNS);
+        let are_more_returning = !execution.awaited.is_empty()
+            && self.last_return.is_some_and(|at| now < at + TIME_BETWEEN_RETURNS);
         if lacks_input { Some(Wait::OwnShares) } else { execution.wait.filter(|_| are_more_returning) }
     }
 
     /// Returns whether a needed split has only absent holders, and makes sure that one such split is being tried.
     fn try_unreadable_split(&mut self, execution: &mut Execution, now: Duration) -> bool {
-        if self.awaited.is_empty() || self.can_read_from_absent {
+        if execution.awaited.is_empty() || self.can_read_from_absent {
             self.trial = None;
             return false;
         }
         let graph = &execution.graph;
-        let is_open = |&task: &TaskId| graph.state(task).is_runnable() && self.lacks_holders(execution, task);
+        let is_open = |&task: &TaskId| graph.state(task).is_runnable() && execution.lacks_holders(task);
         self.trial = self.trial.filter(is_open);
         if self.trial.is_none() {
             let maps = (0..graph.stage_count()).filter(|&stage| graph[stage].is_map());
@@ -100,21 +98,11 @@ impl Waiter {
                 maps.flat_map(|stage| (0..graph[stage].groups.len()).map(move |group| (stage, group)));
             let found = groups.find(|&(stage, group)| {
                 let group = &graph[stage].groups[group];
-                group.ready() > 0 && self.is_away(execution, group)
+                group.ready() > 0 && execution.is_away(group)
             });
             self.trial = found.and_then(|(stage, group)| execution.pop_any(stage, group));
             self.trial.inspect(|&task| execution.hold(task, now));
         }
         self.trial.is_some()
-    }
-
-    fn lacks_holders(&self, execution: &Execution, task: TaskId) -> bool {
-        self.is_away(execution, &execution.graph[task.stage].groups[execution.graph.group_of(task)])
-    }
-
-    fn is_away(&self, execution: &Execution, holders: &LocalityGroup) -> bool {
-        holders.slots() == 0
-            && holders.workers().all(|it| !execution.workers[it].state().serves_runs())
-            && holders.workers().any(|it| self.awaited.contains(&it))
     }
 }

@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
-use tidewater_types::{ByteCount, Member, TaskStats, WorkerId};
+use tidewater_types::{ByteCount, Member, RedoneReport, TaskStats, WorkerId};
 
 use crate::backoff::backoff;
 use crate::disk::Disk;
@@ -69,6 +69,8 @@ pub struct WorkerInfo {
     pub id: WorkerId,
     /// The tasks that only this worker may take.
     pub pinned: VecDeque<PinnedTask>,
+    /// Whether it has had an attempt or a run of the job.
+    pub has_been_used: bool,
     pub disk: Disk,
     /// When its disk last refused one of the job's writes.
     pub filled_disk_at: Option<Duration>,
@@ -112,6 +114,7 @@ impl WorkerInfo {
         Self {
             id,
             pinned: VecDeque::new(),
+            has_been_used: false,
             disk: Disk::default(),
             filled_disk_at: None,
             store: Default::default(),
@@ -274,7 +277,7 @@ impl WorkerInfo {
     }
 }
 
-/// Every worker that the job has heard of. None is ever removed.
+/// The workers that the job has heard of. An elastic one that has gone may give its record to a newcomer.
 #[derive(Debug, Default)]
 pub struct Workers {
     list: Vec<WorkerInfo>,
@@ -284,6 +287,8 @@ pub struct Workers {
     /// The workers that are unreachable because they are silent, and all that have been so since they last died.
     suspects: Vec<WorkerId>,
     suspected_before: BTreeSet<WorkerIdx>,
+    /// The suspects that had attempts or runs.
+    interrupted: BTreeSet<WorkerId>,
     is_disrupted: bool,
     /// The slots of the usable workers, and how many of those workers are idle.
     usable_slots: u32,
@@ -305,6 +310,14 @@ impl Workers {
         self.indexes.insert(id, index);
         self.list.push(WorkerInfo::new(id, now));
         Some(index)
+    }
+
+    /// Gives a dead worker's index and groups to another, which the job then takes for that worker after a restart.
+    pub fn replace(&mut self, dead: WorkerIdx, id: WorkerId, now: Duration) {
+        let old = std::mem::replace(&mut self[dead], WorkerInfo::new(id, now));
+        self[dead].memberships = old.memberships;
+        self.indexes.remove(&old.id);
+        self.indexes.insert(id, dead);
     }
 
     /// Changes a worker's state, slots or idleness, and keeps the totals.
@@ -409,10 +422,26 @@ impl Workers {
         self.suspects.extract_if(.., |suspect| *suspect == id).count() > 0
     }
 
+    pub fn record_interruption(&mut self, worker: WorkerIdx) {
+        if self.interrupted.len() < RedoneReport::MAX_LOST_WORKERS {
+            self.interrupted.insert(self[worker].id);
+        }
+    }
+
+    /// Returns the workers whose work was taken from them for a silence that has ended.
+    pub fn interrupted(&self) -> impl Iterator<Item = &WorkerId> {
+        self.interrupted.iter().filter(|it| !self.suspects.contains(it) && !self.lost.contains(it))
+    }
+
     pub fn record_loss(&mut self, worker: WorkerIdx) {
         self.suspected_before.remove(&worker);
-        if !self.lost.contains(&self[worker].id) {
-            self.lost.push(self[worker].id);
+        self.is_disrupted = true;
+        let WorkerInfo { id, has_been_used, .. } = self[worker];
+        // A fleet's turnover must not grow the jobs that had no task on it.
+        let is_listed =
+            !id.is_elastic() || (has_been_used && self.lost.len() < RedoneReport::MAX_LOST_WORKERS);
+        if is_listed && !self.lost.contains(&id) {
+            self.lost.push(id);
         }
     }
 
@@ -423,7 +452,7 @@ impl Workers {
 
     /// Whether a worker has died or left since the job started, or may have.
     pub fn has_lost_any(&self) -> bool {
-        self.is_disrupted || !self.lost.is_empty() || !self.suspects.is_empty()
+        self.is_disrupted || !self.suspects.is_empty()
     }
 
     /// Records a change of leader or a worker's departure. Like a loss, either leaves the waves of tasks uneven.

@@ -114,6 +114,7 @@ impl Cluster {
             input_bytes: ByteCount(input_bytes),
             replica_targets: Vec::new(),
             skips_local_replica: false,
+            avoids_store: false,
         }
     }
 

@@ -217,6 +217,7 @@ fn task(job: JobId, stage: StageId, ranges: HashRanges) -> TaskDescription {
         consumer: None,
         replica_targets: Vec::new(),
         skips_local_replica: false,
+        avoids_store: false,
     }
 }
 

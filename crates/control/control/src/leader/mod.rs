@@ -413,11 +413,11 @@ impl Leader {
                 let (job, accepted, writer, pass) = *report;
                 self.jobs.adopt_pass(cx, &self.sessions, worker, (job, accepted), writer, &pass);
             }
-            WorkerEvent::History { job, counts, timeline } => {
+            WorkerEvent::History { job, counts, timeline, stage_counts } => {
                 if worker.is_elastic() {
                     self.sessions.record_kept_job(cx, worker, job);
                 }
-                self.jobs.merge_history(job, counts, timeline)
+                self.jobs.merge_history(job, counts, stage_counts, timeline)
             }
             WorkerEvent::LookUpPeers(peers) => {
                 let found =

@@ -16,7 +16,7 @@ use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::crash::Suspect;
 use crate::event::ControlAction;
-use crate::history::{AttemptCounts, Timeline};
+use crate::history::{AttemptCounts, CountsByStage, StageCounts, Timeline};
 use crate::message::{SavedRun, WorkerEvent};
 use crate::protocol::CatalogVersion;
 
@@ -44,6 +44,7 @@ pub(super) struct LocalAttempts {
 struct WaitingAttempt {
     task: Arc<TaskDescription>,
     accepted: CatalogVersion,
+    stage_counts: StageCounts,
     /// The attempt of the same job that may read ahead for this one, and whose slot this one should get.
     predecessor: Option<AttemptId>,
     redirects: Vec<Redirect>,
@@ -85,6 +86,7 @@ struct LocalJob {
     accepted: CatalogVersion,
     plan: Arc<JobPlan>,
     counts: AttemptCounts,
+    stage_counts: CountsByStage,
     timeline: Timeline,
     /// The successful attempts. They are kept until the job ends, because a new leader rebuilds the job from
     /// them.
@@ -117,7 +119,7 @@ impl LocalAttempts {
         cx.job_copies.retain(|job| cx.me.is_elastic() && self.jobs.contains_key(&job));
         self.drop_ended_jobs(cx);
         self.resume_found_jobs(cx);
-        for (&job, LocalJob { accepted, outputs, passes, counts, timeline, .. }) in &self.jobs {
+        for (&job, LocalJob { accepted, outputs, passes, counts, stage_counts, timeline, .. }) in &self.jobs {
             for (&stage, pass) in passes {
                 if outputs.values().any(|it| it.pass == Some(pass.id)) {
                     events.push(WorkerEvent::ExistingPass(Box::new((
@@ -131,7 +133,12 @@ impl LocalAttempts {
             for output in outputs.values().cloned() {
                 events.push(WorkerEvent::ExistingOutput { job, accepted: *accepted, output });
             }
-            events.push(WorkerEvent::History { job, counts: *counts, timeline: timeline.clone() });
+            events.push(WorkerEvent::History {
+                job,
+                counts: *counts,
+                timeline: timeline.clone(),
+                stage_counts: stage_counts.clone(),
+            });
         }
         let mut offered = Vec::new();
         for (&(job, attempt), running) in &self.running {
@@ -174,12 +181,14 @@ impl LocalAttempts {
         task: Arc<TaskDescription>,
         accepted: CatalogVersion,
         counts: AttemptCounts,
+        stage_counts: StageCounts,
         is_extra: bool,
     ) {
         self.jobs.entry(task.job).and_modify(|job| job.counts = counts);
         self.waiting.push_back(WaitingAttempt {
             task,
             accepted,
+            stage_counts,
             predecessor: None,
             redirects: Vec::new(),
             is_extra,
@@ -225,7 +234,9 @@ impl LocalAttempts {
             self.copy_ended(cx, events, job, output.attempt, Some(output));
         }
         let mut starting = Vec::new();
-        while let Some(WaitingAttempt { task, accepted, redirects, is_extra, .. }) = self.pop_startable(cx) {
+        while let Some(WaitingAttempt { task, accepted, stage_counts, redirects, is_extra, .. }) =
+            self.pop_startable(cx)
+        {
             let finished = self.jobs.values().map(|job| job.outputs.len()).sum();
             let plan = match finished < self.max_outputs {
                 true => self.plan(cx, task.job, accepted),
@@ -247,6 +258,7 @@ impl LocalAttempts {
                     self.running.insert((task.job, task.attempt), attempt);
                     self.jobs.entry(task.job).and_modify(|job| {
                         job.timeline.record_activity(task.stage, cx.age(task.job));
+                        job.stage_counts.record(task.stage, stage_counts);
                         job.passes.extend(task.output_pass.clone().map(|pass| (task.stage, pass)));
                     });
                     let plans = cx.known_jobs().plan_bytes()
@@ -478,6 +490,7 @@ impl LocalAttempts {
                 accepted,
                 plan: plan.clone(),
                 counts: AttemptCounts::default(),
+                stage_counts: CountsByStage::default(),
                 timeline: Timeline::default(),
                 outputs: BTreeMap::new(),
                 passes: BTreeMap::new(),

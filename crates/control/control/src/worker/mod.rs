@@ -133,10 +133,11 @@ impl Worker {
                     counts,
                     heartbeat_interval,
                     is_extra,
+                    stage_counts,
                 } => {
                     self.busy_interval = heartbeat_interval.min(HEARTBEAT_INTERVAL);
                     self.sources.restore(&mut Arc::make_mut(&mut task).sources, repeats_sources);
-                    self.attempts.enqueue(task, accepted, counts, is_extra)
+                    self.attempts.enqueue(task, accepted, counts, stage_counts, is_extra)
                 }
                 WorkerCommand::Cancel(job, attempt) => {
                     self.attempts.cancel(cx, &mut self.channel, job, attempt)

@@ -57,6 +57,22 @@ fn a_job_of_high_priority_neither_queues_behind_long_jobs_nor_waits_for_their_ta
     assert!(seconds < 15.0, "{seconds}");
 }
 
+/// Bug 1925.
+#[test]
+fn a_job_that_has_run_for_long_still_preempts_at_once_if_it_has_a_higher_priority_or_is_due() {
+    let due = JobMetadata { due_ms: Some(65_000), ..JobMetadata::default() };
+    for metadata in [at(Priority::High), due] {
+        let mut cluster = cluster_of(12);
+        let first = submit_with(&mut cluster, plan(121, 5000, None), metadata);
+        // The second job takes the slots that the map's last wave leaves free, and the next stage needs them back.
+        cluster.run_until(60 * SECOND, |cluster| maps_started(cluster, first) == 121);
+        cluster.submit(plan(60, 4000, None));
+        // It takes 60 s alone.
+        let seconds = cluster.finish(first).seconds;
+        assert!(seconds < 62.0, "{seconds} s");
+    }
+}
+
 #[test]
 fn a_job_of_low_priority_gets_its_least_share() {
     for workers in [1, 6] {

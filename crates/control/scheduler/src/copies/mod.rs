@@ -295,7 +295,7 @@ impl Copier {
     ) -> Option<WorkerIdx> {
         let info = &execution.workers[holder];
         let needs_copy = info.is_leaving() || self.is_worthwhile.get(task.stage) == Some(&true);
-        match info.store.is_usable() && (failures == 0 || !needs_copy) {
+        match execution.saving_of(holder).is_usable() && (failures == 0 || !needs_copy) {
             true => Some(holder),
             false => self.next_target(execution, task, holder),
         }

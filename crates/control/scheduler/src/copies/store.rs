@@ -24,7 +24,7 @@ pub fn has_lost_many(execution: &Execution) -> bool {
 
 /// Whether all the needed runs of this holder are to be saved.
 pub fn writes_through(execution: &Execution, holder: WorkerIdx, has_lost_many: bool) -> bool {
-    match execution.workers[holder].store {
+    match execution.saving_of(holder) {
         SpillStoreUse::None => false,
         SpillStoreUse::WhenNeeded => has_lost_many,
         SpillStoreUse::WriteThrough => true,

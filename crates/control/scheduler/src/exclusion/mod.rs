@@ -44,6 +44,8 @@ pub struct ExclusionTracker {
     /// The workers that have been excluded since [`Self::take_new`] was last called.
     new: Vec<WorkerIdx>,
     history: Vec<ExcludedWorkerReport>,
+    /// The workers that have been excluded, and that the history has no room for.
+    unlisted: BTreeSet<WorkerIdx>,
     /// If one of these is to blame again, the faults last, and trying others costs more than it gains for a while.
     readmitted_early: BTreeSet<WorkerIdx>,
     no_early_end_until: Duration,
@@ -241,6 +243,8 @@ impl ExclusionTracker {
             && self.history.iter().any(|known| known.id == report.id && known.reason == report.reason);
         if !is_repetition && self.history.len() < MAX_REPORTED_EXCLUSIONS {
             self.history.push(report.clone());
+        } else if self.history.iter().all(|known| known.id != report.id) {
+            self.unlisted.insert(worker);
         }
         self.new.push(worker);
         self.current.insert(worker, Exclusion { until, earliest_end, cause, report });
@@ -342,6 +346,10 @@ impl ExclusionTracker {
 
     pub fn history(&self) -> &[ExcludedWorkerReport] {
         &self.history
+    }
+
+    pub fn count_unlisted(&self) -> u32 {
+        self.unlisted.len() as u32
     }
 }
 

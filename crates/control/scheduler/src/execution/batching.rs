@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewater_types::ByteCount;
 
-use crate::execution::{Execution, materialized};
+use crate::execution::{Execution, State, materialized};
 use crate::graph::{RunBatch, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::workers::WorkerInfo;
@@ -155,12 +155,8 @@ pub fn close_idle_batches(execution: &mut Execution, has_spare_disk: bool, now: 
 
 fn close_batch(execution: &mut Execution, stage: usize, group: usize, set: usize, now: Duration) {
     let Some(number) = execution.state.graph[stage].groups[group].take_open_batch(set) else { return };
-    execution.state.part_sizer.size_parts(
-        &mut execution.state.graph,
-        stage,
-        &execution.state.workers,
-        &execution.state.speeds,
-    );
+    let State { part_sizer, graph, workers, speeds, wait, awaited, .. } = &mut execution.state;
+    part_sizer.size_parts(graph, stage, workers, speeds, |owner| wait.is_some() && awaited.contains(&owner));
     execution.state.graph[stage].close_batch(number);
     release_batch(execution, stage, number, now);
 }

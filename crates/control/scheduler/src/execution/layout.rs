@@ -18,8 +18,8 @@ use tidewater_types::{
 use crate::containers::splitmix64;
 use crate::execution::adoption::Adoption;
 use crate::execution::{Execution, State};
-use crate::graph::{LocalityGroup, StageState, TaskGraph};
-use crate::ids::{GroupMembership, WorkerIdx};
+use crate::graph::{LocalityGroup, StageState, TaskGraph, TaskState};
+use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::job::JobInfo;
 use crate::reduce_side;
 
@@ -48,7 +48,7 @@ struct SubgridMember {
 }
 
 impl GridLayout {
-    /// Forms every stage's groups from the workers that are usable now.
+    /// Forms every stage's groups from the workers that are usable now, and those that the job will have to wait for.
     pub fn form_groups(
         &mut self,
         job: &JobInfo,
@@ -59,7 +59,7 @@ impl GridLayout {
         self.max_map_groups = max_map_groups(execution.workers.members().count());
         let (maps, others): (Vec<_>, Vec<_>) =
             (0..execution.graph.stage_count()).partition(|&stage| execution.graph[stage].is_map());
-        for stage in maps {
+        for &stage in &maps {
             let mut spans = Vec::new();
             for (task, file) in spans_of(job, execution.graph[stage].node()) {
                 let holders = file.as_ref().map_or(&[][..], InputFile::holders);
@@ -70,6 +70,10 @@ impl GridLayout {
         }
 
         let mut order: Vec<WorkerIdx> = execution.workers.usable().collect();
+        if !execution.awaited.is_empty() && maps.into_iter().any(|stage| lacks_input(execution, stage)) {
+            order
+                .extend(execution.awaited.iter().filter(|&&it| !execution.workers[it].state().serves_runs()));
+        }
         // Without this, small jobs and the roots of trees would all go to the same few workers.
         let rotation = splitmix64(job.id.0) as usize % order.len().max(1);
         order.rotate_left(rotation);
@@ -158,6 +162,11 @@ impl GridLayout {
         self.map_groups.insert((stage, holders), group as u32);
         group as u32
     }
+}
+
+fn lacks_input(execution: &Execution, stage: usize) -> bool {
+    let mut tasks = execution.graph[stage].tasks().map(|index| TaskId::whole(stage, index));
+    tasks.any(|task| execution.graph.state(task) != TaskState::Done && execution.lacks_holders(task))
 }
 
 /// Yields the first task and the first file of each span of a map stage. One that scans no input is a single span.

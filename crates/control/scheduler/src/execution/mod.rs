@@ -8,6 +8,7 @@
 //! - A worker has at most one attempt at a task.
 //! - An attempt that the scheduler itself ends is cancelled with a [`SchedulerAction`].
 
+mod absences;
 pub mod adoption;
 mod attempt_ids;
 mod attempts;
@@ -28,6 +29,7 @@ use std::time::Duration;
 use tidewater_types::{AttemptId, JobPlan, OngoingAttempt, Pass, Redirect, StoredFile, WorkerId};
 
 pub use self::attempts::{Attempts, RunningAttempt};
+pub use self::saving::StorePolicy;
 use crate::action::SchedulerAction;
 use crate::capacity::{Speed, Speeds};
 use crate::containers::BitSet;
@@ -59,6 +61,9 @@ pub struct State {
     pub planned_splits: BTreeMap<TaskId, u32>,
     /// The workers that are too late or too slow to take on the work of a part that has no owner.
     pub spared: BitSet,
+    pub store_policy: StorePolicy,
+    /// The absent members that are expected back.
+    pub awaited: BTreeSet<WorkerIdx>,
     /// Present while the job [waits](crate::waiting) for absent members.
     pub wait: Option<Wait>,
     /// How often a worker has changed its state.
@@ -98,6 +103,8 @@ impl Execution {
             attempts: Attempts::new(term),
             planned_splits: BTreeMap::new(),
             spared: BitSet::default(),
+            store_policy: StorePolicy::Saves,
+            awaited: BTreeSet::new(),
             wait: None,
             has_started: false,
             worker_changes: 0,
@@ -168,6 +175,7 @@ impl Execution {
         now: Duration,
     ) {
         self.state.graph.set_state(task, TaskState::Running);
+        self.state.workers[worker].has_been_used = true;
         if !is_queued {
             self.state.graph.mark_started(task);
         }
@@ -283,6 +291,7 @@ impl Execution {
     /// Records an attempt as the accepted one.
     pub fn mark_done(&mut self, task: TaskId, holder: WorkerIdx, run: AttemptId) {
         self.runs.accept(&self.state.graph, task, holder, run);
+        self.state.workers[holder].has_been_used = true;
         self.set_done(task);
     }
 
@@ -405,18 +414,6 @@ impl Execution {
             }
         }
         None
-    }
-
-    /// Ends the backoff of every held task.
-    pub fn hasten_retries(&mut self, now: Duration) {
-        let later = self.held.split_off(&(now, TaskId::whole(0, 0)));
-        self.held.extend(later.into_iter().map(|(_, task)| (now, task)));
-    }
-
-    pub fn set_wait(&mut self, wait: Option<Wait>, now: Duration) {
-        if std::mem::replace(&mut self.state.wait, wait) != wait {
-            self.wake_idle(usize::MAX, now);
-        }
     }
 
     /// Takes back the retries that were pinned to a worker. Its speculative attempts are dropped.

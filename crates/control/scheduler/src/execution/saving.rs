@@ -11,6 +11,14 @@ use crate::ids::{TaskId, WorkerIdx};
 /// A mass loss moves many runs, so only this many workers are compared for each.
 const CANDIDATES_PER_RUN: usize = 8;
 
+/// What a job uses its workers' spill store for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StorePolicy {
+    Saves,
+    OnlyOverflows,
+    GivenUp,
+}
+
 /// The workers that can open runs.
 #[derive(Debug, Default)]
 pub(super) struct Openers {
@@ -21,8 +29,19 @@ pub(super) struct Openers {
 
 impl Execution {
     pub fn set_store_use(&mut self, worker: WorkerIdx, store: SpillStoreUse) {
+        let store = if self.store_policy == StorePolicy::GivenUp { SpillStoreUse::None } else { store };
         let before = std::mem::replace(&mut self.state.workers[worker].store, store);
         self.state.worker_changes += u64::from(before != store);
+    }
+
+    pub fn restrict_store(&mut self, policy: StorePolicy) {
+        self.state.store_policy = self.store_policy.max(policy);
+        self.workers.all().for_each(|worker| self.set_store_use(worker, self.workers[worker].store));
+    }
+
+    /// Returns how a worker uses the store for saving the job's runs.
+    pub fn saving_of(&self, worker: WorkerIdx) -> SpillStoreUse {
+        if self.store_policy == StorePolicy::Saves { self.workers[worker].store } else { SpillStoreUse::None }
     }
 
     pub fn save_run(&mut self, holder: WorkerIdx, run: AttemptId) {

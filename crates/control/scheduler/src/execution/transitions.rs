@@ -4,11 +4,12 @@
 //! cancelled, and its runs are recomputed while their readers wait. If it turns out to be alive, every run that
 //! has not been recomputed by then is taken back. A wrong suspicion therefore costs little.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_types::Member;
+use tidewater_types::{Member, WorkerId};
 
-use crate::execution::{Execution, layout, lineage};
+use crate::execution::{Execution, State, layout, lineage};
 use crate::ids::WorkerIdx;
 use crate::workers::WorkerState;
 
@@ -30,6 +31,23 @@ pub fn add_member(execution: &mut Execution, member: &Member, now: Duration) -> 
     has_moved
 }
 
+/// Gives a newcomer the record of an elastic worker that has gone, and returns whether there was one. Readers know the holders of
+/// lost runs by their ids, so those keep their records.
+pub fn replace_departed(execution: &mut Execution, newcomer: WorkerId, now: Duration) -> bool {
+    lineage::settle(execution);
+    let State { graph, workers, .. } = execution.state();
+    let wanted = execution.runs().stale().iter().filter(|&(&(stage, batch), _)| {
+        graph[stage].batch(batch).closed && graph[stage].batch(batch).wanted > 0
+    });
+    let named = BTreeSet::from_iter(wanted.flat_map(|(_, stale)| stale.lost_holders()));
+    let has_gone = |&it: &WorkerIdx| {
+        workers[it].id.is_elastic() && workers[it].state() == WorkerState::Dead && !named.contains(&it)
+    };
+    let Some(dead) = workers.all().find(has_gone) else { return false };
+    execution.state.workers.replace(dead, newcomer, now);
+    true
+}
+
 pub fn drain(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
     execution.state.workers[worker].mark_draining();
     restrict(execution, worker, WorkerState::Draining, now);
@@ -47,6 +65,10 @@ pub fn suspect(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
     let workers = &mut execution.state.workers;
     if workers[worker].state().serves_runs() && workers.any_usable_besides(worker) && workers.suspect(worker)
     {
+        let is_target = || execution.attempts_replicating_to(execution.workers[worker].id).next().is_some();
+        if execution.holds_runs(worker) || execution.attempts.count_on(worker) > 0 || is_target() {
+            execution.state.workers.record_interruption(worker);
+        }
         restrict(execution, worker, WorkerState::Unreachable, now);
     }
 }

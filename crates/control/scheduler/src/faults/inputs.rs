@@ -6,7 +6,7 @@ use tidewater_types::{AttemptId, Failure, FailureKind, TaskError, WorkerId};
 
 use super::{FailedAttempt, FaultTracker, hold_for_retry};
 use crate::exclusion::Symptom;
-use crate::execution::{Execution, lineage};
+use crate::execution::{Execution, StorePolicy, lineage};
 use crate::ids::{TaskId, WorkerIdx};
 use crate::retry::FailureCause;
 use crate::speculation;
@@ -26,6 +26,9 @@ const MAX_PAUSE_FOR_HOLDERS: Duration = Duration::from_secs(10);
 /// An attempt finds only one lost run. Once a task has found them on this many live workers, the loss is probably
 /// widespread, and recomputing all of its inputs at once is faster than finding the rest one by one.
 const MAX_HOLDERS_OF_LOST_INPUTS: usize = 8;
+
+/// A job bears with a spill store until it has redone one task in this many.
+const TASKS_PER_REDONE_FOR_STORE: u64 = 4;
 
 impl FaultTracker {
     /// Records that a file which a task could not read is computed again. That failure no longer counts against the task.
@@ -47,8 +50,15 @@ impl FaultTracker {
     ) -> Result<Option<WorkerIdx>, Failure> {
         let &TaskError::RunLost { holder, run, .. } = error else { return Ok(None) };
         let Some((input, holder)) = find_input(execution, task, holder, run) else { return Ok(None) };
+        let is_fault_of_store = error.is_fault_of_spill_store();
         let error = error.to_string();
         lineage::delete(execution, vec![input], now);
+        if is_fault_of_store {
+            self.last_failure = Some((task, worker, error));
+            self.store_failed(execution, input);
+            self.run_checks.request(execution, holder, now);
+            return Ok(Some(holder));
+        }
         let earlier_holders = self.exclusions.holders_of_lost_runs();
         if !earlier_holders.is_empty() {
             earlier_holders
@@ -63,6 +73,17 @@ impl FaultTracker {
         }
         self.exclusions.record(Symptom::LostRun(input), worker, Some(holder), &error, now);
         Ok(Some(holder))
+    }
+
+    /// Records that the spill store has lost a task's run, or has not taken it. That counts against no worker and no task. The job
+    /// does without the store once that has failed the same task twice, and much of the job's work has been done again.
+    pub fn store_failed(&mut self, execution: &mut Execution, task: TaskId) {
+        let stages = execution.graph.stages().iter();
+        let (first, redone) = (stages.map(|stage| stage.metrics.first_and_repeated_starts()))
+            .fold((0, 0), |sum, it| (sum.0 + u64::from(it.0), sum.1 + u64::from(it.1)));
+        if !self.failed_by_store.insert(task) && redone * TASKS_PER_REDONE_FOR_STORE >= first {
+            execution.restrict_store(StorePolicy::GivenUp);
+        }
     }
 
     /// Recomputes the runs that their holder has found lost. Its earlier losses were then not their tasks' fault either.
@@ -107,6 +128,19 @@ impl FaultTracker {
     ) -> Result<(), Failure> {
         let &FailedAttempt { task, worker, started } = failed;
         execution.back_off(worker, now);
+        if error.is_fault_of_spill_store() {
+            self.store_failed(execution, task);
+        }
+        if matches!(error, TaskError::UnsuitableWorker(_)) && self.refusals.record(failed, now) {
+            self.exclusions.record(
+                Symptom::Unsuitable,
+                worker,
+                None,
+                &format!("that others can: {error}"),
+                now,
+            );
+            self.exclusions.review(execution, now);
+        }
         let (is_outage, max_pause) = match error {
             TaskError::FileUnreadable { file, .. } => {
                 (self.awaited_files.contains(file), MAX_PAUSE_FOR_HOLDERS)

@@ -7,6 +7,7 @@
 //! A method that returns a [`Failure`] has found that the job must fail.
 
 mod inputs;
+mod refusals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use tidewater_types::{AttemptId, Failure, FailureKind, FileId, TaskError, TaskKey, WorkerId};
 
+use self::refusals::Refusals;
 use crate::backoff::backoff;
 use crate::crashes::{CrashRecord, CrashTracker};
 use crate::exclusion::{ExclusionTracker, Symptom};
@@ -44,6 +46,8 @@ pub struct FaultTracker {
     crashes: CrashTracker,
     full_disks: FullDisks,
     run_checks: RunChecks,
+    refusals: Refusals,
+    failed_by_store: BTreeSet<TaskId>,
     /// For each task, the live workers that could not serve it a run.
     holders_of_lost_inputs: BTreeMap<TaskId, BTreeSet<WorkerIdx>>,
     /// The latest attempt that failed or timed out, and why.
@@ -60,6 +64,8 @@ impl FaultTracker {
             crashes: CrashTracker::default(),
             full_disks: FullDisks::default(),
             run_checks: RunChecks::default(),
+            refusals: Refusals::default(),
+            failed_by_store: BTreeSet::new(),
             holders_of_lost_inputs: BTreeMap::new(),
             last_failure: None,
         }
@@ -251,6 +257,7 @@ impl FaultTracker {
             self.exclusions.review(execution, now);
         }
         self.retries.task_succeeded(task);
+        self.refusals.task_accepted(task, worker, now);
         if !is_recomputation {
             self.retries.record_progress();
         }
@@ -262,6 +269,7 @@ impl FaultTracker {
         self.retries.forget_link_failures(worker);
         self.retries.worker_lost(worker);
         self.run_checks.worker_lost(worker);
+        self.refusals.worker_lost(worker);
         self.holders_of_lost_inputs.values_mut().for_each(|holders| _ = holders.remove(&worker));
     }
 
@@ -298,7 +306,9 @@ impl FaultTracker {
                 }
             }
         }
-        speculation::speculate(execution, &self.retries, &slow.stragglers, now);
+        if execution.wait.is_none() {
+            speculation::speculate(execution, &self.retries, &slow.stragglers, now);
+        }
         let absence_timeout = execution.absence_timeout();
         for worker in execution.workers.all() {
             if execution.workers[worker].is_absent(now, absence_timeout) {

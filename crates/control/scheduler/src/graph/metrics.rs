@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, StageReport, TaskReport, TaskStats};
+use tidewater_types::{ByteCount, StageReport, TaskReport, TaskStats, WorkerId};
 
 use crate::containers::BitSet;
-use crate::ids::WorkerIdx;
 
 const MAX_SLOWEST_TASKS: usize = 3;
 
@@ -19,6 +18,7 @@ pub struct StageMetrics {
     pieces: u64,
     run_bytes: u64,
     rows: u64,
+    first_starts: u32,
     redone: u32,
     passes: u32,
     spilled: ByteCount,
@@ -27,7 +27,7 @@ pub struct StageMetrics {
     timed: u32,
     total_time: Duration,
     /// The longest of those attempts, longest first, with their tasks and workers.
-    slowest: Vec<(Duration, u32, WorkerIdx)>,
+    slowest: Vec<(Duration, u32, WorkerId)>,
     started: Option<Duration>,
     ended: Duration,
 }
@@ -42,10 +42,15 @@ impl StageMetrics {
         self.started_tasks.insert(task);
     }
 
-    /// Records the start of an attempt, and whether it repeats work that failed or was lost.
-    pub fn record_start(&mut self, is_redone: bool, now: Duration) {
+    /// Records the start of an attempt, and whether it is its task's first, or repeats work that failed or was lost.
+    pub fn record_start(&mut self, is_first: bool, is_redone: bool, now: Duration) {
         self.started.get_or_insert(now);
+        self.first_starts += u32::from(is_first);
         self.redone += u32::from(is_redone);
+    }
+
+    pub fn first_and_repeated_starts(&self) -> (u32, u32) {
+        (self.first_starts, self.redone)
     }
 
     pub fn record_pass(&mut self) {
@@ -79,7 +84,7 @@ impl StageMetrics {
         self.received += stats.received_bytes;
     }
 
-    pub fn record_task_time(&mut self, task: u32, worker: WorkerIdx, elapsed: Duration, now: Duration) {
+    pub fn record_task_time(&mut self, task: u32, worker: WorkerId, elapsed: Duration, now: Duration) {
         self.record_end(task, worker, elapsed, now);
         self.add_to_mean(elapsed);
     }
@@ -91,7 +96,7 @@ impl StageMetrics {
     }
 
     /// Leaves the duration out of the mean. That of a fragment says nothing about the stage's whole tasks.
-    pub fn record_end(&mut self, task: u32, worker: WorkerIdx, elapsed: Duration, now: Duration) {
+    pub fn record_end(&mut self, task: u32, worker: WorkerId, elapsed: Duration, now: Duration) {
         let rank = self.slowest.partition_point(|&(other, ..)| other >= elapsed);
         self.slowest.insert(rank, (elapsed, task, worker));
         self.slowest.truncate(MAX_SLOWEST_TASKS);
@@ -124,7 +129,7 @@ impl StageMetrics {
     pub fn report(
         &self,
         origin: Duration,
-        describe: impl Fn(&(Duration, u32, WorkerIdx)) -> TaskReport,
+        describe: impl Fn(&(Duration, u32, WorkerId)) -> TaskReport,
     ) -> StageReport {
         let seconds = |time: Duration| time.saturating_sub(origin).as_secs_f64();
         StageReport {

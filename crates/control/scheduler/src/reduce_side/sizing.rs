@@ -8,6 +8,7 @@ use tidewater_types::{HashRanges, JobPlan, StageKind};
 use super::bounds::{self, Share};
 use crate::capacity::Speeds;
 use crate::graph::{StageState, TaskGraph};
+use crate::ids::WorkerIdx;
 use crate::workers::Workers;
 
 /// A slot is taken to be at most this many times as fast as the typical one, whatever was measured.
@@ -36,7 +37,14 @@ impl PartSizer {
     }
 
     /// Call this before a stage's batch closes. The first call gives each owner a part in proportion to its speed, as far as its disk has room.
-    pub fn size_parts(&mut self, graph: &mut TaskGraph, stage: usize, workers: &Workers, speeds: &Speeds) {
+    pub fn size_parts(
+        &mut self,
+        graph: &mut TaskGraph,
+        stage: usize,
+        workers: &Workers,
+        speeds: &Speeds,
+        is_waited_for: impl Fn(WorkerIdx) -> bool,
+    ) {
         let Some(buckets) = self.pending.remove(&stage) else { return };
         let row = &graph[stage].groups[0];
         let all_bytes: f64 = graph.producers(stage).map(StageState::projected_run_bytes).sum();
@@ -49,7 +57,11 @@ impl PartSizer {
                 return Share { weight: 0.0, room: 0.0 };
             };
             let speed = speeds.of(graph, owner).at(true).min(MAX_SPEED);
-            let slots = f64::from(workers[owner].usable_slots());
+            let slots = f64::from(if is_waited_for(owner) {
+                workers[owner].slots()
+            } else {
+                workers[owner].usable_slots()
+            });
             let room = workers[owner].disk.room().filter(|_| !workers[owner].store.is_usable());
             let room =
                 room.map_or(f64::INFINITY, |it| (it as f64 - unmade_per_slot * slots * speed).max(0.0));

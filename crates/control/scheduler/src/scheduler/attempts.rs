@@ -10,7 +10,7 @@ use tidewater_types::{
 use super::JobScheduler;
 use crate::dispatch::{Dispatcher, Slot};
 use crate::execution::adoption::AdoptionDecision;
-use crate::execution::{RunningAttempt, batching, lineage};
+use crate::execution::{RunningAttempt, StorePolicy, batching, lineage};
 use crate::faults::FailedAttempt;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
@@ -270,6 +270,7 @@ impl JobScheduler {
                 .filter(|_| execution.graph.has_inputs(task)),
             replica_targets: replicas.others,
             skips_local_replica: replicas.skips_writer,
+            avoids_store: execution.store_policy == StorePolicy::GivenUp,
         };
         redirects::attempt_started(execution, task, worker, now);
         description
@@ -299,10 +300,11 @@ impl JobScheduler {
         if execution.runs().age_of(attempt.id) != Some(0) {
             elapsed = elapsed.max(Duration::from_millis(output.stats.milliseconds.into()));
         }
+        let id = execution.workers[worker].id;
         let metrics = execution.stage_metrics(task.stage);
         match task.is_fragment() {
-            true => metrics.record_end(task.index, worker, elapsed, now),
-            false => metrics.record_task_time(task.index, worker, elapsed, now),
+            true => metrics.record_end(task.index, id, elapsed, now),
+            false => metrics.record_task_time(task.index, id, elapsed, now),
         }
         // A remote read says nothing about its worker's speed, and nor does a task that has shared a core.
         let group = execution.graph.group_of(task);

@@ -422,6 +422,7 @@ impl JobScheduler {
         batching::start(execution, now);
         layout::distribute_splits(&self.job, execution);
         self.adoption.resume_attempts(execution, now);
+        self.review_wait(now);
         self.assign_retries(now);
         self.finish_if_complete();
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, JobReport, RedoneReport};
+use tidewater_types::{ByteCount, JobReport, RedoneReport, StageId};
 
 use super::JobScheduler;
 
@@ -32,6 +32,11 @@ impl JobScheduler {
         self.metrics.speculative_attempts()
     }
 
+    /// Returns how many of a stage's tasks this scheduler has started for the first time, and how many it has started again.
+    pub fn first_and_repeated_starts(&self, stage: StageId) -> (u32, u32) {
+        self.execution.graph[usize::from(stage.0)].metrics.first_and_repeated_starts()
+    }
+
     pub fn redone(&self) -> RedoneReport {
         self.metrics.redone(&self.execution.workers, self.outcome.is_some())
     }
@@ -42,6 +47,12 @@ impl JobScheduler {
         let receipt = self.outcome.as_ref().and_then(|outcome| Some(&outcome.as_ref().ok()?.receipt));
         let report = self.metrics.report(&self.job, &self.execution, &self.result, receipt);
         let excluded_workers = self.faults.exclusions.history().to_vec();
-        JobReport { progress: self.progress(), redone: self.redone(), excluded_workers, ..report }
+        JobReport {
+            progress: self.progress(),
+            redone: self.redone(),
+            excluded_workers,
+            unlisted_excluded_workers: self.faults.exclusions.count_unlisted(),
+            ..report
+        }
     }
 }

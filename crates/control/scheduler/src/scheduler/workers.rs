@@ -7,7 +7,7 @@ use tidewater_types::{ByteCount, ExcludedWorkerReport, FileId, Member, Slowdown,
 
 use super::JobScheduler;
 use crate::capacity::Weakness;
-use crate::execution::{State, lineage, transitions};
+use crate::execution::{State, StorePolicy, lineage, transitions};
 use crate::work;
 
 impl JobScheduler {
@@ -20,6 +20,19 @@ impl JobScheduler {
                 self.restorer.start_fetches(&mut self.execution, &mut self.result, now);
             }
         }
+    }
+
+    /// Returns whether the job can be told of this worker without knowing more than `max_workers`, or than it does now. Those that have
+    /// gone do not count while their runs are being replaced.
+    pub fn make_room_for(&mut self, worker: WorkerId, max_workers: usize, now: Duration) -> bool {
+        self.knows(worker)
+            || self.execution.workers.all().len() < max_workers
+            || transitions::replace_departed(&mut self.execution, worker, now)
+            || self.execution.workers.members().count() < max_workers
+    }
+
+    pub fn knows(&self, worker: WorkerId) -> bool {
+        self.execution.workers.find(worker).is_some()
     }
 
     /// Records whether the result needs two failure domains, now that the cluster's members have changed. With `None`, it
@@ -158,6 +171,11 @@ impl JobScheduler {
         if let Some(worker) = self.execution.workers.find(worker) {
             self.execution.set_store_use(worker, store);
         }
+    }
+
+    /// Has the job save no run in the spill store. Its runs may still overflow there.
+    pub fn forbid_saving(&mut self) {
+        self.execution.restrict_store(StorePolicy::OnlyOverflows);
     }
 
     /// Call this before [`Self::next_task`].

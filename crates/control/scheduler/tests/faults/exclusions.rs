@@ -49,12 +49,58 @@ fn refused_by_store() -> TaskError {
     TaskError::UnsuitableWorker(Failure::data("s3://lake/scans was refused (403 Forbidden: AccessDenied)"))
 }
 
-#[test]
-fn a_store_that_refuses_a_minority_gets_nobody_excluded() {
-    for stage in [0, 1] {
-        let report = run(&members(9), |id, task| (id < 4 && task.stage.0 == stage).then(refused_by_store));
-        assert!(report.unwrap().excluded_workers.is_empty());
+/// Runs a job of 5 s on nine workers, of which the first `refused` are refused in one stage for a time after its first task.
+fn excluded_after_refusals(refused: u64, stage: u16, lasting: Duration) -> Vec<u64> {
+    let members = members(9);
+    let mut script = Script::with_members(&members);
+    let plan = plan(external_table(&members, 200), vec![exchange(200, &[])]);
+    script.scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, script.now);
+    let mut began = None;
+    while script.scheduler.outcome().is_none() {
+        let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
+        script.advance(Duration::from_millis(100));
+        for (worker, task) in tasks {
+            if worker.0 < refused
+                && task.stage.0 == stage
+                && script.now < *began.get_or_insert(script.now) + lasting
+            {
+                script.scheduler.attempt_failed(worker, task.attempt, refused_by_store(), script.now);
+            } else {
+                script.succeed(worker, &task);
+            }
+        }
     }
+    script.scheduler.outcome().unwrap().as_ref().unwrap();
+    let report = script.scheduler.report();
+    assert!(report.excluded_workers.iter().all(|it| it.reason.contains("AccessDenied")));
+    excluded(&report)
+}
+
+/// Bug 1928.
+#[test]
+fn a_minority_that_a_store_keeps_refusing_is_excluded() {
+    for stage in [0, 1] {
+        assert_eq!(excluded_after_refusals(4, stage, Duration::from_secs(1000)), [0, 1, 2, 3]);
+    }
+}
+
+#[test]
+fn a_store_that_refuses_all_workers_for_a_while_or_some_for_a_moment_gets_nobody_excluded() {
+    for (stage, (refused, millis)) in
+        [0, 1].into_iter().flat_map(|it| [(it, (9, 300)), (it, (9, 10_000)), (it, (4, 900))])
+    {
+        assert_eq!(excluded_after_refusals(refused, stage, Duration::from_millis(millis)), [0; 0]);
+    }
+}
+
+#[test]
+fn a_report_counts_the_excluded_workers_that_it_does_not_list() {
+    let mut script = Script::with_members(&members(201));
+    for id in (0..100).map(WorkerId) {
+        script.scheduler.worker_keeps_being_lost(id, Duration::from_secs(60), true, script.now);
+    }
+    let report = script.scheduler.report();
+    assert_eq!((report.excluded_workers.len(), report.unlisted_excluded_workers), (64, 36));
 }
 
 #[test]

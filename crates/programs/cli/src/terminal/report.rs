@@ -2,8 +2,8 @@
 
 use indicatif::HumanCount;
 use tidewater_types::{
-    ByteCount, CoverageReport, DisplayedState, JobReport, JobState, PrunedReport, SlowWorkerReport,
-    StatementReport, WorkerReport,
+    ByteCount, CoverageReport, DisplayedState, JobReport, JobState, PrunedReport, RedoneReport,
+    SlowWorkerReport, StatementReport, WorkerReport,
 };
 
 use super::text_table::TextTable;
@@ -189,15 +189,26 @@ fn details(report: &JobReport) -> Vec<(&'static str, String)> {
     details.extend(
         describe_skew(workers, "peaked at", |worker| worker.peak_rss_bytes).map(|detail| ("memory", detail)),
     );
-    let lost =
-        if redone.lost_workers.is_empty() { "no worker".into() } else { redone.lost_workers.join(", ") };
+    let list = |ids: &[String]| {
+        ids.join(", ") + if ids.len() < RedoneReport::MAX_LOST_WORKERS { "" } else { ", and perhaps more" }
+    };
+    let mut lost =
+        if redone.lost_workers.is_empty() { "no worker".into() } else { list(&redone.lost_workers) };
+    if !redone.silent_workers.is_empty() {
+        lost += &format!("; briefly silent: {}", list(&redone.silent_workers));
+    }
+    let unlisted = |label, workers: u32| {
+        (workers > 0).then(|| (label, format!("and {}", count(workers.into(), "more worker"))))
+    };
     let tasks = count(redone.tasks, "task");
     let backups = count(redone.speculative_attempts, "backup attempt");
     details.push(("redone", format!("{tasks} and {} of input; {backups}; lost {lost}", redone.input_bytes)));
     details.extend(report.slow_workers.iter().map(|worker| ("slow", slow_worker(worker))));
+    details.extend(unlisted("slow", report.unlisted_slow_workers));
     details.extend(report.excluded_workers.iter().map(|worker| {
         ("excluded", format!("{} after {}: {}", worker.id, duration(worker.at_s), worker.reason))
     }));
+    details.extend(unlisted("excluded", report.unlisted_excluded_workers));
     details.extend(report.coverage.as_ref().map(|receipt| ("coverage", coverage(receipt))));
     details
 }

@@ -215,7 +215,12 @@ impl<'a> AttemptSession<'a> {
         let path = self.worker.folder.join(format!("{job}-{attempt}.run"));
         let memory = self.worker.run_memory.clone();
         let run = RunBuilder::new(path.clone(), ChecksumSeed::new(job, attempt), buckets, memory);
-        let store = self.worker.spill_store.as_ref().and_then(|store| store.job(job));
+        let store = self
+            .worker
+            .spill_store
+            .as_ref()
+            .filter(|_| !self.task.avoids_store)
+            .and_then(|store| store.job(job));
         self.run = Some(run.with_stage(job, stage, self.task.output_pass_id()).with_store(store));
         Ok(path)
     }

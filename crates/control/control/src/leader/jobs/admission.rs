@@ -140,7 +140,12 @@ impl Admission {
                     )
                 }
             };
-            return (age > QUEUE_TIMEOUT).then(|| refusal(message()));
+            // A refusal asks for the same command again, but the end of a job closes its request id.
+            let failure = || match open.job.fingerprint {
+                Some(_) => Failure::new(FailureKind::Faults, message()),
+                None => refusal(message()),
+            };
+            return (age > QUEUE_TIMEOUT).then(failure);
         };
         let message = || {
             let seconds = bound.as_secs();

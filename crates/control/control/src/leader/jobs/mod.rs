@@ -12,6 +12,7 @@ mod crowding;
 mod exclusions;
 mod link_check;
 mod losses;
+mod newcomers;
 mod pools;
 mod queue;
 mod running;
@@ -46,7 +47,7 @@ use super::sessions::{Session, Sessions};
 
 use crate::catalog::{CatalogCommand, OpenJob, PlanSize};
 use crate::context::ControlContext;
-use crate::history::{AttemptCounts, Timeline};
+use crate::history::{AttemptCounts, CountsByStage, Timeline};
 use crate::message::{SavedRun, WorkerCommand};
 
 /// A log entry costs an fsync on every worker, so a job's redone work is recorded at most this often.
@@ -92,19 +93,6 @@ impl JobManager {
 
     pub fn offer(&mut self, worker: WorkerId) {
         self.offers.insert(worker);
-    }
-
-    pub fn worker_up(&mut self, cx: &ControlContext, sessions: &Sessions, worker: WorkerId) {
-        let Some(member) = cx.worker(worker) else { return };
-        let is_draining = takes_no_tasks(cx, sessions, worker);
-        self.losses.worker_returned(worker, cx.uptime);
-        for job in self.running.values_mut() {
-            job.update_schedule(|schedule| schedule.worker_up(member, cx.uptime));
-            if is_draining {
-                job.update_schedule(|schedule| schedule.worker_draining(worker, cx.uptime));
-            }
-            job.update_schedule(|schedule| self.losses.apply(schedule, cx.worker_count(), cx.uptime));
-        }
     }
 
     /// Stops or resumes the members' tasks if the cluster has grown or shrunk. They may be the last workers left.
@@ -176,7 +164,8 @@ impl JobManager {
             job.timestamp_losses(id, cx.age(id));
             let redone = job.redone();
             let has_changed = cx.catalog.jobs.open(id).is_some_and(|open| open.redone != redone);
-            if has_changed && !redone.lost_workers.is_empty() && cx.uptime >= job.next_redone_record {
+            let names_a_worker = !redone.lost_workers.is_empty() || !redone.silent_workers.is_empty();
+            if has_changed && names_a_worker && cx.uptime >= job.next_redone_record {
                 job.next_redone_record = cx.uptime + REDONE_RECORD_INTERVAL;
                 cx.propose(&CatalogCommand::RecordRedone { id, redone });
             }
@@ -291,12 +280,21 @@ impl JobManager {
         }
     }
 
-    pub fn merge_history(&mut self, id: JobId, counts: AttemptCounts, timeline: Timeline) {
+    pub fn merge_history(
+        &mut self,
+        id: JobId,
+        counts: AttemptCounts,
+        stage_counts: CountsByStage,
+        timeline: Timeline,
+    ) {
         let Some(job) = self.running.get_mut(&id) else { return };
         job.earlier_timeline.merge_until(timeline, job.timed_from);
         // After this leader has assigned a task, a worker's counts may include this leader's own attempts.
-        if job.schedule.attempts_started() == 0 && counts.attempts > job.earlier_counts.attempts {
-            job.earlier_counts = counts;
+        if job.schedule.attempts_started() == 0 {
+            job.earlier_stage_counts.merge(stage_counts);
+            if counts.attempts > job.earlier_counts.attempts {
+                job.earlier_counts = counts;
+            }
         }
     }
 
@@ -367,12 +365,13 @@ impl JobManager {
         // A job that can start now is not overdue in the queue.
         self.admit(cx, sessions);
         self.release_held_jobs(cx);
+        self.introduce_omitted_workers(cx, sessions);
         self.extend_time_bounds(cx);
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.weak_workers.review(cx, sessions, &mut self.running);
         admission::offer_space(cx, sessions, &mut self.running);
-        self.running.iter_mut().for_each(|(&id, job)| set_store_uses(cx, sessions, id, &mut job.schedule));
+        self.running.values_mut().for_each(|job| set_store_uses(cx, sessions, &mut job.schedule));
         self.running.values_mut().for_each(|job| job.schedule.tick_within(budget, cx.uptime));
         self.is_step_spent |= budget.is_spent();
         self.has_backlog |= self.is_step_spent;
@@ -499,7 +498,11 @@ impl JobManager {
             }
             self.losses.apply(&mut schedule, cx.worker_count(), cx.uptime);
             schedule.set_weak_workers(self.weak_workers.find(cx, sessions));
-            set_store_uses(cx, sessions, id, &mut schedule);
+            set_store_uses(cx, sessions, &mut schedule);
+            // A version of the catalog does not tell an unlogged job's runs from those of the next job of its id.
+            if cx.unlogged.jobs.is_open(id) {
+                schedule.forbid_saving();
+            }
             schedule.set_replica_rooms(sessions.ledger.rooms().clone());
             sessions.disks(cx).iter().for_each(|workers| schedule.set_shared_disk(workers));
             crashes::replay(cx, open, &mut schedule);
@@ -595,13 +598,9 @@ impl JobManager {
     }
 }
 
-/// An unlogged job saves no run, because a version of the catalog does not tell it from the next of its id.
-fn set_store_uses(cx: &ControlContext, sessions: &Sessions, id: JobId, schedule: &mut JobScheduler) {
-    if !cx.unlogged.jobs.is_open(id) {
-        for worker in cx.workers().map(|member| member.id) {
-            schedule
-                .set_store_use(worker, sessions.get(worker).map(|it| it.resources.store).unwrap_or_default());
-        }
+fn set_store_uses(cx: &ControlContext, sessions: &Sessions, schedule: &mut JobScheduler) {
+    for worker in cx.workers().map(|member| member.id) {
+        schedule.set_store_use(worker, sessions.get(worker).map(|it| it.resources.store).unwrap_or_default());
     }
 }
 

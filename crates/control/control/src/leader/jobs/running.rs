@@ -1,19 +1,20 @@
 //! One running job: its scheduler, its history under earlier leaders, and the last steps before it ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_scheduler::{CompletedJob, JobScheduler};
 use tidewater_types::{
-    ByteCount, Failure, JobId, JobPlan, JobReport, RedoneReport, SlowWorkerReport, TaskDescription, WorkerId,
+    ByteCount, Failure, JobId, JobPlan, JobReport, RedoneReport, SlowWorkerReport, StageId, TaskDescription,
+    WorkerId,
 };
 
 use super::crowding::Crowding;
 use super::sharing::{self, Share};
 use crate::catalog::{OpenJob, listing};
 use crate::context::ControlContext;
-use crate::history::{AttemptCounts, Timeline};
+use crate::history::{AttemptCounts, CountsByStage, StageCounts, Timeline};
 use crate::leader::chunked_proposal;
 use crate::leader::replica_check::ReplicaCheck;
 use crate::leader::sessions::{Sessions, busy_heartbeat_interval};
@@ -46,12 +47,16 @@ pub(super) struct RunningJob {
     pub timed_from: Duration,
     /// The work that earlier leaders assigned, as the workers remember it.
     pub earlier_counts: AttemptCounts,
+    pub earlier_stage_counts: CountsByStage,
     pub earlier_timeline: Timeline,
     pub share: Share,
-    pub slow_workers: Vec<SlowWorkerReport>,
+    slow_workers: Vec<SlowWorkerReport>,
+    ever_slow: BTreeSet<WorkerId>,
     /// How many of the job's late owners have been logged.
     late_owners: usize,
     was_waiting: bool,
+    /// Whether its scheduler has not been told of some live workers, for lack of memory.
+    pub lacks_workers: bool,
     pub crowding: Crowding,
     /// The time that the job has lost because other jobs had slots that its tasks were ready for.
     pub time_behind_others: Duration,
@@ -81,10 +86,13 @@ impl RunningJob {
             lost_members: BTreeMap::new(),
             timed_from: cx.age(id),
             earlier_counts: AttemptCounts::default(),
+            earlier_stage_counts: CountsByStage::default(),
             earlier_timeline: Timeline::default(),
             slow_workers: Vec::new(),
+            ever_slow: BTreeSet::new(),
             late_owners: 0,
             was_waiting: false,
+            lacks_workers: false,
             crowding: Crowding::default(),
             time_behind_others: Duration::ZERO,
         };
@@ -111,6 +119,7 @@ impl RunningJob {
         let repeats_sources = session.sources.omit(&mut task.sources);
         sessions.brief(cx, worker, task.job);
         let command = WorkerCommand::Run {
+            stage_counts: self.earlier_stage_counts.plus(task.stage, self.stage_counts(task.stage)),
             task: Arc::new(task),
             repeats_sources,
             accepted: self.accepted,
@@ -129,11 +138,9 @@ impl RunningJob {
             tracing::info!(%worker, "is late in a shuffle, so idle workers take its part");
         }
         for (worker, slowness) in slow {
-            let id = worker.to_string();
-            let is_new = self.slow_workers.iter().all(|known| known.id != id);
-            if is_new && self.slow_workers.len() < MAX_REPORTED_SLOW_WORKERS {
+            if self.ever_slow.insert(worker) && self.slow_workers.len() < MAX_REPORTED_SLOW_WORKERS {
                 self.slow_workers.push(SlowWorkerReport {
-                    id,
+                    id: worker.to_string(),
                     resource: slowness.metric.resource(),
                     relative_rate: slowness.relative_rate(),
                     at_s: age_s,
@@ -142,7 +149,7 @@ impl RunningJob {
         }
     }
 
-    pub fn set_awaited(&mut self, id: JobId, members: std::collections::BTreeSet<WorkerId>, space: ByteCount, now: Duration) {
+    pub fn set_awaited(&mut self, id: JobId, members: BTreeSet<WorkerId>, space: ByteCount, now: Duration) {
         let is_waiting = self.schedule.is_waiting();
         match (std::mem::replace(&mut self.was_waiting, is_waiting), is_waiting) {
             (false, true) => {
@@ -197,9 +204,16 @@ impl RunningJob {
         let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };
         report.excluded_workers.iter_mut().for_each(|worker| worker.at_s += timed_from_s);
         report.slow_workers.clone_from(&self.slow_workers);
+        report.unlisted_slow_workers = (self.ever_slow.len() - self.slow_workers.len()) as u32;
         self.counts().complete(&mut report);
+        self.earlier_stage_counts.complete(&mut report, |stage| self.stage_counts(stage));
         self.earlier_timeline.complete(&mut report);
         report
+    }
+
+    fn stage_counts(&self, stage: StageId) -> StageCounts {
+        let (first, redone) = self.schedule.first_and_repeated_starts(stage);
+        StageCounts { first, redone }
     }
 
     pub fn counts(&self) -> AttemptCounts {

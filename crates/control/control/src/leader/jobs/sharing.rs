@@ -9,12 +9,12 @@
 //!
 //! A job that stays below its share, or without any slot, preempts an attempt of a job that is above its own. That throws
 //! away the attempt's work and downloads, so a job that has itself run much longer than such attempts take waits for them
-//! to end instead.
+//! to end instead, unless it is urgent or has a higher priority than they have.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use tidewater_types::{JobMetadata, JobPlan, WorkerId};
+use tidewater_types::{JobMetadata, JobPlan, Priority, WorkerId};
 
 use super::pools::{Lane, PoolId, Pools};
 use super::running::RunningJob;
@@ -134,10 +134,11 @@ impl Share {
         self.run_time += crate::TICK * u32::from(attempts > 0);
     }
 
-    /// `task_time` is that of the jobs that have this job's slots. A shorter wait would only add to what their attempts lose.
-    fn preemption_delay(&self, task_time: Duration) -> Duration {
+    /// `task_time` is the longest of the jobs that have this job's slots, and `priority` their lowest. A shorter wait would only
+    /// add to what their attempts lose.
+    fn preemption_delay(&self, task_time: Duration, priority: Priority) -> Duration {
         let max_task_time = (self.run_time / RUN_TIME_OVER_AWAITED_TASK).min(MAX_AWAITED_TASK_TIME);
-        match self.pool.lane != Lane::Short && task_time <= max_task_time {
+        match self.pool.lane == Lane::Long && self.pool.priority <= priority && task_time <= max_task_time {
             true => (task_time * AWAITED_TASK_TIMES).max(MIN_PREEMPTION_DELAY),
             false => MIN_PREEMPTION_DELAY,
         }
@@ -194,6 +195,7 @@ pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Du
     }
     let above_share =
         jobs.iter().filter(|job| job.share.pool.lane != Lane::Short && job.attempts > job.share.slots);
+    let priority = above_share.clone().map(|job| job.share.pool.priority).min().unwrap_or(Priority::High);
     let task_time =
         above_share.map(|job| job.share.task_time.unwrap_or(Duration::MAX)).max().unwrap_or_default();
     // A preempted attempt keeps its slot until it has stopped, so this copy counts the slots as they will be.
@@ -201,7 +203,7 @@ pub(super) fn rebalance(pools: &mut Pools, jobs: &mut [&mut RunningJob], now: Du
     for starved in 0..jobs.len() {
         let job = &mut *jobs[starved];
         let workers = job.schedule.wanted_workers(job.share.slots.max(1));
-        let delay = job.share.preemption_delay(task_time);
+        let delay = job.share.preemption_delay(task_time, priority);
         if workers.is_empty() {
             job.share.starved_since = None;
         } else if now >= *job.share.starved_since.get_or_insert(now) + delay {

@@ -120,7 +120,7 @@ function figures({ affected_rows: affected, step }, { state, job_state: jobState
 }
 
 function losses({ redone, input, stages, job_state: state, taken_over_at_s: takenOver }, others) {
-  const { lost_workers: lost, lost_at_s: times, tasks, speculative_attempts: backups, input_bytes: again } = redone;
+  const { lost_workers: lost, lost_at_s: times, silent_workers: silent = [], tasks, speculative_attempts: backups, input_bytes: again } = redone;
   const hit = others.filter(other => other.lost_workers || other.redone_tasks);
   const elsewhere = hit.length > 0 && h('p', h('b', 'Other jobs of this statement lost workers or redid tasks:'), links(hit));
   if (!lost.length && !tasks && !backups) {
@@ -141,22 +141,25 @@ function losses({ redone, input, stages, job_state: state, taken_over_at_s: take
     ]),
     h('ul', [...moments].slice(0, MAX_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids.sort((a, b) => a.slice(1) - b.slice(1)), 12)))),
       moments.size > MAX_LOSSES && h('li', h('small', 'and more later'))),
+    silent.length > 0 && h('p', h('small', 'Briefly silent: '), h('code', some(silent, 12))),
     elsewhere,
     unplaced > 0 && h('p', h('small', `The stages lack ${number(unplaced)} of the redone tasks, which were lost with a leader or counted by one.`)),
     takenOver != null && state !== 'succeeded'
       && h('p', h('small', 'Work that was lost together with a leader is not counted until the job has succeeded.')));
 }
 
-function excludedWorkers({ excluded_workers: excluded }) {
+const unlisted = workers => workers > 0 && h('li', h('small', `and ${count(workers, 'more worker')}`));
+
+function excludedWorkers({ excluded_workers: excluded, unlisted_excluded_workers: more }) {
   const row = ({ id, reason, are_runs_recomputed: isRedone, at_s: time }) =>
     h('li', h('small', `after ${duration(Math.round(time))}`), h('span', h('b', id), ` got no more tasks${isRedone ? ', and its work was redone' : ''}: ${reason}.`));
-  return excluded.length > 0 && card('losses', 'Excluded workers', h('small', 'alive, but not used'), h('ul', excluded.map(row)));
+  return excluded.length > 0 && card('losses', 'Excluded workers', h('small', 'alive, but not used'), h('ul', excluded.map(row), unlisted(more)));
 }
 
-function slowWorkers({ slow_workers: slow }) {
+function slowWorkers({ slow_workers: slow, unlisted_slow_workers: more }) {
   const row = ({ id, resource, relative_rate: rate, at_s: time }) =>
     h('li', h('small', `after ${duration(Math.round(time))}`), h('code', `${id}: ${resource} at ${percent(rate)} of the others’ rate`));
-  return slow.length > 0 && card('losses', 'Slow workers', null, h('ul', slow.map(row)));
+  return slow.length > 0 && card('losses', 'Slow workers', null, h('ul', slow.map(row), unlisted(more)));
 }
 
 function slowestTasks({ stages }) {
