@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import socket
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -131,6 +133,70 @@ def tasks_wait_out_a_silent_store_that_is_back_after_18_seconds(folder):
         assert lost_runs("resets", reset) == (0, False), "the control"
         lost, has_passes = lost_runs("silence", lambda: time.sleep(100))
     expect(not lost and not has_passes, f"after an outage of 18 s, {lost} readers found their runs lost, and the job {'ran' if has_passes else 'did not run'} in passes")
+
+
+@case
+def a_cancelled_job_stops_waiting_for_the_store(folder):
+    """A cancelled task frees its slot within 2 s, although it was waiting for the spill store.
+
+    Bug: 2004
+    """
+    def next_job_seconds(name, outage_seconds, fail=reset):
+        with job_in_an_outage(folder, name, proxy, outage_seconds, fail) as (fleet, job):
+            time.sleep(3)
+            subprocess.run(fleet.command("job", "cancel", job), capture_output=True)
+            time.sleep(2)
+            began = time.monotonic()
+            fleet.call("run", "SELECT depot, count(*) AS n FROM scans GROUP BY depot", f"--table=scans={folder / 'scans/scans-00000.parquet'}", "--save=small")
+            return time.monotonic() - began
+
+    with s3(folder) as proxy:
+        assert next_job_seconds("up", 0) < 8, "the control"
+        seconds = max(next_job_seconds("down", 100), next_job_seconds("silent", 100, lambda: time.sleep(100)))
+    expect(seconds < 12, f"a small job that began 2 s after the cancel took {seconds:.0f} s")
+
+
+@contextlib.contextmanager
+def throttled(port, bytes_per_second):
+    """Gives the address of a relay to this port. All that is sent to the port shares one rate."""
+    turn = threading.Lock()
+
+    def relay(source, target, is_slow):
+        with contextlib.suppress(OSError):
+            while piece := source.recv(16 << 10):
+                if is_slow:
+                    with turn:
+                        time.sleep(len(piece) / bytes_per_second)
+                target.sendall(piece)
+            target.shutdown(socket.SHUT_WR)
+
+    def accept():
+        with contextlib.suppress(OSError):
+            while True:
+                client, server = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+                for ends in (client, server, True), (server, client, False):
+                    threading.Thread(target=relay, args=ends, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        threading.Thread(target=accept, daemon=True).start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+@case
+def a_store_that_is_only_slow_has_no_outage(folder):
+    """Parts that take longer than their timeout, while their bytes move, are waited for and sent once."""
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+    ok(tidewater("scans", "write", folder / "scans", "--rows=9000000", "--rows-per-file=3000000"))
+    with s3(folder) as proxy, throttled(proxy.server.server_port, 1_500_000) as url:
+        os.environ["AWS_ENDPOINT_URL"] = url
+        flags = ["--memory=1GiB", "--cores=1", "--network-rate=1MiB", "--spill-store=s3://lake/spill", "--write-through"]
+        with Fleet(options.binary, folder, flags) as fleet:
+            fleet.wait_until_up()
+            sql = "SELECT depot, count(DISTINCT shipment_id), count(DISTINCT scanned_at), sum(charge) FROM scans GROUP BY depot"
+            fleet.call("run", sql, f"--table=scans={folder / 'scans'}", "--split-size=1GiB", "--detach", "--save=totals", "--time-limit=4m")
+            wait(lambda: "is failing" in fleet.logs() or any(path.name.startswith("run-") for path in stored(folder / "s3/lake")), "a saved run", 120)
+            expect("is failing" not in fleet.logs(), "a store that moved 1.5 MB/s had an outage")
 
 
 if __name__ == "__main__":

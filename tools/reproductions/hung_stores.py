@@ -8,7 +8,7 @@ import threading
 import time
 
 from fixtures.spilling import small_disks
-from harness import Cluster, case, expect, main, ok, sh, tidewater, wait
+from harness import Cluster, case, expect, main, ok, options, sh, tidewater, wait
 
 
 class Mounts(contextlib.ExitStack):
@@ -70,6 +70,59 @@ def workers_run_tasks_after_a_hung_spill_folder_was_mounted_again(folder):
     failure = nights("remounted", True)
     assert not (control := nights("resumed", False)), control
     expect(not failure, failure)
+
+
+@case
+def members_restart_while_the_spill_folder_hangs(folder):
+    """A member that restarts while the spill folder hangs rejoins, as it does beside a store in S3 that does not answer.
+
+    Bug: 2601
+    """
+    def after_restart(name, hangs):
+        (home := folder / name).mkdir()
+        with Cluster(home, 3, f"--spill-store={home / 'store'}", memory="128MiB") as cluster, Mounts() as mounts:
+            server = mounts.mount(home / "real", home / "store")
+            cluster.start()
+            cluster.ready()
+            ok(cluster.call("run", "CREATE TABLE t AS SELECT 1 AS n"))
+            cluster.kill(1, 2)
+            if hangs:
+                server.send_signal(signal.SIGSTOP)
+            cluster.start(1, 2)
+            return cluster.call("run", "SELECT n FROM t", "--leader-timeout=75s")
+
+    ok(after_restart("healthy", False))
+    done = after_restart("hung", True)
+    expect(done.returncode == 0, f"75 s after the restart, a read gave {last_line(done)}")
+
+
+@case
+def jobs_get_slots_beside_an_export_whose_folder_hangs(folder):
+    """An export whose folder hangs does not keep the slots from jobs that never touch that folder.
+
+    Bug: 2602
+    """
+    ok(tidewater("scans", "write", folder / "scans", "--rows=5000000", "--rows-per-file=500000"))
+    with Cluster(folder, 3) as cluster, Mounts() as mounts:
+        server = mounts.mount(real := folder / "real", folder / "out")
+        cluster.start()
+        cluster.ready()
+        ok(cluster.call("run", "SELECT * FROM scans", f"--table=scans={folder / 'scans'}", "--save=s"))
+        def other():
+            return cluster.call("run", "SELECT count(DISTINCT shipment_id) FROM s", "--priority=high", "--time-limit=90s")
+        server.send_signal(signal.SIGSTOP)
+        ok(other())  # The control: the mount hangs, and there is no export.
+        server.send_signal(signal.SIGCONT)
+        words = [options.binary, "table", "get", "s", folder / "out/backup", "--cluster", ",".join(cluster.addresses)]
+        export = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        while not any(name.startswith("attempt-") for _, _, names in os.walk(real) for name in names):
+            assert export.poll() is None, "the export has ended"
+        server.send_signal(signal.SIGSTOP)
+        time.sleep(3)
+        done = other()
+        server.send_signal(signal.SIGCONT)
+        export.wait()
+        expect(done.returncode == 0, f"a query of a cluster table gave {last_line(done)}")
 
 
 if __name__ == "__main__":

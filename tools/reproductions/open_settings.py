@@ -17,27 +17,6 @@ def subfolder(folder, name):
 
 
 @open_bug
-def a_wrong_spill_store_setting_exits_with_2(folder):
-    """A worker whose `--spill-store` can never work exits with 2, as for any other wrong setting.
-
-    Bug: 2209
-    Class: PROMISE
-    Promise: 29.8
-    Trigger: `--spill-store` with a cap under 128 MiB, with another scheme than s3://, or empty. This is a plain mistake.
-    Symptom: the worker exits with 1, so the systemd unit restarts it every second for ever, and never shows it as failed.
-    Cause: the setting is checked only in crates/programs/worker/src/spill_store.rs, and `serve` in
-        crates/programs/cli/src/commands/node.rs turns every error of the worker into a fault.
-    Fix: check the location and the cap with the other arguments.
-    """
-    def code(*flags):
-        return tidewater("node", "--open", "--data", folder / "data", "--runtime-dir", folder, *flags, timeout=20).returncode
-
-    assert code("--memory", "20MiB") == 2
-    codes = [code("--memory", "64MiB", "--spill-store", folder), code("--memory", "128MiB", "--spill-store", "s3a://scratch/night")]
-    expect(codes == [2, 2], f"the exit codes are {codes}")
-
-
-@open_bug
 def a_job_for_the_spill_store_is_not_refused_for_lack_of_disk(folder):
     """A job whose shuffle can go to the spill store is accepted, however small the disks are beside it.
 

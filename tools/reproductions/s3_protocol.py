@@ -16,6 +16,7 @@ import urllib.parse
 
 from fixtures.services import free_port, s3, said
 from harness import case, expect, main, ok, open_bug, options, sh, tidewater, wait
+from loopback import Fleet
 
 ONE_WORKER = ("--workers", 1, "--cores", 1, "--memory", "256MiB")
 KEYS = {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_EC2_METADATA_DISABLED": "true"}
@@ -305,17 +306,11 @@ def vacuum_repeats_a_deletion_that_one_key_has_failed(folder):
     expect(done.returncode == 0, f"expected VACUUM to repeat the deletion, got {said(done)}")
 
 
-@open_bug
+@case
 def an_export_goes_on_if_the_keys_expire_as_it_lists_uploads(folder):
     """The listing of open uploads renews a role's keys, as every other request does.
 
     Bug: 2417
-    Class: REFUSAL
-    Promise: 11.39, and the renewal of a role's keys in docs/guide/s3.md
-    Trigger: A role's keys expire just before a plain export lists the open uploads. That is rare.
-    Symptom: The export exits with 2, and says that a permission is missing.
-    Cause: `uploads_page` in crates/data/s3/src/uploads.rs sends a signed URL through a client of its own, which renews no keys and learns no region.
-    Fix: Send that request through the same client as all others.
     """
     with expiring_keys(folder) as export:
         ok(export("control", lambda request: "list-type" in request.path))
@@ -406,6 +401,25 @@ def a_killed_export_whose_folder_is_removed_at_once_leaves_no_part_readable(fold
         wait(lambda: list(out.glob("*.parquet")), "the completion")
         read = tidewater("run", "SELECT count(*) FROM 's3://lake/out'")
         expect(read.returncode != 0, f"a query gave {read.stdout}")
+
+
+@case
+def a_spill_store_may_answer_403_for_an_absent_object(folder):
+    """Amazon's S3 does so if the keys may list only below a prefix. The store is then still used."""
+    def hide(request):
+        key = urllib.parse.urlsplit(request.path).path
+        if request.command == "GET" and "list-type" not in request.path and not (folder / "s3" / key.lstrip("/")).exists():
+            hidden.append(key)
+            return error(403, "AccessDenied")
+
+    hidden = []
+    ok(tidewater("scans", "write", folder / "scans", "--rows=6000000", "--rows-per-file=500000"))
+    flags = ["--memory=192MiB", "--cores=1", "--network-rate=2MiB", "--spill-store=s3://lake/spill", "--write-through"]
+    with front(folder, hide), Fleet(options.binary, folder, flags) as fleet:
+        words = "run", ok(tidewater("scans", "sql")).stdout, f"--table=scans={folder / 'scans'}", "--split-size=4MiB", "--save=totals"
+        while len(hidden) < 3:
+            fleet.call(*words)
+        expect("the spill store is failing" not in fleet.logs(), "an absent object began an outage")
 
 
 if __name__ == "__main__":

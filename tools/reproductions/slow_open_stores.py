@@ -1,15 +1,13 @@
 """Open bugs of the spill store, and of sampling a large table."""
 
-import contextlib
 import os
 import subprocess
 import threading
-import time
 from pathlib import Path
 
 import duckdb
-from fixtures.services import fetch, gateway, s3
-from harness import expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from fixtures.services import fetch, gateway
+from harness import expect, local_cluster, main, ok, open_bug, options, tidewater
 from loopback import Fleet
 
 
@@ -60,59 +58,6 @@ def a_job_goes_on_in_passes_if_the_store_keeps_losing_objects(folder):
     finally:
         has_ended.set()
     expect(got == expected, f"the job fits without the store, but gave: {str(got)[:500]}")
-
-
-@contextlib.contextmanager
-def job_in_an_outage(folder, name, proxy, seconds, fail):
-    """Gives a job that has begun to overflow. For so many seconds from now, `fail` is called for each request to the store."""
-    if not (folder / "scans").exists():
-        ok(tidewater("scans", "write", folder / "scans", "--rows=12000000", "--rows-per-file=500000"))
-    parts, began = [], []
-
-    def before(method, _, body):
-        parts.extend([len(body)] * (method == "PUT" and len(body) > 100_000))
-        began.extend([time.monotonic()] * (len(parts) >= 12))
-        if began and time.monotonic() < began[0] + seconds:
-            fail()
-
-    proxy.before = before
-    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-    with Fleet(options.binary, folder / name, ["--memory=192MiB", "--cores=1", "--spill-store=s3://lake/spill"], "30m") as fleet:
-        fleet.wait_until_up()
-        job = fleet.call("run", DEPOTS, f"--table=scans={folder / 'scans'}", "--split-size=4MiB", "--detach", "--save=totals", "--time-limit=4m")
-        wait(lambda: began, "the job to overflow")
-        yield fleet, job
-
-
-def reset():
-    raise ConnectionError
-
-
-@open_bug
-def a_cancelled_job_stops_waiting_for_the_store(folder):
-    """A cancelled task frees its slot within 2 s, although it was waiting for the spill store.
-
-    Bug: 2004
-    Class: PROMISE
-    Promise: 4.9
-    Trigger: An operator cancels a job that has stalled in an outage of the spill store. That is an ordinary fault.
-    Symptom: The next job needs no store, and should take a fraction of a second. It cannot run until the outage has lasted 30 s.
-    Cause: `BlobWriter::finish`, `send` and `new_part` in crates/data/spill-store/src/blob.rs wait and retry without a cancellation token, and `RunMemory::append` in crates/data/run/src/memory/mod.rs waits for their lock. This is inferred.
-    Fix: End a job's uploads, and the waits for them, when the job ends.
-    """
-    def next_job_seconds(name, outage_seconds):
-        with job_in_an_outage(folder, name, proxy, outage_seconds, reset) as (fleet, job):
-            time.sleep(3)
-            subprocess.run(fleet.command("job", "cancel", job), capture_output=True)
-            time.sleep(2)
-            began = time.monotonic()
-            fleet.call("run", "SELECT depot, count(*) AS n FROM scans GROUP BY depot", f"--table=scans={folder / 'scans/scans-00000.parquet'}", "--save=small")
-            return time.monotonic() - began
-
-    with s3(folder) as proxy:
-        assert next_job_seconds("up", 0) < 8, "the control"
-        seconds = next_job_seconds("down", 100)
-    expect(seconds < 12, f"a small job that began 2 s after the cancel took {seconds:.0f} s")
 
 
 @open_bug

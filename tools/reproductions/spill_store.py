@@ -357,5 +357,41 @@ def a_store_that_cannot_be_written_is_reported_at_the_start(folder: Path) -> Non
         expect(done.returncode is None and "cannot be written" in done.stderr, f"exit {done.returncode}: {done.stderr[-300:]}")
 
 
+@case
+def a_wrong_spill_store_setting_exits_with_2(folder: Path) -> None:
+    """A worker whose `--spill-store` can never work exits with 2. A folder that is missing may yet be mounted, so that exits with 1.
+
+    Bug: 2209
+    """
+    def code(*flags: object, timeout: int = 20, **environment: str) -> int | None:
+        words = ["node", "--open", f"--data={folder}/n", f"--runtime-dir={folder}", f"--listen=127.0.0.1:{free_port()}"]
+        return tidewater(*words, *flags, env=os.environ | environment, timeout=timeout).returncode
+
+    assert code("--memory=20MiB") == 2
+    with bucket(folder) as store:
+        codes = [code("--memory=64MiB", "--spill-store", folder), code("--memory=128MiB", "--spill-store=s3a://scratch/night"),
+                 code("--memory=128MiB", "--spill-store="), code("--memory=128MiB", "--write-through"),
+                 code("--memory=128MiB", TIDEWATER_WRITE_THROUGH="true"), code("--memory=128MiB", store.flag, AWS_SECRET_ACCESS_KEY="wrong")]
+        store.proxy.before = lambda method, *_: time.sleep(3 * (method == "PUT"))
+        codes.append(code("--memory=128MiB", store.flag, AWS_SECRET_ACCESS_KEY="wrong"))
+    expect(codes == [2] * 7, f"the exit codes are {codes}")
+    expect(code("--memory=128MiB", f"--spill-store={folder}/missing") == 1, "a missing folder does not exit with 1")
+    expect(code("--memory=128MiB", timeout=3, TIDEWATER_WRITE_THROUGH="false") is None, "a switch that is off needs a store")
+
+
+@case
+def a_leader_without_a_store_has_another_worker_empty_it(folder: Path) -> None:
+    """Only the elastic workers were given the store. A job's objects are still deleted when it ends."""
+    store = shared_folder(folder)
+    with workers(folder, SLOW_LINKS, elastic=0) as fleet:
+        fleet.flags = [*fleet.flags, store.flag, "--write-through"]
+        fleet.add(3)
+        fleet.wait_until_up()
+        job = Rollup(fleet)
+        wait(store.manifests, "a saved run")
+        job.finish()
+        eventually(lambda: not store.names(), "objects outlast their job")
+
+
 if __name__ == "__main__":
     main()

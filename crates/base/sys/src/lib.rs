@@ -49,7 +49,7 @@ pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
 pub use simd::{force_portable_loops, run_vectorized};
 pub use tcp::{
-    SendProgress, acknowledged_bytes, send_progress, set_min_retransmission_time, unanswered_for,
+    SendProgress, send_progress, send_progress_of_all, set_min_retransmission_time, unanswered_for,
     widen_first_window,
 };
 pub use uring::{DirectRead, check_io_uring, read_batch};

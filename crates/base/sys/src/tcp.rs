@@ -15,11 +15,11 @@ pub fn unanswered_for(socket: RawFd) -> Option<Duration> {
         .then(|| Duration::from_millis(info.tcpi_last_ack_recv.into()))
 }
 
-/// How many bytes the peer has acknowledged, for each TCP connection of this process.
-pub fn acknowledged_bytes() -> HashMap<RawFd, u64> {
+/// The [`send_progress`] of each TCP connection of this process.
+pub fn send_progress_of_all() -> HashMap<RawFd, SendProgress> {
     let entries = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
     let descriptors = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    descriptors.filter_map(|socket| Some((socket, info_of(socket)?.tcpi_bytes_acked))).collect()
+    descriptors.filter_map(|socket| Some((socket, send_progress(socket)?))).collect()
 }
 
 /// How far a connection's outbound stream has come, in bytes from its start.

@@ -33,7 +33,6 @@ mod recent_joins;
 mod repeated_sources;
 mod replay;
 mod request_steps;
-mod store_sweeps;
 mod version;
 mod worker;
 
@@ -77,7 +76,6 @@ pub struct ControlPlane {
     draining: bool,
     /// The size of the plans in the log's latest snapshot.
     plans_in_snapshot: ByteCount,
-    store_sweeps: store_sweeps::StoreSweeps,
 }
 
 impl ControlPlane {
@@ -93,7 +91,6 @@ impl ControlPlane {
             next_tick: now + TICK,
             last_tick_uptime: Duration::ZERO,
             draining: false,
-            store_sweeps: Default::default(),
             plans_in_snapshot: ByteCount(0),
         }
     }
@@ -274,7 +271,6 @@ impl ControlPlane {
         if let Some(leader) = &mut self.leader {
             self.cx.consensus.set_catalog_size(self.cx.catalog.footprint());
             leader.tick(&mut self.cx, elapsed);
-            self.store_sweeps.tick(&mut self.cx);
         } else {
             self.cx.consensus.shrink_queues(FOLLOWER_QUEUE_CAPACITY);
             self.cx.actions.shrink_to(FOLLOWER_QUEUE_CAPACITY);

@@ -284,6 +284,16 @@ pub(crate) enum WorkerCommand {
     /// Serve a run from the spill store. The worker then reports it to later leaders as it does its own.
     #[serde(serialize_with = "Since::<14>::variant")]
     OpenRun(SavedRun),
+    /// Sweep the spill store for a leader that cannot.
+    #[serde(serialize_with = "Since::<15>::variant")]
+    SweepStore(Box<StoreSweep>),
+}
+
+/// The jobs that were accepted before `version` have ended, but for those that are `open`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoreSweep {
+    pub version: CatalogVersion,
+    pub open: Vec<(JobId, CatalogVersion)>,
 }
 
 /// Names a run in the spill store.

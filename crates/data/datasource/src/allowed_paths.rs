@@ -29,7 +29,7 @@ const S3_SCHEME: &str = "s3://";
 pub struct AllowedPaths {
     /// `None` allows every path that is not denied.
     prefixes: Option<Vec<Prefix>>,
-    denied: Vec<PathBuf>,
+    denied: Vec<Folder>,
     secrets: Vec<SecretFile>,
     /// The names of folders that are denied wherever they are, each with a file that must lie beside it.
     denied_beside_marker: Vec<(PathBuf, PathBuf)>,
@@ -41,7 +41,7 @@ pub struct AllowedPaths {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Prefix {
-    Folder(AllowedFolder),
+    Folder(Folder),
     /// A bucket, and perhaps the first segments of a key.
     Objects(PathBuf),
 }
@@ -50,12 +50,12 @@ enum Prefix {
 /// is needed. The first one that is found is kept, so that replacing the folder with a link allows nothing more.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "(PathBuf, Option<PathBuf>)", into = "(PathBuf, Option<PathBuf>)")]
-struct AllowedFolder {
+struct Folder {
     given: PathBuf,
     real: Arc<OnceLock<PathBuf>>,
 }
 
-impl AllowedFolder {
+impl Folder {
     /// Blocks for as long as the folder's mount hangs.
     fn resolve(&self) -> Option<&PathBuf> {
         self.real.get().or_else(|| {
@@ -65,14 +65,14 @@ impl AllowedFolder {
     }
 }
 
-impl From<(PathBuf, Option<PathBuf>)> for AllowedFolder {
+impl From<(PathBuf, Option<PathBuf>)> for Folder {
     fn from((given, real): (PathBuf, Option<PathBuf>)) -> Self {
         Self { given, real: Arc::new(real.map_or_else(OnceLock::new, OnceLock::from)) }
     }
 }
 
-impl From<AllowedFolder> for (PathBuf, Option<PathBuf>) {
-    fn from(folder: AllowedFolder) -> Self {
+impl From<Folder> for (PathBuf, Option<PathBuf>) {
+    fn from(folder: Folder) -> Self {
         (folder.given, folder.real.get().cloned())
     }
 }
@@ -92,7 +92,7 @@ impl AllowedPaths {
             }
             None if !prefix.contains("://") && !prefix.is_empty() => {
                 let given = path::absolute(prefix).unwrap_or_else(|_| prefix.into());
-                Ok(Prefix::Folder(AllowedFolder { given, real: Arc::default() }))
+                Ok(Prefix::Folder(Folder { given, real: Arc::default() }))
             }
             _ => {
                 let prefix = tidewater_s3::without_passwords(prefix);
@@ -148,10 +148,10 @@ impl AllowedPaths {
         files.iter().filter(|_| self.prefixes.is_some()).try_for_each(|file| self.check(file.name()))
     }
 
-    /// Looks up the real path of each allowed folder, on a thread of its own. A server calls this when it starts, so
+    /// Looks up the real path of each folder, on a thread of its own. A server calls this when it starts, so
     /// that its child processes are given those paths.
     pub fn resolve_in_background(&self) {
-        for folder in self.folders() {
+        for folder in self.folders().chain(&self.denied) {
             let folder = folder.clone();
             // Without the thread, each child process looks the path up for itself.
             let _ = thread::Builder::new().name("allow-path".into()).spawn(move || _ = folder.resolve());
@@ -160,7 +160,13 @@ impl AllowedPaths {
 
     /// Denies a folder, even if it is under an allowed prefix.
     pub fn deny(mut self, folder: &Path) -> Self {
-        self.denied.push(resolve(folder));
+        self.denied.push((resolve(folder), None).into());
+        self
+    }
+
+    /// Denies a folder whose mount may hang. Its real path is denied too, once [`Self::resolve_in_background`] has found it.
+    pub fn deny_mount(mut self, folder: &Path) -> Self {
+        self.denied.push((folder.into(), None).into());
         self
     }
 
@@ -287,14 +293,19 @@ impl AllowedPaths {
         let reached = path.ancestors().find_map(|part| Some((part, part.canonicalize().ok()?)));
         let Some((part, real)) = reached.filter(|_| has_no_parent_component(path)) else { return false };
         let next = path.ancestors().take_while(|longer| *longer != part).last();
-        let is_unmounted = |folder: &AllowedFolder| path.starts_with(&folder.given) && !folder.given.exists();
+        let is_unmounted = |folder: &Folder| path.starts_with(&folder.given) && !folder.given.exists();
         self.folders().any(is_unmounted)
             || self.allows_file(part, &real) && !next.is_some_and(Path::is_symlink)
     }
 
     /// `real` is where the path `named` leads.
     fn allows_file(&self, named: &Path, real: &Path) -> bool {
-        let is_denied = self.denied.iter().any(|folder| real.starts_with(folder));
+        let is_denied = self
+            .denied
+            .iter()
+            .flat_map(|it| [Some(&it.given), it.real.get()])
+            .flatten()
+            .any(|folder| real.starts_with(folder));
         let is_marked = |(name, marker): &(PathBuf, PathBuf)| {
             real.ancestors().any(|folder| folder.ends_with(name) && folder.with_file_name(marker).exists())
         };
@@ -307,14 +318,14 @@ impl AllowedPaths {
     /// Whether an allowed folder passes a test. Those that `named` does not go through are looked up last, so that a
     /// mount that hangs holds up no file on another.
     fn has_folder(&self, named: &Path, test: impl Fn(&PathBuf) -> bool) -> bool {
-        let is_named = |folder: &&AllowedFolder| named.starts_with(&folder.given);
+        let is_named = |folder: &&Folder| named.starts_with(&folder.given);
         let mut in_order = self.folders().filter(is_named).chain(self.folders().filter(|it| !is_named(it)));
         self.prefixes.is_none()
             || self.folders().any(|folder| test(&folder.given) || folder.real.get().is_some_and(&test))
             || in_order.any(|folder| folder.resolve().is_some_and(&test))
     }
 
-    fn folders(&self) -> impl Iterator<Item = &AllowedFolder> {
+    fn folders(&self) -> impl Iterator<Item = &Folder> {
         self.prefixes.iter().flatten().filter_map(|prefix| match prefix {
             Prefix::Folder(folder) => Some(folder),
             Prefix::Objects(_) => None,

@@ -141,7 +141,11 @@ impl SpillSink for RunBuilder {
         let current = group.as_ref().map(|(group, _)| group);
         let owner = self.writer.as_ref().map(|writer| writer.owner);
         let Some(admitted) = self.memory.admit(bytes, current, owner, &buckets.span, &file.path) else {
-            self.overflowing = self.store.as_ref().and_then(|store| store.overflow(&file.path, bytes as u64));
+            let cancel = self.memory.cancellation().clone();
+            let overflow = |store: &Arc<JobFolder>| {
+                store.overflow(&file.path, bytes as u64, move || cancel.is_cancelled())
+            };
+            self.overflowing = self.store.as_ref().and_then(overflow);
             return Ok(self.overflowing.is_some());
         };
         self.store.iter().for_each(|store| admitted.set_store(store));

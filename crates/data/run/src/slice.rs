@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use std::sync::Arc;
 
+use tidewater_spill_store::Blob;
 use tidewater_sys::{ALIGN, DirectFile, DirectRead, align_down, read_batch};
 
 use crate::file::RunFile;
@@ -32,6 +33,17 @@ impl RunSlice {
     /// Keeps only these of its bytes.
     pub fn narrow(&mut self, within: Range<u64>) {
         self.bytes = self.bytes.start + within.start..self.bytes.start + within.end;
+    }
+
+    /// Records that the slice may be corrupt. That counts against the spill store, if its first bytes are there.
+    pub fn record_loss(&self) {
+        let file = match &self.location {
+            SliceLocation::File(file) => Some(file.clone()),
+            SliceLocation::Log(group, bucket) => {
+                group.log(*bucket).on_disk(&self.bytes).map(|(file, _)| file)
+            }
+        };
+        file.iter().filter_map(|file| file.blob()).for_each(Blob::record_loss);
     }
 
     fn is_followed_by(&self, next: &Self) -> bool {

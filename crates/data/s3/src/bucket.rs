@@ -133,6 +133,15 @@ fn connect(
     direction: TransferDirection,
     runtime: Option<Handle>,
 ) -> object_store::Result<AmazonS3> {
+    Ok(connect_with_http(bucket, direction, runtime)?.0)
+}
+
+/// Also returns the source of the client's connections, for a request that the library cannot make.
+pub(crate) fn connect_with_http(
+    bucket: &str,
+    direction: TransferDirection,
+    runtime: Option<Handle>,
+) -> object_store::Result<(AmazonS3, Connector)> {
     let mut builder = builder_from_env().with_bucket_name(bucket);
     if is_anonymous() {
         // No request uses these. The library gives out a URL only with a signature, which the caller then removes.
@@ -183,8 +192,6 @@ fn connect(
             .zip(secret_key)
             .map(|(key_id, secret_key)| AwsCredential { key_id, secret_key, token }.into()),
     });
-    builder
-        .with_http_connector(Connector { runtime, direction, role, signing })
-        .with_retry(REQUEST_RETRIES)
-        .build()
+    let connector = Connector { runtime, direction, role, signing };
+    Ok((builder.with_http_connector(connector.clone()).with_retry(REQUEST_RETRIES).build()?, connector))
 }

@@ -112,6 +112,11 @@ impl S3Error {
             .any(|it| self.code.contains(it))
     }
 
+    /// Whether a request was refused for a reason that passes by itself, as when a machine has just booted.
+    pub fn is_untimely(&self) -> bool {
+        ["RequestTimeTooSkewed", "ExpiredToken", "TokenRefreshRequired"].contains(&&*self.code)
+    }
+
     /// Converts an error that the client meets before a job has been submitted.
     pub fn into_client_failure(self) -> Failure {
         let is_transient = self.kind == S3ErrorKind::Unavailable;

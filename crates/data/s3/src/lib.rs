@@ -38,6 +38,7 @@ pub use listing::Pages;
 pub use read::{FolderListing, ListedObject, S3Object};
 pub use redact::{without_passwords, without_secrets};
 pub use retry::{RETRY_WINDOW, retry_while};
+pub use scratch::{PATIENCE_INTERVAL, Patience};
 pub use traffic::take_traffic;
 pub use url::S3Url;
 pub use write::MultipartWriter;

@@ -2,19 +2,18 @@
 
 use std::time::Duration;
 
-use object_store::aws::AmazonS3;
-use object_store::client::{HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector};
+use object_store::client::{HttpConnector, HttpRequest, HttpRequestBody};
 use object_store::path::Path;
 use object_store::signer::{Method, SignedUrlOptions, Signer};
 
-use crate::bucket::{TransferDirection, is_anonymous};
+use crate::bucket::{TransferDirection, connect_with_http, is_anonymous};
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::retry::retry_unavailable;
 use crate::settings::client_options;
+use crate::signing::sign_again;
 use crate::url::S3Url;
 
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(900);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A page has up to 1,000 uploads.
 const MAX_PAGES: usize = 1000;
 
@@ -45,26 +44,29 @@ impl S3Url {
     }
 
     fn uploads_page(&self, options: &SignedUrlOptions) -> Result<String> {
-        let get = async |store: AmazonS3| {
+        let (store, connector) = connect_with_http(&self.bucket, TransferDirection::Download, None)
+            .map_err(|error| S3Error::new(S3ErrorKind::Rejected, self, &error.to_string()))?;
+        let get = async {
+            // Only the address is taken from this URL. A signature in the headers can be made again with new keys.
             let mut url =
                 store.signed_url_opts(Method::GET, &Path::default(), SIGNATURE_LIFETIME, options).await?;
-            if is_anonymous() {
-                let pairs = url.query().unwrap_or_default().split('&');
-                let unsigned = Vec::from_iter(pairs.filter(|pair| !pair.starts_with("X-Amz-"))).join("&");
-                url.set_query(Some(&unsigned));
-            }
-            let options = client_options().with_allow_http(url.scheme() == "http");
-            let client = ReqwestConnector::default().connect(&options.with_timeout(REQUEST_TIMEOUT))?;
+            let pairs = url.query().unwrap_or_default().split('&');
+            let unsigned = Vec::from_iter(pairs.filter(|pair| !pair.starts_with("X-Amz-"))).join("&");
+            url.set_query(Some(&unsigned));
+            let client = connector.connect(&client_options().with_allow_http(url.scheme() == "http"))?;
+            let keys = store.credentials().get_credential().await?;
             let mut request = HttpRequest::new(HttpRequestBody::empty());
-            // The URL has the session token, so no error that may quote it is kept.
             let answer = async {
                 *request.uri_mut() = url.as_str().parse().ok()?;
+                if !is_anonymous() {
+                    sign_again(&mut request, &keys, &connector.signing.as_ref()?.region).ok()?;
+                }
                 let (head, body) = client.execute(request).await.ok()?.into_parts();
                 Some((head.status.as_u16(), body.bytes().await.ok()?))
             };
             Ok(answer.await)
         };
-        match self.call(TransferDirection::Download, get)? {
+        match self.runtime()?.block_on(self.with_deadline(TransferDirection::Download, get))? {
             Some((200, page)) => Ok(String::from_utf8_lossy(&page).into()),
             Some((408 | 429 | 500 | 502.., _)) | None => {
                 Err(S3Error::new(S3ErrorKind::Unavailable, self, "its uploads cannot be listed"))

@@ -194,7 +194,10 @@ impl RunStore {
         let mut pending = PendingSlices::of_run(run, slices.into_iter().map(|(_, slice)| slice));
         while !pending.is_empty() {
             for part in self.read_front(&pending).await?.parts() {
-                checker.feed(part).map_err(|corrupt| ServeError::new(run, corrupt.0))?;
+                checker.feed(part).map_err(|corrupt| {
+                    pending.0.front().iter().for_each(|(_, slice)| slice.record_loss());
+                    ServeError::new(run, corrupt.0)
+                })?;
                 pending.advance(part.len() as u64);
             }
         }

@@ -8,13 +8,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::JoinHandle;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
-use tidewater_sys::PageBuffer;
+use tidewater_s3::Patience;
+use tidewater_sys::{CancellationToken, PageBuffer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::health::{Access, MAX_OUTAGE};
@@ -56,18 +57,25 @@ pub struct Blob {
     /// How many parts this worker has written. They are deleted with the blob, unless it is kept.
     written_parts: u64,
     is_kept: AtomicBool,
+    /// When this worker began to write it.
+    written: Option<Instant>,
 }
 
 impl Blob {
     /// Refers to a blob that some worker has kept.
     pub fn open(folder: Arc<JobFolder>, id: BlobId) -> Self {
-        Self { folder, id, written_parts: 0, is_kept: AtomicBool::new(true) }
+        Self { folder, id, written_parts: 0, is_kept: AtomicBool::new(true), written: None }
     }
 
     /// Leaves the blob in the store until its job ends.
     pub fn keep(&self) -> BlobId {
         self.is_kept.store(true, Relaxed);
         self.id
+    }
+
+    /// Counts it against the store that these bytes are missing or wrong.
+    pub fn record_loss(&self) {
+        self.written.into_iter().for_each(|written| self.folder.store.record_loss(written));
     }
 
     /// Whether [`Self::read`] would probably need no request for these bytes.
@@ -100,7 +108,13 @@ impl Blob {
     fn fetch(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let part = offset / self.id.part_bytes;
         let offset = offset % self.id.part_bytes;
-        if self.folder.read(&self.id.part_name(part), offset, buffer)? < buffer.len() {
+        let count = self.folder.read(&self.id.part_name(part), offset, buffer).inspect_err(|error| {
+            if error.kind() == ErrorKind::NotFound {
+                self.record_loss();
+            }
+        })?;
+        if count < buffer.len() {
+            self.record_loss();
             return Err(io::Error::new(
                 ErrorKind::UnexpectedEof,
                 "an object of the spill store is too short",
@@ -142,16 +156,43 @@ pub struct BlobWriter {
     blob: Blob,
     policy: WritePolicy,
     filling: Option<PartBuffer>,
-    sending: Vec<JoinHandle<io::Result<()>>>,
+    is_unwanted: Box<dyn Fn() -> bool + Send + Sync>,
+    uploads: Uploads,
     bytes: u64,
 }
 
+/// The parts of one blob that are being sent. Their threads stop trying once this is dropped.
+struct Uploads {
+    count: usize,
+    ended: Sender<io::Result<()>>,
+    outcomes: Receiver<io::Result<()>>,
+    abandoned: CancellationToken,
+}
+
+impl Drop for Uploads {
+    fn drop(&mut self) {
+        self.abandoned.cancel();
+    }
+}
+
 impl BlobWriter {
-    pub(crate) fn new(folder: Arc<JobFolder>, policy: WritePolicy) -> Self {
+    pub(crate) fn new(
+        folder: Arc<JobFolder>,
+        policy: WritePolicy,
+        is_unwanted: Box<dyn Fn() -> bool + Send + Sync>,
+    ) -> Self {
         let part_bytes = (folder.store.budget.part_bytes as u64).next_multiple_of(CHUNK_BYTES);
         let id = BlobId { nonce: rand::random(), term: folder.term(), part_bytes, data_bytes: 0 };
-        let blob = Blob { folder, id, written_parts: 0, is_kept: AtomicBool::new(false) };
-        Self { blob, policy, filling: None, sending: Vec::new(), bytes: 0 }
+        let blob = Blob {
+            folder,
+            id,
+            written_parts: 0,
+            is_kept: AtomicBool::new(false),
+            written: Some(Instant::now()),
+        };
+        let (ended, outcomes) = mpsc::channel();
+        let uploads = Uploads { count: 0, ended, outcomes, abandoned: CancellationToken::default() };
+        Self { blob, policy, filling: None, is_unwanted, uploads, bytes: 0 }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -178,18 +219,33 @@ impl BlobWriter {
     /// Waits until the store has all the bytes. See [`BlobId::data_bytes`].
     pub fn finish(mut self, data_bytes: u64) -> io::Result<Blob> {
         self.filling.take().map_or(Ok(()), |part| self.send(part))?;
-        self.sending.drain(..).try_for_each(|part| part.join().expect("a panic ends the process"))?;
+        while self.uploads.count > 0 {
+            self.check(RETRY_DELAY)?;
+        }
         self.blob.id.data_bytes = data_bytes;
         Ok(self.blob)
     }
 
-    fn new_part(&self) -> io::Result<PartBuffer> {
-        let store = &self.blob.folder.store;
-        let (bytes, since) = (self.blob.id.part_bytes as usize, Instant::now());
+    /// Fails if a part has, or if the blob is no longer wanted. It waits this long for a part to end.
+    fn check(&mut self, timeout: Duration) -> io::Result<()> {
+        if (self.is_unwanted)() {
+            return Err(io::Error::other("its run is no longer wanted"));
+        }
+        let Ok(outcome) = self.uploads.outcomes.recv_timeout(timeout) else { return Ok(()) };
+        self.uploads.count -= 1;
+        outcome
+    }
+
+    fn new_part(&mut self) -> io::Result<PartBuffer> {
+        let store = self.blob.folder.store.clone();
+        let (bytes, mut failed) = (self.blob.id.part_bytes as usize, None);
         loop {
+            self.check(Duration::ZERO)?;
             let outcome = store.admit(Access::Write).and_then(|()| match store.uploads.take(bytes) {
-                None if store.uploads.are_stuck() => {
-                    let stuck = || Err(RequestError::Unavailable("earlier writes have never ended".into()));
+                None if store.uploads.are_stuck() && !store.is_writing() => {
+                    let stuck = |_: Patience| {
+                        Err(RequestError::Unavailable("earlier writes have never ended".into()))
+                    };
                     store.request(Access::Write, bytes, stuck)
                 }
                 part => Ok(part),
@@ -197,32 +253,42 @@ impl BlobWriter {
             match outcome {
                 Ok(Some(part)) => return Ok(part),
                 Ok(None) => {}
-                Err(error) if self.policy.waits_after(&error, since) => std::thread::sleep(RETRY_DELAY),
+                Err(error) if self.policy.waits_after(&error, *failed.get_or_insert_with(Instant::now)) => {
+                    std::thread::sleep(RETRY_DELAY)
+                }
                 Err(error) => return Err(error),
             }
         }
     }
 
     fn send(&mut self, mut part: PartBuffer) -> io::Result<()> {
-        let mut sent = self.sending.extract_if(.., |part| part.is_finished());
-        sent.try_for_each(|part| part.join().expect("a panic ends the process"))?;
-        drop(sent);
         let Blob { id, written_parts: number, .. } = self.blob;
-        let folder = self.blob.folder.clone();
-        let policy = self.policy;
+        let (folder, policy) = (self.blob.folder.clone(), self.policy);
+        let (ended, abandoned) = (self.uploads.ended.clone(), self.uploads.abandoned.clone());
         let put = move || {
             id.mask(number, 0, &mut part.pages[..part.filled]);
-            let content = Bytes::from_owner(part);
-            let since = Instant::now();
-            loop {
-                match folder.put(&id.part_name(number), content.clone()) {
-                    Err(error) if policy.waits_after(&error, since) => std::thread::sleep(RETRY_DELAY),
-                    outcome => return outcome,
+            let (content, name) = (Bytes::from_owner(part), id.part_name(number));
+            let mut failed = None;
+            let outcome = loop {
+                match folder.put(&name, content.clone()) {
+                    Err(error)
+                        if !abandoned.is_cancelled()
+                            && policy.waits_after(&error, *failed.get_or_insert_with(Instant::now)) =>
+                    {
+                        std::thread::sleep(RETRY_DELAY)
+                    }
+                    outcome => break outcome,
                 }
+            };
+            drop(content);
+            if ended.send(outcome).is_err() {
+                // It may have arrived after the blob's other parts were deleted.
+                folder.store.cleanup.delete(&folder.location, [name].into_iter());
             }
         };
         self.blob.written_parts += 1;
-        self.sending.push(std::thread::Builder::new().name("upload".into()).spawn(put)?);
+        std::thread::Builder::new().name("upload".into()).spawn(put)?;
+        self.uploads.count += 1;
         Ok(())
     }
 }

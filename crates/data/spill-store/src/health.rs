@@ -2,9 +2,11 @@
 //!
 //! A small check can pass where every part of a run fails. So a check only lets the jobs try again, and the outage goes on until
 //! a request as large as the failed one has succeeded. An outage that lasts makes the worker do without the store, and for longer
-//! each time, so that a store which keeps failing leaves the jobs time to end in passes.
+//! each time, so that a store which keeps failing leaves the jobs time to end in passes. So does a store that loses objects
+//! which were written after it had lost others.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// How long readers and writers wait for a store that has begun to fail. Its runs are then recomputed.
@@ -24,6 +26,8 @@ pub(crate) struct Health {
     rest: Option<(Instant, Duration)>,
     /// Whether it was given up for its reads, which then rest too.
     is_unreadable: bool,
+    /// When an object was first found lost. This too is forgotten once no job is left.
+    first_loss: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -88,15 +92,22 @@ impl Health {
         }
     }
 
-    /// Records the failure of a job's request, which was sent at `began`.
-    pub fn failed(&mut self, access: Access, bytes: usize, detail: &str, began: Instant, now: Instant) {
+    /// Records the failure of a job's request, which was sent at the start of `moving`, and made progress until its end.
+    pub fn failed(
+        &mut self,
+        access: Access,
+        bytes: usize,
+        detail: &str,
+        moving: Range<Instant>,
+        now: Instant,
+    ) {
         let outage = self.outages[access as usize].get_or_insert_with(|| {
             tracing::warn!(?access, detail, "the spill store is failing");
-            Outage { deadline: began + MAX_OUTAGE, detail: detail.into(), bytes, phase: Phase::Waiting }
+            Outage { deadline: moving.end + MAX_OUTAGE, detail: detail.into(), bytes, phase: Phase::Waiting }
         });
         outage.bytes = outage.bytes.max(bytes);
         // A request that was sent before the check passed says nothing about the store since then.
-        if matches!(outage.phase, Phase::Trying(since) if began >= since) {
+        if matches!(outage.phase, Phase::Trying(since) if moving.start >= since) {
             outage.phase = Phase::Waiting;
             self.check_failed(access, now, now);
         }
@@ -124,19 +135,34 @@ impl Health {
         outage.phase = Phase::GivenUp;
         self.is_unreadable = access == Access::Read || self.is_unreadable && !was_usable;
         if was_usable {
-            let length = self.rest.map_or(MAX_OUTAGE, |(_, last)| (2 * last).min(MAX_REST));
-            self.rest = Some((now, length));
+            self.begin_rest(now);
         }
     }
 
-    /// Forgets the outages that no request has confirmed for a while.
-    pub fn tick(&mut self, has_jobs: bool, now: Instant) {
-        for outage in &mut self.outages {
+    /// Records that an object which was `written` then is missing or corrupt. One accident may lose any number of them.
+    pub fn lost(&mut self, written: Instant, now: Instant) {
+        let since_rest = self.rest.map(|(since, _)| since);
+        if written > since_rest.unwrap_or(*self.first_loss.get_or_insert(now)) && self.is_usable(now) {
+            tracing::warn!("the spill store keeps losing objects, and is given up");
+            self.is_unreadable = false;
+            self.begin_rest(now);
+        }
+    }
+
+    fn begin_rest(&mut self, now: Instant) {
+        let length = self.rest.map_or(MAX_OUTAGE, |(_, last)| (2 * last).min(MAX_REST));
+        self.rest = Some((now, length));
+    }
+
+    /// Forgets the outages that no request has confirmed for a while. One that is on its way may still do so.
+    pub fn tick(&mut self, has_jobs: bool, is_idle: [bool; 2], now: Instant) {
+        for (outage, _) in self.outages.iter_mut().zip(is_idle).filter(|(_, is_idle)| *is_idle) {
             outage.take_if(
                 |it| matches!(it.phase, Phase::Trying(since) if !has_jobs || now >= since + MAX_OUTAGE),
             );
         }
         self.rest.take_if(|_| !has_jobs);
+        self.first_loss.take_if(|at| !has_jobs || now >= *at + MAX_REST);
     }
 }
 
@@ -160,9 +186,9 @@ mod tests {
     fn fail_parts(health: &mut Health, at: &impl Fn(u64) -> Instant, from: u64) -> u64 {
         let is_given_up = |&second: &u64| {
             health.check_passed(Write, at(second));
-            health.tick(true, at(second));
+            health.tick(true, [true; 2], at(second));
             health.succeeded(Write, 100);
-            health.failed(Write, PART, "quota", at(second), at(second));
+            health.failed(Write, PART, "quota", at(second)..at(second), at(second));
             !health.is_usable(at(second))
         };
         (from..from + 100).find(is_given_up).expect("it is given up")
@@ -182,7 +208,7 @@ mod tests {
         }
         second = fail_parts(&mut health, &at, second);
         health.check_passed(Write, at(second));
-        health.tick(false, at(second));
+        health.tick(false, [true; 2], at(second));
         assert_eq!(refusal(&health, Write, at(second)), None);
     }
 
@@ -190,7 +216,7 @@ mod tests {
     fn readers_stop_waiting_for_a_store_that_answers_only_its_checks() {
         let (mut health, at) = (Health::default(), clock());
         for second in 0..=30 {
-            health.failed(Read, PART, "500", at(second), at(second));
+            health.failed(Read, PART, "500", at(second)..at(second), at(second));
             health.check_passed(Read, at(second));
         }
         assert_eq!(refusal(&health, Read, at(59)), Some(ErrorKind::Other));
@@ -202,19 +228,33 @@ mod tests {
         let at = clock();
         for (failing, read) in [(Write, None), (Read, Some(ErrorKind::ResourceBusy))] {
             let mut health = Health::default();
-            health.failed(failing, PART, "no", at(0), at(0));
+            health.failed(failing, PART, "no", at(0)..at(0), at(0));
             assert_eq!(refusal(&health, Read, at(1)), read);
             assert_eq!(refusal(&health, Write, at(1)), Some(ErrorKind::ResourceBusy));
         }
     }
 
     #[test]
+    fn a_store_is_given_up_once_it_loses_what_was_written_after_a_loss() {
+        let (mut health, at) = (Health::default(), clock());
+        health.lost(at(0), at(5));
+        health.lost(at(4), at(6));
+        assert!(health.is_usable(at(6)), "one accident");
+        health.lost(at(7), at(8));
+        assert_eq!([Read, Write].map(|it| refusal(&health, it, at(37))), [None, Some(ErrorKind::Other)]);
+        health.lost(at(7), at(39));
+        assert!(health.is_usable(at(39)));
+        health.lost(at(40), at(41));
+        assert!(!health.is_usable(at(100)) && health.is_usable(at(101)));
+    }
+
+    #[test]
     fn requests_that_were_sent_during_an_outage_do_not_prolong_it() {
         let (mut health, at) = (Health::default(), clock());
-        health.failed(Write, PART, "silent", at(0), at(15));
+        health.failed(Write, PART, "silent", at(0)..at(0), at(15));
         health.check_failed(Write, at(28), at(31));
         health.check_passed(Write, at(31));
-        health.failed(Write, PART, "silent", at(14), at(32));
+        health.failed(Write, PART, "silent", at(14)..at(14), at(32));
         assert_eq!(refusal(&health, Write, at(32)), None);
         health.succeeded(Write, PART);
         assert!(!health.is_failing());

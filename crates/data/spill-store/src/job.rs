@@ -70,14 +70,21 @@ impl JobFolder {
         self.term.load(Relaxed)
     }
 
-    /// Returns a writer for up to `bytes` that would go to `path`, if that disk is short of room. It waits out an outage.
-    pub fn overflow(self: &Arc<Self>, path: &Path, bytes: u64) -> Option<BlobWriter> {
-        self.store.should_take(path, bytes).then(|| BlobWriter::new(self.clone(), WritePolicy::WaitForStore))
+    /// Returns a writer for up to `bytes` that would go to `path`, if that disk is short of room. It waits out an outage, but
+    /// stops waiting for anything once the blob `is_unwanted`.
+    pub fn overflow(
+        self: &Arc<Self>,
+        path: &Path,
+        bytes: u64,
+        is_unwanted: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Option<BlobWriter> {
+        let writer = || BlobWriter::new(self.clone(), WritePolicy::WaitForStore, Box::new(is_unwanted));
+        self.store.should_take(path, bytes).then(writer)
     }
 
     /// Returns a writer for bytes that have another place too. It fails as soon as the store does.
     pub fn copy(self: &Arc<Self>) -> BlobWriter {
-        BlobWriter::new(self.clone(), WritePolicy::FailFast)
+        BlobWriter::new(self.clone(), WritePolicy::FailFast, Box::new(|| false))
     }
 
     pub fn write_manifest(&self, run: AttemptId, mut manifest: Vec<u8>) -> io::Result<()> {
@@ -104,17 +111,20 @@ impl JobFolder {
     }
 
     pub(crate) fn put(&self, name: &str, content: Bytes) -> io::Result<()> {
-        self.store.request(Access::Write, content.len(), || {
+        self.store.request(Access::Write, content.len(), |patience| {
             self.writes.add(content.len());
             // It is then the bucket or the mount that is absent.
-            self.location.join(name).put(content).map_err(|error| RequestError::Refused(error.to_string()))
+            self.location
+                .join(name)
+                .put(content, patience)
+                .map_err(|error| RequestError::Refused(error.to_string()))
         })
     }
 
     pub(crate) fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self
-            .store
-            .request(Access::Read, buffer.len(), || self.location.join(name).read(offset, buffer))?;
+        let count = self.store.request(Access::Read, buffer.len(), |patience| {
+            self.location.join(name).read(offset, buffer, patience)
+        })?;
         self.reads.add(count);
         Ok(count)
     }

@@ -15,6 +15,7 @@
 //! | `location` | One request to S3 or to the folder, with a timeout |
 //! | `store` | A worker's access: the check at its start, and those during an outage |
 //! | `health` | Whether the store takes reads and writes, and when it is given up |
+//! | `transfers` | How long a slow request is waited for |
 //! | `job` | The objects of one job, and the count of its requests |
 //! | `blob` | Writing and reading a sequence of bytes as parts |
 //! | `read_ahead` | Turning small reads into large requests |
@@ -29,6 +30,7 @@ mod read_ahead;
 mod store;
 #[cfg(test)]
 mod tests;
+mod transfers;
 
 pub use blob::{Blob, BlobId, BlobWriter};
 pub use health::MAX_OUTAGE;

@@ -8,15 +8,17 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_memory::SpillStoreBudget;
+use tidewater_s3::Patience;
 use tidewater_sys::PagePoolReservation;
-use tidewater_types::{ClusterId, Failure, JobId};
+use tidewater_types::{ClusterId, Failure, FailureKind, JobId};
 
 use crate::blob::UploadBuffers;
 use crate::cleanup::{Cleanup, Sweep};
 use crate::health::{Access, Health, MAX_OUTAGE, Phase};
 use crate::job::JobFolder;
-use crate::location::{READ_TIMEOUT, RequestError, StoreLocation, WRITE_TIMEOUT};
+use crate::location::{READ_TIMEOUT, RequestError, StoreLocation, WRITE_TIMEOUT, within};
 use crate::read_ahead::ReadAhead;
+use crate::transfers::Transfers;
 
 /// During a job, all workers learn of an outage within this time. Otherwise each would hold up the job in turn.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
@@ -36,6 +38,7 @@ pub struct SpillStore {
     pub(crate) cleanup: Cleanup,
     jobs: Mutex<BTreeMap<JobId, Weak<JobFolder>>>,
     health: Mutex<Health>,
+    transfers: [Transfers; 2],
 }
 
 /// What the store's own thread remembers.
@@ -49,20 +52,13 @@ struct Maintenance {
 }
 
 impl SpillStore {
-    /// Checks that the store can be written, read, listed and cleaned. One that only does not answer, or is full, is used
-    /// once it can be. This blocks.
-    pub fn connect(root: StoreLocation, budget: SpillStoreBudget) -> Result<Arc<Self>, Failure> {
-        let check_name = format!("check-{:016x}", rand::random::<u64>());
-        let health = match check(&root, &check_name) {
-            Ok(()) => Health::default(),
-            Err(RequestError::Unavailable(detail) | RequestError::Full(detail)) => {
-                tracing::error!(%root, %detail, "the spill store cannot be written, and is not used until it can");
-                Health::unwritable(detail, Instant::now())
-            }
-            Err(error) => {
-                return Err(Failure::invalid(format!("the spill store {root} cannot be written: {error}")));
-            }
-        };
+    /// Has a thread check that the store can be written, read, listed and cleaned, and give `checked` the verdict. A store that
+    /// only does not answer, or is full, passes, and is used once it can be.
+    pub fn connect(
+        root: StoreLocation,
+        budget: SpillStoreBudget,
+        checked: impl FnOnce(Result<(), Failure>) + Send + 'static,
+    ) -> Result<Arc<Self>, Failure> {
         let store = Arc::new(Self {
             root,
             budget,
@@ -70,14 +66,38 @@ impl SpillStore {
             read_ahead: ReadAhead::new(budget.max_read_ahead),
             cleanup: Cleanup::default(),
             jobs: Mutex::default(),
-            health: Mutex::new(health),
+            health: Mutex::new(Health::unwritable("it has not answered yet".into(), Instant::now())),
+            transfers: Default::default(),
         });
+        let check_name = format!("check-{:016x}", rand::random::<u64>());
         let mut state =
             Maintenance { check_name, probed: Instant::now(), saw_job: Instant::now(), wrote: None };
-        store.repeat("spill-store", move |store| store.maintain(&mut state))?;
+        let mut checked = Some(checked);
+        store.repeat("spill-store", move |store| match checked.take() {
+            Some(checked) => checked(store.check_access(&state.check_name)),
+            None => store.maintain(&mut state),
+        })?;
         // Deleting must go on whatever else fails, since it is what empties a full store.
         store.repeat("spill-cleanup", |store| store.cleanup.run(&store.root))?;
         Ok(store)
+    }
+
+    fn check_access(&self, check_name: &str) -> Result<(), Failure> {
+        let root = &self.root;
+        *self.health.lock() = match check(root, check_name) {
+            Ok(()) => Health::default(),
+            Err(RequestError::Unavailable(detail) | RequestError::Full(detail)) => {
+                tracing::error!(%root, %detail, "the spill store cannot be written, and is not used until it can");
+                Health::unwritable(detail, Instant::now())
+            }
+            Err(error) => {
+                // A folder may be a mount that has not arrived yet, so a later start may succeed.
+                let is_wrong = matches!(root, StoreLocation::Objects(_));
+                let kind = if is_wrong { FailureKind::Invalid } else { FailureKind::Faults };
+                return Err(Failure::new(kind, format!("the spill store {root} cannot be written: {error}")));
+            }
+        };
+        Ok(())
     }
 
     /// Does `work` on a thread of its own, for as long as the store exists.
@@ -157,24 +177,39 @@ impl SpillStore {
         &self,
         access: Access,
         bytes: usize,
-        request: impl FnOnce() -> Result<T, RequestError>,
+        request: impl FnOnce(Patience) -> Result<T, RequestError>,
     ) -> io::Result<T> {
         self.admit(access)?;
         let began = Instant::now();
-        let outcome = request();
+        let timeout = if access == Access::Read { READ_TIMEOUT } else { WRITE_TIMEOUT };
+        let mut transfer = self.transfers[access as usize].begin(timeout, began);
+        let outcome = request(&mut |moved_bytes| transfer.may_go_on(moved_bytes, Instant::now()));
         let mut health = self.health.lock();
-        if let Ok(_) | Err(RequestError::Absent(_)) = outcome {
-            health.succeeded(access, bytes);
-        }
-        outcome.map_err(|error| match error {
-            RequestError::Absent(detail) => io::Error::new(ErrorKind::NotFound, detail),
-            RequestError::Refused(detail)
-            | RequestError::Full(detail)
-            | RequestError::Unavailable(detail) => {
-                health.failed(access, bytes, &detail, began, Instant::now());
-                io::Error::new(ErrorKind::ResourceBusy, detail)
+        match outcome {
+            Ok(value) => {
+                health.succeeded(access, bytes);
+                transfer.succeeded(bytes);
+                Ok(value)
             }
-        })
+            Err(RequestError::Absent(detail)) => {
+                health.succeeded(access, bytes);
+                Err(io::Error::new(ErrorKind::NotFound, detail))
+            }
+            Err(error) => {
+                let detail = error.to_string();
+                health.failed(access, bytes, &detail, began..transfer.stalled_since(), Instant::now());
+                Err(io::Error::new(ErrorKind::ResourceBusy, detail))
+            }
+        }
+    }
+
+    pub(crate) fn is_writing(&self) -> bool {
+        !self.transfers[Access::Write as usize].is_idle()
+    }
+
+    /// Records that an object which this worker had `written` then is missing or corrupt.
+    pub(crate) fn record_loss(&self, written: Instant) {
+        self.health.lock().lost(written, Instant::now());
     }
 
     fn maintain(&self, Maintenance { check_name, probed, saw_job, wrote }: &mut Maintenance) {
@@ -183,14 +218,15 @@ impl SpillStore {
         if has_jobs {
             *saw_job = Instant::now();
         }
-        self.health.lock().tick(saw_job.elapsed() < JOB_LINGER, Instant::now());
-        let read = |timeout| self.root.join("absent").read_within(0, &mut [0], timeout);
+        let is_idle = self.transfers.each_ref().map(Transfers::is_idle);
+        self.health.lock().tick(saw_job.elapsed() < JOB_LINGER, is_idle, Instant::now());
+        let read = |patience: Patience| self.root.join("absent").read(0, &mut [0], patience);
         if has_jobs && probed.elapsed() >= PROBE_INTERVAL {
             *probed = Instant::now();
-            let _ = self.request(Access::Read, 0, || read(READ_TIMEOUT));
+            let _ = self.request(Access::Read, 0, read);
         }
         self.check_outage(Access::Read, READ_TIMEOUT, |timeout| {
-            matches!(read(timeout), Ok(_) | Err(RequestError::Absent(_)))
+            matches!(read(&mut within(timeout)), Ok(_) | Err(RequestError::Absent(_)))
         });
         let delete_check = |name: &String| self.cleanup.delete(&self.root, [name.clone()].into_iter());
         self.check_outage(Access::Write, WRITE_TIMEOUT, |timeout| {
@@ -198,7 +234,7 @@ impl SpillStore {
             let written = self
                 .root
                 .create_folder()
-                .and_then(|()| self.root.join(check_name).put_within(CHECK_CONTENT.into(), timeout));
+                .and_then(|()| self.root.join(check_name).put(CHECK_CONTENT.into(), &mut within(timeout)));
             written.inspect(|()| delete_check(check_name)).is_ok()
         });
         // The write of a check that timed out may have arrived after the last one's deletion.
@@ -226,12 +262,12 @@ impl SpillStore {
 
 fn check(root: &StoreLocation, name: &str) -> Result<(), RequestError> {
     root.create_folder()?;
-    let writing = root.join(name).put(CHECK_CONTENT.into());
+    let writing = root.join(name).put(CHECK_CONTENT.into(), &mut within(WRITE_TIMEOUT));
     if let Err(RequestError::Unavailable(_)) = writing {
         return writing;
     }
     let mut read = [0; CHECK_CONTENT.len()];
-    let reading = root.join(name).read(0, &mut read);
+    let reading = root.join(name).read(0, &mut read, &mut within(READ_TIMEOUT));
     let deleting = root.delete(vec![name.into()]);
     match (writing, root) {
         // Some stores enforce a quota as a missing permission. Only a worker that runs can delete what has filled it.

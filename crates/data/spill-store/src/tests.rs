@@ -19,7 +19,10 @@ const RUN: AttemptId = AttemptId { term: 3, serial: 9 };
 pub(crate) fn connect(path: &Path) -> Result<Arc<SpillStore>, tidewater_types::Failure> {
     let budget =
         SpillStoreBudget { part_bytes: 2 * MIB, parts: 2, max_read_ahead: 16 * MIB, max_kept_disk: 0 };
-    SpillStore::connect(StoreLocation::parse(path.to_str().unwrap())?, budget)
+    let (checked, verdict) = std::sync::mpsc::channel();
+    let root = StoreLocation::parse(path.to_str().unwrap())?;
+    let store = SpillStore::connect(root, budget, move |it| checked.send(it).unwrap())?;
+    verdict.recv().unwrap().map(|()| store)
 }
 
 fn content(bytes: usize) -> Vec<u8> {

@@ -28,9 +28,9 @@ pub(crate) struct QueuedExport {
 }
 
 impl QueuedExport {
-    pub fn run(self, slot: &mut TaskSlot) {
+    pub fn run(self, slot: &mut TaskSlot, is_wanted: &dyn Fn() -> bool) {
         if self.started.send(()).is_ok() {
-            let outcome = slot.export(self.task, &self.cancel);
+            let outcome = slot.export(self.task, &self.cancel, is_wanted);
             let _ = self.outcome.send(outcome.unwrap_or_else(|error| encode_outcome(&Err(error))));
         }
     }

@@ -170,11 +170,12 @@ async fn serve(
     config: &WorkerConfig,
     me: Member,
     memory: WorkerBudget,
-    spill_store: Option<Arc<tidewater_spill_store::SpillStore>>,
+    spill_store: Option<spill_store::Connected>,
     folder: &DataFolder,
     listener: RpcListener,
     data: &Handle,
 ) -> Result<ExitReason, WorkerError> {
+    let (spill_store, late_refusal) = spill_store.map(|it| (it.store, it.late_refusal)).unzip();
     let max_sessions = memory.tls_buffers.as_usize() / MAX_STANDARD_SESSION_BYTES;
     let credentials = config.credentials.clone().map(|it| it.with_max_standard_sessions(max_sessions));
     let dialer = Dialer::with_credentials(PeerIdentity::UNKNOWN, config.network_rate, credentials);
@@ -292,6 +293,7 @@ async fn serve(
     tokio::select! {
         exit_reason = running => Ok(exit_reason),
         Ok(Err(error)) = listening => Err(error.into()),
+        Some(refusal) = async { late_refusal??.await.ok() } => Err(refusal.into()),
         received = handle_signals(&events, config.grace) => Ok(received.map(|()| ExitReason::Stopped)?),
     }
 }

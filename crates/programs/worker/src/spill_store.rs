@@ -1,6 +1,7 @@
 //! Connecting a worker to its spill store, and keeping jobs out of it.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use tidewater_control::SavedRun;
 use tidewater_control::protocol::CatalogVersion;
@@ -9,23 +10,44 @@ use tidewater_memory::{SpillStoreBudget, WorkerBudget};
 use tidewater_rpc::Dialer;
 use tidewater_spill_store::{JobFolder, SpillStore, StoreLocation};
 use tidewater_types::{Failure, JobId, SpillStoreUse};
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use crate::config::WorkerConfig;
 
-/// Returns the store, if there is one, and the memory that it leaves. This blocks.
+/// A store that has not answered by then does not keep the worker from starting.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Connected {
+    pub store: Arc<SpillStore>,
+    /// The worker must still exit if the check at its start ends with a refusal.
+    pub late_refusal: Option<oneshot::Receiver<Failure>>,
+}
+
+/// Returns the store, if there is one, and the memory that it leaves. This blocks for a moment.
 pub(crate) fn connect(
     config: &WorkerConfig,
     memory: WorkerBudget,
-) -> Result<(Option<Arc<SpillStore>>, WorkerBudget), Failure> {
+) -> Result<(Option<Connected>, WorkerBudget), Failure> {
     let Some(location) = location(config)? else { return Ok((None, memory)) };
     let (budget, memory) = SpillStoreBudget::take_from(memory, config.memory)?;
-    Ok((Some(SpillStore::connect(location, budget)?), memory))
+    let (refused, mut late_refusal) = oneshot::channel();
+    let (checking, has_ended) = mpsc::channel::<()>();
+    let store = SpillStore::connect(location, budget, move |verdict| {
+        let _ = verdict.map_err(|failure| refused.send(failure));
+        drop(checking);
+    })?;
+    let _ = has_ended.recv_timeout(CHECK_TIMEOUT);
+    match late_refusal.try_recv() {
+        Ok(failure) => Err(failure),
+        Err(TryRecvError::Empty) => Ok((Some(Connected { store, late_refusal: Some(late_refusal) }), memory)),
+        Err(TryRecvError::Closed) => Ok((Some(Connected { store, late_refusal: None }), memory)),
+    }
 }
 
 /// Any store is denied by its names. A folder is denied by its real path too, in case it is a link.
 pub(crate) fn deny(config: &WorkerConfig, allowed: AllowedPaths) -> Result<AllowedPaths, Failure> {
     Ok(match location(config)? {
-        Some(StoreLocation::Folder(folder)) => allowed.deny(&folder),
+        Some(StoreLocation::Folder(folder)) => allowed.deny_mount(&folder),
         _ => allowed,
     })
 }

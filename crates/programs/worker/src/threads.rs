@@ -295,7 +295,7 @@ impl ThreadContext {
             let QueuedAttempt { plan, plans, tables, accepted, task, handle } = match next {
                 Ok(SlotWork::Attempt(attempt)) => attempt,
                 Ok(SlotWork::Export(export)) => {
-                    export.run(&mut slot);
+                    export.run(&mut slot, &|| !waiting.is_empty());
                     continue;
                 }
                 Err(crossbeam_channel::RecvTimeoutError::Timeout) => continue,

@@ -27,6 +27,7 @@ mod reports;
 mod requests;
 mod sessions;
 mod slow;
+mod store_sweeps;
 mod unlogged;
 mod upgrade;
 mod waiting;
@@ -81,6 +82,7 @@ pub(crate) struct Leader {
     healing: Healing,
     departures: Departures,
     split_review: confirm_save::SplitReview,
+    store_sweeps: store_sweeps::StoreSweeps,
     waiting: PendingRequests,
     placement: PlacementCache,
     /// The workers' queries for the current catalog version that wait for the next ReadIndex round. All share
@@ -127,6 +129,7 @@ impl Leader {
             healing: Healing::default(),
             departures: Departures::default(),
             split_review: Default::default(),
+            store_sweeps: Default::default(),
             waiting: PendingRequests::default(),
 
             version_queries: Vec::new(),
@@ -274,6 +277,7 @@ impl Leader {
         if self.confirming.is_none() && !self.version_queries.is_empty() {
             self.confirming = cx.confirm().map(|round| (round, mem::take(&mut self.version_queries)));
         }
+        self.store_sweeps.tick(cx, &mut self.sessions);
         self.waiting.answer_removals(cx);
         let (waiting, mut handler) = self.clients();
         waiting.answer_overdue(cx, &mut handler);

@@ -151,6 +151,9 @@ impl Worker {
                 }
                 WorkerCommand::SaveRun(run) => cx.act(ControlAction::SaveRun(run)),
                 WorkerCommand::OpenRun(run) => self.attempts.open_run(cx, run),
+                WorkerCommand::SweepStore(sweep) => {
+                    cx.act(ControlAction::SweepStore { version: sweep.version, open: sweep.open })
+                }
                 WorkerCommand::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
                 WorkerCommand::CheckRuns(job) => {
                     cx.act(ControlAction::CheckRuns { job, runs: self.attempts.runs_of(job) })

@@ -143,10 +143,12 @@ impl RunGroup {
         mut victims: Vec<Victim>,
         max_bytes: u64,
         buffer: &mut [u8],
+        is_unwanted: impl Fn() -> bool + Send + Sync + 'static,
     ) -> io::Result<()> {
         let turn =
             |victim: &Victim| if victim.size() >= MIN_EARLY_EVICTION_BYTES { victim.last_turn } else { 0 };
-        let overflow = self.store.get().and_then(|store| store.overflow(&self.path, 2 * max_bytes));
+        let overflow =
+            self.store.get().and_then(|store| store.overflow(&self.path, 2 * max_bytes, is_unwanted));
         let next = self.next_to_store.load(Relaxed);
         match overflow {
             // A request to the store must serve many buckets, so they are taken in turn. Those are also the longest logs.

@@ -27,7 +27,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_memory::MemoryPool;
 use tidewater_memory::RunBudget;
-use tidewater_sys::{PAGE_BYTES, PageBuffer, PagePool, PagePoolReservation};
+use tidewater_sys::{CancellationToken, PAGE_BYTES, PageBuffer, PagePool, PagePoolReservation};
 use tidewater_types::JobId;
 
 use self::group::total_size;
@@ -40,11 +40,13 @@ const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 /// clearing them.
 const TRIM_INTERVAL: Duration = Duration::from_secs(20);
 
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(100);
+
 const _: () = assert!(RunBudget::PAGE_BYTES == PAGE_BYTES);
 
 /// A handle to the memory that holds a worker's runs. Clones refer to the same memory.
 #[derive(Clone, Debug)]
-pub struct RunMemory(Arc<RunMemoryState>);
+pub struct RunMemory(Arc<RunMemoryState>, CancellationToken);
 
 #[derive(Debug)]
 struct RunMemoryState {
@@ -65,16 +67,38 @@ impl RunMemory {
     /// itself.
     pub fn new(bytes: usize) -> Self {
         let budget = RunBudget::new(bytes);
-        Self(Arc::new(RunMemoryState {
-            budget,
-            pool: PagePool::new(budget.pool()),
-            indexes: MemoryPool::new(budget.max_indexes()),
-            groups: Mutex::default(),
-            evicting: Mutex::default(),
-            background_thread: OnceLock::new(),
-            writers: Mutex::default(),
-            expected_bytes: AtomicUsize::new(0),
-        }))
+        Self(
+            Arc::new(RunMemoryState {
+                budget,
+                pool: PagePool::new(budget.pool()),
+                indexes: MemoryPool::new(budget.max_indexes()),
+                groups: Mutex::default(),
+                evicting: Mutex::default(),
+                background_thread: OnceLock::new(),
+                writers: Mutex::default(),
+                expected_bytes: AtomicUsize::new(0),
+            }),
+            CancellationToken::default(),
+        )
+    }
+
+    /// Returns a handle whose calls stop waiting for the spill store, and for the evictions of others, once they are cancelled.
+    pub fn cancelled_by(&self, cancel: &CancellationToken) -> Self {
+        Self(self.0.clone(), cancel.clone())
+    }
+
+    pub(crate) fn cancellation(&self) -> &CancellationToken {
+        &self.1
+    }
+
+    fn lock_evicting(&self) -> io::Result<MutexGuard<'_, ()>> {
+        loop {
+            match self.0.evicting.try_lock_for(CANCELLATION_INTERVAL) {
+                Some(evicting) => return Ok(evicting),
+                None if self.1.is_cancelled() => return Err(io::Error::other("it was cancelled")),
+                None => {}
+            }
+        }
     }
 
     /// Creates the memory with a thread that evicts in advance, so that writers seldom wait for the disk.
@@ -92,10 +116,10 @@ impl RunMemory {
     /// Takes memory from the runs until the result is dropped. It waits for any eviction that this needs, and
     /// returns `None` if the runs have too little memory or the eviction fails.
     pub fn reclaim(&self, bytes: usize) -> Option<PagePoolReservation> {
-        let RunMemoryState { pool, evicting, .. } = &*self.0;
+        let pool = &self.0.pool;
         let withheld = pool.reserve(bytes)?;
         while !pool.is_within_limit() {
-            let _evicting = evicting.lock();
+            let _evicting = self.lock_evicting().ok()?;
             if pool.used_bytes() <= pool.limit() {
                 self.groups().iter().for_each(|group| group.compact());
                 pool.trim();
@@ -178,7 +202,7 @@ impl RunMemory {
         mut bytes: &[u8],
         mut continues: bool,
     ) -> io::Result<()> {
-        let RunMemoryState { pool, evicting, .. } = &*self.0;
+        let pool = &self.0.pool;
         loop {
             let taken = group.log(bucket).append(pool, run, bytes, continues);
             if taken == bytes.len() {
@@ -186,7 +210,7 @@ impl RunMemory {
             }
             bytes = &bytes[taken..];
             continues |= taken > 0;
-            let _evicting = evicting.lock();
+            let _evicting = self.lock_evicting()?;
             if pool.free_bytes() == 0 {
                 self.evict_batch()?;
             }
@@ -254,7 +278,16 @@ impl RunMemory {
             candidates.max_by_key(|(_, victims)| total_size(victims))
         };
         let Some((group, victims)) = served.or_else(largest) else { return Ok(false) };
-        group.evict(victims, batch_bytes, &mut PageBuffer::huge(self.0.budget.write_buffer())).map(|()| true)
+        // The spill store may take long, and the groups of jobs that end meanwhile must be freed.
+        let group = group.clone();
+        drop(groups);
+        let (weak, cancel) = (Arc::downgrade(&group), self.1.clone());
+        let is_unwanted = move || cancel.is_cancelled() || weak.strong_count() == 1;
+        let mut buffer = PageBuffer::huge(self.0.budget.write_buffer());
+        match group.evict(victims, batch_bytes, &mut buffer, is_unwanted) {
+            Err(error) if Arc::strong_count(&group) > 1 => Err(error),
+            _ => Ok(true),
+        }
     }
 
     /// Evicts until there is enough free memory. A failure here is harmless, because a writer will meet the
@@ -287,7 +320,9 @@ impl Drop for OpenWriter {
 fn run_eviction_thread(shared: &Weak<RunMemoryState>, wakeups: &Receiver<()>) {
     loop {
         let is_woken = wakeups.recv_timeout(TRIM_INTERVAL).is_ok();
-        let Some(memory) = shared.upgrade().map(RunMemory) else { return };
+        let Some(memory) = shared.upgrade().map(|it| RunMemory(it, CancellationToken::default())) else {
+            return;
+        };
         if memory.0.pool.used_bytes() == 0 {
             memory.0.pool.trim();
         } else if is_woken && let Err(error) = memory.restore_headroom() {

@@ -58,7 +58,7 @@ pub struct ServeArgs {
     // This lets users query files that no operator has named. It is off by default, because --allow-path often covers more
     // than they may read. Turn it on if they may read all of that. See journal/names.md.
     /// Let statements name any path under --allow-path, as in FROM 'file.parquet'
-    #[arg(long, env = "TIDEWATER_PATHS_IN_SQL", requires = "allow_paths")]
+    #[arg(long, env = "TIDEWATER_PATHS_IN_SQL", requires_if("true", "allow_paths"))]
     pub paths_in_sql: bool,
     /// An Iceberg REST catalog that may be called with the gateway's credentials, besides those of --table. May be repeated
     #[arg(long = "allow-catalog", value_name = "URL", env = "TIDEWATER_ALLOW_CATALOG")]
@@ -125,7 +125,7 @@ pub struct NodeArgs {
     // With this, even the first loss costs only the running tasks. It is off by default because it uploads the whole shuffle.
     // Turn it on if the whole fleet may vanish at once. See journal/spill-store.md.
     /// Save every run in the --spill-store, without waiting for the job to lose workers
-    #[arg(long, env = "TIDEWATER_WRITE_THROUGH", requires = "spill_store")]
+    #[arg(long, env = "TIDEWATER_WRITE_THROUGH", requires_if("true", "spill_store"))]
     pub write_through: bool,
     /// How long to keep serving the jobs that need this worker after SIGTERM. Their work here is then
     /// recomputed

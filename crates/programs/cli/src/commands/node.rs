@@ -1,7 +1,7 @@
 //! `tidewater node`: one worker.
 
 use tidewater_types::{Failure, FailureKind};
-use tidewater_worker::WorkerConfig;
+use tidewater_worker::{WorkerConfig, WorkerError};
 
 use crate::args::NodeArgs;
 use crate::error::{Result, invalid_path};
@@ -45,5 +45,8 @@ pub fn serve(node: NodeArgs) -> Result<()> {
         spill_store: node.spill_store,
         writes_through: node.write_through,
     };
-    tidewater_worker::run(config).map_err(|error| Failure::new(FailureKind::Faults, error.to_string()).into())
+    tidewater_worker::run(config).map_err(|error| match error {
+        WorkerError::Invalid(failure) => failure.into(),
+        fault => Failure::new(FailureKind::Faults, fault.to_string()).into(),
+    })
 }

@@ -23,6 +23,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// The processor time that a task may use between two signs of progress. Time spent waiting, paused or
 /// preempted does not count, so a slow disk or a busy machine never trips this.
 const MAX_CPU_WITHOUT_PROGRESS: Duration = Duration::from_secs(30);
+/// An export that neither computes nor reports progress for this long leaves its slot to work that waits.
+const MAX_BLOCKED_TIME: Duration = Duration::from_secs(10);
 /// Sorting a full buffer is one step, so a task gets one more second for each this many bytes of its memory.
 const SORTED_BYTES_PER_SECOND: u64 = 16 << 20;
 /// How long an executor that has closed its socket is given to finish dying.
@@ -37,6 +39,8 @@ pub enum ExecutorLoss {
     Cancelled,
     /// The task used this much processor time without progress.
     Stalled(Duration),
+    /// The task was blocked while other work waited for its slot.
+    Blocked,
     OutOfMemory,
     Crashed(String),
     /// Something other than its worker killed the process.
@@ -148,7 +152,7 @@ impl Executor {
         }
         let launch = Launch::Task(LaunchTask { task: task.clone(), is_new_plan, budget, limit });
         let plan = is_new_plan.then_some(&**plan);
-        match self.converse(&launch, plan, budget, cancel, answer)? {
+        match self.converse(&launch, plan, budget, cancel, &|| false, answer)? {
             ExecutorCall::Finished { outcome, spare_bytes, job_bytes } => {
                 self.job_bytes = job_bytes;
                 self.spare_bytes = spare_bytes;
@@ -159,15 +163,17 @@ impl Executor {
     }
 
     /// Runs an export task, and returns its encoded outcome. The executor must not hold a job's plan or pages.
+    /// The leader cannot preempt it, so a task that is blocked gives way by itself if its slot `is_wanted`.
     pub fn export(
         &mut self,
         task: Bytes,
         limit: ByteCount,
         cancel: &CancellationToken,
+        is_wanted: &dyn Fn() -> bool,
         answer: impl FnMut(ExecutorCall) -> Vec<u8>,
     ) -> Result<Result<Vec<u8>, TaskError>, ExecutorLoss> {
         assert!(!self.has_run_tasks());
-        match self.converse(&Launch::Export { task, limit }, None, limit, cancel, answer)? {
+        match self.converse(&Launch::Export { task, limit }, None, limit, cancel, is_wanted, answer)? {
             ExecutorCall::Exported(outcome) => Ok(outcome),
             _ => Err(wrong_ending()),
         }
@@ -184,12 +190,14 @@ impl Executor {
         plan: Option<&JobPlan>,
         budget: ByteCount,
         cancel: &CancellationToken,
+        gives_way: &dyn Fn() -> bool,
         mut answer: impl FnMut(ExecutorCall) -> Vec<u8>,
     ) -> Result<ExecutorCall, ExecutorLoss> {
         let max_call_bytes = self.memory.max_call_bytes();
         let mut socket = WatchedSocket {
             socket: &self.socket,
             cancel,
+            gives_way,
             pid: self.child.id(),
             max_cpu: MAX_CPU_WITHOUT_PROGRESS + Duration::from_secs(budget.0 / SORTED_BYTES_PER_SECOND),
             cpu_at_silence: None,
@@ -247,10 +255,12 @@ impl Drop for Executor {
 struct WatchedSocket<'a> {
     socket: &'a UnixStream,
     cancel: &'a CancellationToken,
+    /// Whether to end an executor that is blocked.
+    gives_way: &'a dyn Fn() -> bool,
     pid: u32,
     max_cpu: Duration,
-    /// The executor's processor time at the first check after its last message.
-    cpu_at_silence: Option<Duration>,
+    /// The first check after the executor's last message, and its processor time then.
+    cpu_at_silence: Option<(Instant, Duration)>,
     kill_reason: Option<ExecutorLoss>,
 }
 
@@ -275,9 +285,12 @@ impl WatchedSocket<'_> {
     fn check_cpu_time(&mut self) {
         // If the process has ended, the socket is about to say so.
         let Ok(cpu) = process::cpu_time(self.pid) else { return };
-        let silent_cpu = cpu.saturating_sub(*self.cpu_at_silence.get_or_insert(cpu));
+        let (since, earlier_cpu) = *self.cpu_at_silence.get_or_insert((Instant::now(), cpu));
+        let silent_cpu = cpu.saturating_sub(earlier_cpu);
         if silent_cpu > self.max_cpu {
             self.kill_reason = Some(ExecutorLoss::Stalled(silent_cpu));
+        } else if since.elapsed() > MAX_BLOCKED_TIME + 10 * silent_cpu && (self.gives_way)() {
+            self.kill_reason = Some(ExecutorLoss::Blocked);
         }
     }
 }

@@ -213,7 +213,7 @@ impl<'a> AttemptSession<'a> {
         require(self.run.is_none())?;
         let TaskDescription { job, attempt, stage, .. } = *self.task;
         let path = self.worker.folder.join(format!("{job}-{attempt}.run"));
-        let memory = self.worker.run_memory.clone();
+        let memory = self.worker.run_memory.cancelled_by(&self.attempt.cancel);
         let run = RunBuilder::new(path.clone(), ChecksumSeed::new(job, attempt), buckets, memory);
         let store = self
             .worker

@@ -179,7 +179,8 @@ impl TaskSlot {
 
     /// Borrows [`LOAN_STEPS`] times `step` bytes from the runs, or as many steps as they can give.
     fn borrow(&self, step: usize, cancel: &CancellationToken) -> Vec<PagePoolReservation> {
-        let borrow = |_| (!cancel.is_cancelled()).then(|| self.worker.run_memory.reclaim(step)).flatten();
+        let memory = self.worker.run_memory.cancelled_by(cancel);
+        let borrow = |_| (!cancel.is_cancelled()).then(|| memory.reclaim(step)).flatten();
         (0..LOAN_STEPS).map_while(borrow).collect()
     }
 
@@ -240,14 +241,19 @@ impl TaskSlot {
             .map_err(ExecutorLoss::NotStarted)
     }
 
-    /// Runs a client's encoded export task, and returns the encoded outcome.
-    pub fn export(&mut self, task: Bytes, cancel: &CancellationToken) -> Result<Vec<u8>, TaskError> {
+    /// Runs a client's encoded export task, and returns the encoded outcome. It fails if it is blocked while the slot `is_wanted`.
+    pub fn export(
+        &mut self,
+        task: Bytes,
+        cancel: &CancellationToken,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<Vec<u8>, TaskError> {
         self.acquire_own_share(cancel)?;
         self.executor.take_if(|executor| executor.has_run_tasks());
         let limit = self.budget_beside(*self.worker.plans.lock()).task;
         let outcome = self.take_executor(None).and_then(|mut executor| {
             let files = TableFileReader::new(&self.worker, executor.shared_memory().clone(), cancel);
-            let outcome = executor.export(task, limit, cancel, |call| files.answer(call))?;
+            let outcome = executor.export(task, limit, cancel, is_wanted, |call| files.answer(call))?;
             self.executor = outcome.is_ok().then_some(executor);
             Ok(outcome)
         });
@@ -295,6 +301,7 @@ fn to_task_error(loss: ExecutorLoss, limit: ByteCount) -> TaskError {
         ExecutorLoss::Killed => {
             TaskError::Local("the task's process was killed by the system or an operator".into())
         }
+        ExecutorLoss::Blocked => TaskError::Local("it was blocked, and other jobs needed its slot".into()),
         ExecutorLoss::OutOfMemory => TaskError::Crashed(Failure::data(format!(
             "it needs more than the {limit} of memory that a task may use: give the workers more memory, \
              or simplify the query"

@@ -74,6 +74,7 @@ impl Sessions {
             tracing::warn!(%worker, "runs another build than the leader, and gets no tasks");
         }
         session.resources = heartbeat.resources;
+        session.has_store |= heartbeat.resources.store.is_usable();
         session.stop = session.stop.max(heartbeat.stopping);
         if heartbeat.session_id != session.session_id {
             return HeartbeatOutcome::Nothing;

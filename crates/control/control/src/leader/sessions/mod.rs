@@ -231,6 +231,14 @@ impl Sessions {
         }
     }
 
+    /// Returns the worker whose turn it is to sweep the spill store, unless this leader has a usable one.
+    pub fn store_sweeper(&self, cx: &ControlContext, turn: usize) -> Option<WorkerId> {
+        let has_own = self.get(cx.me).is_some_and(|own| own.resources.store.is_usable());
+        let others = self.sessions.iter().filter(|&(&id, it)| !has_own && id != cx.me && it.has_store);
+        let others = Vec::from_iter(others.map(|(&id, _)| id));
+        others.get(turn % others.len().max(1)).copied()
+    }
+
     /// Sends a replica check to these workers, and returns its number.
     pub fn start_replica_check(&mut self, workers: impl IntoIterator<Item = WorkerId>) -> u64 {
         self.replica_checks += 1;
@@ -491,6 +499,7 @@ impl Sessions {
             stop: None,
             stop_check: None,
             resources: WorkerResources::default(),
+            has_store: false,
             disk_reserve: DiskReserve::for_cap(cap),
             attempts: BTreeSet::new(),
             extras: BTreeSet::new(),

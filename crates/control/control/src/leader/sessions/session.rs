@@ -44,6 +44,8 @@ pub(in crate::leader) struct Session {
     /// The replica check that was sent to all members after this one had begun to stop.
     pub stop_check: Option<u64>,
     pub resources: WorkerResources,
+    /// Whether it has had a usable spill store in this session.
+    pub(super) has_store: bool,
     pub(super) disk_reserve: DiskReserve,
     /// The attempts that were started or resumed in this session and have not ended.
     pub attempts: BTreeSet<(JobId, AttemptId)>,
