@@ -152,7 +152,12 @@ impl Run {
         };
         let (ends, checksum) = buffer[at].split_at(length - CHECKSUM_BYTES);
         if self.checksum_seed.checksum(ends) != checksum {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "an index fails its checksum"));
+            let place =
+                spill.file.blob().inspect(|blob| blob.record_loss()).map_or("", |_| " in the spill store");
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("an index{place} fails its checksum"),
+            ));
         }
         let ends: Vec<_> = ends.as_chunks().0.iter().map(|end| u32::from_le_bytes(*end)).collect();
         let size = spill.bytes.end - spill.bytes.start;

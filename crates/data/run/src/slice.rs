@@ -35,15 +35,24 @@ impl RunSlice {
         self.bytes = self.bytes.start + within.start..self.bytes.start + within.end;
     }
 
-    /// Records that the slice may be corrupt. That counts against the spill store, if its first bytes are there.
-    pub fn record_loss(&self) {
-        let file = match &self.location {
-            SliceLocation::File(file) => Some(file.clone()),
+    /// Returns the file that has the slice's first bytes, if that is in the spill store.
+    fn stored_file(&self) -> Option<Arc<RunFile>> {
+        match &self.location {
+            SliceLocation::File(file) => file.blob().map(|_| file.clone()),
+            SliceLocation::Log(group, _) if !group.has_overflowed() => None,
             SliceLocation::Log(group, bucket) => {
-                group.log(*bucket).on_disk(&self.bytes).map(|(file, _)| file)
+                Some(group.log(*bucket).on_disk(&self.bytes)?.0).filter(|file| file.blob().is_some())
             }
-        };
-        file.iter().filter_map(|file| file.blob()).for_each(Blob::record_loss);
+        }
+    }
+
+    pub fn is_in_store(&self) -> bool {
+        self.stored_file().is_some()
+    }
+
+    /// Records that the slice may be corrupt, which counts against the spill store if it is there.
+    pub fn record_loss(&self) {
+        self.stored_file().iter().filter_map(|file| file.blob()).for_each(Blob::record_loss);
     }
 
     fn is_followed_by(&self, next: &Self) -> bool {

@@ -91,6 +91,8 @@ pub struct SelectionStats {
 pub struct RunSegment {
     pub run: AttemptId,
     pub bytes: u64,
+    /// Whether the holder reads some of them from the spill store.
+    pub is_from_store: bool,
 }
 
 /// The reason why a holder cannot serve a request.

@@ -85,8 +85,15 @@ impl PendingSlices {
         let mut segments = Vec::<RunSegment>::new();
         for (run, slice) in &self.0 {
             match segments.last_mut() {
-                Some(segment) if segment.run == *run => segment.bytes += slice.bytes(),
-                _ => segments.push(RunSegment { run: *run, bytes: slice.bytes() }),
+                Some(segment) if segment.run == *run => {
+                    segment.bytes += slice.bytes();
+                    segment.is_from_store |= slice.is_in_store();
+                }
+                _ => segments.push(RunSegment {
+                    run: *run,
+                    bytes: slice.bytes(),
+                    is_from_store: slice.is_in_store(),
+                }),
             }
         }
         segments

@@ -193,12 +193,12 @@ impl SpillStore {
             }
             Err(RequestError::Absent(detail)) => {
                 health.succeeded(access, bytes);
-                Err(io::Error::new(ErrorKind::NotFound, detail))
+                Err(io::Error::new(ErrorKind::NotFound, format!("the spill store lacks it: {detail}")))
             }
             Err(error) => {
                 let detail = error.to_string();
                 health.failed(access, bytes, &detail, began..transfer.stalled_since(), Instant::now());
-                Err(io::Error::new(ErrorKind::ResourceBusy, detail))
+                Err(io::Error::new(ErrorKind::ResourceBusy, format!("the spill store is failing: {detail}")))
             }
         }
     }

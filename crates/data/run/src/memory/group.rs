@@ -103,6 +103,10 @@ impl RunGroup {
         self.store.get_or_init(|| store.clone());
     }
 
+    pub fn has_overflowed(&self) -> bool {
+        self.next_to_store.load(Relaxed) > 0
+    }
+
     pub fn is_shared(&self) -> bool {
         self.owner.is_some()
     }

@@ -138,7 +138,7 @@ fn a_reader_that_is_redirected_part_way_through_a_source_reads_no_row_twice() {
         let mut is_inside_lost_source = false;
         let outcome = (0..BUCKETS).try_for_each(|bucket| {
             while let Some(transfer) = fetcher.next(&mut TaskStats::default())? {
-                let [RunSegment { run, bytes }] = transfer.segments[..] else {
+                let [RunSegment { run, bytes, .. }] = transfer.segments[..] else {
                     panic!("each source has one run")
                 };
                 fetched.entry((run, bucket)).or_default().extend(&transfer.data[..bytes as usize]);

@@ -13,7 +13,8 @@ use tidewater_shuffle::{AttemptHandle, EarlyFetcher, MapOutputStats, ShuffleFetc
 use tidewater_storage::ReplicatedWriter;
 use tidewater_sys::{CancellationToken, DirectFile, SharedMemory, SharedSlice};
 use tidewater_types::{
-    Coverage, Failure, FileLocation, InputFile, JobPlan, StoredFile, TaskDescription, TaskError, TaskStats,
+    AttemptId, Coverage, Failure, FileLocation, InputFile, JobPlan, StoredFile, TaskDescription, TaskError,
+    TaskStats,
 };
 
 use super::pool::ExecutorPool;
@@ -43,6 +44,8 @@ pub struct AttemptSession<'a> {
     early: Option<EarlyFetcher>,
     /// The number and the size of the attempt's shuffle transfers.
     traffic: TaskStats,
+    /// The runs of the latest transfer whose bytes came from the spill store.
+    from_store: Vec<AttemptId>,
     run: Option<RunBuilder>,
     open_file: Option<ReplicatedWriter>,
     saved_files: Vec<StoredFile>,
@@ -85,6 +88,7 @@ impl<'a> AttemptSession<'a> {
             input: None,
             fetcher: None,
             traffic: TaskStats::default(),
+            from_store: Vec::new(),
             run: None,
             open_file: None,
             saved_files: Vec::new(),
@@ -121,7 +125,13 @@ impl<'a> AttemptSession<'a> {
         }
     }
 
-    pub fn finish(self, outcome: Result<TaskStats, TaskError>) -> Result<AttemptOutput, TaskError> {
+    pub fn finish(self, mut outcome: Result<TaskStats, TaskError>) -> Result<AttemptOutput, TaskError> {
+        // The leader must not blame the holder's disk for a checksum that the store has failed.
+        if let Err(TaskError::RunLost { run, detail, .. }) = &mut outcome
+            && self.from_store.contains(run)
+        {
+            detail.push_str(", in the spill store");
+        }
         let TaskStats { received_bytes, transfers, .. } = self.traffic;
         Ok(AttemptOutput {
             stats: TaskStats { received_bytes, transfers, ..outcome? },
@@ -200,6 +210,8 @@ impl<'a> AttemptSession<'a> {
             buffer: transfer.data.range(),
             is_last_of_source: transfer.is_last_of_source,
         });
+        let pieces = delivery.iter().flat_map(|it| &it.pieces);
+        self.from_store = pieces.filter(|it| it.is_from_store).map(|it| it.run).collect();
         if fetcher.is_finished() && !fetcher.is_fetching_ahead() && self.worker.memory.is_tight() {
             // The task's limit counts these pages only while it fetches, and a sort goes on to write its result.
             // SAFETY: no request is in flight, and the executor gave up its last delivery before this call.
