@@ -40,11 +40,11 @@ def another_engine_does_not_miss_a_replaced_partition_of_a_plain_folder(folder):
 
 @open_bug
 def a_killed_export_adds_nothing_to_the_next_folder_with_unlisted_uploads(folder):
-    """With TIDEWATER_S3_ALLOW_UNLISTED_UPLOADS, a request that outlasts its client and its folder in S3 adds no file there.
+    """With TIDEWATER_S3_ALLOW_UNLISTED_UPLOADS, a request that outlasts its client and the emptying of its bucket adds no file there.
 
     Bug: 140
     Class: WRONG
-    Cause: only an abort stops a completion that has been sent, and the next export cannot learn the upload's id in such a store.
+    Cause: only an abort stops a completion that has been sent, and the notes of the uploads' ids have gone with the bucket's other objects.
         See journal/bugs/slow-export-to-a-removed-folder.md.
     """
     with S3() as s3:

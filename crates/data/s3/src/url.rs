@@ -62,6 +62,10 @@ impl S3Url {
         Ok(self.at(key.map_err(|error| Failure::data(format!("{path} is not a valid key: {error}")))?))
     }
 
+    pub fn bucket_root(&self) -> Self {
+        self.at(Path::default())
+    }
+
     pub(crate) fn at(&self, key: Path) -> Self {
         Self { bucket: self.bucket.clone(), key }
     }

@@ -33,6 +33,7 @@ mod staging;
 mod statement_output;
 mod tasks;
 mod text_files;
+mod upload_notes;
 mod write_mode;
 
 use std::path::{Path, PathBuf};

@@ -27,6 +27,7 @@ use tidewater_types::{Failure, FailureKind};
 use super::fence::Fence;
 use super::owner::{Digests, OutputRequest, Owner, format_digests, parse_digests};
 use super::permit::Permit;
+use super::upload_notes::UploadNotes;
 use crate::{Error, Result};
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -34,8 +35,8 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 const MAX_CLAIM_AGE: Duration = Duration::from_secs(1);
 /// The name of an upload that is never completed. No export ends it as an earlier owner's.
 const PROBE_NAME: &str = "_PROBE";
-/// Allows plain exports to a store that does not list uploads, such as `s3s-fs`. It is off because a killed export can
-/// then add a file to a reused folder. Set it where no folder is reused. See journal/safe-output-defaults.md.
+/// Allows plain exports to a store that does not list uploads, such as `s3s-fs`, by keeping [`UploadNotes`]. It is off because
+/// those are written outside the folder, and go if the bucket is emptied. See journal/bugs/slow-export-to-a-removed-folder.md.
 const ALLOW_UNLISTED_VARIABLE: &str = "TIDEWATER_S3_ALLOW_UNLISTED_UPLOADS";
 
 /// A folder that was empty, or belonged to its owner, when it was checked. Every method blocks.
@@ -49,6 +50,8 @@ pub(super) struct S3Folder {
     started: Option<String>,
     /// Whether an export may have had this folder before, and may still be running although the folder was removed.
     may_be_reused: bool,
+    /// Whether the store may not list the open uploads.
+    needs_notes: bool,
     /// The tag of the uploads that the job has made itself. They are the only copy of its rows, so a retry needs them.
     pub job_tag: Option<u32>,
 }
@@ -56,8 +59,15 @@ pub(super) struct S3Folder {
 impl S3Folder {
     /// Checks the folder without writing to it, so that a job that fails leaves nothing.
     pub fn check(folder: S3Url, owner: Owner) -> Result<Self> {
-        let mut this =
-            Self { folder, owner, is_complete: false, started: None, may_be_reused: false, job_tag: None };
+        let mut this = Self {
+            folder,
+            owner,
+            is_complete: false,
+            started: None,
+            may_be_reused: false,
+            needs_notes: false,
+            job_tag: None,
+        };
         let existing = this.list().map_err(S3Error::into_client_failure)?;
         this.is_complete = existing.contains(SUCCESS_MARKER);
         if existing.contains(STARTED_MARKER) {
@@ -91,7 +101,8 @@ impl S3Folder {
     /// Fails if the uploads of an earlier owner could not be found, so that it could still add files.
     pub fn expect_earlier_owners(&mut self) -> Result<()> {
         self.may_be_reused = true;
-        if std::env::var_os(ALLOW_UNLISTED_VARIABLE).is_some_and(|it| it == "true") {
+        self.needs_notes = std::env::var_os(ALLOW_UNLISTED_VARIABLE).is_some_and(|it| it == "true");
+        if self.needs_notes {
             return self.list_uploads().map(drop);
         }
         // A store without the listing may answer with an empty one, so only an upload that is known to be open tells.
@@ -104,8 +115,8 @@ impl S3Folder {
         }
         Err(Failure::invalid(format!(
             "the store of {} does not list a folder's open uploads, so an earlier export that was killed could still \
-             add a file there. Write a Delta table with --output-format delta. Or, if you never export to a folder \
-             that was used before, set {ALLOW_UNLISTED_VARIABLE}=true",
+             add a file there. Write a Delta table with --output-format delta. Or, if this client may write to the \
+             bucket's .tidewater-uploads, set {ALLOW_UNLISTED_VARIABLE}=true",
             self.folder
         ))
         .into())
@@ -157,14 +168,18 @@ impl S3Folder {
 
     /// Ends the uploads of an export whose folder was removed. Its client may have stalled while it completed one.
     fn end_orphaned_uploads(&self) -> Result<()> {
-        let mut uploads = self.list_uploads()?;
+        let mut notes = UploadNotes::new(&self.folder, self.needs_notes);
+        let mut uploads = [self.list_uploads()?, notes.read()?].concat();
         uploads.retain(|(url, _)| is_exported_file_name(url.name()) || url.name() == SUCCESS_MARKER);
-        uploads.retain(|(url, _)| !self.is_of_job(url.name()));
+        let own = uploads.extract_if(.., |(url, _)| self.is_of_job(url.name())).count();
         // If `_STARTED` is missing now, each of these has no owner, or one that has not claimed the folder before us.
         if uploads.is_empty() || self.check_again()?.started.is_some() {
             return Ok(());
         }
         for_each_concurrently(&uploads, |(url, id)| url.end_upload(id).map_err(|it| self.unfenced(it)))?;
+        if own == 0 {
+            notes.discard();
+        }
         self.check_again().map(drop)
     }
 
@@ -187,12 +202,16 @@ impl S3Folder {
         let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
         // Without a request id, all attempts export one stored result.
         let fence = self.owner.digests().map(|_| Fence::new(&self.folder, self.started_header(), &paths));
+        let mut notes = UploadNotes::new(&self.folder, self.needs_notes);
         let outcome =
-            self.complete_files(files, &wanted, fence.as_ref()).and_then(|is_finished| match is_finished {
-                true => Ok(()),
-                false => self.create_success_marker(&paths, fence.as_ref()),
+            self.complete_files(files, &wanted, fence.as_ref(), &mut notes).and_then(|is_finished| {
+                match is_finished {
+                    true => Ok(()),
+                    false => self.create_success_marker(&paths, fence.as_ref(), &mut notes),
+                }
             });
         if outcome.is_ok() {
+            notes.discard();
             return outcome;
         }
         self.abort(files);
@@ -226,12 +245,15 @@ impl S3Folder {
         files: &[StagedFile],
         wanted: &BTreeSet<String>,
         fence: Option<&Fence>,
+        notes: &mut UploadNotes,
     ) -> Result<bool> {
+        let upload = |file: &StagedFile| Ok((upload_of(file)?.0.clone(), file.path.clone()));
+        let uploads = files.iter().map(upload).collect::<Result<Vec<_>>>()?;
+        notes.add(&uploads)?;
         let claim_checked = Mutex::new(Instant::now());
         let mut existing = self.list_claimed()?;
         if let Some(fence) = fence.filter(|_| !existing.contains(SUCCESS_MARKER)) {
-            let upload = |file: &StagedFile| Ok((upload_of(file)?.0.clone(), file.path.clone()));
-            fence.take_over(&files.iter().map(upload).collect::<Result<Vec<_>>>()?)?;
+            fence.take_over(&uploads)?;
             existing = self.list_claimed()?;
             fence.check()?;
         }
@@ -258,15 +280,22 @@ impl S3Folder {
         Ok(false)
     }
 
-    fn create_success_marker(&self, paths: &str, fence: Option<&Fence>) -> Result<()> {
+    fn create_success_marker(
+        &self,
+        paths: &str,
+        fence: Option<&Fence>,
+        notes: &mut UploadNotes,
+    ) -> Result<()> {
         let marker = self.folder.join(SUCCESS_MARKER);
         let unknown = |error: S3Error| Error::OutputUnknown(error.to_string());
         // A plain put could not be stopped once the folder is another job's.
         let mut upload = marker.start_upload().map_err(unknown)?;
         upload.append(paths.as_bytes()).map_err(unknown)?;
         let (id, parts) = upload.finish().map_err(unknown)?;
-        fence
-            .map_or_else(|| self.check_claim(), |fence| fence.add((id.clone(), SUCCESS_MARKER.into())))
+        let upload = (id.clone(), SUCCESS_MARKER.into());
+        notes
+            .add(std::slice::from_ref(&upload))
+            .and_then(|()| fence.map_or_else(|| self.check_claim(), |fence| fence.add(upload)))
             .inspect_err(|_| marker.abort_upload(&id))?;
         marker.complete_upload(&id, &parts).map_err(unknown)?;
         // An upload that the next owner has aborted seems complete once that owner has finished.
