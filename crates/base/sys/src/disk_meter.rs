@@ -71,6 +71,13 @@ impl Counters {
 
 /// Runs an operation that reads or writes this many bytes, and counts it.
 pub(crate) fn metered<T>(bytes: usize, operation: impl FnOnce() -> T) -> T {
+    let outcome = while_busy(operation);
+    own_counters().bytes.fetch_add(bytes as u64 + OPERATION_COST_BYTES, Relaxed);
+    outcome
+}
+
+/// Counts only the time of an operation, so that a disk which hangs in it shows as busy.
+pub(crate) fn while_busy<T>(operation: impl FnOnce() -> T) -> T {
     let counters = own_counters();
     {
         let mut in_flight = IN_FLIGHT.lock().unwrap_or_else(PoisonError::into_inner);
@@ -80,7 +87,6 @@ pub(crate) fn metered<T>(bytes: usize, operation: impl FnOnce() -> T) -> T {
         }
     }
     let outcome = operation();
-    counters.bytes.fetch_add(bytes as u64 + OPERATION_COST_BYTES, Relaxed);
     let mut in_flight = IN_FLIGHT.lock().unwrap_or_else(PoisonError::into_inner);
     *in_flight -= 1;
     if *in_flight == 0 {

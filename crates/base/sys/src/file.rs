@@ -108,10 +108,10 @@ impl DirectFile {
     }
 
     fn open_with(options: &OpenOptions, path: &Path) -> io::Result<Self> {
-        match options.clone().custom_flags(libc::O_DIRECT).open(path) {
+        crate::disk_meter::while_busy(|| match options.clone().custom_flags(libc::O_DIRECT).open(path) {
             Err(error) if error.raw_os_error() == Some(libc::EINVAL) => options.open(path),
             opened => opened,
-        }
+        })
         .map(|file| Self { file, is_cached: false })
     }
 

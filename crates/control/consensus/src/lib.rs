@@ -274,10 +274,11 @@ impl Consensus {
     pub fn transfer_leadership(
         &mut self,
         now: Duration,
+        reason: &str,
         is_allowed: impl Fn(WorkerId) -> bool,
     ) -> Result<(), ConsensusError> {
         self.as_leader(now, |node| {
-            node.cx.transfer_leadership(is_allowed);
+            node.cx.transfer_leadership(reason, is_allowed);
             Ok(())
         })
     }

@@ -31,6 +31,8 @@ pub enum ControlEvent {
     Timeout,
     /// The driver has received more messages than it has been able to deliver.
     Backlog,
+    /// This worker of this cluster has answered the hello of a new control connection.
+    PeerAnswered(ClusterId, WorkerId),
     Message(ControlMessage),
     /// The last [`ControlAction::WriteLog`] is fsynced.
     LogWritten,

@@ -146,6 +146,11 @@ impl ControlPlane {
             }
             ControlEvent::Message(ControlMessage(MessageKind::Session(envelope))) => self.deliver(envelope),
             ControlEvent::Backlog => self.leader.iter_mut().for_each(Leader::record_backlog),
+            ControlEvent::PeerAnswered(cluster, worker) => {
+                if let Some(leader) = self.leader.as_mut().filter(|_| cluster == cx.cluster) {
+                    leader.record_answer(cx, worker);
+                }
+            }
             ControlEvent::LogWritten => cx.consensus.handle_written(cx.now),
             ControlEvent::Request { call_id, request: ClientRequest::Affiliation } => {
                 cx.reply(call_id, ClientReply::Affiliation(cx.consensus.affiliation()))
@@ -444,6 +449,7 @@ impl ControlPlane {
         let earlier_term = cx.term;
         cx.set_leader(term, leader);
         if let Some(deposed) = self.leader.take() {
+            tracing::info!(term = earlier_term, "no longer leading");
             deposed.step_down(cx, earlier_term);
             cx.forget_proposals();
             cx.unlogged = Default::default();

@@ -71,7 +71,7 @@ impl Driver {
         crash_notes: CrashNoteWriter,
         events: EventSender,
     ) -> Self {
-        let outbox = Outbox::new(&dialer);
+        let outbox = Outbox::new(&dialer, events.clone());
         let lookups = events.clone();
         dialer.enable_lookups(Box::new(move |peers, is_urgent| {
             send_event(&lookups, ControlEvent::LookUpPeers { peers, is_urgent })

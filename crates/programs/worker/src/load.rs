@@ -8,15 +8,14 @@ use std::hint::black_box;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use tidewater_control::ControlEvent;
 use tidewater_executor::{ExecutorPool, ResourceUsage};
 use tidewater_rpc::Dialer;
-use tidewater_sys::{DirectFile, PageBuffer, process};
+use tidewater_sys::{CancellationToken, DirectFile, PageBuffer, process};
 use tidewater_types::{LoadMetric, ResourceProbe, Utilization, WorkerLoad};
 
 use crate::threads::{EventSender, send_event};
@@ -53,6 +52,7 @@ pub(crate) fn start_monitor(
         executors,
         dialer,
         probe_file,
+        disk_probe: None,
         fine_until: Instant::now(),
         sent_bytes: 0,
         received_bytes: 0,
@@ -66,6 +66,8 @@ struct Monitor {
     executors: Arc<ExecutorPool>,
     dialer: Dialer,
     probe_file: PathBuf,
+    /// The thread of the latest probe of the disk.
+    disk_probe: Option<JoinHandle<()>>,
     fine_until: Instant,
     /// The totals at the end of the last window.
     sent_bytes: u64,
@@ -87,34 +89,37 @@ impl Monitor {
         }
     }
 
+    /// The threads are not joined, since they may be waiting in a long queue, or for a disk that hangs. One that is left still
+    /// loads its resource, so it stands in for a new one.
     fn probe(&mut self, probe: &ResourceProbe, events: &EventSender) {
-        let is_over = AtomicBool::new(false);
+        let is_over = CancellationToken::default();
         let slots =
             if matches!(probe.metric, LoadMetric::Pauses | LoadMetric::Processor) { self.slots } else { 1 };
-        let executors = self.executors.clone();
-        let file = self.probe_file.clone();
-        let add_load = || {
-            match probe.metric {
-                // A quota pauses only a process that keeps its cores busy.
-                LoadMetric::Pauses | LoadMetric::Processor => load_processor(&is_over),
-                LoadMetric::Disk => {
-                    if let Err(error) = load_disk(&file, probe.max_rate, &is_over) {
-                        tracing::debug!(%error, "a probe of the disk failed");
-                    }
-                }
-                LoadMetric::Inbound | LoadMetric::Outbound => {
-                    executors.shuffle().saturate_link(probe, WINDOW)
+        let (executors, file) = (self.executors.clone(), self.probe_file.clone());
+        let (own_probe, ends) = (probe.clone(), is_over.clone());
+        let add_load = move || match own_probe.metric {
+            // A quota pauses only a process that keeps its cores busy.
+            LoadMetric::Pauses | LoadMetric::Processor => load_processor(&ends),
+            LoadMetric::Disk => {
+                if let Err(error) = load_disk(&file, own_probe.max_rate, &ends) {
+                    tracing::debug!(%error, "a probe of the disk failed");
                 }
             }
+            LoadMetric::Inbound | LoadMetric::Outbound => {
+                executors.shuffle().saturate_link(&own_probe, WINDOW)
+            }
         };
-        thread::scope(|scope| {
-            let spawn = |_| thread::Builder::new().name("probe".into()).spawn_scoped(scope, add_load).ok();
-            let threads: Vec<_> = (0..slots).filter_map(spawn).collect();
-            let load = self.measure_window(|| threads.iter().all(|thread| thread.is_finished()));
-            is_over.store(true, Ordering::Relaxed);
-            // The result is sent without joining the threads, which may be waiting in a long queue.
-            send_event(events, ControlEvent::ProbeEnded { rate: probe.metric.usage_in(&load).throughput });
-        });
+        let is_of_disk = probe.metric == LoadMetric::Disk;
+        let spawn = |_| thread::Builder::new().name("probe".into()).spawn(add_load.clone()).ok();
+        let left = self.disk_probe.take_if(|it| is_of_disk && !it.is_finished());
+        let is_new = left.is_none();
+        let mut threads = left.map_or_else(|| (0..slots).filter_map(spawn).collect(), |left| vec![left]);
+        let load = self.measure_window(|| is_new && threads.iter().all(JoinHandle::is_finished));
+        is_over.cancel();
+        if is_of_disk {
+            self.disk_probe = threads.pop();
+        }
+        send_event(events, ControlEvent::ProbeEnded { rate: probe.metric.usage_in(&load).throughput });
     }
 
     /// The window ends early if `is_cut_short` says so.
@@ -226,20 +231,20 @@ fn calculate_sample() {
 }
 
 /// Keeps one core busy, at the same low priority as a task.
-fn load_processor(is_over: &AtomicBool) {
+fn load_processor(is_over: &CancellationToken) {
     process::lower_thread_priority();
-    while !is_over.load(Ordering::Relaxed) {
+    while !is_over.is_cancelled() {
         calculate_sample();
     }
 }
 
-fn load_disk(path: &Path, max_rate: u64, is_over: &AtomicBool) -> io::Result<()> {
+fn load_disk(path: &Path, max_rate: u64, is_over: &CancellationToken) -> io::Result<()> {
     let file = DirectFile::create(path)?;
     std::fs::remove_file(path)?;
     let mut buffer = PageBuffer::new(PROBE_BLOCK_BYTES);
     let block_bytes = PROBE_BLOCK_BYTES as u64;
     let blocks = (max_rate as f64 * WINDOW.as_secs_f64()) as u64 / (2 * block_bytes);
-    for block in (0..=blocks).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+    for block in (0..=blocks).take_while(|_| !is_over.is_cancelled()) {
         let offset = block % PROBE_FILE_BLOCKS * block_bytes;
         file.write(offset, &buffer[..PROBE_BLOCK_BYTES])?;
         file.read(offset..offset + block_bytes, &mut buffer)?;

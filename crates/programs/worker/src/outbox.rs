@@ -12,13 +12,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_control::ControlMessage;
+use tidewater_control::{ControlEvent, ControlMessage};
 use tidewater_rpc::{
     Connection, Dialer, LogThrottle, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service,
 };
 use tidewater_types::WorkerId;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::threads::{EventSender, send_event};
 
 const MAX_QUEUED: usize = 256;
 /// A message of this age has been sent again or has become useless.
@@ -45,12 +47,13 @@ pub(crate) struct Outbox {
     /// This dialer names no cluster, because it must also reach workers with empty disks. Each message names its
     /// recipient.
     dialer: Dialer,
+    events: EventSender,
 }
 
 impl Outbox {
     /// The connections of `data` give way when these messages are late.
-    pub fn new(data: &Dialer) -> Self {
-        Self { queues: Arc::default(), dialer: data.anonymous() }
+    pub fn new(data: &Dialer, events: EventSender) -> Self {
+        Self { queues: Arc::default(), dialer: data.anonymous(), events }
     }
 
     pub fn introduce_as(&self, worker: WorkerId) {
@@ -81,6 +84,7 @@ impl Outbox {
             let connecting = Box::pin(self.dialer.connect_and_identify(&address, Service::Control));
             let outcome = match tokio::time::timeout(CONNECT_TIMEOUT, connecting).await {
                 Ok(Ok((mut connection, peer))) => {
+                    send_event(&self.events, ControlEvent::PeerAnswered(peer.cluster, peer.worker));
                     self.drain(&mut connection, peer, &address, &enqueued).await
                 }
                 Ok(Err(error)) => Err(error),
@@ -179,7 +183,7 @@ mod tests {
     async fn a_frozen_peer_costs_a_bounded_queue_and_is_reached_when_it_wakes() {
         let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.address().unwrap().to_string();
-        let outbox = Outbox::new(&Dialer::new(PeerIdentity::UNKNOWN, None));
+        let outbox = Outbox::new(&Dialer::new(PeerIdentity::UNKNOWN, None), mpsc::unbounded_channel().0);
         for _ in 0..10 * MAX_QUEUED {
             outbox.send(&address, join_request());
             tokio::task::yield_now().await;

@@ -161,7 +161,7 @@ impl RaftContext {
     }
 
     /// Asks an allowed voter that holds every committed entry to take over at once.
-    pub fn transfer_leadership(&mut self, is_allowed: impl Fn(WorkerId) -> bool) {
+    pub fn transfer_leadership(&mut self, reason: &str, is_allowed: impl Fn(WorkerId) -> bool) {
         let raft = &self.raw_node.raft;
         let is_eligible = |id: &WorkerId| {
             let progress =
@@ -176,6 +176,7 @@ impl RaftContext {
             .filter(|id| is_eligible(id) && is_allowed(*id))
             .choose(&mut self.random);
         if let (Some(successor), None) = (successor, raft.lead_transferee) {
+            tracing::info!(%successor, reason, "handing the leadership over");
             self.raw_node.transfer_leader(successor.0);
         }
     }

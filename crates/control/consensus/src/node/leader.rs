@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use raft::ReadState;
+use raft::{ReadState, StateRole};
 
 use super::context::{HEARTBEAT_TICKS, QUORUM_TIMEOUT, RaftContext, TICK};
 use super::departures::Departures;
@@ -116,12 +116,16 @@ impl Leadership {
         if cx.is_busy && cx.raw_node.raft.heartbeat_elapsed() == HEARTBEAT_TICKS as usize / 2 {
             cx.raw_node.ping();
         }
+        if cx.role() != StateRole::Leader {
+            tracing::warn!("stepping down, since no majority has answered");
+        }
         if cx.is_disk_stalled(cx.now) {
+            tracing::warn!("stepping down, since its disk has stalled");
             return true;
         }
         let log = &cx.raw_node.raft.raft_log;
         if cx.write_queue.oldest_wait(cx.now) >= SLOW_DISK_TIMEOUT && log.committed > log.persisted {
-            cx.transfer_leadership(|_| true);
+            cx.transfer_leadership("its disk is slow", |_| true);
         } else if cx.is_leading() {
             self.pending_changes.propose(cx);
         }

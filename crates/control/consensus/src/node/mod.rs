@@ -189,6 +189,7 @@ impl RaftNode {
     pub fn advance_clock(&mut self, now: Duration) {
         self.cx.now = self.cx.now.max(now);
         if self.leadership.as_ref().is_some_and(|leadership| leadership.has_expired(self.cx.now)) {
+            tracing::warn!("stepping down, since an entry was not committed in time");
             self.step_down();
         }
         self.election.expire_leader(&mut self.cx);

@@ -141,7 +141,7 @@ impl PendingChanges {
         self.removals.retain(|id| cx.membership.member(*id).is_some());
         let mut remove = self.removals.clone();
         if remove.remove(&cx.id()) && cx.membership.len() > 1 {
-            return cx.transfer_leadership(|_| true);
+            return cx.transfer_leadership("it is leaving", |_| true);
         }
         let records = admit_applicants(cx, applicants, &mut remove);
         let promote = promotable_learners(cx, &remove);

@@ -32,8 +32,8 @@ pub(super) fn releasable(
         // A successor of the same build keeps the jobs' runs, so it is tried first. An error means that this worker no
         // longer leads, which is the goal.
         let keeps_runs = |id| sessions.is_active_voter(id) && sessions.shares_build(id);
-        let _ = cx.consensus.transfer_leadership(cx.now, keeps_runs);
-        let _ = cx.consensus.transfer_leadership(cx.now, |id| sessions.is_active_voter(id));
+        let _ = cx.consensus.transfer_leadership(cx.now, "it is stopping", keeps_runs);
+        let _ = cx.consensus.transfer_leadership(cx.now, "it is stopping", |id| sessions.is_active_voter(id));
         return Vec::new();
     }
     let is_new = |worker: &WorkerId| {

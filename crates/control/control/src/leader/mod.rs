@@ -193,6 +193,10 @@ impl Leader {
         }
     }
 
+    pub fn record_answer(&mut self, cx: &ControlContext, worker: WorkerId) {
+        self.sessions.liveness.record_answer(worker, cx.uptime);
+    }
+
     pub fn record_backlog(&mut self) {
         self.sessions.has_backlog = true;
     }
@@ -387,13 +391,14 @@ impl Leader {
         let is_slow =
             sessions.slow.get(cx.me).is_some_and(|it| has_tasks || it.metric.resource() != Resource::Link);
         if is_slow || has_bad_link {
+            let reason = if is_slow { "it is slow" } else { "its link keeps stalling" };
             let is_eligible = |id| {
                 sessions.is_active_voter(id)
                     && sessions.slow.get(id).is_none()
                     && !cx.catalog.members.is_draining(id)
             };
             // An error means that this worker no longer leads, which is the goal.
-            let _ = cx.consensus.transfer_leadership(cx.now, is_eligible);
+            let _ = cx.consensus.transfer_leadership(cx.now, reason, is_eligible);
         }
     }
 

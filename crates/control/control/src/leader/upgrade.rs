@@ -40,7 +40,7 @@ pub(super) fn follow_most_workers(cx: &mut ControlContext, sessions: &Sessions) 
             && !members.is_draining(id)
     };
     // An error means that this worker no longer leads, which is the goal.
-    let _ = cx.consensus.transfer_leadership(cx.now, is_eligible);
+    let _ = cx.consensus.transfer_leadership(cx.now, "more workers run another build", is_eligible);
 }
 
 /// Starts raising the cluster version, and returns whether it has reached `version`.

@@ -603,6 +603,44 @@ fn a_leader_that_has_wrongly_declared_most_workers_dead_is_replaced() {
     assert!(cluster.leader().is_some_and(|successor| successor != leader));
 }
 
+#[test]
+fn racks_that_are_cut_off_one_after_another_do_not_unseat_the_leader() {
+    let mut cluster = TestCluster::new(10);
+    let leader = cluster.leader().unwrap();
+    for rack in [1..4, 4..7, 7..10] {
+        let rack = Vec::from_iter(rack.map(|step| (leader + step) % 10));
+        rack.iter().for_each(|&index| cluster.machines[index].is_paused = true);
+        cluster.run_for(10 * SECOND);
+        rack.iter().for_each(|&index| cluster.machines[index].is_paused = false);
+        cluster.wait_until_up(10);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.leader(), Some(leader));
+    }
+}
+
+#[test]
+fn a_new_leader_waits_for_a_worker_that_has_answered_its_call() {
+    for has_answered in [false, true] {
+        let mut cluster = TestCluster::new(5);
+        let (old, late) = (cluster.leader().unwrap(), cluster.follower());
+        let id = cluster.id(late);
+        cluster.crash(old);
+        cluster.machines[late].is_paused = true;
+        cluster.run_until(10 * SECOND, |cluster| cluster.leader().is_some());
+        let leader = cluster.leader().unwrap();
+        cluster.run_for(500 * MS);
+        // Only the first answer counts, since a worker whose disk hangs answers for ever.
+        for _ in 0..if has_answered { 4 } else { 1 } {
+            assert!(!cluster.machines[leader].known_dead.contains(&id));
+            let cluster_id =
+                cluster.machines[leader].control.as_ref().unwrap().consensus().cluster().unwrap();
+            has_answered.then(|| cluster.inject(leader, ControlEvent::PeerAnswered(cluster_id, id)));
+            cluster.run_for(850 * MS);
+        }
+        assert!(cluster.machines[leader].known_dead.contains(&id));
+    }
+}
+
 /// Stalls a machine's connections to the two after it for 6 s, and each of its others for 1.4 s, one after another. So
 /// most connections work at any moment, as on a saturated link.
 fn congest_link(cluster: &mut TestCluster, index: usize) {
@@ -671,8 +709,7 @@ fn the_fourth_congested_leader_in_a_row_does_not_give_way() {
 }
 
 #[test]
-#[should_panic(expected = "live workers were declared dead")]
-fn expected_failure_the_fourth_congested_leader_in_a_row_declares_no_live_worker_dead() {
+fn the_fourth_congested_leader_in_a_row_declares_no_live_worker_dead() {
     assert!(!congest_eight_leaders().1, "live workers were declared dead");
 }
 

@@ -1,12 +1,14 @@
 //! Telling a worker's silence from the congestion of the leader's own link.
 //!
 //! A worker that dies does not delay the others. So if a death is due while most of the other workers have been late
-//! too, the leader cannot judge it, and gives way. Its successor hears the worker if it is alive.
+//! too, the leader cannot judge it, and gives way. Its successor hears the worker if it is alive. If several leaders
+//! in a row have not lasted, every link may be congested, so the leader stays and waits longer for the worker.
 
 use std::time::Duration;
 
 use tidewater_types::WorkerId;
 
+use super::BACKLOG_SLOWDOWN;
 use super::liveness::DEATH_TIMEOUT;
 use super::suspicion::SUSPICION_TIMEOUT;
 
@@ -17,6 +19,8 @@ const LATENESS_RETENTION: Duration = Duration::from_secs(5);
 /// A transfer of the leadership has to cross the congested link. If it takes this long, the leader steps down without
 /// one, so that it never shows a silent worker as alive for 5 s.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a leader that cannot give way lets a worker be silent while most are late. It is the bound for a leader that is behind.
+const CONGESTED_DEATH_TIMEOUT: Duration = DEATH_TIMEOUT.saturating_mul(BACKLOG_SLOWDOWN);
 
 /// How late one worker's heartbeats or acknowledgements are.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +31,8 @@ pub(super) struct Lateness {
 
 #[derive(Default)]
 pub(in crate::leader) struct Congestion {
+    /// Whether a death is due while most workers are late.
+    is_congested: bool,
     giving_way_since: Option<Duration>,
 }
 
@@ -52,16 +58,23 @@ impl Congestion {
     pub(super) fn review(
         &mut self,
         others: impl Iterator<Item = (WorkerId, Lateness)> + Clone,
+        may_give_way: bool,
         now: Duration,
     ) {
         // Any share of the elastic workers may vanish at once, so only the members say something about the link.
         let members = others.clone().filter(|(worker, _)| !worker.is_elastic()).map(|(_, lateness)| lateness);
-        let gives_way =
+        self.is_congested =
             others.clone().any(|(_, lateness)| lateness.is_death_due()) && are_most_late(members, now);
+        let gives_way = self.is_congested && may_give_way;
         if gives_way && self.giving_way_since.is_none() {
             tracing::warn!("most workers are late, so this leader's link may be congested, and it gives way");
         }
         self.giving_way_since = gives_way.then(|| self.giving_way_since.unwrap_or(now));
+    }
+
+    pub(super) fn is_dead(&self, worker: Lateness) -> bool {
+        let timeout = if self.is_congested { CONGESTED_DEATH_TIMEOUT } else { DEATH_TIMEOUT };
+        worker.delay >= timeout && !self.is_giving_way()
     }
 
     /// Whether the leader must transfer its leadership, and declare no death meanwhile.

@@ -18,6 +18,8 @@ const DEATH_TIMEOUT_AFTER_SYNC: Duration = Duration::from_millis(700);
 pub(in crate::leader) struct Liveness {
     /// The members that have not reported yet, each with the time at which it is declared dead.
     awaited: BTreeMap<WorkerId, Duration>,
+    /// The awaited members whose process has answered this leader's call.
+    answered: BTreeSet<WorkerId>,
     /// The awaited members that the previous leader had declared dead. Others see them as dead until they
     /// report.
     presumed_dead: BTreeSet<WorkerId>,
@@ -113,6 +115,18 @@ impl Liveness {
         self.awaited.entry(worker).and_modify(|deadline| *deadline = now + DEATH_TIMEOUT);
     }
 
+    /// A member needs several more round trips to report, which a distant one cannot make within a new leader's short wait.
+    /// So its silence is counted from its first answer.
+    pub fn record_answer(&mut self, worker: WorkerId, now: Duration) {
+        if self.awaits(worker)
+            && !self.silent.contains(&worker)
+            && !self.is_reported_dead(worker)
+            && self.answered.insert(worker)
+        {
+            self.extend_wait(worker, now);
+        }
+    }
+
     /// Returns the awaited members whose time has run out.
     pub(super) fn take_overdue(&mut self, now: Duration) -> Vec<WorkerId> {
         self.awaited.extract_if(.., |_, deadline| now >= *deadline).map(|(worker, _)| worker).collect()
@@ -159,6 +173,7 @@ impl Liveness {
         self.awaited.retain(|worker, _| is_member(worker));
         self.down.retain(|worker, _| is_member(worker));
         self.stopped.retain(is_member);
+        self.answered.retain(is_member);
         self.presumed_dead.retain(is_member);
         self.returning.retain(|worker, _| is_member(worker));
         for id in cx.catalog.members.iter().map(|member| member.id) {

@@ -303,15 +303,14 @@ impl Sessions {
             session.lateness.record(delay, cx.uptime);
         }
         // If every link is congested, no successor does better, and each change of leader restarts the running attempts.
-        if !cx.has_had_many_leaders() {
-            let others = self.sessions.iter().filter(|&(&worker, _)| worker != cx.me);
-            self.congestion.review(others.map(|(&worker, session)| (worker, session.lateness)), cx.uptime);
-        }
+        let others = self.sessions.iter().filter(|&(&worker, _)| worker != cx.me);
+        let others = others.map(|(&worker, session)| (worker, session.lateness));
+        self.congestion.review(others, !cx.has_had_many_leaders(), cx.uptime);
         for (&worker, session) in &self.sessions {
-            if session.lateness.is_death_due() && !self.congestion.is_giving_way() {
+            if self.congestion.is_dead(session.lateness) {
                 dead.push(worker);
                 if !worker.is_elastic() {
-                    self.false_deaths.record_death(worker, session.incarnation);
+                    self.false_deaths.record_death(worker, session.incarnation, cx.uptime);
                 }
             }
         }
@@ -321,7 +320,7 @@ impl Sessions {
         let deaths = dead.into_iter().map(|worker| (worker, false));
         self.declare(cx, deaths.chain(returning.keys().map(|&worker| (worker, true))).collect());
         for (worker, incarnation) in returning {
-            self.false_deaths.record_return(worker, incarnation, cx.uptime);
+            self.false_deaths.record_return(worker, incarnation);
             self.open(cx, worker, incarnation, None);
         }
         ended

@@ -4,7 +4,8 @@
 //! 2. In a *trial*, the suspect and two healthy *controls* run the same probe at the same time. Each
 //!    saturates the resource and reports its total throughput, which does not depend on what else is queued
 //!    there.
-//! 3. The suspect is slow if both controls reach four times its throughput.
+//! 3. The suspect fails if both controls reach four times its throughput. It is slow once it has failed enough trials in a row
+//!    to rule out a stall of a second or two, which any disk or link has now and then.
 //!
 //! Many suspects at once indicate overload, so then no trial starts. A slow worker keeps probing, and two
 //! consecutive good probes clear it. Each relapse doubles the time before it can be cleared, in case the
@@ -23,6 +24,13 @@ use crate::message::WorkerCommand;
 const SYMPTOMS_FOR_TRIAL: u8 = 2;
 const CONTROLS: usize = 2;
 const SLOW_FACTOR: u64 = 4;
+/// A suspect that falls short by less than this factor must fail a third trial.
+const CLEAR_FACTOR: u64 = 8;
+/// Links that are slower than this, in bytes per second, deliver in bursts that are further apart than a trial is long.
+const MIN_STEADY_LINK_RATE: u64 = 500_000;
+const TRIALS_OF_BURSTY_LINK: u64 = 6;
+/// A disk that hangs has no throughput from which to derive its probe's limit.
+const MIN_DISK_PROBE_RATE: u64 = 1 << 20;
 /// A probe is limited to this many times the suspect's throughput. So a suspect passes if its probe triples
 /// that throughput, which shows that the resource was not its limit.
 const PROBE_FACTOR: u64 = 3 * SLOW_FACTOR;
@@ -36,7 +44,7 @@ const WORKERS_PER_TRIAL: usize = 32;
 const PAUSE_AFTER_PASSED_TRIAL: Duration = Duration::from_secs(1);
 /// For this long after a trial, a worker that keeps up with its controls is not suspected.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(30);
-/// A second failed trial confirms the first only within this time.
+/// A failed trial confirms the one before only within this time.
 const FAILED_TRIAL_LIFETIME: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval between a slow worker's probes. A suspect that passes is left alone for as long, and for up
@@ -82,12 +90,14 @@ struct SlowHistory {
     cleared_at: Option<Duration>,
 }
 
-/// A first failed trial, which a second one must confirm.
+/// The latest failed trial, which another must confirm.
 #[derive(Clone, Copy)]
 struct FailedTrial {
     resource: Resource,
     rate: u64,
     at: Duration,
+    /// How many have failed in a row.
+    count: u64,
 }
 
 impl SlowHistory {
@@ -231,6 +241,9 @@ impl SlowWorkerDetector {
         if metric.resource() != Resource::Link {
             max_rate = max_rate.max(summary.median_rates[metric as usize].unwrap_or(0));
         }
+        if metric == LoadMetric::Disk {
+            max_rate = max_rate.max(MIN_DISK_PROBE_RATE);
+        }
         let mut workers = vec![suspect];
         for candidate in self.healthy_peers(suspect, metric, now) {
             let is_independent = workers.iter().all(|&other| !self.meters.share(candidate, other, metric));
@@ -271,10 +284,9 @@ impl SlowWorkerDetector {
             self.next_trial = now + PAUSE_AFTER_PASSED_TRIAL;
             return;
         }
-        // Oversubscribed cores starve one process or another for a second or two, and a link's probe needs a core too.
-        let needs_two_trials = !matches!(metric, LoadMetric::Pauses | LoadMetric::Disk);
-        if needs_two_trials && history.failed_trial_of(metric).is_none() {
-            history.failed_trial = Some(FailedTrial { resource: metric.resource(), rate, at: now });
+        let count = history.failed_trial_of(metric).map_or(1, |failed| failed.count + 1);
+        if count < trials_needed(metric, rate, peer_rate, max_rate) {
+            history.failed_trial = Some(FailedTrial { resource: metric.resource(), rate, at: now, count });
             return;
         }
         let serving_bytes_per_second = match metric {
@@ -370,5 +382,19 @@ impl SlowWorkerDetector {
 
     fn max_slow_workers(&self) -> usize {
         (self.workers.len() / WORKERS_PER_SLOW_WORKER).max(1)
+    }
+}
+
+/// Oversubscribed cores starve one process or another for a second or two, and a flush or a neighbour holds up a disk as long.
+fn trials_needed(metric: LoadMetric, rate: u64, peer_rate: u64, max_rate: u64) -> u64 {
+    // Controls that have come near the probe's limit may be far faster than they have shown.
+    let is_close = rate.saturating_mul(CLEAR_FACTOR) > peer_rate && peer_rate < max_rate - max_rate / 4;
+    match metric {
+        LoadMetric::Pauses => 1,
+        LoadMetric::Inbound | LoadMetric::Outbound if peer_rate < MIN_STEADY_LINK_RATE => {
+            TRIALS_OF_BURSTY_LINK
+        }
+        _ if is_close => 3,
+        _ => 2,
     }
 }

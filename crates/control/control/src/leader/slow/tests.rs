@@ -8,6 +8,8 @@ use super::SlowWorkerDetector;
 use crate::message::WorkerCommand;
 
 const WINDOW: Duration = Duration::from_millis(500);
+/// The tests' rates are in this unit.
+const UNIT: u64 = 10_000;
 
 struct DetectorHarness {
     slow: SlowWorkerDetector,
@@ -29,7 +31,7 @@ impl DetectorHarness {
     }
 
     fn probe_twice(&mut self, id: u64, rate: u64) {
-        (0..2).for_each(|_| self.slow.record_probe(WorkerId(id), rate));
+        (0..2).for_each(|_| self.slow.record_probe(WorkerId(id), rate * UNIT));
     }
 
     /// Returns the workers that are slow after this many windows. A probe takes one window.
@@ -39,7 +41,7 @@ impl DetectorHarness {
             (0..self.size).for_each(|id| self.slow.record_load(WorkerId(id), load_of(id), self.now));
             for (worker, command) in self.slow.review(self.now) {
                 if matches!(command, WorkerCommand::Probe(_)) {
-                    self.slow.record_probe(worker, (self.capacity)(worker.0));
+                    self.slow.record_probe(worker, (self.capacity)(worker.0) * UNIT);
                     self.probes += 1;
                 }
             }
@@ -53,6 +55,7 @@ fn first_has_a_tenth(id: u64) -> u64 {
 }
 
 fn usage(busy_percent: u8, rate: u64) -> Utilization {
+    let rate = rate * UNIT;
     Utilization { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
 }
 
@@ -67,7 +70,7 @@ fn saturated(metric: LoadMetric, rate: fn(u64) -> u64) -> impl Fn(u64) -> Worker
             LoadMetric::Processor => WorkerLoad { processor: usage, ..idle },
             LoadMetric::Disk => WorkerLoad { disk: usage, ..idle },
             LoadMetric::Inbound => WorkerLoad { inbound: usage, ..idle },
-            LoadMetric::Outbound if id == 0 => WorkerLoad { sent_bytes_per_second: rate(id), ..idle },
+            LoadMetric::Outbound if id == 0 => WorkerLoad { sent_bytes_per_second: rate(id) * UNIT, ..idle },
             LoadMetric::Outbound => WorkerLoad { awaited_peer: Some(WorkerId(0)), ..idle },
         }
     }
@@ -78,11 +81,39 @@ fn a_tenth_of_any_resource_is_slow_after_two_windows_and_its_trials() {
     for metric in LoadMetric::ALL {
         for size in [3, 16, 400] {
             let mut cluster = DetectorHarness::new(size, 1, first_has_a_tenth);
-            let windows = 2 + u32::from(!matches!(metric, LoadMetric::Pauses | LoadMetric::Disk));
+            let windows = 2 + u32::from(metric != LoadMetric::Pauses);
             assert_eq!(cluster.run(windows, saturated(metric, first_has_a_tenth)), []);
             assert_eq!(cluster.run(1, saturated(metric, first_has_a_tenth)), [(0, metric)]);
         }
     }
+}
+
+/// Returns whether a worker is named whose resource has these rates for so many windows, and is then like the others'.
+fn is_named_for_a_stall(metric: LoadMetric, windows: u32, stalled: fn(u64) -> u64) -> bool {
+    let mut cluster = DetectorHarness::new(16, 1, stalled);
+    cluster.run(windows, saturated(metric, stalled));
+    cluster.capacity = |_| 1000;
+    !cluster.run(2, saturated(metric, stalled)).is_empty()
+}
+
+#[test]
+fn a_disk_that_stalls_for_one_trial_or_falls_just_short_in_two_is_not_slow() {
+    assert_eq!([2, 3].map(|it| is_named_for_a_stall(LoadMetric::Disk, it, first_has_a_tenth)), [false, true]);
+    let a_fifth = |id| if id == 0 { 200 } else { 1000 };
+    assert_eq!([3, 4].map(|it| is_named_for_a_stall(LoadMetric::Disk, it, a_fifth)), [false, true]);
+}
+
+#[test]
+fn among_slow_links_a_verdict_takes_more_trials() {
+    let starved = |id| if id == 0 { 3 } else { 35 };
+    assert_eq!([6, 7].map(|it| is_named_for_a_stall(LoadMetric::Inbound, it, starved)), [false, true]);
+}
+
+#[test]
+fn a_disk_that_hangs_in_an_idle_cluster_is_slow() {
+    let hung = |id| if id == 0 { 0 } else { 1000 };
+    let load = |id| if id == 0 { saturated(LoadMetric::Disk, hung)(id) } else { WorkerLoad::default() };
+    assert_eq!(DetectorHarness::new(3, 1, hung).run(4, load), [(0, LoadMetric::Disk)]);
 }
 
 #[test]
@@ -142,7 +173,9 @@ fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
             cluster.now += WINDOW;
             for (worker, command) in cluster.slow.review(cluster.now) {
                 let WorkerCommand::Probe(probe) = command else { panic!("{command:?}") };
-                cluster.slow.record_probe(worker, if probe.metric == slow_direction { 100 } else { 1000 });
+                cluster
+                    .slow
+                    .record_probe(worker, UNIT * if probe.metric == slow_direction { 100 } else { 1000 });
             }
         }
     }
@@ -204,12 +237,12 @@ fn good_probes_clear_a_worker_and_a_relapse_makes_that_take_longer() {
     let mut cluster = DetectorHarness::new(16, 1, first_has_a_tenth);
     let idle = |_| WorkerLoad::default();
     let status = [(0, LoadMetric::Disk)];
-    cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth));
+    cluster.run(4, saturated(LoadMetric::Disk, first_has_a_tenth));
     assert_eq!(cluster.run(100, idle), status);
     cluster.probe_twice(0, 900);
     assert_eq!(cluster.run(1, idle), []);
 
-    assert_eq!(cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth)), status);
+    assert_eq!(cluster.run(4, saturated(LoadMetric::Disk, first_has_a_tenth)), status);
     cluster.capacity = |_| 900;
     cluster.probe_twice(0, 900);
     assert_eq!(cluster.run(15, idle), status);
@@ -223,7 +256,7 @@ fn a_recovered_worker_is_cleared_by_the_second_probe_that_the_leader_requests() 
         let mut cluster = DetectorHarness::new(16, 1, first_has_a_tenth);
         let idle = |_| WorkerLoad::default();
         let status = [(0, LoadMetric::Disk)];
-        cluster.run(3, saturated(LoadMetric::Disk, first_has_a_tenth));
+        cluster.run(4, saturated(LoadMetric::Disk, first_has_a_tenth));
         assert_eq!(cluster.run(slow_windows, idle), status);
         cluster.capacity = |_| 900;
         cluster.probes = 0;
