@@ -24,13 +24,11 @@ use crate::message::WorkerCommand;
 const SYMPTOMS_FOR_TRIAL: u8 = 2;
 const CONTROLS: usize = 2;
 const SLOW_FACTOR: u64 = 4;
-/// A suspect that falls short by less than this factor must fail a third trial.
-const CLEAR_FACTOR: u64 = 8;
 /// Links that are slower than this, in bytes per second, deliver in bursts that are further apart than a trial is long.
 const MIN_STEADY_LINK_RATE: u64 = 500_000;
 const TRIALS_OF_BURSTY_LINK: u64 = 6;
-/// A disk that hangs has no throughput from which to derive its probe's limit.
-const MIN_DISK_PROBE_RATE: u64 = 1 << 20;
+/// A disk that hangs has no throughput from which to derive its probe's limit, and the controls must show that their links are steady.
+const MIN_PROBED_BYTES_PER_SECOND: u64 = 1 << 20;
 /// A probe is limited to this many times the suspect's throughput. So a suspect passes if its probe triples
 /// that throughput, which shows that the resource was not its limit.
 const PROBE_FACTOR: u64 = 3 * SLOW_FACTOR;
@@ -241,8 +239,8 @@ impl SlowWorkerDetector {
         if metric.resource() != Resource::Link {
             max_rate = max_rate.max(summary.median_rates[metric as usize].unwrap_or(0));
         }
-        if metric == LoadMetric::Disk {
-            max_rate = max_rate.max(MIN_DISK_PROBE_RATE);
+        if metric.resource() != Resource::Processor {
+            max_rate = max_rate.max(MIN_PROBED_BYTES_PER_SECOND);
         }
         let mut workers = vec![suspect];
         for candidate in self.healthy_peers(suspect, metric, now) {
@@ -285,7 +283,7 @@ impl SlowWorkerDetector {
             return;
         }
         let count = history.failed_trial_of(metric).map_or(1, |failed| failed.count + 1);
-        if count < trials_needed(metric, rate, peer_rate, max_rate) {
+        if count < trials_needed(metric, peer_rate) {
             history.failed_trial = Some(FailedTrial { resource: metric.resource(), rate, at: now, count });
             return;
         }
@@ -386,15 +384,12 @@ impl SlowWorkerDetector {
 }
 
 /// Oversubscribed cores starve one process or another for a second or two, and a flush or a neighbour holds up a disk as long.
-fn trials_needed(metric: LoadMetric, rate: u64, peer_rate: u64, max_rate: u64) -> u64 {
-    // Controls that have come near the probe's limit may be far faster than they have shown.
-    let is_close = rate.saturating_mul(CLEAR_FACTOR) > peer_rate && peer_rate < max_rate - max_rate / 4;
+fn trials_needed(metric: LoadMetric, peer_rate: u64) -> u64 {
     match metric {
         LoadMetric::Pauses => 1,
         LoadMetric::Inbound | LoadMetric::Outbound if peer_rate < MIN_STEADY_LINK_RATE => {
             TRIALS_OF_BURSTY_LINK
         }
-        _ if is_close => 3,
         _ => 2,
     }
 }

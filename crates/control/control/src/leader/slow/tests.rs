@@ -97,10 +97,8 @@ fn is_named_for_a_stall(metric: LoadMetric, windows: u32, stalled: fn(u64) -> u6
 }
 
 #[test]
-fn a_disk_that_stalls_for_one_trial_or_falls_just_short_in_two_is_not_slow() {
+fn a_disk_that_stalls_for_one_trial_is_not_slow() {
     assert_eq!([2, 3].map(|it| is_named_for_a_stall(LoadMetric::Disk, it, first_has_a_tenth)), [false, true]);
-    let a_fifth = |id| if id == 0 { 200 } else { 1000 };
-    assert_eq!([3, 4].map(|it| is_named_for_a_stall(LoadMetric::Disk, it, a_fifth)), [false, true]);
 }
 
 #[test]
