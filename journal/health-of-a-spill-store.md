@@ -22,4 +22,21 @@ S3 has no code for a full bucket. A refusal counts as one if its code speaks of 
 
 **Measured.** The rollup that needs no store ended in passes beside a store that refused large objects, where it had failed at its limit of 150 s.
 
-**Not done.** Objects that the store loses do not count against it (bug 2002), and a cancelled job still waits out an outage (2004).
+Later, [lost objects came to count against it](bugs/2002-a-store-kept-losing-objects.md), and [cancelled jobs stopped waiting](bugs/2004-a-cancelled-job-waited-for-the-store.md).
+
+## Slow stores
+
+A fixed timeout for each request takes [a slow store for a silent one](bugs/a-slow-store-was-taken-for-an-outage.md).
+
+| Option | Outcome |
+|---|---|
+| Time out only on silence | Not built. A store that trickles would never be given up, and would hold a job that needs 2 s without it until its limit |
+| Fewer parts at once after a timeout | Not built. The first round has already failed, and one part of 8 MiB can outlast the timeout too |
+| A timeout in proportion to the bytes in flight | Not built. A large worker would wait nine minutes for a store that is silent |
+| **A request starts with its timeout, and bytes that move earn time back** | Chosen |
+
+A byte earns the time that it would take at 256 KiB/s, shared among the worker's requests. A job's time limit allows for 1 MiB/s for each member, so a slower store is better done without.
+The bytes of earlier requests count too, since a store may serve them in turn. Those of later ones do not, so a request that is lost among healthy ones times out as before.
+The kernel shows [an upload's progress](bugs/1921-a-silent-upload-was-given-22-minutes.md), and a folder's file is written in pieces. A proxy that swallows a whole part and forwards it slowly still looks silent.
+
+**A wrong guess:** the first reproduction passed on 0.4.0, because its runs were smaller than a part. With splits of 3 million rows, 0.4.0 had an outage after 18 s, and the new build none.

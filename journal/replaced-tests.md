@@ -611,3 +611,8 @@ and that the new fault test did not show a fault to overlap a relief. Their auth
 | `slow_owners_of_a_reduce_side_merge_get_smaller_parts` | `sizing_parts_alone_saves_time_and_sends_no_row_twice` asserts the old 7% and no row sent twice, on 30 workers, where nobody is relieved | On 800 workers sizing must save only 5%, since relief helps equal parts too, and up to 5% of the rows may be sent twice |
 | `owners_that_slow_down_after_the_map_lose_their_parts` | The four weak workers themselves must be relieved, and the limit is 1.2 times a clean night in place of 1.3. Of equal machines no owner is relieved, and no row is sent twice | Where machines differ twofold, up to 10 of 200 healthy owners may lose their parts, in place of none. Nine do |
 | `faults_while_late_owners_are_relieved_never_change_the_answer` | Each seed also has a fault just after its first relief. At least half of the seeds must have been relieving then | |
+
+## Two trials for a disk
+
+The detector's unit tests in `leader/slow/tests.rs` give a disk one more window, since [it now takes two trials](bugs/1927-equal-disks-and-links-were-called-slow.md). Their rates are in units of 10 kB/s, where they were
+bytes per second, because very slow links now take more trials. The simulator's bound of 4 s is unchanged.

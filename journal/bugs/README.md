@@ -1304,3 +1304,17 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3803 | [An overwrite of a partition failed with a raw error beside one of its table](3803-a-raw-error-beside-an-overwrite.md) |
 | 3102 | [`dbt.datediff` misplaced a string with an offset](3102-datediff-ignored-an-offset.md) |
 | 3804 | [A new column made a table with a change feed unreadable](3804-a-column-broke-a-change-feed.md) |
+| 2002 | [A spill store that kept losing objects held a job until its limit](2002-a-store-kept-losing-objects.md) |
+| 2004 | [A cancelled job waited out an outage of the spill store](2004-a-cancelled-job-waited-for-the-store.md) |
+| 2209 | [A wrong spill store exited with 1](2209-a-wrong-spill-store-exited-with-1.md) |
+| 2601 | [A hung spill folder kept a member from starting](2601-a-hung-spill-folder-kept-a-member-down.md) |
+| 2602 | [An export to a hung mount held every slot](2602-an-export-to-a-hung-mount-held-every-slot.md) |
+| 2417 | [The listing of open uploads renewed no keys](2417-the-listing-of-uploads-renewed-no-keys.md) |
+| 1921 | [A silent upload was given 22 minutes](1921-a-silent-upload-was-given-22-minutes.md) |
+|  | [A slow spill store was taken for an outage](a-slow-store-was-taken-for-an-outage.md) |
+|  | [A store that answers 403 for an absent object was never used](a-store-that-hid-absent-objects.md) |
+|  | [A leader without a spill store left every job's objects](a-leader-without-a-store-left-its-objects.md) |
+|  | [Two cuts of a third unseated a healthy leader](two-cuts-unseated-the-leader.md) |
+| 1926 | [A new leader declared distant workers dead](1926-a-new-leader-declared-distant-workers-dead.md) |
+| 1927 | [Equal disks and links were called slow](1927-equal-disks-and-links-were-called-slow.md) |
+|  | [A worker whose data disk hung was never called slow](a-worker-whose-data-hung-stayed-up.md) |

@@ -39,6 +39,9 @@ after the death in a simulated idle cluster. Clients get no answer during the el
 `the_fourth_congested_leader_in_a_row_does_not_give_way` shows. So does a leader with only a few late connections, which it cannot tell
 from faults of those workers. The workers behind the saturated link are themselves still declared dead after 3 s of silence.
 
+**Later, the fourth leader waits.** While most workers are late and it cannot give way, it allows a silent worker 24 s, as a leader that is behind does. Unlike the patience below, that ends as soon as
+most are punctual, so it delays no death in a healthy cluster. `the_fourth_congested_leader_in_a_row_declares_no_live_worker_dead` failed before. Suspicion, which is what jobs act on, is unchanged.
+
 ## More patience did not help
 
 Counting other bytes as a sign of life can only postpone a death, so the attempt did that directly. A worker that had refuted its death within five minutes

@@ -76,3 +76,17 @@ The trial also failed the export of a client that may read only the markers, whi
 **What the run assumes.** In that server, an abort stops a completion until it has taken effect, as the existing fixes assume too. SeaweedFS's source shows such a copy:
 it looks the source up first, and locks and checks only the destination when it commits. Nothing was run against it or against Amazon's S3. In a store that
 checks the source again as it commits, the sums would be those of a copy that is held before the read, but a client cannot tell that it has such a store.
+
+## Notes outside the folder
+
+Such stores were later [refused](../safe-output-defaults.md), unless `TIDEWATER_S3_ALLOW_UNLISTED_UPLOADS` is set. With it, the late file could still appear.
+
+**Fix.** The client keeps the list that the store lacks. Before it checks `_STARTED` and completes an upload, it writes the upload's id to `.tidewater-uploads/` at the top of the bucket, and
+it deletes that note when it has finished. The folder's next owner aborts what is noted. An abort is all that this needs of the store. Placeholders with `If-Match` were weighed again, but a store
+that cannot list uploads is unlikely to honour a condition on a completion.
+
+**Test.** `a_killed_export_adds_nothing_to_the_next_folder_if_its_uploads_are_noted` in `tools/reproductions/output.py`.
+
+**Cost.** With the setting, an export makes five more requests, and is refused if it may not use that prefix. A killed client leaves a small object until the folder's next export.
+
+**Still open:** the notes go if the whole bucket is emptied while a completion is on its way, and an export to the top of a bucket has none. The case in `unfixable.py` does that.

@@ -1,4 +1,4 @@
-"""Spill stores that are full, take only some requests, or fall silent."""
+"""Spill stores that are full, slow, take only some requests, lose objects or fall silent."""
 
 import contextlib
 import os
@@ -88,6 +88,30 @@ def a_job_goes_on_in_passes_if_the_store_takes_only_small_objects(folder):
 
         proxy.before = refuse
         got = on_small_disks(folder, "store", 150, "--spill-store=s3://lake/spill")
+    expect(got == expected, f"the job fits without the store, but gave: {str(got)[:500]}")
+
+
+@case
+def a_job_goes_on_in_passes_if_the_store_keeps_losing_objects(folder):
+    """A spill store that keeps losing objects costs only time.
+
+    Bug: 2002
+    """
+    expected = on_small_disks(folder, "no-store", 100)
+    assert isinstance(expected, list), expected
+    (store := folder / "shared").mkdir()
+    has_ended = threading.Event()
+
+    def keep_emptying():
+        while not has_ended.wait(0.1):
+            for path in stored(store):
+                path.unlink(missing_ok=True)
+
+    threading.Thread(target=keep_emptying, daemon=True).start()
+    try:
+        got = on_small_disks(folder, "store", 100, f"--spill-store={store}")
+    finally:
+        has_ended.set()
     expect(got == expected, f"the job fits without the store, but gave: {str(got)[:500]}")
 
 

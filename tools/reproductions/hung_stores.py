@@ -1,6 +1,7 @@
 """Spill stores and outputs whose mounts hang."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -123,6 +124,35 @@ def jobs_get_slots_beside_an_export_whose_folder_hangs(folder):
         server.send_signal(signal.SIGCONT)
         export.wait()
         expect(done.returncode == 0, f"a query of a cluster table gave {last_line(done)}")
+
+
+@case
+def a_worker_whose_data_hangs_is_slow(folder):
+    """A worker whose log works, while its replicas and runs are on a mount that hangs, is found in an otherwise idle cluster."""
+    def slow():
+        return [it["address"] for it in json.loads(ok(cluster.call("cluster", "status", "--json")).stdout)["workers"] if it.get("slow")]
+
+    with Cluster(folder, 4) as cluster, Mounts() as mounts:
+        cluster.start()
+        cluster.ready()
+        cluster.kill(3)
+        servers = [mounts.mount(folder / name, folder / "n3" / name) for name in ("files", "runs")]
+        cluster.start(3)
+        cluster.ready()
+        ok(cluster.call("run", "CREATE TABLE t AS SELECT 1 AS n"))
+        for server in servers:
+            server.send_signal(signal.SIGSTOP)
+        words = [options.binary, "run", "INSERT INTO t VALUES (2)", "--cluster", ",".join(cluster.addresses)]
+        inserts = [subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for _ in range(12)]
+        with contextlib.suppress(TimeoutError):
+            wait(slow, "a slow worker", 25)
+        found = slow()
+        for server in servers:
+            server.send_signal(signal.SIGCONT)
+        for insert in inserts:
+            insert.wait()
+        expect(found == [cluster.addresses[3]], f"the slow workers are {found}")
+        wait(lambda: not slow(), "its recovery")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,13 @@
+# A spill store that kept losing objects held a job until its limit
+
+Bug 2002, found by an independent model tester of the shuffle.
+
+**How it showed.** Another program kept emptying the folder. A job of 2 s redid 12,000 map tasks in four minutes.
+
+**Cause.** An absent object was an answer, and so counted as a success of the store. Nothing counted a corrupt one.
+
+**Fix.** A worker gives the store up, as after a long outage, once it loses an object that was written after an earlier loss. One accident may lose any number. A corrupt object counts when the holder checks its runs. Every such loss now names the spill store, so the scheduler can tell it from a bad disk.
+
+**Test.** `a_job_goes_on_in_passes_if_the_store_keeps_losing_objects` in `tools/reproductions/full_stores.py`, which takes 13 s with its control, and `a_store_is_given_up_once_it_loses_what_was_written_after_a_loss` in `crates/data/spill-store/src/health.rs`.
+
+**Cost.** Two accidents within 16 minutes rest the store for 30 s. Each segment of a transfer has one more byte.
