@@ -1318,3 +1318,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 1926 | [A new leader declared distant workers dead](1926-a-new-leader-declared-distant-workers-dead.md) |
 | 1927 | [Equal disks and links were called slow](1927-equal-disks-and-links-were-called-slow.md) |
 |  | [A worker whose data disk hung was never called slow](a-worker-whose-data-hung-stayed-up.md) |
+|  | [A worker whose data folder was deleted went on acknowledging entries](a-deleted-log-went-on-voting.md) |

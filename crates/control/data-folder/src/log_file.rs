@@ -11,7 +11,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use tidewater_consensus::{LogWrite, PersistentState};
@@ -202,6 +202,10 @@ impl LogFile {
         let file = self.file.as_ref().expect("the first write replaces all");
         file.write_all_at(record, self.end)?;
         file.sync_data()?;
+        // A deleted file takes writes for as long as it is open, but no restart would find them.
+        if file.metadata()?.nlink() == 0 && !self.layout.log().try_exists()? {
+            return Err(io::Error::other(format!("{} has been deleted", self.layout.log().display())));
+        }
         self.end += record.len() as u64;
         self.advance_watermark();
         Ok(())
@@ -321,6 +325,15 @@ mod tests {
             log.write(&write).unwrap();
             expected = Some(PersistentState::after(expected, write));
         }
+    }
+
+    #[test]
+    fn a_log_that_has_been_deleted_confirms_no_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut log, writes) = (open(&DataFolderLayout::new(folder.path())).0, writes());
+        log.write(&writes[0]).unwrap();
+        fs::remove_dir_all(folder.path()).unwrap();
+        assert!(writes[1..].iter().all(|write| log.write(write).is_err()));
     }
 
     #[test]
