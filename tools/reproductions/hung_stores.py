@@ -8,20 +8,9 @@ import subprocess
 import threading
 import time
 
+from fixtures.mounting import Mounts
 from fixtures.spilling import small_disks
 from harness import Cluster, case, expect, main, ok, options, sh, tidewater, wait
-
-
-class Mounts(contextlib.ExitStack):
-    """Shows a folder at another path, through a FUSE server that can be stopped, as one of NFS can."""
-
-    def mount(self, source, path):
-        source.mkdir(parents=True, exist_ok=True)
-        path.mkdir(parents=True, exist_ok=True)
-        server = subprocess.Popen(["bindfs", "-f", "-o", "attr_timeout=0,entry_timeout=0", source, path], stderr=subprocess.DEVNULL)
-        self.callback(lambda: (server.kill(), server.wait(), subprocess.run(["umount", "-lcq", path])))
-        wait(lambda: os.path.ismount(path), "bindfs")
-        return server
 
 
 def last_line(done):
