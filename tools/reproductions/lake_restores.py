@@ -147,7 +147,8 @@ def a_delta_table_that_is_in_use_again_outlasts_its_old_commits(folder):
 
 @case
 def restore_gives_imported_columns_their_names_back(folder):
-    """Spark has dropped a column of imported files, and added another of its name. Without the old metadata file, RESTORE is refused.
+    """Spark has dropped a column of imported files, and added another of its name. An earlier version has the old one, and so has RESTORE.
+    Without the old metadata file, both are refused.
 
     Bug: 3068
     """
@@ -160,6 +161,9 @@ def restore_gives_imported_columns_their_names_back(folder):
             spark(f"ALTER TABLE rest.db.{name} DROP COLUMN code")
             spark(f"ALTER TABLE rest.db.{name} ADD COLUMN code BIGINT")
             lake.run(f"INSERT INTO {name} VALUES (2, 2);" * 2)
+            expect(lake.rows(f"SELECT n FROM {name} VERSION AS OF {imported}") == ["1"], "its other column was not read")
+            read = lake.attempt(f"SELECT count(*) FILTER (WHERE code = 'a') + 776 FROM {name} VERSION AS OF {imported}")
+            expect("no longer shows" in said(read) if name == "pruned" else "777" in read.stdout, f"that version gave {read.stdout} {said(read)}")
             done = lake.attempt(f"RESTORE {name} VERSION AS OF {imported}")
             if name == "pruned":
                 expect("no longer shows" in said(done), said(done))

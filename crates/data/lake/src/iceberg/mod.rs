@@ -42,6 +42,7 @@ use tidewater_types::{Failure, InputFile, InputFormat, Moment, TableDescription}
 use self::deletes::DeleteIndex;
 use self::manifests::{Manifests, parquet_file};
 pub(crate) use self::metadata_file::{VERSION_HINT, has_metadata, is_metadata_file};
+use self::past_definition::PastDefinition;
 pub(crate) use self::rest::{RestCatalog, is_rest_catalog};
 use self::schema::IcebergColumns;
 pub(crate) use self::vacuum::IcebergVacuum;
@@ -75,7 +76,19 @@ pub(crate) fn open_table(
             }
         }
     };
-    let columns = IcebergColumns::new(&schema, &metadata).map_err(invalid)?;
+    let mut columns = IcebergColumns::new(&schema, &metadata).map_err(invalid)?;
+    let mut unmapped = Vec::new();
+    if let Some((snapshot, current)) = snapshot.zip(metadata.properties().get(schema::NAME_MAPPING))
+        && schema.schema_id() != metadata.current_schema_id()
+    {
+        let past = PastDefinition::at_commit(&metadata, snapshot, allowed)?.and_then(|it| it.name_mapping);
+        let moved = name_mapping::moved_back(current, past.as_deref(), &schema);
+        if let Some((_, mapping)) = moved.map_err(|why| spec.invalid(format!("the Iceberg table {why}")))? {
+            let then = IcebergColumns::mapped_by(&schema, Some(&mapping)).map_err(invalid)?;
+            unmapped.extend(then.ids_mapped_otherwise(&columns).into_iter().filter(|_| past.is_none()));
+            columns = then;
+        }
+    }
     let manifests = Manifests::of(allowed, snapshot, &metadata, columns)?;
     let files = list_files(&manifests, open)?;
 
@@ -104,6 +117,9 @@ pub(crate) fn open_table(
             false if misread.contains(&column.id) => {
                 "had another type when some of these files were written, as after a rollback of CREATE OR REPLACE: use RESTORE, \
                  which brings the old columns back too"
+            }
+            false if unmapped.contains(&column.id) => {
+                "has since lost its name in imported files to another column, and the table's metadata no longer shows how that was then"
             }
             false => return None,
         };

@@ -1,4 +1,4 @@
-//! What RESTORE makes of the name mapping, by which an imported file's columns get their ids.
+//! What RESTORE and a read of an earlier version make of the name mapping, by which an imported file's columns get their ids.
 //!
 //! When Spark adds a column under a name that another has had, the name moves to the new id. The old id would then read as NULL.
 
@@ -11,6 +11,20 @@ use super::written_schema::mapped_field;
 /// Returns the `current` mapping with each name back at its id of the `past`, unless none has moved. Later names stay, for the files
 /// of later snapshots. An error continues a sentence that starts with the table's name.
 pub(super) fn restored(current: &str, past: Option<&str>, schema: &Schema) -> Result<Option<String>, String> {
+    match moved_back(current, past, schema)? {
+        Some((name, _)) if past.is_none() => Err(format!(
+            "cannot be restored: {NAME_MAPPING} gives {name} to another column, and its metadata no longer shows how that was then"
+        )),
+        moved => Ok(moved.map(|(_, mapping)| mapping)),
+    }
+}
+
+/// Like [`restored`], and also returns one of the names. If the `past` is unknown, it assumes the names that the schema has.
+pub(super) fn moved_back(
+    current: &str,
+    past: Option<&str>,
+    schema: &Schema,
+) -> Result<Option<(Value, String)>, String> {
     let parse = |text| {
         serde_json::from_str::<Vec<Value>>(text)
             .map_err(|error| format!("has an invalid {NAME_MAPPING}: {error}"))
@@ -23,12 +37,7 @@ pub(super) fn restored(current: &str, past: Option<&str>, schema: &Schema) -> Re
         }
     };
     let mut mapping = parse(current)?;
-    match move_names_back(&mut mapping, &entries) {
-        Some(name) if past.is_none() => Err(format!(
-            "cannot be restored: {NAME_MAPPING} gives {name} to another column, and its metadata no longer shows how that was then"
-        )),
-        moved => Ok(moved.map(|_| json!(mapping).to_string())),
-    }
+    Ok(move_names_back(&mut mapping, &entries).map(|name| (name, json!(mapping).to_string())))
 }
 
 /// Returns one of the names that another id had taken.

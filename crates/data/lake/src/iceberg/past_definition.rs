@@ -109,7 +109,7 @@ impl PastDefinition {
         Ok(None)
     }
 
-    fn at_commit(
+    pub fn at_commit(
         table: &TableMetadata,
         snapshot: &SnapshotRef,
         allowed: &AllowedPaths,

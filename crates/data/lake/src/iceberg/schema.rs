@@ -1,5 +1,6 @@
 //! Converts Iceberg's schemas and values to Arrow's.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -42,13 +43,27 @@ pub(super) struct IcebergColumns(Vec<IcebergColumn>);
 
 impl IcebergColumns {
     pub fn new(schema: &Schema, metadata: &TableMetadata) -> iceberg::Result<Self> {
+        Self::mapped_by(schema, metadata.properties().get(NAME_MAPPING))
+    }
+
+    pub fn mapped_by(schema: &Schema, name_mapping: Option<&String>) -> iceberg::Result<Self> {
         let mut columns = Self(Vec::new());
         columns.add(schema.as_struct().fields(), "", false);
-        if let Some(mapping) = metadata.properties().get(NAME_MAPPING) {
+        if let Some(mapping) = name_mapping {
             columns.0.iter_mut().for_each(|column| column.physical_names = Some(Vec::new()));
             mapping.parse::<NameMapping>()?.fields().iter().for_each(|field| columns.add_names(field, ""));
         }
         Ok(columns)
+    }
+
+    /// The columns that an imported file would have under other names in `other`.
+    pub fn ids_mapped_otherwise(&self, other: &Self) -> Vec<i32> {
+        let names = |it: &'_ IcebergColumn| BTreeSet::from_iter(it.physical_names.iter().flatten().cloned());
+        self.iter()
+            .zip(other.iter())
+            .filter(|(own, other)| names(own) != names(other))
+            .map(|it| it.0.id)
+            .collect()
     }
 
     fn add(&mut self, fields: &[Arc<NestedField>], prefix: &str, is_repeated: bool) {
