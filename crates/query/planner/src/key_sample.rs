@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use tidewater_datasource::{FileOpener, InputTable};
-use tidewater_expr::{AggregateQuery, EvaluatedRows, NamedExpr, RowEvaluator, schema_of};
+use tidewater_expr::{AggregateQuery, EvaluatedRows, NamedExpr, RowEvaluator, ScalarExpr, schema_of};
 use tidewater_sys::{CancellationToken, process};
 use tidewater_types::ByteCount;
 
 /// Expressions are evaluated by recursion. This is twice what a task has.
 const STACK_BYTES: usize = 8 << 20;
+/// The sample's own limit counts the columns as they are read, which may be a dictionary's codes.
+const MAX_COMPUTED_BYTES: usize = 96 << 20;
 
 /// Such a table's list of files leaves the client less memory for a sample.
 pub fn has_long_list(table: &InputTable) -> bool {
@@ -58,7 +60,7 @@ impl Drop for LargeSample {
     }
 }
 
-/// Evaluates the keys of about this many rows. An error is left for the job to report.
+/// Evaluates the keys of about this many rows, or of fewer if they are long. An error is left for the job to report.
 fn sample_keys(
     query: &AggregateQuery,
     table: &InputTable,
@@ -79,5 +81,23 @@ fn sample_keys(
     let columns = Vec::from_iter(read.iter().map(|&at| query.columns[at].clone()));
     let evaluator = RowEvaluator::projecting(&columns, filter.as_ref(), &keys).ok()?;
     let sample = tidewater_datasource::sample_until(table, &schema_of(&columns), rows, open, cancel).ok()?;
-    Some(sample.batches.into_iter().filter_map(|batch| evaluator.evaluate(&batch).ok()).collect())
+    let computed_bytes = |rows: &EvaluatedRows| -> usize {
+        let computed =
+            keys.iter().zip(&rows.keys).filter(|(key, _)| !matches!(key.scalar, ScalarExpr::Column(_)));
+        computed.map(|(_, values)| values.get_buffer_memory_size()).sum()
+    };
+    // Each batch adds its share of the limit, so the rows that are kept come from all over the table.
+    let share = MAX_COMPUTED_BYTES / sample.batches.len().max(1);
+    let (mut allowed, mut taken, mut evaluated) = (0, 0, Vec::new());
+    for batch in sample.batches {
+        allowed += share;
+        let mut slices = evaluator.slices(&batch).map_while(Result::ok);
+        while taken < allowed
+            && let Some(rows) = slices.next()
+        {
+            taken += computed_bytes(&rows);
+            evaluated.push(rows);
+        }
+    }
+    Some(evaluated)
 }
