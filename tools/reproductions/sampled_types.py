@@ -867,5 +867,29 @@ def a_total_of_rows_that_round_one_way_is_no_row(folder):
     expect(not wrong, f"exit 0, and the total counts as a row: {wrong}")
 
 
+@case
+def a_name_that_ends_with_sum_is_data_if_it_is_less_than_a_row(folder):
+    """`Dim Sum,9` is no sum of 12 and 4. A row that may be a sum, or a mean, is still refused.
+
+    Bug: 2530
+    """
+    for last, wanted in [("Dim Sum,9", ["25"]), ("Dim Sum,16", REFUSED), ("Rice Sum,4", REFUSED), ("Menu Total,8", REFUSED), ("Sum,9", REFUSED)]:
+        found = rows("SELECT sum(n) FROM t", text(folder, "t.csv", f"dish,n\nSoup,12\nRice,4\n{last}\n"))
+        expect(found == wanted, f"{last}: {found}")
+
+
+@case
+def postcodes_with_letters_are_keys(folder):
+    """90210, 10001 and `K1A 0B1` are three keys, and no refusal advises taking one for NULL.
+
+    Bug: 2531
+    """
+    t = text(folder, "t.csv", "id,code\n1,90210\n2,10001\n3,K1A 0B1\n")
+    expect((found := rows("SELECT count(DISTINCT code) FROM t", t)) == ["3"], found)
+    for code in "K1A 0B1", "k1a 0b1":
+        done = tidewater("run", "SELECT max(code) FROM t", text(folder, "t.csv", f"id,code\n1,90210\n2,10001\n3,{code}\n"))
+        expect(done.returncode == 2 and "null=" not in done.stderr, done.stderr[-300:])
+
+
 if __name__ == "__main__":
     main()

@@ -102,7 +102,7 @@ pub(super) struct ColumnEvidence {
     has_whole_numbers: bool,
     /// How many values are groups of three digits with commas between them, as `101` and `101,102` are.
     triples: usize,
-    /// How many values are digits and then capitals that [`Shape`] takes for a unit, as in `12X`.
+    /// How many values are digits and capitals that [`Shape`] takes for words, as `12X` and `K1A 0B1` are.
     lettered: usize,
     /// How many values are digits with an `E` between them, as `1E2` is.
     codes_with_e: usize,
@@ -157,10 +157,9 @@ impl ColumnEvidence {
         self.has_other_zones |= values::has_other_zone(text);
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
         self.has_whole_numbers |= shape == Shape::Digits && text != "0";
-        let letters = text.trim_start_matches(|it: char| it.is_ascii_digit());
-        self.lettered += usize::from(
-            shape == Shape::Word && letters != text && letters.bytes().all(|it| it.is_ascii_uppercase()),
-        );
+        let is_of_code = |it: u8| it.is_ascii_digit() || it.is_ascii_uppercase() || it == b' ';
+        self.lettered +=
+            usize::from(shape == Shape::Word && text.bytes().all(is_of_code) && values::has_digit(text));
         let is_digits = |part: &str| values::split_digits(part).1.is_empty();
         if shape != Shape::Digits && values::Numeral::parse(text).is_some_and(|it| !it.is_integer()) {
             self.has_fractions = true;

@@ -341,6 +341,10 @@ fn describe_misfit(column: &ColumnEvidence) -> String {
     const OPTIONS: &str =
         "Correct it, or say how the column is written with the option types, decimal or date_format";
     match (&column.first_word, &column.first_misfit) {
+        // No marker of NULL has a digit, and a key would be lost.
+        (Some(word), _) if super::values::has_digit(&word.value) && word.value.parse::<f64>().is_err() => {
+            format!("has numbers or dates, but also {word}. Correct it, or read it with TRY_CAST")
+        }
         (Some(word), _) if word.value.parse::<f64>().is_err() => format!(
             "has numbers or dates, but also {word}. Correct it, read it with TRY_CAST, or give PATH#null={} if it is the only \
              field that means NULL, so that empty text is not",
