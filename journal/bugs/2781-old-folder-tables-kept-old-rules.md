@@ -17,9 +17,10 @@ dialect that lacks [the comment of its types](2143-a-view-changed-its-types.md) 
 Giving them Spark's rules outright would have changed the rows of a view that was written with `FROM 'path'`. The tests are `a_view_of_a_path_that_0_4_0_made_follows_spark` and
 `old_views_and_tables_that_both_dialects_read_alike_keep_working`.
 
-**What stays.** A table without declared columns is remembered as a bare path, byte for byte as `CREATE TABLE t LOCATION 'path'` of the default dialect is, in 0.4.0 and today. So no rule can give both their own rows. The same refusal
-would work, and was not applied: it would hit every table of the default dialect that has `month=01` or a subfolder, whenever the Spark dialect reads it, and making that table again would not help.
-`a_folders_table_without_columns_that_0_4_0_declared_follows_spark` is the expected failure.
+**Tables without columns.** Those are remembered as a bare path, byte for byte as `CREATE TABLE t LOCATION 'path'` of the default dialect is, so no rule can give both their own rows. At first we left them, since the same refusal
+would hit every table of the default dialect that has `month=01` or a subfolder, and making that again would not help. Now it does help: a new table whose folder the dialects read differently is remembered with `#format=parquet`,
+which 0.4.0 reads too. So the Spark dialect reads a bare path by `rules=unknown`. The price is a second listing in `CREATE TABLE … LOCATION`, and that an old table of the default dialect with such a folder must be made again before
+the Spark dialect reads it. The tests are `a_folders_table_without_columns_that_0_4_0_declared_follows_spark` and `a_new_table_of_a_bare_path_is_read_alike_in_both_dialects`.
 
 **Bug 3162.** An independent model tester found that an old view over `month=01` was refused even by a query that never reads `month`. The types were compared when the folder was listed. A differing type now fails only the queries
 that use its column. The test is `old_views_and_tables_that_both_dialects_read_alike_keep_working`.

@@ -1158,9 +1158,14 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2261 | [`dbt retry` wrote a model's rows twice](2261-dbt-retry-wrote-twice.md) |
 | 2262 | [A new column did not get the model's type](2262-dbt-new-column-of-an-inexact-type.md) |
 | 2290 | [An added TIMESTAMP column differed from a declared one](2290-added-timestamp-without-a-zone.md) |
+| 2291 | [A shared CTE computed a cast for rows that no reader cast](2291-shared-cte-computed-every-cast.md) |
+| 2292 | [Merged subqueries read a column where neither needed it](2292-merged-scans-read-more.md) |
 | 2295 | [An overwrite of a partition cast its values before it sorted them](2295-values-cast-before-their-sort.md) |
 | 2296 | [An insert was refused for a column that had just been added](2296-insert-refused-beside-a-new-column.md) |
 | 2297 | [TRUNCATE deleted the partition next to its value](2297-truncate-rounded-its-partition.md) |
+| 2298 | [`GROUP BY name` after a column called `insert` was a syntax error](2298-column-called-insert.md) |
+| 2340 | [500 alternatives were "nested too deeply"](2340-flat-chains-were-too-deep.md) |
+| 2341 | [The plan of many subqueries grew with the square of their number](2341-plan-grew-with-the-square-of-subqueries.md) |
 | 2400 | [Repair took the room of jobs and saves](2400-repair-took-the-room-of-jobs-and-saves.md) |
 | 2410 | [Partitions vanished from a long listing](2410-partitions-vanished-from-a-listing.md) |
 | 2411 | [A PUT was signed again as if it had no body](2411-a-put-was-signed-again-as-empty.md) |
@@ -1177,12 +1182,16 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2453 | [A STRING column got the printed value, and not the file's text](2453-text-column-stored-a-reprinted-value.md) |
 | 2454 | [Erased shipments stayed in the example pipeline's tables](2454-erased-shipments-in-the-pipeline.md) |
 | 2455 | [A night without uploads or erasures never ended](2455-quiet-night.md) |
+| 2456 | [Arrays that were all empty could not be stored as arrays of structs](2456-empty-arrays-had-a-type.md) |
+| 2457 | [JSON objects whose keys came in another order were refused by MERGE](2457-struct-fields-in-another-order.md) |
 | 2458 | [A failed night of a lake in S3 could not be finished](2458-night-in-s3.md) |
 | 2492 | [A rack that returned stayed empty](2492-a-rack-that-returned-stayed-empty.md) |
 | 2493 | [A death beside an absent rack left two replicas for good](2493-a-death-beside-an-absent-rack.md) |
 | 2495 | [A replica that could not be read was counted](2495-an-unreadable-replica-was-counted.md) |
 | 2520 | [An unrelated statement ended the alert of an unconfirmed write](2520-an-unconfirmed-write-loses-its-alert.md) |
 | 2521 | [The page spoke of one job as if it were the statement](2521-the-page-speaks-of-one-job.md) |
+| 2530 | [A last row `Dim Sum,9` was taken for a total](2530-dim-sum-was-a-total.md) |
+| 2531 | [Postcodes with a space were taken for damaged numbers](2531-postcodes-with-a-space.md) |
 | 2532 | [A `CREATE TABLE IF NOT EXISTS` that had exited with 0 was called failed](2532-a-creation-that-succeeded-is-called-failed.md) |
 | 2600 | [Writes to a hung mount kept every upload buffer](2600-hung-writes-kept-every-buffer.md) |
 | 2606 | [A change of a temporary table gave way to another client's MERGE](2606-a-temporary-table-gives-way-to-a-stranger.md) |
@@ -1319,3 +1328,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 1927 | [Equal disks and links were called slow](1927-equal-disks-and-links-were-called-slow.md) |
 |  | [A worker whose data disk hung was never called slow](a-worker-whose-data-hung-stayed-up.md) |
 |  | [A worker whose data folder was deleted went on acknowledging entries](a-deleted-log-went-on-voting.md) |
+| 2006 | [The large sample's computed keys filled the planner's memory](2006-computed-keys-filled-the-planner.md) |

@@ -99,7 +99,7 @@ def old_views_and_tables_that_both_dialects_read_alike_keep_working(folder):
         control(answer(cluster, "SELECT count(t) FROM times", binary=old), [[1]])
 
 
-@open_bug
+@case
 def a_folders_table_without_columns_that_0_4_0_declared_follows_spark(folder):
     """It is remembered as a bare path, just as a table of the default dialect is.
 
@@ -110,6 +110,26 @@ def a_folders_table_without_columns_that_0_4_0_declared_follows_spark(folder):
         ok(spark(cluster, f"CREATE TABLE t USING parquet LOCATION '{folder}/a'", binary=released("0.4.0")))
     with local_cluster(folder, workers=1) as cluster:
         expect((found := answer(cluster, "SELECT sum(n) FROM t")) in (None, [[1]]), f"it gave {found}")
+
+
+@case
+def a_new_table_of_a_bare_path_is_read_alike_in_both_dialects(folder):
+    """It keeps the default dialect's rules. If its folders become ambiguous later, making it again settles that.
+
+    Bug: 2781
+    """
+    lay_out(folder)
+    parquet(folder / "padded/month=01/f.parquet", n=[1])
+    parquet(folder / "later/f.parquet", n=[1])
+    with local_cluster(folder, workers=1) as cluster:
+        for name in "a", "padded", "later":
+            ok(tidewater("run", f"CREATE TABLE {name} LOCATION '{folder}/{name}'", *cluster))
+        found = [answer(cluster, sql) for sql in ("SELECT sum(n) FROM a", "SELECT month FROM padded", "SELECT sum(n) FROM later")]
+        expect(found == [[[2]], [["01"]], [[1]]], f"it gave {found}")
+        parquet(folder / "later/backup/f.parquet", n=[1])
+        assert answer(cluster, "SELECT sum(n) FROM later") is None
+        ok(tidewater("run", f"DROP TABLE later; CREATE TABLE later LOCATION '{folder}/later'", *cluster))
+        expect((found := answer(cluster, "SELECT sum(n) FROM later")) == [[2]], f"made again, it gave {found}")
 
 
 @case

@@ -42,9 +42,9 @@ pub use allowed_paths::AllowedPaths;
 pub use deletes::{EqualityDeletes, RowDeletes};
 pub use file_stamp::add_digests;
 pub use listing::{
-    INTENT_RECORD, RECEIPT_PREFIX, SCHEMA_PART, STARTED_MARKER, SUCCESS_MARKER, finish_replacements_with,
-    is_catalog_data_file, is_exported_file_name, is_exported_path, is_table_format_folder, recorded_paths,
-    retain_committed_in, table_format_above, table_format_at,
+    INTENT_RECORD, RECEIPT_PREFIX, RULES_DIFFER, SCHEMA_PART, STARTED_MARKER, SUCCESS_MARKER,
+    finish_replacements_with, is_catalog_data_file, is_exported_file_name, is_exported_path,
+    is_table_format_folder, recorded_paths, retain_committed_in, table_format_above, table_format_at,
 };
 pub use logged_statistics::{FileFilter, FileStatistics, LoggedStatistics};
 pub use open::{PathOpener, modified_ns};
@@ -66,7 +66,7 @@ pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
 pub use tidewater_parquet::{
     DECLARED_TYPE_KEY, DESCRIPTION_KEY, PARTITION_TYPE_PREFIX, ResultWriter, StoredAs,
-    WRITER_BYTES_PER_COLUMN, ambiguous_name, cast_to_schema, max_value_len, schema_with_description,
+    WRITER_BYTES_PER_COLUMN, ambiguous_name, cast_to_schema, max_value_len, parts, schema_with_description,
 };
 
 #[test]

@@ -74,8 +74,8 @@ impl FolderColumn {
             return self.type_in_spark();
         } else if self.is_disputed {
             return Err(Failure::invalid(format!(
-                "Spark and Tidewater give the partition column \"{}\" different types, and the view that an earlier release made \
-                 of it does not say which it has. Create that view again",
+                "Spark and Tidewater give the partition column \"{}\" different types, and the table or the view that was made \
+                 of it does not say which it has. Create that again in the dialect that you mean",
                 self.name
             )));
         }

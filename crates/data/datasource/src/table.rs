@@ -284,9 +284,26 @@ impl InputTable {
         has_changed
     }
 
-    /// Whether inference found no value in this column of CSV or JSON.
+    /// Takes away the type of the parts of arrays and objects that have no values. Returns whether there are any.
+    pub fn untype_empty_parts(&mut self) -> bool {
+        let untyped = |field: &FieldRef| {
+            let of_part =
+                |path: &str| (path != field.name() && self.has_no_values_in(path)).then_some(DataType::Null);
+            let data_type =
+                tidewater_parquet::parts::replace_parts(field.name(), field.data_type(), &of_part);
+            field.as_ref().clone().with_data_type(data_type)
+        };
+        let schema = Arc::new(Schema::new(Vec::from_iter(self.schema.fields().iter().map(untyped))));
+        std::mem::replace(&mut self.schema, schema).fields() != self.schema.fields()
+    }
+
+    /// Whether inference found no value in this column of CSV or JSON, or in this part of one.
     pub fn has_no_values_in(&self, column: &str) -> bool {
         self.checks.untyped_columns.iter().any(|name| name == column)
+    }
+
+    pub fn has_values_everywhere(&self) -> bool {
+        self.checks.untyped_columns.is_empty()
     }
 
     /// Whether the files may have columns that the table lacks, because its schema comes from a sample.
@@ -451,6 +468,11 @@ impl InputTable {
             self.partition_columns.pruned_files += (files - self.files.len()) as u64;
             self.partition_columns.pruned_bytes += ByteCount(size.0 - self.files.size().0);
         }
+    }
+
+    /// The partition columns, unless the table's format vouches for the types of every file.
+    pub fn guarding_columns(&self) -> Vec<String> {
+        if self.lake.is_some() { Vec::new() } else { self.partition_columns.names.clone() }
     }
 
     /// The columns whose use [fails](Self::check_columns) whichever files are read. A struct fails with any of its fields.

@@ -69,6 +69,7 @@ fn plan_over(
         rows: None,
         char_columns: Vec::new(),
         refused_columns: Vec::new(),
+        guarding_columns: Vec::new(),
         spellings: Default::default(),
         name: name.clone(),
         schema: open(name).schema,

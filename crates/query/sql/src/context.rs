@@ -180,6 +180,7 @@ impl Context {
             rows: None,
             char_columns: Vec::new(),
             refused_columns: Vec::new(),
+            guarding_columns: Vec::new(),
             spellings: Default::default(),
         });
     }

@@ -88,7 +88,7 @@ impl Dialect for SqlDialect {
             _ => return None,
         };
         // Each arrow of a chain copies all that is before it.
-        if crate::parse::count_nodes(left).is_err() {
+        if crate::parse::check_depth(left).is_err() {
             return Some(Err(ParserError::RecursionLimitExceeded));
         }
         parser.advance_token();

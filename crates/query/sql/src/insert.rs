@@ -12,7 +12,8 @@ use tidewater_parquet::StoredAs;
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
 use crate::declared::DeclaredType;
-use crate::names::column;
+use crate::functions::reshape;
+use crate::names::{column, sql_type_name};
 use crate::rules::renamed_field;
 use crate::statement::TargetColumns;
 use crate::typed::TypedExpr;
@@ -170,6 +171,14 @@ pub fn column_of(target: &Field) -> Option<&str> {
     target.metadata().get(COLUMN_KEY).map(|name| &**name)
 }
 
+/// Pairs the fields of a value's structs with those of a [`cast_target`], so that a cast can take them by position.
+pub fn matched(value: TypedExpr, target: &Field) -> Result<TypedExpr> {
+    match target.metadata().contains_key(BY_NAME_KEY) {
+        true => reshape::in_order_of(value, target.data_type()),
+        false => Ok(value),
+    }
+}
+
 /// Lowers a cast to a column. `to` is the column's type, or a finer one that is then rounded.
 pub fn lower_cast(value: TypedExpr, target: &Field, to: &DataType) -> Result<TypedExpr> {
     assignment::checked(&value, converted(value.clone(), target, to)?, column_of(target).unwrap_or_default())
@@ -187,7 +196,15 @@ fn converted(mut value: TypedExpr, target: &Field, to: &DataType) -> Result<Type
     if target.metadata().contains_key(PARTITION_COLUMN_KEY) && to.is_string() {
         value = null_if_empty(value)?;
     }
-    if target.metadata().contains_key(BY_NAME_KEY)
+    if tidewater_nested::combine(&value.storage, to, &|_, to| Some(to.clone())).is_none() {
+        return plan_err!(
+            "{} cannot be cast to {}, which the column \"{}\" is. Build the value from its fields with named_struct, or state the \
+             type of a JSON column with PATH#types=COLUMN:TYPE",
+            sql_type_name(&value.storage),
+            sql_type_name(to),
+            column_of(target).unwrap_or_default()
+        );
+    } else if target.metadata().contains_key(BY_NAME_KEY)
         && let Some([found, wanted]) = renamed_field(&value.storage, to)
     {
         return plan_err!(

@@ -142,7 +142,9 @@ impl<'a> ExprLowerer<'a> {
             None => self.lower_node(operand)?,
         };
         let (note, operand) = match insert::column_of(to) {
-            Some(_) => (Note::Stored, self.file_texts.to_store(operand, to.data_type())),
+            Some(_) => {
+                (Note::Stored, self.file_texts.to_store(insert::matched(operand, to)?, to.data_type()))
+            }
             None => (Note::Cast, operand),
         };
         let result = insert::check_exact(&operand, cast(operand.clone(), to, on_failure)?, to)?;
@@ -359,11 +361,19 @@ pub fn to_supported_type(value: TypedExpr, name: &str) -> Result<TypedExpr> {
 
 fn count_nodes(count: &Cell<usize>, more: usize) -> Result<()> {
     count.set(count.get() + more);
-    if count.get() > MAX_NODES { plan_err!("the query's expressions are too large") } else { Ok(()) }
+    if count.get() > MAX_NODES {
+        plan_err!(
+            "the query's expressions are too large: one clause may have {MAX_NODES} operators, constants and column references"
+        )
+    } else {
+        Ok(())
+    }
 }
 
 pub fn within(name: &str, error: &datafusion_common::DataFusionError) -> datafusion_common::DataFusionError {
-    plan_datafusion_err!("in {name}: {}", root_cause(error))
+    const MAX_NAME_BYTES: usize = 1000;
+    let (shown, rest) = name.split_at(name.floor_char_boundary(MAX_NAME_BYTES));
+    plan_datafusion_err!("in {shown}{}: {}", if rest.is_empty() { "" } else { "…" }, root_cause(error))
 }
 
 /// In Spark, an integer is an INT if it fits one, then a BIGINT, and then a decimal.

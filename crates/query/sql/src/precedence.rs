@@ -5,9 +5,10 @@
 //! operators without any can be taken apart and grouped again.
 
 use std::iter::Peekable;
+use std::ops::ControlFlow;
 use std::vec::IntoIter;
 
-use datafusion_sql::sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator, Value};
+use datafusion_sql::sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator, Value, VisitorMut};
 
 /// A higher precedence binds more tightly. All of these operators are left-associative.
 fn precedence(operator: &BinaryOperator) -> Option<u8> {
@@ -99,6 +100,50 @@ pub fn attach_minus(expr: &mut Expr) {
         *operand = Expr::UnaryOp { op: UnaryOperator::Minus, expr: operand.clone().into() };
         *expr = std::mem::replace(&mut **casts, Expr::value(Value::Null));
     }
+}
+
+/// Makes a balanced tree of each long chain of AND or of OR. The parser gives each of its operands a level.
+pub struct Balancer;
+
+impl VisitorMut for Balancer {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        /// In a shorter chain, the first operands can be an expression of GROUP BY.
+        const MIN_OPERATORS: usize = 64;
+        let Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } = &*expr else {
+            return ControlFlow::Continue(());
+        };
+        let own = op.clone();
+        let chain = std::iter::successors(Some(&*expr), |it| match it {
+            Expr::BinaryOp { left, op, .. } if *op == own => Some(&**left),
+            _ => None,
+        });
+        if chain.count() > MIN_OPERATORS {
+            let mut operands = Vec::new();
+            let mut rest = std::mem::replace(expr, Expr::value(Value::Null));
+            loop {
+                match rest {
+                    Expr::BinaryOp { left, op, right } if op == own => {
+                        operands.push(*right);
+                        rest = *left;
+                    }
+                    first => break operands.push(first),
+                }
+            }
+            operands.reverse();
+            *expr = balanced(operands, &own);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn balanced(mut operands: Vec<Expr>, op: &BinaryOperator) -> Expr {
+    if operands.len() == 1 {
+        return operands.remove(0);
+    }
+    let right = balanced(operands.split_off(operands.len().div_ceil(2)), op);
+    Expr::BinaryOp { left: balanced(operands, op).into(), op: op.clone(), right: right.into() }
 }
 
 /// Gives a chain's first operand, and appends each operator with the operand that follows it.

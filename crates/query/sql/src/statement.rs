@@ -194,6 +194,8 @@ pub struct TableInfo {
     pub char_columns: Vec<CharColumn>,
     /// The columns that fail every statement which reads them, as when their types conflict between files.
     pub refused_columns: Vec<String>,
+    /// The partition columns of plain files. A filter on them keeps a scan from the files whose values may not fit their types.
+    pub guarding_columns: Vec<String>,
     /// The columns of a text file whose fields a function of text gets as they are written.
     pub spellings: std::collections::HashMap<String, tidewater_types::Spelling>,
 }

@@ -111,7 +111,9 @@ impl TypedExpr {
     pub fn apply(operation: Operation, operands: Vec<Self>) -> Result<Self> {
         let nodes = 1 + operands.iter().map(|operand| operand.nodes).sum::<usize>();
         if nodes > MAX_NODES {
-            return plan_err!("an expression is too large");
+            return plan_err!(
+                "an expression is too large: it may have {MAX_NODES} operators, constants and column references"
+            );
         }
         // Placeholder columns replace the computed operands, so that those are not compiled again at each
         // level.

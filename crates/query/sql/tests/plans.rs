@@ -20,6 +20,7 @@ fn inspect<T: Send>(sql: &str, read: impl FnOnce(StatementPlan) -> T + Send) -> 
         rows: Some(rows),
         char_columns: Vec::new(),
         refused_columns: Vec::new(),
+        guarding_columns: Vec::new(),
         spellings: Default::default(),
     };
     let tables = TABLES.into_iter().zip([10_000_000, 100_000, 1000]).map(table).collect();

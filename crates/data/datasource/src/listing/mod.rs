@@ -31,6 +31,7 @@ pub(crate) use self::names::WILDCARDS;
 pub use self::names::{SCHEMA_PART, STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
 pub use self::objects::table_format_above;
 pub use self::replacements::{INTENT_RECORD, RECEIPT_PREFIX, finish_replacements_with, recorded_paths};
+pub use self::spark::RULES_DIFFER;
 pub use self::table_format::{is_catalog_data_file, is_table_format_folder, table_format_at};
 use crate::AllowedPaths;
 use crate::partition_types::{FolderColumn, folder_columns, folder_columns_of_spark};
@@ -125,8 +126,11 @@ fn list_found(
     let mut disputed = Vec::new();
     let all = match rules {
         Some(spark::Rules::Spark) => spark::retain_read(&found, spec, root, declared)?,
-        Some(spark::Rules::Unknown) => {
+        Some(rules) => {
             disputed = spark::check_read_alike(&found, spec, root, declared)?;
+            if rules == spark::Rules::Both && !disputed.is_empty() {
+                return Err(spec.invalid(RULES_DIFFER));
+            }
             found
         }
         None => found,

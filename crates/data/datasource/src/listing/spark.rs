@@ -18,11 +18,15 @@ pub(super) enum Rules {
     Spark,
     /// The path is remembered in a form that either dialect may have written, so it is read only where they agree.
     Unknown,
+    /// This asks whether they agree on everything. If not, the error has [`RULES_DIFFER`].
+    Both,
 }
+
+pub const RULES_DIFFER: &str = "Spark and Tidewater read its subfolders differently";
 
 impl Rules {
     pub fn named(name: &str) -> Option<Self> {
-        [("spark", Self::Spark), ("unknown", Self::Unknown)]
+        [("spark", Self::Spark), ("unknown", Self::Unknown), ("both", Self::Both)]
             .into_iter()
             .find(|it| it.0 == name)
             .map(|it| it.1)
@@ -60,10 +64,10 @@ pub(super) fn check_read_alike(
         Ok(read) if read.len() == found.len() && names == names_in_spark => {
             Ok((0..names.len()).filter(|&at| own[at] != in_spark[at]).map(|at| names[at].clone()).collect())
         }
-        _ => Err(spec.invalid(
-            "Spark and Tidewater read its subfolders differently, and the table or the view that an earlier release made of it does not \
-             say whose rules it has. Drop that, and create it again in the dialect that you mean",
-        )),
+        _ => Err(spec.invalid(format!(
+            "{RULES_DIFFER}, and the table or the view that was made of it does not say whose rules it has. Drop that, and create it \
+             again in the dialect that you mean"
+        ))),
     }
 }
 

@@ -416,6 +416,7 @@ impl BoundTable {
             rows: estimates_rows.then(|| self.estimated_rows()).flatten(),
             char_columns: self.table.char_columns.clone(),
             refused_columns: self.table.refused_columns(),
+            guarding_columns: self.table.guarding_columns(),
             spellings: self.table.spellings(),
         }
     }

@@ -98,7 +98,12 @@ impl Trial {
         };
         let mut trial = try_now(inputs).or_else(|failure| {
             let has_changed = retype(inputs, named, None, DataType::Utf8, DataType::Null);
-            has_changed.then(|| try_now(inputs).ok()).flatten().ok_or(failure)
+            let trial = has_changed.then(|| try_now(inputs).ok()).flatten().or_else(|| {
+                let has_changed =
+                    inputs.iter_mut().fold(false, |any, it| any | it.table.untype_empty_parts());
+                has_changed.then(|| try_now(inputs).ok()).flatten()
+            });
+            trial.ok_or(failure)
         })?;
         while retype(inputs, &trial.uses, Some(ColumnUse::Converted), DataType::Utf8, DataType::Null) {
             trial = try_now(inputs)?;

@@ -108,7 +108,12 @@ impl CheckedQuery {
         match self.names.find(&name.joined())? {
             Some((_, CatalogEntry::Defined(Definition::Location(path)))) => {
                 self.environment.require(PathAccess::Remembered)?;
-                Ok(Some(tidewater_sql::with_rules_of(&self.sql, path)))
+                Ok(Some(
+                    match self.target_name().is_some_and(|it| is_same_name(&it.joined(), &name.joined())) {
+                        true => tidewater_sql::with_rules_of(&self.sql, path),
+                        false => tidewater_sql::read_with_rules_of(&self.sql, path),
+                    },
+                ))
             }
             _ => Ok(None),
         }
@@ -398,10 +403,27 @@ impl CheckedQuery {
             && let Some(listed) = self.with_columns_listed(&view, client).await?
         {
             *text = listed;
+        } else if let NameAction::Define { definition: Definition::Location(path), .. } = &mut change.action
+            && self.do_dialects_differ_on(path).await
+        {
+            // With any option, it is not taken for a path that the Spark dialect may have remembered.
+            *path += "#format=parquet";
         }
         names::apply(change, *is_optional, is_temporary, &self.names, &self.environment, client)
             .await
             .map(Some)
+    }
+
+    async fn do_dialects_differ_on(&self, path: &str) -> bool {
+        if path.contains('#') {
+            return false;
+        }
+        let described = self
+            .planner
+            .renewed()
+            .describe_path(&format!("{path}#rules=both"), &self.environment.allowed)
+            .await;
+        described.is_err_and(|it| it.to_string().contains(tidewater_datasource::RULES_DIFFER))
     }
 
     /// Returns `None` if two of the columns have one name, which Spark does not allow in a view.

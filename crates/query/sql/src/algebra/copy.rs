@@ -61,7 +61,7 @@ impl Renaming {
         }
     }
 
-    fn tree(&self, rel: &mut Rel) {
+    pub fn tree(&self, rel: &mut Rel) {
         self.operator(rel);
         rel.inputs_mut().into_iter().for_each(|input| self.tree(input));
     }
@@ -75,10 +75,26 @@ impl Plan {
         self.subplans.push(std::mem::replace(rel, reader));
     }
 
+    /// The part of a relation that several readers can share. Each computes the last columns that can fail by itself, and so only
+    /// for the rows whose values it needs.
+    pub fn shareable_part<'a>(&self, rel: &'a mut Rel) -> &'a mut Rel {
+        let is_step = |it: &&Rel| matches!(it, Rel::Map { .. } | Rel::Filter { .. });
+        let steps = Vec::from_iter(rel.operators().take_while(is_step));
+        let kept = steps.into_iter().rposition(|it| self.has_column_that_can_fail(it)).map_or(0, |at| at + 1);
+        (0..kept).fold(rel, |rel, _| rel.inputs_mut().remove(0))
+    }
+
+    pub fn has_column_that_can_fail(&self, operator: &Rel) -> bool {
+        matches!(operator, Rel::Map { definitions, .. } if definitions.iter().any(|it| self.can_fail(&it.scalar)))
+    }
+
     /// Returns a relation with exactly the rows of `rel`, and the ids that it has for the columns of `rel`.
     pub fn duplicate(&mut self, rel: &mut Rel) -> (Rel, Renaming) {
         if rel.is_worth_sharing() && rel.free_columns().is_empty() {
-            self.share(rel);
+            let part = self.shareable_part(rel);
+            if !matches!(part, Rel::Shared { .. } | Rel::Scan { .. }) {
+                self.share(part);
+            }
         }
         // The new ids have the order of the old ones, which is the order in which columns break ties.
         let defined = Columns::from_iter(rel.operators().flat_map(Rel::own_columns));

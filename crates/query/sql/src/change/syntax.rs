@@ -319,9 +319,7 @@ fn is(token: &Token, keyword: Keyword) -> bool {
 
 /// The parser takes an INSERT's list of columns only before its PARTITION clause, so this moves a later one there.
 fn move_columns_before_partition(tokens: &mut [TokenWithSpan]) -> Option<()> {
-    let words =
-        tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)));
-    let mut words = words.skip_while(|(_, it)| !is(it, Keyword::OVERWRITE));
+    let mut words = words_of_insert(tokens).into_iter().skip_while(|(_, it)| !is(it, Keyword::OVERWRITE));
     let (start, _) = words
         .by_ref()
         .take_while(|(_, it)| **it != Token::LParen)
@@ -346,13 +344,10 @@ fn move_columns_before_partition(tokens: &mut [TokenWithSpan]) -> Option<()> {
 
 /// The parser does not know BY NAME, so this makes it a list of one column that no user can write.
 fn list_by_name(tokens: &mut Vec<TokenWithSpan>) -> Option<()> {
-    let words =
-        tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)));
     let starts_query = |it: &Token| {
         [Keyword::SELECT, Keyword::VALUES, Keyword::WITH, Keyword::FROM].iter().any(|&word| is(it, word))
     };
-    let head = words.skip_while(|(_, it)| !is(it, Keyword::INSERT)).take_while(|(_, it)| !starts_query(it));
-    let head = Vec::from_iter(head);
+    let head = Vec::from_iter(words_of_insert(tokens).into_iter().take_while(|(_, it)| !starts_query(it)));
     let pair = head.windows(2).find(|pair| is(pair[0].1, Keyword::BY) && is(pair[1].1, Keyword::NAME))?;
     let (words, span) = (pair[0].0..=pair[1].0, tokens[pair[0].0].span);
     let list = [Token::LParen, Token::make_word("by name", Some(BY_NAME_QUOTE)), Token::RParen];
@@ -367,6 +362,22 @@ pub fn is_by_name(column: &ast::ObjectName) -> bool {
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) {
     list_by_name(tokens);
     move_columns_before_partition(tokens);
+}
+
+/// The tokens from the keyword INSERT on, with their positions. A column may have that name too.
+fn words_of_insert(tokens: &[TokenWithSpan]) -> Vec<(usize, &Token)> {
+    use Keyword::{ANALYZE, BY, EXPLAIN, INSERT, INTO, OVERWRITE};
+    let words =
+        tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)));
+    let mut words = Vec::from_iter(words);
+    let is_any = |at: usize, wanted: &[Keyword]| {
+        words.get(at).is_some_and(|(_, token)| wanted.iter().any(|&word| is(token, word)))
+    };
+    let first = (0..words.len()).find(|&at| !is_any(at, &[EXPLAIN, ANALYZE]));
+    let is_keyword =
+        |&at: &usize| is_any(at, &[INSERT]) && (Some(at) == first || is_any(at + 1, &[INTO, OVERWRITE, BY]));
+    let start = (0..words.len()).find(is_keyword).unwrap_or(words.len());
+    words.split_off(start)
 }
 
 pub fn partition_field(entry: &Expr) -> Result<PartitionField> {

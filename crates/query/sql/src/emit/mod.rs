@@ -22,13 +22,15 @@ use crate::optimize::Estimator;
 use crate::statement::TableInfo;
 use crate::translate::Output;
 
+/// A node and its columns.
+type Emitted = (NodeId, Vec<ColumnId>);
+
 struct Emitter<'a> {
     plan: &'a mut Plan,
     tables: &'a [TableInfo],
     estimator: &'a Estimator,
     emitted: RelationalPlan,
-    /// The node of each subplan that has been emitted, and its columns.
-    subplans: HashMap<SubplanId, (NodeId, Vec<ColumnId>)>,
+    subplans: HashMap<SubplanId, Emitted>,
 }
 
 pub fn emit(
@@ -71,7 +73,7 @@ impl Emitter<'_> {
     }
 
     /// Emits a node with those of the `needed` columns that `rel` has, and also returns them.
-    fn node_with(&mut self, rel: &Rel, needed: &Columns) -> Result<(NodeId, Vec<ColumnId>)> {
+    fn node_with(&mut self, rel: &Rel, needed: &Columns) -> Result<Emitted> {
         let columns = Vec::from_iter(&rel.columns() & needed);
         Ok((self.node(rel, &columns)?, columns))
     }
@@ -142,7 +144,7 @@ impl Emitter<'_> {
         columns.iter().map(|&column| self.plan.columns[column].clone()).collect()
     }
 
-    fn subplan(&mut self, subplan: SubplanId) -> Result<(NodeId, Vec<ColumnId>)> {
+    fn subplan(&mut self, subplan: SubplanId) -> Result<Emitted> {
         if !self.subplans.contains_key(&subplan) {
             let needed = self.plan.read_columns[&subplan].clone();
             let emitted = self.node_with(&self.plan.subplans[subplan].clone(), &needed)?;

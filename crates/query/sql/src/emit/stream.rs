@@ -5,10 +5,15 @@ use datafusion_common::{Result, ScalarValue, internal_datafusion_err};
 use tidewater_expr::relation::{JoinSpec, JoinType, NodeId, Relation};
 use tidewater_expr::{AggregateQuery, ColumnDef, NamedExpr, Operation, ScalarExpr, SerializedType, types};
 
-use super::Emitter;
+use super::{Emitted, Emitter};
 use crate::algebra::scalars::{self, Definitions};
 use crate::algebra::{ColumnId, Columns, Definition, Term};
 use crate::names::UniqueNames;
+
+/// Each join lists all the columns before it, so the plan of a chain grows with the square of its length. The values of more
+/// constant subqueries than this are first gathered into wider rows.
+const MAX_CHAINED_CONSTANTS: usize = 48;
+const GATHERED_CONSTANTS: usize = 24;
 
 pub struct Stream {
     pub node: NodeId,
@@ -120,14 +125,30 @@ impl Emitter<'_> {
             }
             stream.node = self.emitted.push(Relation::Aggregate { input: stream.node, query }, stream.rows);
         }
-        for constant in stream.constants(columns) {
-            let (right, value) = self.subplan(self.plan.constants[&constant])?;
-            let spec = JoinSpec { kind: JoinType::Single, keys: Vec::new(), condition: None };
-            let rows = self.emitted.nodes[stream.node].estimated_rows;
-            stream.node = self.emitted.push(Relation::Join { left: stream.node, right, spec }, rows);
-            stream.layout.extend(value);
+        let constants = stream.constants(columns).into_iter();
+        let mut values =
+            constants.map(|it| self.subplan(self.plan.constants[&it])).collect::<Result<Vec<_>>>()?;
+        while values.len() > MAX_CHAINED_CONSTANTS {
+            let gather = |group: &[_]| {
+                let row =
+                    self.emitted.push(Relation::Values { columns: Vec::new(), rows: vec![Vec::new()] }, 1);
+                self.with_values((row, Vec::new()), group)
+            };
+            values = values.chunks(GATHERED_CONSTANTS).map(gather).collect();
         }
+        (stream.node, stream.layout) = self.with_values((stream.node, stream.layout), &values);
         Ok(stream)
+    }
+
+    /// Adds to each row of a node the columns of others that have one row.
+    fn with_values(&mut self, (mut left, mut layout): Emitted, values: &[Emitted]) -> Emitted {
+        for (right, columns) in values {
+            let spec = JoinSpec { kind: JoinType::Single, keys: Vec::new(), condition: None };
+            let rows = self.emitted.nodes[left].estimated_rows;
+            left = self.emitted.push(Relation::Join { left, right: *right, spec }, rows);
+            layout.extend(columns);
+        }
+        (left, layout)
     }
 
     pub(super) fn outputs(&self, stream: &Stream, columns: &[ColumnId]) -> Result<Vec<NamedExpr>> {

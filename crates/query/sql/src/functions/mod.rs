@@ -18,6 +18,7 @@ pub mod maps;
 mod numbers;
 pub mod regex;
 pub mod registry;
+pub mod reshape;
 mod series;
 pub mod spark;
 mod strings;

@@ -20,7 +20,7 @@ pub fn struct_type(names: Vec<String>, types: Vec<DataType>) -> Result<DataType>
     }
 }
 
-fn of(names: Vec<String>, values: Vec<TypedExpr>) -> Result<TypedExpr> {
+pub(super) fn of(names: Vec<String>, values: Vec<TypedExpr>) -> Result<TypedExpr> {
     let values = values.into_iter().map(as_part).collect::<Result<Vec<_>>>()?;
     let data_type = struct_type(names, values.iter().map(|value| value.storage.clone()).collect())?;
     TypedExpr::call(STRUCT.name(), [vec![TypedExpr::null(&data_type)?], values].concat())

@@ -23,6 +23,7 @@ const OTHER_SHARE: f64 = 0.25;
 pub struct Estimator {
     table_rows: Vec<f64>,
     has_rows: Vec<bool>,
+    guarding_columns: Vec<Vec<String>>,
     subplans: RefCell<HashMap<SubplanId, Estimate>>,
 }
 
@@ -53,11 +54,22 @@ impl Estimator {
             table.rows.map_or_else(guess, |rows| rows as f64)
         };
         let has_rows = tables.iter().map(|table| table.rows.is_some_and(|rows| rows > 0)).collect();
-        Self { has_rows, table_rows: tables.iter().map(rows).collect(), subplans: RefCell::default() }
+        let guarding_columns = tables.iter().map(|table| table.guarding_columns.clone()).collect();
+        Self {
+            has_rows,
+            guarding_columns,
+            table_rows: tables.iter().map(rows).collect(),
+            subplans: RefCell::default(),
+        }
     }
 
     pub fn is_known_to_have_rows(&self, table: usize) -> bool {
         self.has_rows[table]
+    }
+
+    /// See [`TableInfo::guarding_columns`].
+    pub fn is_guarding(&self, table: usize, column: &str) -> bool {
+        self.guarding_columns[table].iter().any(|it| it == column)
     }
 
     pub fn of(&self, plan: &Plan, rel: &Rel) -> Estimate {

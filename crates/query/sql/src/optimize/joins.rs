@@ -124,7 +124,12 @@ pub fn drop_outer_side(join: &mut Join, terms: &[Term]) -> bool {
 /// larger than the join's result, or if it is likely to drop most of that input.
 pub fn sink(pushdown: &Pushdown, mut join: Join) -> Rel {
     const SELECTIVE_RATIO: f64 = 10.0;
-    if !matches!(join.kind, JoinType::Semi | JoinType::Anti) || join.terms.iter().any(|term| term.can_fail) {
+    /// Each step estimates all that is below it, so a chain of such joins would take the cube of its length.
+    const MAX_OPERATORS_BELOW: usize = 256;
+    if !matches!(join.kind, JoinType::Semi | JoinType::Anti)
+        || join.terms.iter().any(|term| term.can_fail)
+        || join.left.operators().nth(MAX_OPERATORS_BELOW).is_some()
+    {
         return join.into();
     }
     let rows_of = |rel: &Rel| pushdown.estimator.of(pushdown.plan, rel).rows;

@@ -1,4 +1,4 @@
-//! The optimizer. It makes five kinds of pass over a statement and its subplans:
+//! The optimizer. It makes six kinds of pass over a statement and its subplans:
 //!
 //! - `siblings` computes aggregations that differ only in their filters in one scan.
 //! - `prune` removes the columns that nothing reads, and the operators that only compute those. In its last pass, `ties` drops
@@ -9,6 +9,7 @@
 //!   `needed_groups` spares an aggregation the groups that a join drops, `needed_keys` does the like for an anti join, and
 //!   `windows` finds the windows of which only the first rows are needed.
 //! - `aggregates` computes once for each group what need not be computed for each row.
+//! - `long_chains` packs the columns that pass through very many joins.
 //!
 //! One rule keeps the answer and the failures right: an expression that can fail never moves ahead of its guards.
 
@@ -20,6 +21,7 @@ mod join_order;
 mod joins;
 mod keys;
 mod late_columns;
+mod long_chains;
 mod needed_groups;
 mod needed_keys;
 mod prune;
@@ -45,4 +47,5 @@ pub fn optimize(plan: &mut Plan, estimator: &Estimator, root: &mut Rel, needed: 
     filters::push_down(plan, estimator, root);
     aggregates::simplify(plan, root);
     prune::statement(plan, root, needed, Ties::Shorten);
+    long_chains::pack(plan, root, needed);
 }

@@ -1,7 +1,8 @@
 //! Computes several aggregations without keys in one pass, if they read the same tables and differ only in their filters.
 //!
 //! `(SELECT count(*) FROM t WHERE a), (SELECT sum(x) FROM t WHERE b)` becomes one subplan over the rows for which `a OR b` holds,
-//! whose calls have `a` and `b` as their FILTER. No part of such an aggregation may be able to fail.
+//! whose calls have `a` and `b` as their FILTER. No part of such an aggregation may be able to fail. A scan can fail too, so
+//! none may read a column from a partition in which no sibling needs it.
 
 use tidewater_aggregate::AggregateFunctionRef;
 use tidewater_expr::ScalarExpr;
@@ -10,7 +11,8 @@ use tidewater_expr::relation::JoinType;
 use super::conditions::normalized;
 use super::estimate::Estimator;
 use crate::algebra::{
-    Aggregate, Call, ColumnId, Definition, Function, Join, Plan, Rel, Renaming, SubplanId, Term, scalars,
+    Aggregate, Call, ColumnId, Columns, Definition, Function, Join, Plan, Rel, Renaming, SubplanId, Term,
+    scalars,
 };
 
 /// A smaller table is scanned again in less time than one more stage takes.
@@ -37,7 +39,11 @@ pub fn merge(plan: &mut Plan, estimator: &Estimator, root: &mut Rel) {
     let all = subplans.iter().map(|&it| &plan.subplans[it]).chain([&*root]).flat_map(Rel::operators);
     for sibling in all.filter_map(|rel| Sibling::of(plan, estimator, rel)) {
         let fitting = families.iter_mut().filter(|it| it.len() < MAX_SIBLINGS);
-        match fitting.into_iter().find_map(|family| Some((sibling.over(plan, &family[0])?, family))) {
+        let joining = |family: &[Sibling]| {
+            let renamed = sibling.over(plan, &family[0])?;
+            family.iter().all(|it| renamed.can_share_scans(plan, estimator, it)).then_some(renamed)
+        };
+        match fitting.into_iter().find_map(|family| Some((joining(family)?, family))) {
             Some((renamed, family)) => family.push(renamed),
             None => families.push(vec![sibling]),
         }
@@ -118,6 +124,27 @@ impl Sibling {
             .flat_map(|call| &mut call.arguments)
             .for_each(|it| it.scalar = renaming.scalar(&it.scalar));
         Some(Self { scans: other.scans.clone(), joins, filters: renamed(&self.filters), calls })
+    }
+
+    /// Whether both read the same files of each table, or the same columns. They must be [over](Self::over) the same scans.
+    fn can_share_scans(&self, plan: &Plan, estimator: &Estimator, other: &Self) -> bool {
+        self.scans.iter().all(|(table, columns)| {
+            let (guarding, stored): (Columns, Columns) =
+                columns.iter().partition(|&&it| estimator.is_guarding(*table, plan.name(it)));
+            let prunes_no_more = |one: &Self, other: &Self| {
+                one.filters
+                    .iter()
+                    .all(|term| term.reads().is_disjoint(&guarding) || has(&other.filters, term))
+            };
+            prunes_no_more(self, other) && prunes_no_more(other, self)
+                || &self.reads() & &stored == &other.reads() & &stored
+        })
+    }
+
+    fn reads(&self) -> Columns {
+        let terms = self.joins.iter().chain(&self.filters).map(|it| &it.scalar);
+        let arguments = self.calls.iter().flat_map(|call| &call.arguments).map(|it| &it.scalar);
+        terms.chain(arguments).flat_map(scalars::reads).collect()
     }
 }
 

@@ -140,7 +140,13 @@ pub fn with_rules_of(statement: &str, path: &str) -> String {
     }
 }
 
-/// The path by which a view of the Spark dialect reads one that may have stood for ``parquet.`path` ``.
+/// Like [`with_rules_of`], for a table that it only reads. Both dialects have remembered a folder by its bare path.
+pub fn read_with_rules_of(statement: &str, path: &str) -> String {
+    let path = with_rules_of(statement, path);
+    if Dialect::of_statement(statement).is_spark() { of_unknown_rules(&path) } else { path }
+}
+
+/// The path by which the Spark dialect reads one that may have stood for ``parquet.`path` ``.
 pub(super) fn of_unknown_rules(path: &str) -> String {
     if path.contains('#') { path.into() } else { format!("{path}#rules=unknown") }
 }

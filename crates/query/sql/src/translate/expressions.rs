@@ -13,9 +13,10 @@ use tidewater_expr::relation::SortColumn;
 
 use super::subqueries::{PendingJoins, contains_subquery};
 use super::{Scope, Translator, Value};
-use crate::algebra::{ColumnId, Rel, Term};
+use crate::algebra::{ColumnId, Rel, Term, scalars};
 use crate::bind::OUTER_AGGREGATE;
 use crate::coerce;
+use crate::functions::reshape::{has_untyped_part, untyped_like};
 use crate::lower::{ExprLowerer, to_supported_type, within};
 use crate::names::{display_name, with_id, without_id};
 use crate::operators::with_balanced_days;
@@ -113,7 +114,9 @@ impl Translator<'_> {
         }?;
         self.lowered_nodes += typed.nodes - 1;
         if self.lowered_nodes > MAX_NODES {
-            return plan_err!("the query's expressions are too large");
+            return plan_err!(
+                "the query's expressions are too large: one clause may have {MAX_NODES} operators, constants and column references"
+            );
         }
         Ok(Value { typed, name })
     }
@@ -149,6 +152,15 @@ impl Translator<'_> {
         let stored = storable(value)?;
         let column = self.define(rel, &stored);
         Ok((column, stored.read_from(column)?))
+    }
+
+    /// Like [`Self::store`], but a part without a type can still take any.
+    pub(super) fn passed_on(&mut self, rel: &mut Rel, value: &Value) -> Result<Value> {
+        let TypedExpr { scalar, storage, .. } = &value.typed;
+        if has_untyped_part(storage) && scalars::as_column(scalar).is_some_and(|it| rel.has_column(it)) {
+            return Ok(value.clone());
+        }
+        self.store(rel, value)?.1.map(|stored| untyped_like(stored, storage))
     }
 
     /// Returns a column of `rel` that holds a value, in the type that it has.

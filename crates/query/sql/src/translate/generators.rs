@@ -14,6 +14,7 @@ use super::{Rows, Scope, Translator, Value};
 use crate::ScalarFunction;
 use crate::algebra::{ColumnId, Join, Rel, Window};
 use crate::context::{GENERATED_ELEMENT, GENERATED_POSITION, GENERATOR};
+use crate::functions::reshape::untyped_like;
 use crate::parts::as_part_of;
 use crate::typed::TypedExpr;
 use crate::unnest;
@@ -97,6 +98,7 @@ impl Translator<'_> {
         let [source, is_outer] = arguments else { return internal_err!("a generator is not bound") };
         let Rows { mut rel, mut values, mut order, mut sequence } = input;
         let source = self.value(&mut rel, scope, source)?;
+        let original = GenerateSpec::element_type(&source.typed.storage);
         let (column, source) = self.store(&mut rel, &source)?;
         let Some(element) = GenerateSpec::element_type(&source.typed.storage) else {
             return not_impl_err!("generating rows from {}", source.name);
@@ -110,6 +112,10 @@ impl Translator<'_> {
             });
             column
         });
+        if let Some(original) = original {
+            let element = values.len() - 2;
+            values[element] = values[element].map(|typed| untyped_like(typed, &original))?;
+        }
         let spec = GenerateSpec { source: column, is_outer: *is_outer == lit(true) };
         if !order.is_empty() {
             order.push(ascending(columns[1]));

@@ -110,7 +110,7 @@ impl Translator<'_> {
             .iter_mut()
             .filter(|it| !crate::rules::is_unreadable(&it.typed.storage) && !it.typed.storage.is_null())
         {
-            *value = self.store(&mut rows.rel, &tagged(value)?)?.1;
+            *value = self.passed_on(&mut rows.rel, &tagged(value)?)?;
         }
         Ok(())
     }

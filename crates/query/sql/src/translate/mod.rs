@@ -298,8 +298,14 @@ impl<'a> Translator<'a> {
         if !rows.rel.free_columns().is_empty() || rows.values.iter().any(reads_outer) {
             return Ok(rows);
         }
-        if is_selective_join(&rows.rel) {
-            self.plan.share(&mut rows.rel);
+        // A shared relation has every column that any reader needs, for every row that any reader keeps.
+        let part = self.plan.shareable_part(&mut rows.rel);
+        let may_fail = |it: &Rel| match it {
+            Rel::Scan { table, .. } => !self.context.tables()[*table].guarding_columns.is_empty(),
+            _ => self.plan.has_column_that_can_fail(it),
+        };
+        if is_selective_join(part) && !part.operators().any(may_fail) {
+            self.plan.share(part);
         }
         let copy = self.duplicate(&mut rows);
         self.repeated.insert(id.into(), Some(rows));
@@ -339,7 +345,7 @@ impl<'a> Translator<'a> {
             || kind.is_some()
             || is_unreadable(storage)
             || matches!(storage, DataType::Interval(_) | DataType::Null);
-        Ok(if is_written_out { value } else { self.store(rel, &value)?.1 })
+        if is_written_out { Ok(value) } else { self.passed_on(rel, &value) }
     }
 
     fn sort(&mut self, sort: &Sort) -> Result<Rows> {

@@ -14,6 +14,7 @@ use super::{Rows, Translator, Value};
 use crate::algebra::{ColumnId, Definition};
 use crate::change::STORED_SOURCE;
 use crate::file_text::FileText;
+use crate::functions::reshape::untyped_like;
 use crate::typed::TypedExpr;
 
 pub(super) fn as_stored(value: &Value) -> Result<TypedExpr> {
@@ -56,11 +57,14 @@ impl Translator<'_> {
         if value.typed.value().is_some() && value.typed.kind.is_none() {
             return Ok(value.clone());
         }
+        let original = &value.typed.storage;
         let value = tagged(&storable(value)?)?;
         let stored = TypedExpr::column(column, self.plan.data_type(column));
-        value.read_as(match &value.typed.storage {
-            DataType::Interval(_) => stored.through(kernels::UNPACK_INTERVAL)?,
-            own => stored.cast(own)?,
-        })
+        value
+            .read_as(match &value.typed.storage {
+                DataType::Interval(_) => stored.through(kernels::UNPACK_INTERVAL)?,
+                own => stored.cast(own)?,
+            })?
+            .map(|typed| untyped_like(typed, original))
     }
 }

@@ -132,6 +132,7 @@ fn plan(expression: &str, zone: &str, table: &RecordBatch) -> Result<AggregateQu
         rows: None,
         char_columns: Vec::new(),
         refused_columns: Vec::new(),
+        guarding_columns: Vec::new(),
         spellings: Default::default(),
     };
     let catalog =

@@ -1,10 +1,12 @@
-"""Open bugs of plans that refuse valid queries."""
+"""Plans that must not fail a valid query."""
 
 
+import duckdb
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
-from harness import expect, local_cluster, main, ok, open_bug, tidewater
+from fixtures.services import fetch, gateway
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 
 def run(sql, *flags):
@@ -19,19 +21,11 @@ def message(done):
     return (done.stderr.strip().splitlines() or [""])[-1][:220]
 
 
-@open_bug
+@case
 def a_cte_that_is_used_twice_does_not_fail_for_rows_that_no_reader_casts(folder):
     """A CTE's cast must not fail for a row that is read only where the cast is not needed, however many filters the CTE has.
 
     Bug: 2291
-    Class: REFUSAL
-    Promise: 13.7, 13.8
-    Trigger: plain use. A CTE joins two tables, has three equalities as its filters and a cast or a division, and is used twice.
-    Symptom: one reader takes the numbers of the rows with kind = 'number', and the other only the ids of the rest. The job
-        fails with "Cannot cast string 'abc'". It succeeds with one filter, and in 0.3.1 with all three.
-    Cause: `is_selective_join` in crates/query/sql/src/optimize/estimate.rs accepts a projection that can fail. The CTE is
-        then shared, and computes every column that any reader needs for every row that any reader keeps.
-    Fix: share only the part of a CTE below its first expression that can fail.
     """
     pq.write_table(pa.table({"id": [1, 2], "kind": ["number", "text"], "text": ["5", "abc"], "a": [1, 1], "b": [1, 1], "c": [1, 1]}), folder / "events.parquet")
     pq.write_table(pa.table({"id": [1, 2]}), folder / "depots.parquet")
@@ -41,22 +35,18 @@ def a_cte_that_is_used_twice_does_not_fail_for_rows_that_no_reader_casts(folder)
     assert rows(sql.format("a = 1"), *flags) == ["2", "5"]
     done = run(sql.format("a = 1 AND b = 1 AND c = 1"), "--format", "csv", *flags)
     expect(sorted(done.stdout.split()[1:]) == ["2", "5"], f"with three filters it exited with {done.returncode}: {message(done)}")
+    for cte in ("SELECT * FROM (SELECT *, CAST(text AS INT) AS n FROM events) JOIN depots USING (id) WHERE a = 1 AND b = 1 AND c = 1",
+                "SELECT id, kind, CAST(max(text) AS INT) AS n FROM events GROUP BY id, kind",
+                "SELECT id, kind, CAST(text AS INT) AS n FROM events QUALIFY row_number() OVER (PARTITION BY id ORDER BY a) = 1"):
+        done = run(f"WITH chosen AS ({cte}) {sql[sql.index('SELECT n FROM'):]}", "--format", "csv", *flags)
+        expect(sorted(done.stdout.split()[1:]) == ["2", "5"], f"{cte}: {message(done)}")
 
 
-@open_bug
+@case
 def two_subqueries_read_no_column_of_a_partition_that_neither_needs(folder):
     """Two aggregations that each succeed must succeed together, although a column is malformed where neither reads it.
 
     Bug: 2292
-    Class: REFUSAL
-    Promise: B1
-    Trigger: two subqueries aggregate a CSV table of over a million rows. One day has a malformed value in a column that
-        only the subquery of another day reads.
-    Symptom: the count of day 1 and the sum of day 2 succeed alone, and together in 0.3.1. Together they now fail for a
-        value of day 1 in the summed column.
-    Cause: `Sibling::of` in crates/query/sql/src/optimize/siblings.rs checks that no expression can fail, but a scan can fail
-        too. The merged scan reads all the siblings' columns from all their files.
-    Fix: merge the scans of a table whose values can be refused only if the siblings read the same files or the same columns.
     """
     for day in 1, 2:
         (folder / f"t/day={day}").mkdir(parents=True)
@@ -67,6 +57,9 @@ def two_subqueries_read_no_column_of_a_partition_that_neither_needs(folder):
     assert [rows(part, *flags) for part in parts] == [["900000"], ["900000"]]
     done = run("SELECT ({}) AS a, ({}) AS b".format(*parts), "--format", "csv", *flags)
     expect(done.stdout.split()[1:] == ["900000,900000"], f"together they exited with {done.returncode}: {message(done)}")
+    cte = "WITH c AS (SELECT t.* FROM t JOIN t AS u USING (id, day) WHERE u.id = 1 AND u.id + 0 = 1 AND t.id = 1) "
+    done = run(cte + " UNION ALL ".join(parts).replace("FROM t", "FROM c"), "--format", "csv", *flags)
+    expect(done.stdout.split()[1:] == ["1", "1"], f"as readers of a CTE they exited with {done.returncode}: {message(done)}")
 
 
 @open_bug
@@ -96,23 +89,38 @@ def an_export_to_many_partitions_takes_a_long_row(folder):
     expect(many.returncode == 0 and ds.dataset(folder / "out300").count_rows() == count, f"it exited with {many.returncode}: {message(many)}")
 
 
-@open_bug
+@case
 def a_query_with_a_column_called_insert_can_be_grouped_by_name(folder):
     """`GROUP BY name` must not be taken for INSERT's BY NAME in a query that has a column called `insert`.
 
     Bug: 2298
-    Class: REFUSAL
-    Promise: B1
-    Trigger: rare names. The unquoted word `insert` comes before `BY name`, with no SELECT or FROM between them.
-    Symptom: `… WHERE c.insert > 0 GROUP BY name` is refused as a syntax error. It runs in 0.3.1, and with another name for
-        either column.
-    Cause: `list_by_name` in crates/query/sql/src/change/syntax.rs looks for the word INSERT anywhere in any statement.
-    Fix: respell only a statement that begins with INSERT, after any EXPLAIN.
     """
     sql = 'SELECT name, count(*) FROM (VALUES (\'a\', 1)) AS c(name, "{0}") WHERE c.{0} > 0 GROUP BY name'
     assert rows(sql.format("inserted")) == ["a,1"]
     done = run(sql.format("insert"), "--format", "csv")
     expect(done.stdout.split()[1:] == ["a,1"], f"it exited with {done.returncode}: {message(done)}")
+
+
+@case
+def the_gateway_plans_a_distinct_count_by_computed_strings_of_a_large_table(folder):
+    """The size of a table does not decide whether its rollup fits the gateway's planning memory.
+
+    Bug: 2006
+    """
+    def write(name, rows):
+        duckdb.sql(f"""COPY (
+            SELECT (hash(i // 4) >> 20)::BIGINT AS shipment, (hash(i + 3) % 1000)::INT AS grams,
+                   'Distribution centre ' || (hash(i + 1) % 30) || ', Unit 14, Riverside Industrial Estate, Northampton' AS depot,
+                   'Customer account ' || (hash(i + 2) % 90) || ' Holdings Limited' AS customer
+            FROM range({rows}) r(i)) TO '{folder / name}.parquet'""")
+        return f"--table={name}={folder / name}.parquet"
+
+    tables = write("small", 1_000_000), write("large", 16_000_000)
+    sql = "SELECT depot || ' / ' || customer AS account, upper(depot) AS place, sum(grams), count(DISTINCT shipment) FROM {} GROUP BY ALL"
+    with local_cluster(folder, workers=1, memory="1GiB") as cluster, gateway(folder, *cluster, *tables) as connection:
+        assert len(fetch(connection, sql.format("small"))) == 2700, "the control"
+        got = fetch(connection, sql.format("large"))
+    expect(isinstance(got, list) and len(got) == 2700, f"expected 2700 rows, and got: {str(got)[:300]}")
 
 
 if __name__ == "__main__":
