@@ -9,8 +9,10 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::{Compression, Encoding};
+use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::Result;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
+use parquet::file::statistics::{Statistics, ValueStatistics};
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::{ColumnPath, Type, TypePtr};
 use tidewater_nested::{depth, leaves};
@@ -50,12 +52,27 @@ impl ColumnEncoder {
 
     pub fn append_to(self, row_group: &mut SerializedRowGroupWriter<impl io::Write + Send>) -> Result<()> {
         match self {
-            Self::Library(writers) => writers
-                .into_iter()
-                .try_for_each(|(writer, pages)| pages.append_to(writer.close()?.close().clone(), row_group)),
+            Self::Library(writers) => writers.into_iter().try_for_each(|(writer, pages)| {
+                pages.append_to(without_bounds_beside_nan(writer.close()?.close().clone())?, row_group)
+            }),
             Self::WideDecimals(encoder) => encoder.append_to(row_group),
         }
     }
+}
+
+/// The bounds of floats leave NaN out. Spark does not heed the count of NaNs, and skips those rows if the bounds are equal.
+fn without_bounds_beside_nan(mut chunk: ColumnCloseResult) -> Result<ColumnCloseResult> {
+    fn counts<T>(all: &ValueStatistics<T>) -> ValueStatistics<T> {
+        ValueStatistics::new(None, None, None, all.null_count_opt(), false)
+            .with_nan_count(all.nan_count_opt())
+    }
+    let statistics = match chunk.metadata.statistics().filter(|it| it.nan_count_opt() != Some(0)) {
+        Some(Statistics::Float(all)) => Statistics::Float(counts(all)),
+        Some(Statistics::Double(all)) => Statistics::Double(counts(all)),
+        _ => return Ok(chunk),
+    };
+    chunk.metadata = chunk.metadata.into_builder().set_statistics(statistics).build()?;
+    Ok(chunk)
 }
 
 pub struct Encoders {
