@@ -6,10 +6,10 @@ Bug 2341, found by an independent model tester of limits.
 
 **Cause.** Each subquery is a join, and each join lists all the columns before it. A semi join also sank through all the earlier ones, and estimated everything below it at each step.
 
-**Fix.** Over 48 constant subqueries are first gathered into rows of 24 values. In a chain of over 64 joins, the columns that only pass through are packed into structs of 24 fields, and unpacked above it. A semi join stays where it is
+**Fix.** Over 48 constant subqueries are first gathered into rows of 24 values. In a chain of over 64 joins, the columns that only pass through are packed into arrays of 16 of one type, and unpacked above it. A semi join stays where it is
 if over 256 operators are below it. Only operators that 0.4.0 has are used.
 
-A join that names only the columns which it adds would be the plainer fix. It changes the physical plan's format, so no join could use it before `cluster finalize`.
+Structs were built first. They cut the memory for expressions, but their types list every field, so the plan of 550 correlated subqueries still had 6.6 MiB. A join that names only the columns which it adds would be the plainer fix. It changes the physical plan's format, so no join could use it before `cluster finalize`.
 
 **Test.** `five_hundred_scalar_subqueries_are_planned` and `hundreds_of_subqueries_have_their_own_values` in `tools/reproductions/long_sql.py`.
 

@@ -40,7 +40,7 @@ def a_flat_chain_of_five_hundred_conditions_runs(folder):
                 ("SELECT max(length(" + " || ".join(["k"] * 700) + ")) FROM t", "700"),
             ]:
                 done = run_file(folder, sql, "--dialect", dialect, *table, *cluster)
-                expect(done.stdout.split()[1:] == [wanted], f"{sql[:80]} in {dialect}: {said(done)}")
+                expect(done.stdout.splitlines()[1:] == [wanted], f"{sql[:80]} in {dialect}: {said(done)}")
 
 
 @case

@@ -478,5 +478,33 @@ def a_join_key_is_not_refused_for_another_columns_text(folder):
         expect(done.returncode == 0, done.stderr[-250:])
 
 
+@case
+def an_inner_sampled_table_does_not_hide_an_outer_ones_late_key(folder):
+    """A subquery's alias does not stand for a key that the outer table has after its sample, although both tables are sampled.
+
+    Bug: 3232
+    """
+    for name in "tu":
+        (folder / f"{name}.json").write_text("".join(json.dumps({"k": n} | ({"y": 100} if (name, n) == ("t", 5) else {})) + "\n" for n in range(6)))
+    sql = "SELECT k FROM t WHERE k + 1 IN (SELECT u.k + 1 AS y FROM u WHERE y > 3)"
+    done = tidewater("run", sql, "--format", "csv", "--workers", 1, *(f"--table={name}={folder}/{name}.json#sample_rows=2" for name in "tu"))
+    expect(done.stdout.split() == ["k", "5"] or done.returncode and '"y"' in done.stderr, f"it gave {done.stdout} {done.stderr[-200:]}")
+
+
+@case
+def a_chunk_with_nan_has_no_bounds(folder):
+    """Spark skips the NaNs of a row group whose bounds are equal, so none are written. Tidewater still finds those rows.
+
+    Bug: 3233
+    """
+    sql = "SELECT id, if(id = 7, CAST('NaN' AS DOUBLE), 1) AS x, array(CAST(x AS FLOAT)) AS xs, 1e0 AS plain FROM range(100) r(id)"
+    ok(tidewater("run", sql, "--output", folder / "out", "--workers", 1))
+    [path] = (folder / "out").glob("*.parquet")
+    group = pq.read_metadata(path).row_group(0)
+    expect((found := [group.column(at).statistics.has_min_max for at in (1, 2, 3)]) == [False, False, True], f"the columns have bounds: {found}")
+    done = ok(tidewater("run", f"SELECT id FROM '{folder}/out' WHERE x > 5", "--format", "csv", "--workers", 1))
+    expect(done.stdout.split() == ["id", "7"], done.stdout)
+
+
 if __name__ == "__main__":
     main()

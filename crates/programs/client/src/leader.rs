@@ -218,8 +218,9 @@ impl LeaderClient {
         if size > MAX_MESSAGE_BYTES {
             let size = ByteCount(size as u64);
             let max = ByteCount(MAX_MESSAGE_BYTES as u64);
-            let message =
-                format!("the list of files takes {size}, and {max} is the most: use fewer, larger files");
+            let message = format!(
+                "the plan and its list of files take {size}, and {max} is the most: use a smaller query, or fewer, larger files"
+            );
             return Err(Failure::new(FailureKind::Refused, message).into());
         }
         let mut rejection = self.rejection.subscribe();

@@ -1,17 +1,20 @@
-//! Packs the columns that only pass through a long chain of joins into structs.
+//! Packs the columns that only pass through a long chain of joins into arrays, one for each type.
 //!
 //! Each join lists every column that it passes on. A query with hundreds of correlated subqueries gains a column at each of
-//! them, so its plan, and the memory that it takes, would grow with the square of their number.
+//! them, so its plan, and the memory that it takes, would grow with the square of their number. Structs would not help,
+//! since their types list their fields.
 
 use arrow::datatypes::DataType;
-use tidewater_expr::{kernels, types};
+use datafusion_common::Result;
+use tidewater_expr::kernels::nested::ELEMENT_OR_NULL;
+use tidewater_expr::types;
 
 use crate::algebra::{ColumnId, Columns, Definition, Plan, Rel, Renaming};
-use crate::functions::structs;
+use crate::functions::arrays;
 use crate::typed::TypedExpr;
 
 const MAX_PLAIN_JOINS: usize = 64;
-const FIELDS_PER_STRUCT: usize = 24;
+const MIN_ELEMENTS: usize = 16;
 
 /// It must run after the last pruning.
 pub fn pack(plan: &mut Plan, root: &mut Rel, needed: &Columns) {
@@ -68,11 +71,14 @@ fn packed(plan: &mut Plan, mut rel: Rel, needed: &Columns) -> Rel {
         }
         *link.inputs_mut()[0] = rel;
         rel = link;
-        let fields = Vec::from_iter(&passing - &read_above);
-        if matches!(rel, Rel::Join(_)) && fields.len() >= FIELDS_PER_STRUCT {
-            passing = &passing & &read_above;
-            renaming.0.extend(fields.iter().map(|&it| (it, plan.add_column_like(it))));
-            let (whole, parts) = struct_of(plan, &fields).expect("a struct can have these types");
+        let mut idle =
+            Vec::from_iter((&passing - &read_above).into_iter().filter(|_| matches!(rel, Rel::Join(_))));
+        idle.sort_by_cached_key(|&it| plan.data_type(it).clone());
+        let of_one_type = Vec::from_iter(idle.chunk_by(|&a, &b| plan.data_type(a) == plan.data_type(b)));
+        for elements in of_one_type.into_iter().filter(|it| it.len() >= MIN_ELEMENTS) {
+            let Ok((whole, parts)) = array_of(plan, elements) else { continue };
+            passing.retain(|it| !elements.contains(it));
+            renaming.0.extend(elements.iter().map(|&it| (it, plan.add_column_like(it))));
             rel = rel.map(vec![whole]);
             unpacked.extend(parts);
         }
@@ -86,26 +92,15 @@ fn is_packable(data_type: &DataType) -> bool {
     !data_type.is_nested() && types::logical(data_type).as_ref() == Some(data_type)
 }
 
-/// Defines a struct of these columns, and each of them as its field.
-fn struct_of(
-    plan: &mut Plan,
-    fields: &[ColumnId],
-) -> datafusion_common::Result<(Definition, Vec<Definition>)> {
-    let values = Vec::from_iter(fields.iter().map(|&it| TypedExpr::column(it, plan.data_type(it))));
-    let data_type = tidewater_nested::struct_of(
-        values.iter().enumerate().map(|(at, it)| (at.to_string(), it.storage.clone())),
-    );
-    let scalar = TypedExpr::call(
-        kernels::nested::STRUCT.name(),
-        [vec![TypedExpr::null(&data_type)?], values].concat(),
-    )?
-    .scalar;
-    let whole = plan.add_column("passing columns", data_type.clone());
-    let part = |(at, &column): (usize, &ColumnId)| {
-        Ok(Definition { column, scalar: structs::field(TypedExpr::column(whole, &data_type), at)?.scalar })
+/// Defines an array of these columns, and each of them as its element.
+fn array_of(plan: &mut Plan, elements: &[ColumnId]) -> Result<(Definition, Vec<Definition>)> {
+    let values = elements.iter().map(|&it| TypedExpr::column(it, plan.data_type(it)));
+    let TypedExpr { scalar, storage, .. } = arrays::by_library("make_array", values.collect())?;
+    let whole = plan.add_column("packed", storage.clone());
+    let part = |(position, &column): (i64, &ColumnId)| {
+        let operands = vec![TypedExpr::column(whole, &storage), TypedExpr::constant(position)?];
+        let element = TypedExpr::call(ELEMENT_OR_NULL.name(), operands)?.cast(plan.data_type(column))?;
+        Ok(Definition { column, scalar: element.scalar })
     };
-    Ok((
-        Definition { column: whole, scalar },
-        fields.iter().enumerate().map(part).collect::<datafusion_common::Result<_>>()?,
-    ))
+    Ok((Definition { column: whole, scalar }, (1..).zip(elements).map(part).collect::<Result<_>>()?))
 }
