@@ -5,6 +5,7 @@ import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
@@ -499,9 +500,8 @@ def a_chunk_with_nan_has_no_bounds(folder):
     """
     sql = "SELECT id, if(id = 7, CAST('NaN' AS DOUBLE), 1) AS x, array(CAST(x AS FLOAT)) AS xs, 1e0 AS plain FROM range(100) r(id)"
     ok(tidewater("run", sql, "--output", folder / "out", "--workers", 1))
-    [path] = (folder / "out").glob("*.parquet")
-    group = pq.read_metadata(path).row_group(0)
-    expect((found := [group.column(at).statistics.has_min_max for at in (1, 2, 3)]) == [False, False, True], f"the columns have bounds: {found}")
+    found = duckdb.sql(f"SELECT stats_max_value FROM parquet_metadata('{folder}/out/*.parquet') ORDER BY column_id").fetchall()
+    expect(found == [("99",), (None,), (None,), ("1.0",)], f"the columns' upper bounds are {found}")
     done = ok(tidewater("run", f"SELECT id FROM '{folder}/out' WHERE x > 5", "--format", "csv", "--workers", 1))
     expect(done.stdout.split() == ["id", "7"], done.stdout)
 
