@@ -9,10 +9,15 @@ Examples:
 
 Exit codes:
   0  Succeeded
-  1  The job failed or was cancelled; nothing was published
-  2  Bad arguments or SQL; nothing ran
-  3  Refused, for lack of disk for example; nothing ran
-  4  The cluster did not answer, so the outcome is unknown";
+  1  Failed or cancelled. Nothing was published, unless the message says that
+     --save succeeded and only --output failed
+  2  Bad arguments or SQL, or a request id that is used up
+  3  Refused for lack of a resource, such as disk
+  4  The outcome is unknown, or the request id is still open. Repeat the
+     command with the same --request-id
+
+After 2 or 3 nothing was published either. In a script, the statements before
+the one that failed keep their effects. `recover` has codes of its own.";
 
 pub const DEMO: &str = "\
 Examples:
@@ -90,7 +95,13 @@ Examples:
   For folders on several machines, recover on each, copy the outputs into one,
   and finish there, with the time since which the cluster has saved nothing:
     tidewater recover --output rescued --not-rolled-back \\
-      --stopped-since 2027-01-09T06:00:00Z";
+      --stopped-since 2027-01-09T06:00:00Z
+
+Exit codes:
+  0  Every confirmed save is in OUT/tables
+  1  Files or later saves may be missing. See OUT/unconfirmed too
+  2  The folders are unreadable or of different clusters, or OUT has other files
+  4  The tables may be old, if a volume was rolled back";
 
 pub const TABLE: &str = "\
 Example:

@@ -28,7 +28,7 @@ const MAX_WORKERS: u32 = 4096;
 const LONG_VERSION: &str =
     concat!(env!("CARGO_PKG_VERSION"), " (sources ", env!("TIDEWATER_SOURCE_HASH"), ")");
 
-/// Exact GROUP BY over files and lake tables, on a cluster of machines that may fail
+/// Exact SQL over files and lake tables, on a cluster of machines that may fail
 #[derive(Debug, Parser)]
 #[command(name = "tidewater", version, long_version = LONG_VERSION, max_term_width = 110, after_help = examples::TIDEWATER)]
 #[command(arg = settings::flag())]
@@ -238,11 +238,12 @@ pub struct RunArgs {
     /// Write progress, messages and errors to standard error as lines of JSON, for a program to read
     #[arg(long)]
     pub events: bool,
-    /// Make retries idempotent: the same ID gives the same job. It is refused with other SQL, input or
-    /// options
+    /// Make retries idempotent: the same ID gives the same job. It is refused with other SQL, changed input or another
+    /// --save, but --output, --format, --report, --deadline and --detach may differ
     #[arg(long, value_name = "ID")]
     pub request_id: Option<String>,
-    /// The job's claim on a busy cluster: low, normal or high. Each gets eight times the share of the one before
+    /// The job's claim on a busy cluster: low, normal or high. Each gets eight times the share of the one before,
+    /// and at least 5%
     #[arg(long, value_name = "PRIORITY", env = "TIDEWATER_PRIORITY", default_value_t)]
     pub priority: tidewater_types::Priority,
 
@@ -279,8 +280,8 @@ pub struct RunArgs {
 /// The options for following a job and delivering its result.
 #[derive(Clone, Debug, Default, Args)]
 pub struct DeliveryArgs {
-    /// Write the result as Parquet to a new or empty folder, local or in s3://. It appears complete or not at
-    /// all
+    /// Write the result as Parquet to a new or empty folder, local or in s3://. A local one appears complete or not
+    /// at all. One in S3 is complete once it has _SUCCESS
     #[arg(long, value_name = "DIR")]
     pub output: Option<PathBuf>,
     /// What to create at DIR. If DIR is a Delta table already, the result is appended to it in one commit
@@ -289,8 +290,8 @@ pub struct DeliveryArgs {
     /// Put the output in Hive-style folders such as day=2027-01-01, by this column. May be repeated
     #[arg(long, value_name = "COLUMN", requires = "output")]
     pub partition_by: Vec<String>,
-    /// Allow DIR to exist, and atomically replace each partition that the result has rows for. A new DIR needs
-    /// --output-format
+    /// Allow DIR to exist, and replace each partition that the result has rows for. In a Delta table that is one commit.
+    /// In a plain folder, other programs that read meanwhile can miss a partition. A new DIR needs --output-format
     #[arg(long, requires = "output")]
     pub replace_partitions: bool,
     /// Add to a Delta table the columns that only the result has. They are NULL in its older rows
@@ -364,8 +365,8 @@ pub struct PlanOverrideArgs {
     #[arg(long, value_name = "SIZE")]
     pub split_size: Option<ByteCount>,
     /// Whether to compress shuffle data, which costs processor time and saves network and disk bandwidth. By default
-    /// rows are compressed, a large DISTINCT count is compact, and blocks are sorted if the network or the disk needs
-    /// it. `true` always does all three
+    /// rows are compressed, and the planner decides whether a large DISTINCT count is compact and whether blocks are
+    /// sorted. `true` does all three wherever the query allows it
     #[arg(long, value_name = "true|false")]
     pub compress: Option<bool>,
     /// Fail the job if it runs for longer than this under one leader, not counting its waits for other jobs. The default
@@ -534,7 +535,7 @@ pub struct ClusterIdArgs {
 
 #[derive(Clone, Copy, Debug, Args)]
 pub struct ReplicaArgs {
-    /// The number of machines that store each saved file
+    /// The number of failure domains that store each saved file, from 2 to 4
     #[arg(long, value_name = "N", env = "TIDEWATER_REPLICAS", default_value_t = 3)]
     #[arg(value_parser = value_parser!(u8).range(2..))]
     pub replicas: u8,
@@ -630,15 +631,15 @@ pub enum TableCommand {
         /// The table's name
         #[arg(value_parser = lasting_name)]
         name: String,
-        /// A file, a folder or a glob, local or in s3://
+        /// A file, a folder, a glob or a lake table, local or in s3://
         path: String,
         #[command(flatten)]
         replicas: ReplicaArgs,
         #[command(flatten)]
         target: ClusterArgs,
     },
-    /// Write a table as Parquet to a new or empty folder, local or in s3://. It appears complete or not at
-    /// all
+    /// Write a table as Parquet to a new or empty folder, local or in s3://. A local one appears complete or not
+    /// at all. One in S3 is complete once it has _SUCCESS
     #[command(after_help = examples::TABLE_GET)]
     Get {
         /// The table's name
@@ -699,7 +700,7 @@ pub enum JobCommand {
     /// It exits with 0 even if it came too late. `job wait` gives the job's exit code.
     #[command(after_help = examples::JOB_CANCEL)]
     Cancel(JobArgs),
-    /// End a job's alert, for a missed deadline or for a table or an output that it failed to write
+    /// End a job's alert, for a missed deadline or for a write that failed or was not confirmed
     #[command(after_help = examples::JOB_DISMISS)]
     Dismiss(JobArgs),
 }

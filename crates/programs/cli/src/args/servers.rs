@@ -11,7 +11,12 @@ use super::logging::LoggingArgs;
 use super::security::ListenerArgs;
 use super::{ClusterIdArgs, LeaderTimeout, PlanningArgs, memory_cap, named_path};
 
+/// The gateway shares this option with the workers, but has another default.
+const GATEWAY_PATHS_HELP: &str = "A folder or s3:// prefix under which remembered tables may lie. May be repeated \
+    [default: anywhere if --cluster is a local cluster's folder, and otherwise nowhere]";
+
 #[derive(Debug, Args)]
+#[command(mut_arg("allow_paths", |arg| arg.help(GATEWAY_PATHS_HELP)))]
 pub struct ServeArgs {
     /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
@@ -28,7 +33,8 @@ pub struct ServeArgs {
     /// credentials folder]
     #[arg(long, value_name = "FILE", env = "TIDEWATER_TOKEN_FILE")]
     pub token_file: Option<PathBuf>,
-    /// A TOML file with a table for each user, which has a `token`, and may have `may_write` and `max_priority`
+    /// A TOML file with a table for each user, which has a `token`, and may have `may_write`, `max_priority`, and the
+    /// schemas that it may `read` and `write`
     #[arg(long, value_name = "FILE", env = "TIDEWATER_USERS_FILE")]
     pub users_file: Option<PathBuf>,
     /// The priority of the statements that ask for none: low, normal or high
@@ -44,7 +50,7 @@ pub struct ServeArgs {
     /// tables are NAME.namespace.table
     #[arg(long = "catalog", value_name = "NAME=URL", env = "TIDEWATER_CATALOG", value_parser = named_path)]
     pub catalogs: Vec<(String, String)>,
-    /// The maximum number of concurrent Flight SQL queries. Others wait for their turn
+    /// The maximum number of concurrent Flight SQL queries. Others wait for their turn. See also --max-long-queries
     #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
     pub max_queries: u16,
@@ -60,7 +66,8 @@ pub struct ServeArgs {
     /// Let statements name any path under --allow-path, as in FROM 'file.parquet'
     #[arg(long, env = "TIDEWATER_PATHS_IN_SQL", requires_if("true", "allow_paths"))]
     pub paths_in_sql: bool,
-    /// An Iceberg REST catalog that may be called with the gateway's credentials, besides those of --table. May be repeated
+    /// An Iceberg REST catalog that may be called with the gateway's credentials, besides those of --table and --catalog.
+    /// May be repeated
     #[arg(long = "allow-catalog", value_name = "URL", env = "TIDEWATER_ALLOW_CATALOG")]
     #[arg(value_delimiter = ',', requires = "allow_paths")]
     pub allow_catalogs: Vec<String>,
@@ -124,11 +131,10 @@ pub struct NodeArgs {
     pub spill_store: Option<String>,
     // With this, even the first loss costs only the running tasks. It is off by default because it uploads the whole shuffle.
     // Turn it on if the whole fleet may vanish at once. See journal/spill-store.md.
-    /// Save every run in the --spill-store, without waiting for the job to lose workers
+    /// Save every run that is still needed in the --spill-store, without waiting for the job to lose workers
     #[arg(long, env = "TIDEWATER_WRITE_THROUGH", requires_if("true", "spill_store"))]
     pub write_through: bool,
-    /// How long to keep serving the jobs that need this worker after SIGTERM. Their work here is then
-    /// recomputed
+    /// How long to finish tasks and hand over shuffle data after SIGTERM. What is left then is recomputed
     #[arg(long, value_name = "TIME", env = "TIDEWATER_GRACE", default_value = "25s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub grace: Duration,
