@@ -57,6 +57,9 @@ def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], 
             has_request_id = any(argument.startswith("--request-id=") for argument in arguments)
             if isinstance(error, _errors.OutcomeUnknownError) or (events.has_saved and error.retryable):
                 error.retryable = has_request_id
+            elif has_request_id:
+                # A failure that leaves the id open has an unknown outcome. After any other, the id gives the same failure.
+                error.retryable = False
             raise _errors.after_change(error) if events.has_changed_a_table else error
         return read_result(stdout, json.load(report), events.plan, wants_rows)
 
