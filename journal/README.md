@@ -417,6 +417,7 @@ These supersede the earlier entries on late retries, outcomes, VACUUM and listin
 - [What the manual admits about lake tables](lake-limits.md)
 - [Late deliveries as a compare-and-swap](late-deliveries.md)
 - [Three losses and holes that no safe default removes](limits-of-the-design.md)
+- [The manual against the product](manual-against-the-product.md)
 - [One publisher for plain folders](one-publisher.md)
 - [One record for each request id](one-record.md)
 - [A name is resolved once](one-resolution.md)

@@ -4,7 +4,7 @@ import shutil
 
 from fixtures.changing import parquet, said
 from fixtures.retrying import PLAIN_BY_DAY, killed_at, rows, run
-from harness import expect, local_cluster, main, ok, open_bug, options, released
+from harness import expect, local_cluster, main, ok, open_bug, options, released, sh
 
 
 def days(value, *numbers):
@@ -46,6 +46,26 @@ def a_retry_does_not_refill_a_partition_that_another_program_added_and_deleted(f
         shutil.rmtree(out / "day=2")
         done = run(folder, *night)
         expect(rows(folder, f"SELECT day, v FROM '{out}'") == ["1,old"], said(done))
+
+
+@open_bug
+def a_retry_without_a_cluster_spares_a_correction_after_empty_folders_are_deleted(folder):
+    """Without a cluster only the receipts show that a request has published, and they are empty folders.
+
+    Bug: 3901
+    Cause: See journal/bugs/3901-a-clean-up-deletes-the-receipts.md.
+    """
+    def retried(out, cleans_up):
+        flags = "--output", out, *PLAIN_BY_DAY, "--workers", 1, "--request-id"
+        ok(run(folder, days("night", 1), *flags, "night"))
+        ok(run(folder, days("fix", 1), *flags, "fix"))
+        if cleans_up:
+            sh(f"find {out} -type d -empty -delete")
+        run(folder, days("night", 1), *flags, "night")
+        return rows(folder, f"SELECT day, v FROM '{out}'")
+
+    assert (found := retried(folder / "control", False)) == ["1,fix"], found
+    expect((found := retried(folder / "out", True)) == ["1,fix"], f"the retry left {found}")
 
 
 @open_bug
