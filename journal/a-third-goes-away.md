@@ -24,3 +24,23 @@ The prediction was too gloomy. These machines were quicker than those of the fir
 | The next night | **16.8** | 13.1 | 0 | Compact, with 204 |
 
 The table took between 2.6 and 4.8 GiB of a machine, where the mean was 3.9. Repair fetched 7,258 replicas for faults that lost none. The visit cost 40 core-hours.
+
+## With the ledger, and jobs that wait
+
+This was `73ec9d03`, on other machines, which were noisier: one was lost for some seconds during the load, and one in a clean night. Clean nights took 14.0, 15.2, 12.6 (compact) and 11.9 (merged), so the targets count 13.4 s. Every digest was exact, and no night ran in passes or excluded a worker for a full disk.
+
+| Night | Seconds | The target | Input read again | What else |
+|---|---|---|---|---|
+| A third cut off for 25 s; the next night | 40.8; 12.9 | 45.1; 16.1 | 3% | |
+| The same with a merge; the next night | 38.6; 10.0 | 42.9; 14.3 | 1% | The leader changed as the cut healed |
+| A third paused for 12 s; the next night | 29.1; 11.6 | 32.1; 16.1 | 9% | |
+| A third stopped with SIGTERM for 30 s; the next night | 38.9; 12.8 | 50.1; 16.1 | 24% | It ended only after they were back |
+| Disks two thirds full: clean | 12.9 | | 0 | |
+| A third cut off for 70 s; the next night | **92.0**; 13.5 | 89.4; 15.5 | 31% | The leader changed, and **an insert waited for 63 s** |
+| Three nights at once | 26.0, 27.4, 37.3 | | 1% | 264 attempts met a full disk |
+| A power cut of a machine every 2 s | 28.4, 23.2 | | 17%, 11% | 13 workers that had lost power twice or more were excluded, and 8 still were 3 minutes later |
+| Disks four fifths full: clean | 19.1 | | 0 | 276 attempts met a full disk |
+| A third cannot reach the leader's third for 25 s | **56.5** | 53.7 | 101% | Urgent copies filled the disks, 796 of them failed, and **an insert waited for 33 s** |
+
+No task ran out of memory, now that [spilled rows are counted in spans that fit](bugs/spilled-rows-taken-for-a-hot-value.md). The table still took between 2.8 and 4.6 GiB of a machine. Each fault made repair fetch 550 to 870 replicas, nearly all of them for files with one replica left.
+The visit cost 75 core-hours.
