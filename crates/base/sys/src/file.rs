@@ -37,7 +37,7 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
 
 /// Returns the size and the free space of the file system that contains `folder`.
 pub fn disk_space(folder: &Path) -> io::Result<DiskSpace> {
-    space_beside(&File::open(folder)?)
+    crate::disk_meter::while_busy(|| space_beside(&File::open(folder)?))
 }
 
 fn space_beside(file: &File) -> io::Result<DiskSpace> {
