@@ -1,8 +1,8 @@
 //! The cluster's members. They change only through the log, so every worker sees the same sequence of them.
 //!
-//! Nearly every change uses joint consensus (section 6 of the Raft paper). [`MembershipChange::EnterJoint`] makes
+//! Every change uses joint consensus (section 6 of the Raft paper). [`MembershipChange::EnterJoint`] makes
 //! any number of changes at once. Until [`MembershipChange::LeaveJoint`], a decision needs a majority of the
-//! old voters and a majority of the new ones. The exception is [`MembershipChange::AddVoter`].
+//! old voters and a majority of the new ones.
 //!
 //! The membership also holds each member's build, and the *cluster version*, which is the format version of the log.
 //! They change in the same entries, so the cluster version is always one that every listed build supports.
@@ -61,10 +61,6 @@ pub(crate) enum MembershipChange {
         cluster_version: FormatVersion,
     },
     LeaveJoint,
-    /// Admits one worker to an even number of voters, as a voter. A majority takes as many votes as before, so it cannot hold
-    /// the others up, and any two majorities from before and after meet (section 4.1 of Ongaro's dissertation).
-    #[serde(serialize_with = "Since::<15>::variant")]
-    AddVoter(MemberRecord),
 }
 
 impl Membership {
@@ -209,7 +205,6 @@ impl Membership {
                     && *cluster_version == self.cluster_version
             }
             MembershipChange::LeaveJoint => self.outgoing == self.voters && self.leaving.is_empty(),
-            MembershipChange::AddVoter(_) => false,
         }
     }
 
@@ -236,11 +231,6 @@ impl Membership {
                 self.outgoing.clear();
                 self.leaving.clear();
             }
-            MembershipChange::AddVoter(record) => {
-                self.last_id = record.member.id.0;
-                self.voters.insert(record.member.id);
-                self.records.insert(record.member.id, record.into());
-            }
         }
         conf_change
     }
@@ -263,16 +253,9 @@ impl MembershipChange {
     }
 
     pub fn to_raft(&self, membership: &Membership) -> ConfChangeV2 {
+        let Self::EnterJoint { records, promote, remove, .. } = self else { return ConfChangeV2::default() };
         let step =
             |change_type, id: WorkerId| ConfChangeSingle { change_type, node_id: id.0, ..Default::default() };
-        let (records, promote, remove) = match self {
-            Self::EnterJoint { records, promote, remove, .. } => (records, promote, remove),
-            Self::LeaveJoint => return ConfChangeV2::default(),
-            Self::AddVoter(record) => {
-                let changes = vec![step(ConfChangeType::AddNode, record.member.id)].into();
-                return ConfChangeV2 { changes, ..Default::default() };
-            }
-        };
         let admitted = records.iter().map(|record| record.member.id).filter(|id| *id > membership.last_id());
         // `raft-rs` treats a change with no steps as the end of joint consensus. So a change that only
         // updates details needs a step that does nothing, and `raft-rs` skips steps for id 0.

@@ -535,7 +535,6 @@ impl RaftNode {
         self.cx.applied = entry.at;
         self.applied_bytes_since_snapshot += log::memory_size(&entry);
         if let Some(change) = change {
-            let adds_voter = matches!(change, MembershipChange::AddVoter(_));
             let change = Arc::make_mut(&mut self.cx.membership).apply(entry.at.index, change);
             self.cx
                 .raw_node
@@ -545,10 +544,6 @@ impl RaftNode {
             // leader.
             if self.cx.membership.has_removed(self.cx.id()) && self.cx.role() != StateRole::Follower {
                 self.step_down();
-            }
-            if adds_voter && self.cx.role() == StateRole::Leader {
-                let id = self.cx.membership.last_id();
-                reconfiguration::accept_join(&mut self.cx, id);
             }
             // Persist the commit index, so that after a restart this worker does not wait for removed voters.
             self.cx.write_queue.record_commit(self.cx.now, entry.at.index);

@@ -2,7 +2,7 @@
 //!
 //! The leader collects pending changes and makes as many as it can in one joint consensus, so a thousand
 //! joins cost only a few entries. A new worker gets a new id as a learner, and is promoted to a voter once it
-//! holds the log. Only a single worker that joins an even number of voters votes at once. A worker with an empty disk at a member's address is that member after losing its disk, so
+//! holds the log. A worker with an empty disk at a member's address is that member after losing its disk, so
 //! the old id is removed. No other change takes a cluster from or to fewer than [`MIN_MEMBERS_TO_RESIZE`] members.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,12 +78,6 @@ pub(super) fn handle_join_request(
         cx.send_to(request.member.address, redirect);
     } else if let Some(identity) = request.identity.filter(|it| it.id != cx.id()) {
         learn_address(cx, identity.id, sender, request);
-    } else if let Some(id) = cx.membership.admitted_as(request.incarnation)
-        && request.identity.is_none()
-        && cx.membership.is_voter(id)
-    {
-        // The leader was lost before it told this worker its id, and the election may need its vote.
-        accept_join(cx, id);
     }
 }
 
@@ -170,11 +164,7 @@ impl PendingChanges {
             .filter(is_supported_by_all)
             // Members that are down may still be listed with an older release. They cannot return with it.
             .or(cx.awaits_migration().then(|| cx.cluster_version()));
-        if let ([record], true) = (&records[..], remove.is_empty() && raised.is_none())
-            && may_vote_at_once(cx, record)
-        {
-            propose_change(cx, &MembershipChange::AddVoter(record.clone()));
-        } else if !(records.is_empty() && promote.is_empty() && remove.is_empty() && raised.is_none()) {
+        if !(records.is_empty() && promote.is_empty() && remove.is_empty() && raised.is_none()) {
             let remove = remove.into_iter().collect();
             let cluster_version = raised.unwrap_or(cx.cluster_version());
             propose_change(cx, &MembershipChange::EnterJoint { records, promote, remove, cluster_version });
@@ -268,7 +258,7 @@ pub(super) fn notify_learners(cx: &mut RaftContext) {
     }
 }
 
-pub(super) fn accept_join(cx: &mut RaftContext, id: WorkerId) {
+fn accept_join(cx: &mut RaftContext, id: WorkerId) {
     if let Some(MemberRecord { member, incarnation, .. }) = cx.membership.record(id) {
         let identity = NodeIdentity { id, ..cx.identity };
         cx.send_to(member.address.clone(), MessageBody::JoinAccepted { incarnation: *incarnation, identity });
@@ -357,16 +347,6 @@ fn lack_of_memory(cx: &RaftContext, request: &JoinRequest) -> Option<String> {
 fn displaces(cx: &RaftContext, record: &MemberRecord, id: WorkerId) -> bool {
     record.member.id > cx.membership.last_id()
         && cx.membership.member(id).is_some_and(|member| member.address == record.member.address)
-}
-
-/// Half of an even number of voters are a minority once this worker is listed, so it must count from then on.
-fn may_vote_at_once(cx: &RaftContext, record: &MemberRecord) -> bool {
-    let members = cx.membership.len();
-    cx.stored_version() >= FormatVersion::V15
-        && record.member.id > cx.membership.last_id()
-        && members > MIN_MEMBERS_TO_RESIZE
-        && members.is_multiple_of(2)
-        && cx.membership.members().all(|member| cx.membership.is_voter(member.id))
 }
 
 fn promotable_learners(cx: &RaftContext, remove: &BTreeSet<WorkerId>) -> Vec<WorkerId> {
