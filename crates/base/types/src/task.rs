@@ -145,13 +145,16 @@ pub struct OngoingAttempt {
     pub ranges: HashRanges,
     pub coverage: Coverage,
     pub replica_targets: Vec<WorkerId>,
+    /// The passes that it reads and writes. Only a leader of the worker's own build continues an attempt, so none lacks them.
+    #[serde(with = "crate::format::OptionalSince::<15>")]
+    pub passes: [Option<PassId>; 2],
 }
 
 impl OngoingAttempt {
-    /// Fragments and passes are one leader's choices, so no other leader can continue their attempts.
+    /// Fragments are one leader's choice, so no other leader can continue their attempts.
     pub fn of(task: &TaskDescription) -> Option<Self> {
-        let is_in_pass = task.input_pass.is_some() || task.output_pass.is_some();
-        (task.fragment.is_none() && !is_in_pass).then(|| Self {
+        task.fragment.is_none().then(|| Self {
+            passes: [task.input_pass, task.output_pass_id()],
             attempt: task.attempt,
             stage: task.stage,
             ranges: task.ranges,

@@ -460,6 +460,11 @@ impl Workers {
         self.is_disrupted = true;
     }
 
+    pub fn forget_disruption(&mut self) {
+        let is_any_dead = self.members().any(|it| it.state == WorkerState::Dead);
+        self.is_disrupted = is_any_dead;
+    }
+
     /// Returns whether the workers that satisfy `counts` are in more than one failure domain.
     pub fn span_failure_domains(&self, counts: impl Fn(&WorkerInfo) -> bool) -> bool {
         let mut domain_names =

@@ -121,7 +121,12 @@ impl LocalAttempts {
         self.resume_found_jobs(cx);
         for (&job, LocalJob { accepted, outputs, passes, counts, stage_counts, timeline, .. }) in &self.jobs {
             for (&stage, pass) in passes {
-                if outputs.values().any(|it| it.pass == Some(pass.id)) {
+                let running = self
+                    .running
+                    .iter()
+                    .filter(|(key, it)| key.0 == job && it.status == AttemptStatus::Active);
+                let mut written = running.filter_map(|(_, it)| it.ongoing.as_ref()?.passes[1]);
+                if outputs.values().any(|it| it.pass == Some(pass.id)) || written.any(|id| id == pass.id) {
                     events.push(WorkerEvent::ExistingPass(Box::new((
                         job,
                         *accepted,

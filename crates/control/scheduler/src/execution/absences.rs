@@ -30,6 +30,11 @@ impl Execution {
         }
         if wait.is_none() {
             self.return_merges_to_owners();
+            // If all have returned with their runs, the parts are as even as they were, and splitting them would only cost.
+            let mut batches = self.graph.stages().iter().flat_map(|stage| stage.batches());
+            if self.awaited.is_empty() && batches.all(|batch| batch.missing == 0) {
+                self.state.workers.forget_disruption();
+            }
         }
         self.wake_idle(usize::MAX, now);
     }

@@ -149,7 +149,10 @@ impl Adoption {
                     && !is_stuck(task)
                     && workers[worker].is_usable()
                     && !attempts.is_running_on(task, worker)
-                    && graph.input_pass(task.stage).or(graph.output_pass(task.stage, &None)).is_none()
+                    && [graph.input_pass(task.stage), graph.output_pass(task.stage, &None)]
+                        .map(|it| Some(it?.id))
+                        == ongoing.passes
+                    && !graph[task.stage].is_deferred(task.index)
             };
             let task = identify(graph, ongoing.stage, ongoing.ranges, &ongoing.coverage).filter(may_run);
             let lacks_input = task.is_some_and(lacks_input);

@@ -102,6 +102,10 @@ impl Execution {
         self.state.workers[worker].mark_lost_repeatedly();
     }
 
+    pub fn inherit_losses(&mut self, ages: Vec<Duration>, now: Duration) {
+        self.state.losses.inherit(ages, now);
+    }
+
     pub fn record_disruption(&mut self) {
         self.state.workers.record_disruption();
     }

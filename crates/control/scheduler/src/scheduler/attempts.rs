@@ -283,7 +283,8 @@ impl JobScheduler {
         let ranges = execution.graph[task.stage].ranges_of(task.index);
         let coverage = execution.runs().coverage(&execution.graph, task);
         let is_same_task = usize::from(output.stage.0) == task.stage
-            && output.fragment == execution.graph.fragments().describe(task);
+            && output.fragment == execution.graph.fragments().describe(task)
+            && output.pass == execution.graph.output_pass(task.stage, &output.fragment).map(|pass| pass.id);
         let is_partial = output.coverage != coverage;
         if !is_same_task || output.ranges != ranges || (is_partial && !attempt.may_skip) {
             let message = format!(

@@ -67,6 +67,11 @@ impl JobScheduler {
         self.faults.exclusions.exclude_for_restarts(&mut self.execution, worker, until, now);
     }
 
+    /// Says how long ago the job lost workers under earlier leaders. Call it before the scheduler starts.
+    pub fn inherit_losses(&mut self, ages: Vec<Duration>, now: Duration) {
+        self.execution.inherit_losses(ages, now);
+    }
+
     /// Records that a worker is draining. It gets no new tasks or replicas, but still serves its runs.
     pub fn worker_draining(&mut self, worker: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };

@@ -128,6 +128,8 @@ pub struct SimCluster {
     awaited: BTreeSet<usize>,
     /// Whether workers offer their running attempts to a new leader.
     pub offers_attempts: bool,
+    /// Whether they then drop their queued attempts, as real workers do. Otherwise those run unknown to it.
+    pub drops_queued_attempts: bool,
     pub has_late_reports: bool,
     /// The merges that were told to end without some sources. No worker offers those.
     skipping: BTreeSet<AttemptId>,
@@ -196,6 +198,7 @@ impl SimCluster {
             repairs: true,
             awaited: BTreeSet::new(),
             offers_attempts: false,
+            drops_queued_attempts: false,
             has_late_reports: true,
             skipping: BTreeSet::new(),
             stages: StageNode::all(&plan, &JobSplits::new(&plan.inputs)).unwrap_or_default(),
@@ -450,6 +453,9 @@ impl SimCluster {
         self.progress = 0.0;
         let members = self.machines.iter().map(|machine| &machine.member);
         self.scheduler = JobScheduler::new(JobId(0), self.term, self.plan.clone(), members, now);
+        for machine in self.machines.iter_mut().filter(|_| self.drops_queued_attempts) {
+            machine.tasks.truncate(machine.member.cores as usize);
+        }
         let mut work = Vec::new();
         for (worker, machine) in self.machines.iter().enumerate() {
             match machine {
@@ -462,9 +468,10 @@ impl SimCluster {
                 .iter()
                 .take(machine.member.cores as usize)
                 .filter(|it| self.offers_attempts && !self.skipping.contains(&it.attempt));
-            running
-                .filter_map(OngoingAttempt::of)
-                .for_each(|it| self.scheduler.resume(machine.member.id, it, now));
+            for (task, ongoing) in running.filter_map(|task| Some((task, OngoingAttempt::of(task)?))) {
+                task.output_pass.iter().for_each(|pass| self.scheduler.adopt_pass(task.stage, pass));
+                self.scheduler.resume(machine.member.id, ongoing, now);
+            }
             let is_late = self.has_late_reports && self.term > 2 && self.random.random_bool(0.2);
             work.extend(machine.runs.values().map(|(output, _)| (worker, is_late, output.clone())));
         }

@@ -170,3 +170,31 @@ fn a_pass_that_outlasts_each_leader_ends() {
     cluster.run().unwrap();
     assert!(cluster.now_ms < 790_000, "it ended only when the leaders stopped changing");
 }
+
+/// Bug 833: the attempts of a pass started again under each leader.
+#[test]
+fn tasks_of_a_pass_that_outlast_each_leader_end() {
+    let members = Vec::from_iter((0..8).map(|id| member(id, id, 1)));
+    let mut cluster =
+        SimCluster::new(1, &members, plan(external_table(&members, 40), vec![exchange(16, &[])]));
+    (cluster.offers_attempts, cluster.has_late_reports, cluster.task_length) = (true, false, 20);
+    (cluster.offered_space, cluster.offers_only_free_space) = (Some(ByteCount::mib(20)), true);
+    (cluster.disk_size, cluster.drops_queued_attempts) = (cluster.offered_space, true);
+    (1..200).for_each(|turn| cluster.plan_fault(3_000 * turn, Fault::NewLeader));
+    cluster.run().unwrap();
+    assert!(cluster.now_ms < 590_000, "it ended only when the leaders stopped changing");
+}
+
+#[test]
+fn resumed_attempts_of_passes_never_change_the_answer_of_a_graph() {
+    for seed in seeds(if cfg!(feature = "slow-tests") { 300 } else { 50 }) {
+        println!("seed {seed}");
+        let mut clean = crate::graphs::simulation(seed, false);
+        clean.run().unwrap();
+        let bytes: ByteCount = clean.scheduler.report().stages.iter().map(|stage| stage.run_bytes).sum();
+        let mut cluster = crate::graphs::simulation(seed, false);
+        (cluster.offers_attempts, cluster.offered_space) = (true, Some(ByteCount(bytes.0 / 2)));
+        (1..30).for_each(|turn| cluster.plan_fault(turn * (450 + seed % 900), Fault::NewLeader));
+        cluster.run().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}

@@ -496,6 +496,8 @@ impl JobManager {
                     self.offers.insert(worker);
                 }
             }
+            let lost_at = open.redone.lost_at_s.values().filter_map(|&at_s| Duration::try_from_secs_f64(at_s).ok());
+            schedule.inherit_losses(lost_at.map(|at| cx.age(id).saturating_sub(at)).collect(), cx.uptime);
             self.losses.apply(&mut schedule, cx.worker_count(), cx.uptime);
             schedule.set_weak_workers(self.weak_workers.find(cx, sessions));
             set_store_uses(cx, sessions, &mut schedule);
