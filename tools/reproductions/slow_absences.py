@@ -1,11 +1,12 @@
-"""Open bugs of what a report says about a pause."""
+"""What a pause of some workers costs a job, and what its report says of that."""
 
 import json
 import signal
 import time
 
-from harness import expect, main, ok, racy_bug
-from steps import machines, show, submit
+from harness import case, expect, main, ok, wait
+from pauses import WORKERS, half_full
+from steps import holders, machines, rollup, show, submit
 
 
 def work_redone_after_pauses(folder):
@@ -28,15 +29,11 @@ def work_redone_after_pauses(folder):
                 yield report
 
 
-@racy_bug
+@case
 def a_report_names_the_worker_whose_pause_cost_work(folder):
     """A job that has redone tasks says because of which worker.
 
     Bug: 1920, 3067
-    Class: MISREPORT
-    Trigger: a worker is paused for long enough to be suspected, and not to be declared dead.
-    Symptom: the report has redone tasks, and no lost, slow or excluded worker.
-    Cause: `JobReport` has no field for a suspected worker.
     """
     for report in work_redone_after_pauses(folder):
         redone = report["redone"]
@@ -44,19 +41,38 @@ def a_report_names_the_worker_whose_pause_cost_work(folder):
         expect(any(reasons), f"the report explains nothing of {json.dumps(redone)}")
 
 
-@racy_bug
+@case
 def the_stages_of_a_report_add_up_to_its_redone_tasks(folder):
     """Without a change of leader, each redone task is in some stage.
 
     Bug: 2523, 3067
-    Class: MISREPORT
-    Trigger: a worker is paused for 2 s.
-    Symptom: `redone.tasks` exceeds the stages' sum by one or two.
-    Cause: not traced. The merge stage had split tasks, so fragments may count only in the total.
     """
     for report in work_redone_after_pauses(folder):
         total, of_stages = report["redone"]["tasks"], sum(stage["redone"] for stage in report["stages"])
         expect(total == of_stages, f"it has redone {total} tasks, and its stages {of_stages}")
+
+
+@case
+def a_job_that_must_wait_for_a_third_of_the_machines_does_not_redo_their_work(folder):
+    """A third of the machines, with all the replicas of some input, are paused for 25 s. The job keeps its runs, and blames nobody.
+
+    Bug: 2400
+    """
+    with half_full(folder / "cluster") as cluster:
+        leader = cluster.leader()
+        of_one_file = next(it for it in holders(cluster, range(WORKERS)).values() if leader not in it)
+        victims = list(dict.fromkeys([*of_one_file, *(n for n in range(WORKERS) if n != leader)]))[: WORKERS // 3]
+        job = submit(cluster, rollup(), "--save", "totals", "--merge-on-reducers", "true")
+        wait(lambda: show(cluster, job)["progress"] > 0.2, "some progress")
+        cluster.signal(signal.SIGSTOP, *victims)
+        time.sleep(25)
+        cluster.signal(signal.SIGCONT, *victims)
+        ok(cluster.call("job", "wait", job, timeout=300))
+        report = show(cluster, job)
+        again = report["redone"]["input_bytes"] / report["input"]["bytes"]
+        passes = max(stage["passes"] for stage in report["stages"])
+        expect(again < 0.33 and not passes and not report["excluded_workers"],
+               f"it read {again:.0%} of its input again, made {passes} passes, and excluded {report['excluded_workers']}")
 
 
 if __name__ == "__main__":

@@ -1,10 +1,15 @@
-"""Open bugs of the settings of a spill store."""
+"""Jobs whose shuffles are far larger than the disks, beside a healthy spill store."""
 
+import contextlib
+import json
 import os
 import subprocess
 
-from harness import expect, main, ok, open_bug, options, tidewater
+import duckdb
+from fixtures.services import tmpfs
+from harness import case, expect, main, ok, options, tidewater
 from loopback import Fleet
+from steps import machines, start
 
 
 def message(done):
@@ -16,20 +21,11 @@ def subfolder(folder, name):
     return folder / name
 
 
-@open_bug
+@case
 def a_job_for_the_spill_store_is_not_refused_for_lack_of_disk(folder):
     """A job whose shuffle can go to the spill store is accepted, however small the disks are beside it.
 
     Bug: 2210
-    Class: REFUSAL
-    Promise: 32.1, 32.3
-    Trigger: the workers have a spill store, and the shuffle is over 64 times their free disk and memory together. That takes workers
-        with next to no disk, which the store is meant for.
-    Symptom: the job is refused with exit code 3, "this needs about … of disk", although it needs no passes and no disk for its runs.
-        A job of a tenth of the size, which is also many times the disks, is accepted. Neither job is run to its end here.
-    Cause: `min_disk` in crates/query/planner/src/lib.rs demands the disk for one of 32 passes, and does not look at
-        `ClusterModel::spill_store`.
-    Fix: ask for no disk for the runs when most workers have a usable store.
     """
     ok(tidewater("scans", "write", folder / "one", "--rows", 1_000_000, "--rows-per-file", 1_000_000))
     (source,) = (folder / "one").glob("*.parquet")
@@ -50,6 +46,30 @@ def a_job_for_the_spill_store_is_not_refused_for_lack_of_disk(folder):
         ok(submit(300))
         done = submit(3000)
         expect(done.returncode == 0, f"exit code {done.returncode}: {message(done)}")
+
+
+@case
+def a_printed_query_needs_no_passes_beside_a_spill_store(folder):
+    """With a healthy spill store, a query whose shuffle exceeds the disks runs without passes, whether it is saved or printed.
+
+    Bug: 2345
+    """
+    duckdb.sql(f"COPY (SELECT hash(i) AS k, hash(i, 1) % 1000 AS v FROM range(24000000) t(i)) TO '{folder}/t.parquet'")
+    sql = "SELECT count(*) AS n, max(w) AS w FROM (SELECT k, sum(v) AS w FROM t GROUP BY k)"
+    with contextlib.ExitStack() as stack:
+        store = stack.enter_context(tmpfs(folder / "store", "1g"))
+        for n in range(3):
+            stack.enter_context(tmpfs(folder / f"n{n}", "48m"))
+        start(cluster := stack.enter_context(machines(folder, 3, "--spill-store", store, memory="128MiB")))
+        cluster.ready()
+
+        def passes(*flags):
+            ok(cluster.call("run", sql, "--table", f"t={folder}/t.parquet", "--report", folder / "report.json", *flags))
+            return max(stage["passes"] for stage in json.loads((folder / "report.json").read_text())["stages"])
+
+        assert passes("--save", "counts") <= 1
+        count = passes("--format", "csv")
+        expect(count <= 1, f"expected no passes, as when the result is saved, but the printed query took {count}")
 
 
 if __name__ == "__main__":
