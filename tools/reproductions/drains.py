@@ -63,17 +63,18 @@ def drain_to_a_corrupt_replica(folder, lacks_descriptors):
         source = numbers(folder / "t.csv", 20_000)
         ok(cluster.call("table", "put", "t", source, "--replicas", 2))
         workers = wait(cluster.status, "the status")
-        [(file, (target, drained))] = holders(cluster, range(4)).items()
-        # The other two share a failure domain, so that the drain has only one possible target.
-        twins = sorted(set(range(4)) - {target, drained})
-        cluster.kill(twins[1])
-        cluster.domains[twins[1]] = cluster.domains[twins[0]]
-        cluster.start(twins[1])
-        wait(lambda: cluster.status().get(twins[1], {}).get("failure_domain") == cluster.domains[twins[0]], "the new failure domain")
+        [(file, (third, drained))] = holders(cluster, range(4)).items()
+        # One of the other two shares a holder's failure domain, so that the drain has only one possible target.
+        target, twin = sorted(set(range(4)) - {third, drained})
+        cluster.kill(twin)
+        cluster.domains[twin] = cluster.domains[third]
+        cluster.start(twin)
+        wait(lambda: cluster.status().get(twin, {}).get("failure_domain") == cluster.domains[third], "the new failure domain")
         cluster.ready()
+        # The target has a replica for which it is not listed, as if it had been given up.
         cluster.kill(target)
-        wait(lambda: len(holders(cluster, [drained, *twins])[file]) == 2 and tables(cluster)["t"]["copies"] == 2, "repair")
-        [third] = holders(cluster, twins)[file]
+        shutil.copy(replicas(cluster, drained)[file], cluster.data(target) / "files")
+        wait(lambda: cluster.status().get(target, {}).get("state") == "down", "the target's death")
         ok(cluster.call("cluster", "drain", workers[drained]["id"]))
         # A restart puts off the scrub by 20 s.
         cluster.kill(drained, third)

@@ -8,7 +8,7 @@ import time
 
 import duckdb
 from fixtures.services import tmpfs
-from harness import Cluster, case, expect, main, ok, racy_bug, tidewater, wait
+from harness import Cluster, case, expect, main, ok, tidewater, wait
 from steps import machines, rollup, start
 
 
@@ -48,16 +48,11 @@ def a_save_may_use_the_room_of_a_table_that_was_just_dropped(folder):
     expect(not failures, f"{len(failures)} of 4 saves failed: {failures[:1]}")
 
 
-@racy_bug
+@case
 def a_save_of_half_the_disks_survives_a_restart(folder):
     """A save of 295 MiB on 600 MiB of disks succeeds, although the leader is killed near its end and is back 9 s later.
 
     Bug: 1279
-    Class: PROMISE
-    Promise: 4.1
-    Takes: one kill, near the end of a save of half the disks.
-    Cause: the files of tasks that are redone stay until the job ends, and fill two of the three disks.
-    Fix: delete them sooner, or copy a file's last replica in place of redoing its task. See journal/bugs/save-failed-during-a-restart.md.
     """
     save = wide_save(folder, 4_000_000, 9)
     with small_disks(folder, "200m", "--network-rate", "12MB") as (cluster, used_mib), concurrent.futures.ThreadPoolExecutor() as pool:
@@ -67,6 +62,21 @@ def a_save_of_half_the_disks_survives_a_restart(folder):
         cluster.kill(leader)
         time.sleep(9)
         cluster.start(leader)
+        expect(job.result().returncode == 0, job.result().stderr.splitlines()[-1])
+
+
+@case
+def a_save_that_fits_on_the_survivors_outlives_a_loss(folder):
+    """A save of 295 MiB succeeds on two disks of 200 MiB, although the third worker was lost near its end.
+
+    Bug: 1279
+    """
+    save = wide_save(folder, 4_000_000, 9)
+    with small_disks(folder, "200m", "--network-rate", "12MB") as (cluster, used_mib), concurrent.futures.ThreadPoolExecutor() as pool:
+        leader = cluster.leader()
+        job = pool.submit(cluster.call, *save, timeout=300)
+        wait(lambda: used_mib() > 250 or job.done(), "most of the files", 150)
+        cluster.kill(leader)
         expect(job.result().returncode == 0, job.result().stderr.splitlines()[-1])
 
 

@@ -404,7 +404,8 @@ impl World {
     }
 
     pub fn report_resources(&mut self, at: usize) {
-        let free_disk = ByteCount::mib(if self.machines[at].full > 0 { 0 } else { 10_000 });
+        let usual = if self.scenario.has_tight_disk && at == 0 { 30 } else { 10_000 };
+        let free_disk = ByteCount::mib(if self.machines[at].full > 0 { 0 } else { usual });
         self.deliver(
             at,
             ControlEvent::Resources(WorkerResources {
@@ -536,7 +537,13 @@ impl World {
             ControlAction::RebuildReplica(file) => self.operations.push((pid, Operation::Rebuild(file))),
             ControlAction::Probe(probe) => self.operations.push((pid, Operation::Probe(probe))),
             ControlAction::CheckLinks(peers) => self.operations.push((pid, Operation::CheckLinks(peers))),
-            ControlAction::DeleteFiles(files) => self.operations.push((pid, Operation::Delete(files))),
+            ControlAction::DeleteFiles(files) => {
+                let owner = files.first().map(|file| self.history.files[file].owner);
+                if process.attempts.keys().any(|&(job, _)| Some(job) == owner) {
+                    self.recorder.count("files discarded during their jobs", files[0]);
+                }
+                self.operations.push((pid, Operation::Delete(files)))
+            }
             ControlAction::SaveCrashNote(count) => self.machines[pid.at].disk.crash_note = count,
             ControlAction::AnnounceSuccessor { .. } => {}
             ControlAction::UpdateFileLocations(holders) => process.relocated = holders,

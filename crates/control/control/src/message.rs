@@ -287,6 +287,12 @@ pub(crate) enum WorkerCommand {
     /// Sweep the spill store for a leader that cannot.
     #[serde(serialize_with = "Since::<15>::variant")]
     SweepStore(Box<StoreSweep>),
+    /// Asks the worker which files of this open job it has. [`WorkerEvent::FilesHeld`] answers it.
+    #[serde(serialize_with = "Since::<15>::variant")]
+    ListFiles(JobId),
+    /// Delete these files, which the worker has listed in this session, and which their job will not commit.
+    #[serde(serialize_with = "Since::<15>::variant")]
+    DiscardFiles(OwnedFiles),
 }
 
 /// The jobs that were accepted before `version` have ended, but for those that are `open`.
@@ -352,7 +358,7 @@ impl WorkerCommand {
                     task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes());
                 sources.sum::<usize>() + FILE_BYTES * task.materialized.file_count()
             }
-            Self::CheckFiles(check) => size_of_val(&check.files[..]),
+            Self::CheckFiles(owned) | Self::DiscardFiles(owned) => size_of_val(&owned.files[..]),
             Self::PeersFound(peers) => ENTRY_BYTES * peers.len(),
             Self::JobUpdate(update) => ENTRY_BYTES * update.moved_files.len(),
             _ => 0,
@@ -448,6 +454,8 @@ pub(crate) enum WorkerEvent {
     /// The worker holds runs that this stage has written for this pass. It precedes their [`WorkerEvent::ExistingOutput`].
     #[serde(serialize_with = "Since::<14>::variant")]
     ExistingPass(Box<(JobId, CatalogVersion, StageId, Pass)>),
+    #[serde(serialize_with = "Since::<15>::variant")]
+    FilesHeld(OwnedFiles),
 }
 
 /// A worker's disk and memory, as last measured.

@@ -101,6 +101,10 @@ impl ResultTracker {
         self.files_of(self.last_stage, 0..u32::MAX)
     }
 
+    pub fn all_files(&self) -> impl Iterator<Item = &StoredFile> {
+        self.files.values().flatten()
+    }
+
     fn files_of(&self, stage: usize, tasks: Range<u32>) -> impl Iterator<Item = &StoredFile> {
         let tasks = TaskId::whole(stage, tasks.start)..TaskId::whole(stage, tasks.end);
         self.files.range(tasks).flat_map(|(_, files)| files)

@@ -28,6 +28,7 @@ mod requests;
 mod sessions;
 mod slow;
 mod store_sweeps;
+mod strays;
 mod unlogged;
 mod upgrade;
 mod waiting;
@@ -50,6 +51,7 @@ use self::placement::PlacementCache;
 use self::repair::Repair;
 use self::requests::RequestHandler;
 use self::sessions::{HeartbeatOutcome, Sessions};
+use self::strays::Strays;
 use self::waiting::PendingRequests;
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
@@ -79,6 +81,7 @@ pub(crate) struct Leader {
     jobs: JobManager,
     leases: Leases,
     repair: Repair,
+    strays: Strays,
     healing: Healing,
     departures: Departures,
     split_review: confirm_save::SplitReview,
@@ -126,6 +129,7 @@ impl Leader {
             jobs: JobManager::default(),
             leases: Leases::new(cx),
             repair: Repair::new(),
+            strays: Strays::default(),
             healing: Healing::default(),
             departures: Departures::default(),
             split_review: Default::default(),
@@ -314,6 +318,7 @@ impl Leader {
             self.repair.set_given_up(cx, &self.sessions, &self.healing.given_up);
             self.repair.review_ledger(cx, &mut self.sessions, self.jobs.demand());
             self.jobs.set_replica_rooms(&self.sessions);
+            self.strays.review(cx, &mut self.sessions, &self.jobs);
             // A move names its file by a position, which a purge may change. Repair goes first, so purges cannot starve it.
             if cx.catalog.version >= cx.last_purge {
                 let placement = self.placement.get(cx);
@@ -478,6 +483,7 @@ impl Leader {
                 self.jobs.files_absent(cx, worker, owner, &absent);
                 self.waiting.files_absent(worker, owner, &absent);
             }
+            WorkerEvent::FilesHeld(files) => self.strays.listed(worker, session_id, files),
             WorkerEvent::Verification(message) => self
                 .sessions
                 .send(message.peer, WorkerCommand::Verification(Verification { peer: worker, ..message })),

@@ -164,6 +164,10 @@ impl Worker {
                         self.channel.push(WorkerEvent::FilesAbsent(check));
                     }
                 }
+                WorkerCommand::ListFiles(job) => {
+                    self.channel.push(WorkerEvent::FilesHeld(self.reconciler.files_of(job)))
+                }
+                WorkerCommand::DiscardFiles(strays) => self.reconciler.discard(cx, strays),
                 WorkerCommand::Verification(message) => self.reconciler.verifier.handle_message(message),
                 WorkerCommand::ReplicaCheck(number) => {
                     self.channel.push(WorkerEvent::ReplicaCheckAck(number))

@@ -1,14 +1,15 @@
 //! Reconciles this disk with the catalog. It fetches the replicas that the worker should hold, and deletes
 //! the rest.
 //!
-//! The leader never commands a deletion, because a command can arrive late. Each worker decides for itself, by one
+//! The leader never commands the deletion of a table's replica, because a command can arrive late. Each worker decides for itself, by one
 //! rule: **a replica of a table's file is deleted only after the file's holders have verified theirs.** Until then it is
 //! kept even if it is corrupt, because its other pages may be the last. A drain needs no rule of its own. The leader moves
 //! the worker's replicas, which makes them surplus, and the drain ends when the folder is empty.
 //!
 //! A file that no table has is deleted once the job or upload that created it has ended. The catalog can tell that only
 //! if it has reached a version that the leader confirmed as current *after the file was seen here*. Whatever creates a
-//! file is in the log before the file is written, so such a catalog knows of it, however old this disk is.
+//! file is in the log before the file is written, so such a catalog knows of it, however old this disk is. Only the files of a
+//! save's redone tasks can go sooner, when the leader names them as strays.
 //!
 //! If the holders cannot verify a file, the worker offers its surplus replica to repair, which may list it again. A
 //! corrupt one is first rebuilt from the pages that are intact on any worker. A move's target always fetches the file,
@@ -27,7 +28,7 @@ use crate::catalog::{TableFile, TableVersion};
 use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::event::ControlAction;
-use crate::message::WorkerEvent;
+use crate::message::{OwnedFiles, WorkerEvent};
 use crate::protocol::CatalogVersion;
 
 /// A sweep visits every file in the catalog, so changes that come close together share one sweep.
@@ -164,6 +165,30 @@ impl ReplicaReconciler {
             self.verified.insert(file);
         }
         self.has_changed = true;
+    }
+
+    /// Returns the files of an open job, the oldest ones if they are very many.
+    pub(super) fn files_of(&self, owner: JobId) -> OwnedFiles {
+        let owned = self.files.iter().filter(|(_, local)| local.owner == owner);
+        let mut owned = Vec::from_iter(owned.map(|(&file, local)| (local.arrival, file)));
+        owned.sort_unstable();
+        OwnedFiles { owner, files: owned.iter().take(MAX_REPORTED_FILES).map(|&(_, file)| file).collect() }
+    }
+
+    /// Deletes files of an open job. An earlier job may have had its id, so any that a table has are kept.
+    pub(super) fn discard(&mut self, cx: &mut ControlContext, OwnedFiles { owner, files }: OwnedFiles) {
+        let mut strays = BTreeSet::from_iter(files.into_iter().filter(|_| cx.catalog.jobs.is_open(owner)));
+        cx.catalog.tables.files().for_each(|(_, _, file)| _ = strays.remove(&file.id));
+        strays.retain(|file| {
+            let local = self
+                .files
+                .get_mut(file)
+                .filter(|it| it.owner == owner && it.state == ReplicaState::Unreferenced);
+            local.map(|local| local.state = ReplicaState::Deleting).is_some()
+        });
+        if !strays.is_empty() {
+            cx.act(ControlAction::DeleteFiles(Vec::from_iter(strays)));
+        }
     }
 
     pub(super) fn hurry(&mut self, files: Vec<FileId>) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
 use tidewater_control::{ControlEvent, WorkerResources};
-use tidewater_types::{ByteCount, FileId, JobId};
+use tidewater_types::{ByteCount, FileId, JobId, JobState};
 
 use crate::client::{READER, plan};
 use crate::cluster::{SECOND, TestCluster};
@@ -298,4 +298,32 @@ fn a_reader_that_is_never_silent_for_a_whole_lease_keeps_a_dropped_table_under_a
         assert_eq!(cluster.request(ClientRequest::Renew { version, reader: READER }), ClientReply::Done);
     }
     assert_eq!(cluster.files(), 6);
+}
+
+#[test]
+fn a_save_that_is_short_of_room_deletes_the_files_of_redone_tasks_and_keeps_its_own() {
+    for is_leader in [false, true] {
+        let mut cluster = TestCluster::new(3);
+        let mut save = plan(4, 500, Some("saved"));
+        save.destination.replicas = 2;
+        save.exchanges[0].ranges = 120;
+        let job = cluster.submit(save);
+        cluster.run_until(30 * SECOND, |cluster| cluster.files() >= 60);
+        let lost = if is_leader { cluster.leader().unwrap() } else { cluster.follower() };
+        let strays = Vec::from_iter(cluster.machines[lost].disk.files.keys().copied());
+        cluster.crash(lost);
+        for index in 0..3 {
+            let free_disk = ByteCount::mib(16) + ByteCount(1000);
+            let resources = WorkerResources { device: index as u64, free_disk, ..WorkerResources::default() };
+            cluster.inject(index, ControlEvent::Resources(resources));
+        }
+        cluster.run_until(10 * SECOND, |cluster| strays.iter().all(|&file| cluster.replicas(file) == 0));
+        assert_eq!(cluster.report(ClientRequest::Job(job)).state, JobState::Running);
+        let survivor = &cluster.machines[(lost + 1) % 3].disk;
+        let kept = Vec::from_iter(survivor.files.keys().copied().filter(|&file| cluster.replicas(file) == 2));
+        cluster.finish(job);
+        let (_, table) = cluster.open("saved").unwrap();
+        assert!(table.files.len() == 120 && table.files.iter().all(|file| cluster.replicas(file.id) == 2));
+        assert!(kept.len() > 10 && kept.iter().all(|&id| table.files.iter().any(|file| file.id == id)));
+    }
 }

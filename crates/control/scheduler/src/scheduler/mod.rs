@@ -259,6 +259,11 @@ impl JobScheduler {
         ByteCount(self.held_space().0.saturating_sub(files.0))
     }
 
+    /// The files that the job counts on, of its result and of its materialized edges.
+    pub fn files(&self) -> impl Iterator<Item = &tidewater_types::StoredFile> {
+        self.result.all_files()
+    }
+
     /// Gives the job the ledger's latest figures, by which it places replicas.
     pub fn set_replica_rooms(&mut self, rooms: Arc<crate::ReplicaRooms>) {
         self.result.rooms = rooms;

@@ -349,6 +349,10 @@ impl JobManager {
         cx.propose(&CatalogCommand::End { id, ending }).is_some() && self.ending.insert(id)
     }
 
+    pub fn schedules(&self) -> impl Iterator<Item = (JobId, &JobScheduler)> {
+        self.running.iter().map(|(&id, job)| (id, &job.schedule))
+    }
+
     pub fn demand(&self) -> Demand {
         let runs = self.running.values().map(|job| job.schedule.held_runs()).sum();
         Demand { unwritten: admission::reserved_disk(&self.running), runs }
