@@ -423,6 +423,7 @@ These supersede the earlier entries on late retries, outcomes, VACUUM and listin
 - [A name is resolved once](one-resolution.md)
 - [Proving that the ranges of a listing join](proving-a-listing.md)
 - [Room for jobs and saves beside repair](room-for-repair.md)
+- [One ledger of disk space](ledger-of-disk-space.md)
 - [The Spark dialect accepts a list, and reads by Spark's rules](sparks-rules.md)
 - [What storing may do to a value](storing-values.md)
 - [VACUUM deletes only by proof](vacuum-by-proof.md)

@@ -616,3 +616,12 @@ and that the new fault test did not show a fault to overlap a relief. Their auth
 
 The detector's unit tests in `leader/slow/tests.rs` give a disk one more window, since [it now takes two trials](bugs/1927-equal-disks-and-links-were-called-slow.md). Their rates are in units of 10 kB/s, where they were
 bytes per second, because very slow links now take more trials. The simulator's bound of 4 s is unchanged.
+## The ledger of disk space
+
+[An absent holder now stays listed](ledger-of-disk-space.md), so tests that made an unlisted replica by letting repair replace its holder needed another way. No independent reader has checked these yet.
+
+| Test | Now |
+|---|---|
+| `repair_waits_for_the_job_that_a_death_interrupted_but_not_for_ever` | It asserted [bug 3003](bugs/3003-repair-waits-for-any-open-job.md). Its successor asserts that repair begins after 10 to 15 s, and is at least four times slower beside a job |
+| Three tests of a surplus replica in `scenarios/tables.rs` | The assertions are the same. Each runs with a replica that was put on a worker which is not listed, and again with the former steps, which leave that worker listed |
+| The two cases of an old replica on a drain's target, in `drains.py` | The target's old replica is copied into its folder. The rest is the same |

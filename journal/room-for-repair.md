@@ -32,3 +32,5 @@ No command is new. A move to an existing holder replaces the file's other move a
 So a stand-in is deleted by the usual rule, after the holders have verified theirs. That verification is no longer throttled while the surplus is over a 32nd of the free disk.
 
 **Not done.** A new leader knows only the unfinished moves. There is no ledger that saves and runs draw on, and balance is still judged for each table. None of this has run on separate machines.
+
+[The ledger](ledger-of-disk-space.md) has since replaced the undoing, and kept the ration.

@@ -6,7 +6,7 @@ Bug 2492, found by an independent model tester of saved tables.
 
 **Cause.** Only rebalancing gave replicas back, and it skips small tables.
 
-**Fix.** [A holder that returns gets its place back](../room-for-repair.md). Rebalancing by whole disks is not built, so a rack that returns after it was given up, or under another leader, still gets back only large tables.
+**Fix.** [A holder that returns gets its place back](../room-for-repair.md). Longer absences and other leaders were bugs [3001](3001-no-room-after-a-long-absence.md) and [3002](3002-places-forgotten-by-a-new-leader.md).
 
 **Test.** `a_rack_that_returns_takes_back_the_replicas_of_small_tables` in `tools/reproductions/racks.py`.
 

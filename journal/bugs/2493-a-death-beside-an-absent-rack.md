@@ -6,7 +6,7 @@ Bug 2493, found by an independent model tester of saved tables.
 
 **Cause.** Repair needed room that only rebalancing would make, and rebalancing waits for repair.
 
-**Fix.** [The rack now gets its place back](../room-for-repair.md) without rebalancing, and the others never fill. Rebalancing still waits for repair, so a cluster that becomes uneven in another way can meet the same wait.
+**Fix.** [The rack now gets its place back](../room-for-repair.md) without rebalancing, and the others never fill. Since [the ledger](../ledger-of-disk-space.md), rebalancing also no longer waits for a file that no disk has room for.
 
 **Test.** `a_file_that_lacks_a_replica_does_not_keep_the_disks_uneven` in `tools/reproductions/racks.py`.
 

@@ -6,6 +6,8 @@ Bug 3002, found by an independent model tester of the core.
 
 **Cause.** Stand-ins are only in the leader's memory, which holds at most 16,384.
 
-**Not fixed.** No fix has been tried. See [3001](3001-no-room-after-a-long-absence.md).
+**Fix.** An absent holder stays listed beside its stand-in, so the catalog has all that an undo needs. See [the ledger](../ledger-of-disk-space.md).
 
-**Test.** `a_rack_gets_its_places_back_although_the_leader_has_changed` in `tools/reproductions/slow_open_repair.py` is expected to fail.
+**Test.** `a_rack_gets_its_places_back_although_the_leader_has_changed` in `tools/reproductions/slow_repair.py`, and `a_new_leader_gives_returning_holders_their_places_back_and_copies_nothing` in `crates/control/control/tests/scenarios/ledger.rs`.
+
+**Cost.** A list has room for four holders. One that is displaced by a fifth gets its share back by copies.

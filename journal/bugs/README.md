@@ -1040,6 +1040,7 @@ Numbers from 900 were found while the others were being fixed. Those still open 
 | 1423 | [An export waited twice for a lost majority](1423-a-second-wait-for-the-majority.md) |
 | 1424 | [A recursive glob of one backup added a column](1424-recursive-glob-of-a-backup.md) |
 | 1425 | [A twin publishes a replacement that another attempt has refused](1425-a-refused-replacement-and-its-twin.md) |
+| 1505 | [A dropped table kept its space while leaders kept changing](1505-dropped-table-outlived-short-leaders.md) |
 |  | [`DELETE FROM public.t` reached a temporary table](public-name-of-a-temporary-table.md) |
 | 1530 to 1533 | [Alerts and pages that said more than was known](alerts-that-said-too-much.md) |
 |  | [A range of a listing could hide a key that came late](a-range-hid-a-late-key.md) |
@@ -1187,7 +1188,9 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2458 | [A failed night of a lake in S3 could not be finished](2458-night-in-s3.md) |
 | 2492 | [A rack that returned stayed empty](2492-a-rack-that-returned-stayed-empty.md) |
 | 2493 | [A death beside an absent rack left two replicas for good](2493-a-death-beside-an-absent-rack.md) |
+| 2494 | [A save failed on full disks although others were empty](2494-saves-went-to-full-disks.md) |
 | 2495 | [A replica that could not be read was counted](2495-an-unreadable-replica-was-counted.md) |
+| 2496 | [Last replicas waited for a slow or hung disk](2496-last-replicas-waited-for-a-slow-disk.md) |
 | 2520 | [An unrelated statement ended the alert of an unconfirmed write](2520-an-unconfirmed-write-loses-its-alert.md) |
 | 2521 | [The page spoke of one job as if it were the statement](2521-the-page-speaks-of-one-job.md) |
 | 2530 | [A last row `Dim Sum,9` was taken for a total](2530-dim-sum-was-a-total.md) |
@@ -1210,6 +1213,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2661 | [A glob of a recovered table loaded no request ids](2661-a-glob-of-a-recovered-table-lost-its-ids.md) |
 | 2662 | [`recover` vouched for the log of a removed member](2662-recover-vouches-for-a-removed-member.md) |
 | 2663 | [`recover` overwrote files through a folder that did not exist](2663-recover-overwrote-through-a-missing-folder.md) |
+| 2665 | [Small inserts took every inode](2665-tables-took-every-inode.md) |
 | 2666 | [A request whose id was open was shown as failed](2666-an-open-request-is-shown-as-failed.md) |
 | 2667 | [`job cancel` did not stop a change between its jobs](2667-job-cancel-misses-a-change-between-jobs.md) |
 | 2668 | [`recover` preferred the logs of an abandoned history](2668-recover-preferred-an-abandoned-history.md) |
@@ -1300,6 +1304,8 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2344 | [A script of the Spark dialect ignored the planning timeout](2344-a-spark-script-ignored-the-planning-timeout.md) |
 | 2459 | [A setting before a write refused its request id](2459-a-setting-refused-a-request-id.md) |
 | 2460 | [In Python, a `timedelta` was taken for a time of day](2460-a-timedelta-was-a-time-of-day.md) |
+| 2490 | [An upload went to disks that had no room for its file](2490-uploads-went-to-disks-without-room.md) |
+| 2491 | [Small saves gathered on the same three workers](2491-small-saves-gathered-on-three-workers.md) |
 | 2524 | [The page lacked views and remembered tables](2524-the-page-lacked-views.md) |
 | 2603 | [A statement on a hung mount ignored the planning timeout](2603-a-hung-lake-ignored-the-planning-timeout.md) |
 | 2604 | [Over 256 small inserts at once were refused](2604-small-inserts-were-refused.md) |

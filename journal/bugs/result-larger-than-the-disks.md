@@ -17,3 +17,5 @@ A stage that reads ranges of a hash is projected sooner, from the smallest of 16
 new files get only two. `a_result_that_nearly_fits_does_not_fill_the_disks` shows that. A result that does not fit in two still fills the disks, unless it can be projected as above.
 
 **What failed.** Refusing from the planner's estimate was ruled out: a sample does not bound the number of groups, so jobs that fit would be refused.
+
+**With [the ledger](../ledger-of-disk-space.md)** this stays open. A ledger can refuse only what it is told, and a scan or a sort learns the size of its result by writing it. Stopping short of full would fail saves that fit. The reserve still keeps the log and small queries working.

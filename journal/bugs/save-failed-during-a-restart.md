@@ -8,17 +8,20 @@ Bug 1279, found by an independent model tester of the latest fixes.
 
 **Fix.** It adds the share of absent members.
 
-**Still open.** The save can also fail because the files of tasks that are redone stay until the job ends. With `--replicas 2` on three workers, one loss has two thirds of the finished tasks redone.
+**A second cause.** The save could also fail because the files of tasks that are redone stayed until the job ends. With `--replicas 2` on three workers, one loss has two thirds of the finished tasks redone.
 In a run that failed, the disks held 113, 183 and 183 MiB of files for a result of 295 MiB, so only one had room. This part is older than the verdict: on disks of 180 MiB, 0.3.0 fails in the same way.
-Neither of two fixes was built, since both change what guards a save, and this failure loses nothing:
+At first neither of two fixes was built, since both change what guards a save, and this failure loses nothing:
 
 | Fix | Gain | Risk |
 |---|---|---|
 | Copy a file that is down to one replica, and keep its task | By estimate 50 MiB of the 184. The restarted worker's own tasks are still redone, because it has forgotten their files | A job's end must wait for copies, and that wait needs its own limits |
 | Let the leader name the files to delete | All of it | Workers delete only by the catalog, because a command can arrive after another leader has adopted the file |
 
+**Its fix** is the second of those. While room is short, the leader has each member list its files of the save, waits for the attempts that were running then, and names those that the job does not count on.
+The risk is closed by the check before a commit, which is newer than this table. A member obeys only in the session in which it listed, and two holders must vouch for each file in their present sessions. So a late or wrong command costs a task.
+
 **What failed.** Comparing with the most that the job could have without other jobs. The case of bug 846 then failed late in one run of three.
 
-**Test.** `a_save_of_half_the_disks_survives_a_restart` in `tools/reproductions/space.py`.
+**Test.** `a_save_of_half_the_disks_survives_a_restart` in `tools/reproductions/space.py` no longer failed even before that fix, in six runs. `a_save_that_fits_on_the_survivors_outlives_a_loss`, beside it, failed every time before and never after. See also the last test in `crates/control/control/tests/scenarios/ledger.rs`, and `a_nearly_full_disk_breaks_no_promise` in the simulator.
 
-**Cost.** None.
+**Cost.** Three session messages of format 15. While room is short, each member lists its files of a save every 3 s, and a worker that returns with finished tasks may find their other replicas gone.
