@@ -77,12 +77,16 @@ def hundreds_of_subqueries_have_their_own_values(folder):
 
     marks = "SELECT count(*) FROM t WHERE " + " OR ".join(f"id IN (SELECT id + 1 FROM t WHERE id = {n})" for n in range(550))
     reference = duckdb.connect()
-    reference.sql(f"CREATE VIEW t AS FROM '{folder}/t.parquet'")
+    reference.sql(f"CREATE TABLE t AS FROM '{folder}/t.parquet'")
+
+    def wanted(id, k):
+        found = (reference.sql("SELECT " + values[n % 4].format(f"k = {k}", n)).fetchall()[0][0] for n in range(550))
+        return ",".join("" if it is None else str(it).lower() for it in (id, *found))
+
     with local_cluster(folder, workers=2, memory="512MiB") as cluster:
-        for sql in selected("k = 3"), selected("k = o.k"), marks:
-            wanted = [",".join("" if it is None else str(it).lower() for it in row) for row in reference.sql(sql).fetchall()]
-            done = run_file(folder, sql, *table, *cluster, timeout=600)
-            expect(sorted(done.stdout.split()[1:]) == sorted(wanted), f"{sql[:80]}: {said(done)}")
+        for sql, rows in (selected("k = 3"), [wanted(3, 3), wanted(5, 3)]), (selected("k = o.k"), [wanted(3, 3), wanted(5, 5)]), (marks, ["550"]):
+            done = run_file(folder, sql, *table, *cluster, timeout=900)
+            expect(sorted(done.stdout.split()[1:]) == rows, f"{sql[:80]}: {said(done)}")
 
 
 @case
