@@ -376,6 +376,7 @@ These record searches and the leads that were followed:
 - [The compact shuffle on separate machines](compact-on-separate-machines.md)
 - [A long night on separate machines](long-night.md)
 - [Waiting for slots, or preempting](waiting-for-slots.md)
+- [Waiting for absent members, in place of redoing their work](waiting-for-the-absent.md)
 - [Connecting after an election](connecting-after-an-election.md)
 - [Rows were sent twice because a worker had been slow in an earlier job](bugs/remembered-pace-moved-a-part.md)
 - [The check of bound requests, catalogs and the Spark dialect](promise-check-lakes-and-dialect.md)

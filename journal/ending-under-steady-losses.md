@@ -99,3 +99,16 @@ Where there is no end, the slots spend most of their time mapping lost splits ag
 
 Eight real workers ended the rollup in 2.3, 2.6 and 3.0 times the clean time with a restart every twelfth of it. With one every thirtieth, a run that the processors limited took 2.8 times as long. One on links of 8 MB/s
 did not end in ten, because a worker lived about as long as one task. The bug stays open, and `expected_failure_a_job_ends_although_every_worker_loses_its_runs_within_its_usual_time` shows it.
+
+## Why shorter steps would not end it
+
+The next proposal was to keep progress in steps that are shorter than the time between losses. This is arithmetic on the model's failing night, and nothing was built.
+
+A loss comes every 2.9 s or so, which gives the seven other workers about 21 slot-seconds. Noticing it takes 3.5 of them. The worker that has been up longest holds about twice its share of the runs, and mapping those again takes 13.
+That leaves the readers about a fifth of the time, for a stage that is two thirds of a clean night. Even if they never lost a moment of progress, the night would take three to four times the clean one, and four is the test's limit. A little faster,
+and the map alone takes all the slots.
+
+So the cost of each loss must fall, and not the size of a step. That takes runs which outlive their worker. In this model a copy costs more than mapping again, so only [a spill store](spill-store.md) does it. Bugs 889 and 383 stay open without one.
+
+One thing was changed. A new leader began to count losses from zero, so under restarts in turn, which strike each leader too, a job kept falling back to one copy and stopped saving its runs. It now continues the series from the losses in the log.
+That has a unit test, and was not timed.

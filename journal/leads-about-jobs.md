@@ -36,3 +36,13 @@ A row without a match must be tested against all 1.2 million rows of its key, as
 It took 11 processor minutes, which was blamed on [the wait for holders](bugs/holders-that-restart.md). That wait did cause needless attempts: 52,930 failed, and 14,671 once tasks paused for longer.
 But the seed still took 10 minutes. It removes 345 of 1,000 members, and half of its time went to copying every member's record, on every worker, at each change. The copies now share the records, and it takes 7 minutes.
 Each change still costs every worker a pass over the members, and the simulator runs them all on one core.
+
+## Many projected passes, and a join that passed its limit
+
+**With room for a quarter of the shuffle, some jobs projected 70 to 1,188 passes.** That message comes only from a chain of exchanges in passes. Those share the space, and each pass of a later one repeats all of the earlier ones.
+Two equal exchanges with room for a quarter of one need about nine passes each, and so 89. The manual gave only the figure for one, and now says that they multiply.
+
+The projection was also too gloomy. It assumed that the present passes' width would last, although other exchanges or other jobs had most of the space only for a while. In seed 102 of the scheduler's test of graphs, it gave up a job
+at 59 s for 91 passes, and that job ends within its bound if it is left to run. It now projects with all the space that the chain could get. The tester's jobs were not kept. In 64 others, ten or four at once on disks of 40 to 80 MiB, none failed.
+
+**A join of the fuzzer passed its limit of 40 s.** The scheduler ended it on time. It is a FULL JOIN whose condition compares a column with a correlated subquery. The plan joins on that BOOLEAN before the selective key, and expects 36 billion rows.

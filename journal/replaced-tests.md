@@ -612,6 +612,13 @@ and that the new fault test did not show a fault to overlap a relief. Their auth
 | `owners_that_slow_down_after_the_map_lose_their_parts` | The four weak workers themselves must be relieved, and the limit is 1.2 times a clean night in place of 1.3. Of equal machines no owner is relieved, and no row is sent twice | Where machines differ twofold, up to 10 of 200 healthy owners may lose their parts, in place of none. Nine do |
 | `faults_while_late_owners_are_relieved_never_change_the_answer` | Each seed also has a fault just after its first relief. At least half of the seeds must have been relieving then | |
 
+## Full disks and refused keys
+
+| Test | Now |
+|---|---|
+| `a_worker_with_a_bad_disk_is_excluded` | It is `a_worker_is_excluded_if_its_disk_hangs_and_only_spared_if_that_is_full`, with the same times. A full disk [excludes nobody](waiting-for-the-absent.md#blame), and may fail at most ten attempts |
+| `a_store_that_refuses_a_minority_gets_nobody_excluded` | It required [bug 1928](bugs/1928-a-refused-worker-was-not-excluded.md). Two tests now require the exclusion, and none for a refusal that is brief or that all share |
+
 ## Two trials for a disk
 
 The detector's unit tests in `leader/slow/tests.rs` give a disk one more window, since [it now takes two trials](bugs/1927-equal-disks-and-links-were-called-slow.md). Their rates are in units of 10 kB/s, where they were

@@ -93,7 +93,6 @@ So it left when 13 of 14 ranges were done and saved. The test then killed two wo
 - A task's own spills, and the drafts of result files, still need a local disk.
 - The counts of requests are in the workers' logs, and not in the job's report.
 - A run that overflowed through eviction is read back and written again if it is saved.
-- A new leader counts losses from zero, so a job that wrote through because of its losses stops until it has lost two more.
 - A new leader does not list the store, so the runs of workers that were lost together with the old one are recomputed.
 - Nothing was built or run for Arm. The project needs Rust 1.95, and conda-forge has that target's library only up to 1.94.
 

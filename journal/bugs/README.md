@@ -1274,7 +1274,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3064 | [The alert of a failed write ended although no row had changed](3064-alert-ended-without-new-rows.md) |
 | 3065 | [A change gave a table of two replicas three](3065-change-added-a-replica.md) |
 | 3066 | [A client of 0.4.0 still vacuums and exports after an upgrade is finalized](3066-old-client-acts-alone.md) |
-| 3067 | [A report does not explain the work that a short pause has cost](3067-report-of-a-pause.md) |
+| 3067 | [A report did not explain the work that a short pause had cost](3067-report-of-a-pause.md) |
 | 3068 | [RESTORE brought a column of imported files back as NULL](3068-restored-column-of-imported-files.md) |
 | 3069 | [VACUUM kept the files of a snapshot that another engine had expired long before](3069-erasure-after-an-old-expiry.md) |
 |  | [In the Spark dialect, a model could not change between a table and a view](dbt-macros-in-the-spark-dialect.md) |
@@ -1339,3 +1339,8 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2006 | [The large sample's computed keys filled the planner's memory](2006-computed-keys-filled-the-planner.md) |
 | 3900 | [Python called a failure retryable whose request id was closed](3900-python-called-a-closed-request-retryable.md) |
 | 3901 | [A retry without a cluster undoes a correction after empty folders are deleted](3901-a-clean-up-deletes-the-receipts.md) |
+| 1923 | [Each job remembered every worker that had ever joined](1923-jobs-remembered-every-worker.md) |
+| 1925 | [A long job waited a minute for its share, at any priority](1925-long-jobs-waited-at-any-priority.md) |
+| 1928 | [A worker with wrong S3 keys was no longer excluded](1928-a-refused-worker-was-not-excluded.md) |
+| 2210, 2345 | [A healthy spill store did not count as room](2210-a-healthy-store-did-not-count-as-room.md) |
+| 3301 | [A job waited for the space of a table that only it pinned](3301-a-job-waited-for-a-table-that-it-pinned.md) |

@@ -16,9 +16,11 @@ The others are of `copies_of_runs_keep_every_promise`. With the limit raised for
 
 So none is a hang, and all are within the shortest time that is promised, which is three times the limit. Without faults a seed draws other jobs, so the last column is only a guide.
 
-**Cause.** Not traced to one decision. All four have graphs of stages, reduce-side merges and oversize tasks on a small cluster that loses workers. They ran some tasks up to eleven times.
+**Cause.** All four have graphs of stages, reduce-side merges and oversize tasks on a small cluster that loses workers. They ran some tasks up to eleven times, which was taken for recomputation. It is passes.
+Two late seeds of 450 with those traits were traced. In both, the late job was submitted about 20 s *after* the only loss, so it lost nothing. It has 19 or 25 stages, and two slots that were never idle for 3 s. Its sibling exchanges
+all grow at once, and together overflow the two disks that are left after 105 to 115 s. Passes then throw some away, so that about 415 different tasks take about 780 attempts, of which about 130 only find a task oversize.
 
-**Fix.** None. The limits are unchanged, so a change of the draws can bring such a seed into either test.
+**Fix.** None. A job that is short of space should finish one exchange before it begins a sibling, which needs another order in the dispatcher. Deleting runs that have been merged, before any pass, would also help. Neither was built. The limits are unchanged, so a change of the draws can bring such a seed into either test.
 
 **Test.** `expected_failure_graphs_of_stages_end_in_time_on_three_workers_that_lose_one` in `tools/sim/tests/seeds.rs`. A fixed seed would stop showing the bug at the next change of a message.
 So the test fixes the four seeds' common traits, under which 2 of the first 300 seeds were late, and searches up to 10,000. No test shows the pattern of seed 338.

@@ -1,6 +1,6 @@
 //! What a job knows of the free space on one worker's disk.
 
-use tidewater_types::ByteCount;
+use tidewater_types::{ByteCount, WorkerId};
 
 #[derive(Debug, Default)]
 pub struct Disk {
@@ -10,6 +10,8 @@ pub struct Disk {
     written: ByteCount,
     /// How many other workers have the same disk.
     neighbours: u32,
+    /// The first of all those workers, if there are several.
+    shared_as: Option<WorkerId>,
 }
 
 impl Disk {
@@ -19,8 +21,13 @@ impl Disk {
         }
     }
 
-    pub fn set_neighbours(&mut self, count: u32) {
-        self.neighbours = count;
+    pub fn set_workers(&mut self, all: &[WorkerId]) {
+        self.neighbours = all.len() as u32 - 1;
+        self.shared_as = all.first().copied().filter(|_| self.neighbours > 0);
+    }
+
+    pub fn is_shared_with(&self, other: &Self) -> bool {
+        self.shared_as.is_some() && self.shared_as == other.shared_as
     }
 
     pub fn record_run(&mut self, bytes: ByteCount) {

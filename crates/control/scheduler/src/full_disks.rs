@@ -26,11 +26,18 @@ struct Pause {
 }
 
 impl FullDisks {
+    /// Pauses all the workers of a disk, unless that would be most of the job's.
     pub fn filled(&mut self, execution: &mut Execution, worker: WorkerIdx, now: Duration) {
-        let usable = execution.workers.usable().count();
-        if usable >= self.paused(execution).count() + 2
-            && transitions::restrict(execution, worker, WorkerState::Full, now)
-        {
+        let workers = &execution.workers;
+        let shares_disk =
+            |&it: &WorkerIdx| it == worker || workers[it].disk.is_shared_with(&workers[worker].disk);
+        let mut same = Vec::from_iter(workers.usable().filter(shares_disk));
+        let most = workers.usable().count().saturating_sub(self.paused(execution).count()) / 2;
+        if same.len() > most {
+            same.retain(|&it| it == worker && most > 0);
+        }
+        for worker in same {
+            transitions::restrict(execution, worker, WorkerState::Full, now);
             let pause = self.0.entry(worker).or_default();
             let until = now + MIN_PAUSE * (1 << pause.count.min(MAX_DOUBLINGS));
             *pause = Pause { began: now, until, count: pause.count + 1 };

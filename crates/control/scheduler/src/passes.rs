@@ -236,10 +236,10 @@ impl DiskSpace {
             let deferred =
                 last.tasks().filter(|&task| last.is_deferred(task) && last.state(task).is_wanted());
             let share_left = deferred.count() as f64 / f64::from(last.shape().ranges);
-            // Other exchanges may have much of the space now, and leave it to these when they end.
+            // Other exchanges and other jobs may have much of the space now, and leave it to these when they end.
             let sizes = ExchangeSize::all(graph, &self.transient);
-            let allotment =
-                TARGET_FILL * self.trust * self.offered.unwrap_or_default().0 as f64 / chain.len() as f64;
+            let space = self.offered.max(self.max_space).unwrap_or_default();
+            let allotment = TARGET_FILL * space.0 as f64 / chain.len() as f64;
             let best_share = |it: &usize| self.pass_shares[it].max(allotment / sizes[*it].whole).min(1.0);
             let passes = share_left / chain.iter().map(best_share).product::<f64>();
             let seconds = passes * times[(times.len() - 1) / 2].as_secs_f64();

@@ -16,6 +16,9 @@ use crate::ids::{TaskId, WorkerIdx};
 const TIME_BETWEEN_RETURNS: Duration = Duration::from_secs(2);
 /// Passes would make up for the room, at about the cost of the job so far. So it is awaited for as long as that, and this much more.
 const MIN_WAIT_FOR_ROOM: Duration = Duration::from_secs(45);
+/// Without absent members, the room is that of files which are being deleted, and may be held up. It is awaited for as long as the
+/// job has run, within these limits.
+const WAIT_FOR_DELETIONS: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(20));
 
 /// Which tasks a waiting job starts, besides its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +76,9 @@ impl Waiter {
             self.room_deadline = None;
         } else if room.is_short {
             self.room_deadline.get_or_insert(now + age + MIN_WAIT_FOR_ROOM);
+        }
+        if let Some(deadline) = self.room_deadline.as_mut().filter(|_| execution.awaited.is_empty()) {
+            *deadline = (*deadline).min(now + age.clamp(WAIT_FOR_DELETIONS.0, WAIT_FOR_DELETIONS.1));
         }
         let lacks_input = self.try_unreadable_split(execution, now);
         if self.room_deadline.is_some_and(|deadline| now < deadline) || (lacks_input && room.has_full_disk) {

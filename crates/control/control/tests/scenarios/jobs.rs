@@ -397,6 +397,23 @@ fn jobs_are_refused_or_queued_when_disk_is_short() {
 }
 
 #[test]
+fn a_tiny_job_does_not_wait_for_the_disk_that_a_large_one_expects_to_need() {
+    let mut cluster = TestCluster::new(3);
+    let peak_disk = ByteCount(3 * FREE_DISK.0);
+    let large = cluster.submit(tidewater_types::JobPlan { peak_disk, ..plan(3000, 1000, None) });
+    // Something else takes half of the disks.
+    for index in 0..3 {
+        let free_disk = ByteCount(FREE_DISK.0 / 2);
+        let resources = WorkerResources { device: index as u64, free_disk, ..WorkerResources::default() };
+        cluster.inject(index, ControlEvent::Resources(resources));
+    }
+    cluster.run_for(SECOND);
+    let tiny = cluster.submit(plan(1, 1, None));
+    assert!(cluster.finish(tiny).seconds < 5.0);
+    assert_eq!(cluster.report(ClientRequest::Job(large)).state, JobState::Running);
+}
+
+#[test]
 fn a_job_is_not_refused_for_the_runs_of_one_that_has_just_ended() {
     let mut cluster = TestCluster::new(3);
     let large = || tidewater_types::JobPlan { peak_disk: FREE_DISK + FREE_DISK, ..plan(30, 100, None) };

@@ -86,8 +86,8 @@ impl Execution {
         self.state.workers[worker].disk.set_free(bytes);
     }
 
-    pub fn set_disk_neighbours(&mut self, worker: WorkerIdx, count: u32) {
-        self.state.workers[worker].disk.set_neighbours(count);
+    pub fn set_disk_workers(&mut self, worker: WorkerIdx, all: &[WorkerId]) {
+        self.state.workers[worker].disk.set_workers(all);
     }
 
     pub fn record_written(&mut self, worker: WorkerIdx, run_bytes: ByteCount) {

@@ -194,7 +194,7 @@ impl JobScheduler {
     pub fn set_shared_disk(&mut self, workers: &[WorkerId]) {
         for &id in workers {
             if let Some(worker) = self.execution.workers.find(id) {
-                self.execution.set_disk_neighbours(worker, workers.len() as u32 - 1);
+                self.execution.set_disk_workers(worker, workers);
             }
         }
     }

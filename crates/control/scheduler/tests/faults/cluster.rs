@@ -124,6 +124,7 @@ pub struct SimCluster {
     /// The size of each worker's disk. The scheduler is then offered what is free on those of the live workers.
     pub own_disk_size: Option<ByteCount>,
     pub full_disk_errors: u32,
+    pub space_in_deletion: ByteCount,
     pub repairs: bool,
     awaited: BTreeSet<usize>,
     /// Whether workers offer their running attempts to a new leader.
@@ -195,6 +196,7 @@ impl SimCluster {
             offers_only_free_space: false,
             own_disk_size: None,
             full_disk_errors: 0,
+            space_in_deletion: ByteCount(0),
             repairs: true,
             awaited: BTreeSet::new(),
             offers_attempts: false,
@@ -274,7 +276,7 @@ impl SimCluster {
                 }
                 let away = self.awaited.iter().filter(|&&it| self.machines[it].is_declared).count() as u64;
                 let awaited = self.awaited.iter().map(|&it| WorkerId(it as u64));
-                self.scheduler.set_awaited(awaited, ByteCount(away * size), now);
+                self.scheduler.set_awaited(awaited, ByteCount(away * size) + self.space_in_deletion, now);
                 self.scheduler.tick(now);
                 assert!(self.scheduler.progress() >= self.progress && self.scheduler.progress() <= 1.0);
                 self.progress = self.scheduler.progress();

@@ -498,3 +498,15 @@ fn a_long_job_ends_although_most_links_stay_broken() {
         assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
     }
 }
+
+#[test]
+fn a_full_disk_pauses_all_of_its_workers_for_a_moment() {
+    let mut script = Script::with_members(&members(8));
+    script.scheduler.set_shared_disk(&[0, 1].map(WorkerId));
+    let task = script.take(WorkerId(0)).unwrap();
+    let error = TaskError::Local("the disk is full".into());
+    script.scheduler.attempt_failed(WorkerId(0), task.attempt, error, script.now);
+    assert_eq!([1, 2].map(|id| script.take(WorkerId(id)).is_some()), [false, true]);
+    script.advance(Duration::from_millis(1200));
+    assert!(script.take(WorkerId(1)).is_some());
+}

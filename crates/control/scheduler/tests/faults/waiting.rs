@@ -102,3 +102,15 @@ fn absences_never_change_the_answer_of_a_graph() {
         cluster.run().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
 }
+
+/// Bug 3301.
+#[test]
+fn files_that_are_never_deleted_hold_up_a_job_only_briefly() {
+    let [usual_ms, ms] = [0, 1000].map(|mib| {
+        let (mut cluster, _) = night(false, false, 20);
+        cluster.space_in_deletion = ByteCount::mib(mib);
+        cluster.run().unwrap();
+        cluster.now_ms
+    });
+    assert!(ms < usual_ms + 10_000, "{ms} ms against {usual_ms}");
+}

@@ -25,6 +25,8 @@ const LOSS_RETENTION: Duration = Duration::from_secs(3600);
 const WORKERS_PER_SHARED_LOSS: usize = 10;
 const MIN_SHARED_LOSSES: usize = 3;
 const SHARED_LOSS_WINDOW: Duration = Duration::from_secs(10);
+/// Once that share of the workers, and more than this many, have been lost one by one, some are lost twice by chance.
+const MIN_WORKERS_FOR_CHANCE: usize = 10;
 /// Workers that are lost together again within this time of their return keep restarting together.
 const MIN_STAY: Duration = Duration::from_secs(15);
 
@@ -45,8 +47,8 @@ struct LossRecord {
 
 impl LossRecord {
     /// Returns when the worker may be used again, unless it may be now.
-    fn excluded_until(&self, median_losses: u32, now: Duration) -> Option<Duration> {
-        let doublings = self.losses.checked_sub(median_losses + MIN_LOSSES_FOR_EXCLUSION)?.min(MAX_DOUBLINGS);
+    fn excluded_until(&self, usual_losses: u32, now: Duration) -> Option<Duration> {
+        let doublings = self.losses.checked_sub(usual_losses + MIN_LOSSES_FOR_EXCLUSION)?.min(MAX_DOUBLINGS);
         let until = self.returned_at.unwrap_or(now) + MIN_EXCLUSION * (1 << doublings);
         (now < until.min(self.lost_at + LOSS_RETENTION)).then_some(until)
     }
@@ -57,8 +59,8 @@ impl LossHistory {
     /// restarts is soon used. Any other counts only if a job `was_needed` there.
     pub fn worker_lost(&mut self, worker: WorkerId, was_needed: bool, workers: usize, now: Duration) {
         self.0.retain(|_, record| now < record.lost_at + LOSS_RETENTION);
-        let median = self.median_losses(workers);
-        let is_excluded = self.0.get(&worker).is_some_and(|it| it.excluded_until(median, now).is_some());
+        let usual = self.usual_losses(workers);
+        let is_excluded = self.0.get(&worker).is_some_and(|it| it.excluded_until(usual, now).is_some());
         if !is_excluded && !was_needed {
             return;
         }
@@ -81,18 +83,20 @@ impl LossHistory {
 
     /// Makes a job exclude every worker that has not yet stayed up for long enough.
     pub fn apply(&self, schedule: &mut JobScheduler, workers: usize, now: Duration) {
-        let median = self.median_losses(workers);
+        let usual = self.usual_losses(workers);
         for (&worker, record) in &self.0 {
-            if let Some(until) = record.excluded_until(median, now) {
+            if let Some(until) = record.excluded_until(usual, now) {
                 schedule.worker_keeps_being_lost(worker, until, record.had_stayed_up, now);
             }
         }
     }
 
-    fn median_losses(&self, workers: usize) -> u32 {
+    fn usual_losses(&self, workers: usize) -> u32 {
         let mut counts = Vec::from_iter(self.0.values().map(|record| record.losses));
         counts.sort_unstable_by(|a, b| b.cmp(a));
-        counts.get(workers / 2).copied().unwrap_or(0)
+        let many = MIN_WORKERS_FOR_CHANCE.max(workers / WORKERS_PER_SHARED_LOSS);
+        let is_second_by_chance = counts.get(many).is_some_and(|&losses| losses > 0);
+        counts.get(workers / 2).copied().unwrap_or(0).max(is_second_by_chance.into())
     }
 }
 
@@ -102,7 +106,7 @@ fn a_worker_that_keeps_restarting_stands_out_although_all_have_been_lost_before(
     let mut is_excluded_after_loss = |worker| {
         history.worker_lost(WorkerId(worker), true, 5, Duration::ZERO);
         history.worker_returned(WorkerId(worker), Duration::ZERO);
-        history.0[&WorkerId(worker)].excluded_until(history.median_losses(5), Duration::ZERO).is_some()
+        history.0[&WorkerId(worker)].excluded_until(history.usual_losses(5), Duration::ZERO).is_some()
     };
     assert_eq!([0, 1, 2, 3, 4, 0].map(&mut is_excluded_after_loss), [false; 6]);
     assert!(is_excluded_after_loss(0));
@@ -118,7 +122,23 @@ fn a_rack_that_is_cut_off_is_excluded_only_if_it_does_not_stay() {
             now += Duration::from_secs(25);
             (0..8).for_each(|worker| history.worker_returned(WorkerId(worker), now));
         }
-        history.0.values().filter(|it| it.excluded_until(history.median_losses(24), now).is_some()).count()
+        history.0.values().filter(|it| it.excluded_until(history.usual_losses(24), now).is_some()).count()
     };
     assert_eq!([20, 5].map(excluded_after_cuts), [0, 8]);
+}
+
+#[test]
+fn a_second_loss_excludes_no_worker_of_a_fleet_that_keeps_losing_others() {
+    let excluded_after = |losses: &[u64]| {
+        let (mut history, mut now) = (LossHistory::default(), Duration::ZERO);
+        for worker in losses.iter().copied().map(WorkerId) {
+            now += Duration::from_secs(2);
+            history.worker_lost(worker, true, 100, now);
+            history.worker_returned(worker, now);
+        }
+        history.0.values().filter(|it| it.excluded_until(history.usual_losses(100), now).is_some()).count()
+    };
+    let fleet = Vec::from_iter(0..20);
+    let histories = [vec![0, 0], [&fleet[..], &[0]].concat(), [&fleet[..], &[0, 0]].concat()];
+    assert_eq!(histories.map(|it| excluded_after(&it)), [1, 0, 1]);
 }

@@ -27,6 +27,8 @@ const LARGE_JOBS_SHARE_OF_CAP: u64 = 3;
 const SMALL_JOB_SHARE_OF_CAP: u64 = 256;
 /// A small job also has at most this fraction of the finished tasks that the workers can hold.
 const SMALL_JOB_SHARE_OF_TASKS: u64 = 128;
+/// Jobs that fit in this fraction of the free disk together do not wait for the estimates of larger ones.
+const SMALL_JOBS_SHARE_OF_DISK: u64 = 64;
 /// A job is expected to be short if it has at most this many tasks for each slot, or this many at all.
 const MAX_SHORT_TASKS_PER_SLOT: u64 = 2;
 const MAX_SHORT_TASKS: u64 = 16;
@@ -96,8 +98,11 @@ impl Queue {
             .min_by_key(|open| (open.accepted, Reverse(cx.age(open.job.id))))
             .map(|open| open.job.id);
         let reserved = running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
-        let mut free =
-            sessions.ledger.free_for_jobs(cx, sessions).0.saturating_sub(reserved.sum::<f64>() as u64);
+        let free_now = sessions.ledger.free_for_jobs(cx, sessions).0;
+        let mut free = free_now.saturating_sub(reserved.sum::<f64>() as u64);
+        let of_small =
+            running.values().map(|job| job.disk.0).filter(|&it| it <= free_now / SMALL_JOBS_SHARE_OF_DISK);
+        let mut for_small = of_small.fold(free_now / SMALL_JOBS_SHARE_OF_DISK, u64::saturating_sub);
         let mut places_taken = BTreeMap::<_, usize>::new();
         let mut admitted = Vec::new();
         self.waiting_for_disk.clear();
@@ -108,11 +113,14 @@ impl Queue {
             let taken = places_taken.entry(kind).or_default();
             if running.contains_key(&job.id) {
                 *taken += 1;
-            } else if oldest == Some(job.id) || (job.disk.0 <= free && *taken < slots.max(MIN_PLACES)) {
+            } else if oldest == Some(job.id)
+                || (job.disk.0 <= free.max(for_small) && *taken < slots.max(MIN_PLACES))
+            {
                 *taken += 1;
                 free = free.saturating_sub(job.disk.0);
+                for_small = for_small.checked_sub(job.disk.0).unwrap_or(for_small);
                 admitted.push(open);
-            } else if job.disk.0 > free {
+            } else if job.disk.0 > free.max(for_small) {
                 self.waiting_for_disk.insert(job.id);
             }
         }
