@@ -16,8 +16,8 @@ const COPY: &str = "target/next-release";
 const RELEASE: &str = "99.0.0";
 const SOURCES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "tools", "xtask"];
 
-/// Each edit finds its first string, which must occur once in the crates, and inserts the second string after it. In
-/// the second, `@` stands for the path of the `format` module, and `$N` for the new version.
+/// Each edit finds its first string, which must occur once in the crates, and inserts the second string after it, or at
+/// the end of the enum that it opens. In the second, `@` stands for the path of the `format` module, and `$N` for the new version.
 const EDITS: [(&str, &str); 18] = [
     ("pub struct JobReport {", r#"#[serde(with = "@::OptionalSince::<$N>")] pub ended_by: String,"#),
     (
@@ -30,7 +30,7 @@ const EDITS: [(&str, &str); 18] = [
     ),
     (" = Heartbeat {", "uptime: cx.uptime,"),
     (
-        "InputLost`].\n    InputLost {\n        job: JobId,\n        attempt: AttemptId,\n        error: TaskError,\n    },",
+        "pub(crate) enum WorkerEvent {",
         r#"#[serde(serialize_with = "@::Since::<$N>::variant")] Greeting(WorkerId),"#,
     ),
     (
@@ -43,7 +43,7 @@ const EDITS: [(&str, &str); 18] = [
         "WorkerEvent::Greeting(id) => if cx.consensus.cluster_version().0 >= $N { cx.propose(&crate::catalog::CatalogCommand::Greet(id)); },",
     ),
     (
-        "    ForgetSplitDomains(u64),\n    #[serde(serialize_with = \"Since::<15>::variant\")]\n    Publication(Box<PublicationRequest>),",
+        "pub(crate) enum CatalogCommand {",
         r#"#[serde(serialize_with = "@::Since::<$N>::variant")] Greet(WorkerId),"#,
     ),
     ("let applied = match command {", "CatalogCommand::Greet(id) => { self.greeted.insert(id); Ok(()) }"),
@@ -98,7 +98,9 @@ fn insert(files: &mut BTreeMap<PathBuf, String>, anchor: &str, text: &str) -> Ta
     let text = text.replace("$N", "{ @::FormatVersion::NEWEST.0 }");
     let module =
         if path.starts_with("crates/base/types") { "crate::format" } else { "tidewater_types::format" };
-    **file = file.replacen(anchor, &format!("{anchor}{}", text.replace('@', module)), 1);
+    let after = file.find(anchor).expect("it was found") + anchor.len();
+    let skipped = if anchor.contains(" enum ") { file[after..].find("\n}") } else { None };
+    file.insert_str(after + skipped.unwrap_or(0), &text.replace('@', module));
     Ok(())
 }
 
