@@ -29,7 +29,7 @@ def check(client: Any, table: inputs.Input, sql: str, *flags: str, **fields: obj
     lab, rng = client.lab, client.random
     script, output = lab.scratch(), lab.folder / "out" / f"hard-{next(lab.serials)}"
     script.write_text(sql)
-    flags += *rng.choice(PLANS), f"--compress={rng.choice(['true', 'false'])}", f"--table=t={table.folder}"
+    flags += *rng.choice(PLANS), *([] if "--compress=true" in flags else [f"--compress={rng.choice(['true', 'false'])}"]), f"--table=t={table.folder}"
     fields = {"within": CALL_LIMIT_S, "promises": "4.3", "sql": sql[:2000], **fields}
     result = client.call(fields, "run", "-f", script, "--output", output, *flags)
     if result["exit"] == 0 and (expected := table.answer(sql)):

@@ -12,6 +12,7 @@ import signal
 from pathlib import Path
 
 import accounts
+import lakes
 import linearizable
 import names
 from lab import CALM_LIMIT_S, GRACE_S, RECOVERY_LIMITS_S
@@ -312,9 +313,11 @@ class Checker:
             }
 
     def check_accounts(self):
-        for field, model in [("accounts", accounts), ("names", names)]:
+        for field, model in [("accounts", accounts), ("names", names), ("lake", lakes)]:
             for group in {call[field] for call in self.calls if field in call}:
                 calls = [call for call in self.calls if call.get(field) == group]
+                # A read of a version by its number stands for one at the time when that was the current version.
+                calls = [{**call, "start": call["since"], "end": call["current_until"]} if "current_until" in call else call for call in calls]
                 for call, is_explained in linearizable.check(calls, model.FIRST, model.apply, model.shows):
                     detail = lambda: f"no order of the changes to {group} explains {brief(call)}: {call.get('rows', '')}"
                     self.judge("2.6 2.11 5.1 5.3", is_explained, detail)
@@ -410,6 +413,9 @@ class Checker:
             )
             is_conflict = may_conflict and re.search("replace|exist|no table|insert|change", call.get("message", ""))
             if is_conflict or (call.get("reads") == "churn" or "names" in call) and call["exit"] == 2:
+                continue
+            if "lake" in call and call["exit"] != 0 and lakes.may_fail(call, self.calls):
+                self.excused["another statement deleted old files"] += 1
                 continue
             if excuse := call["exit"] not in (0, 2) and self.is_excused(call):
                 self.excused[excuse] += 1

@@ -67,7 +67,7 @@ class Client:
             if result["exit"] == 0:
                 result["seen"] = self.digest_stream(output)
             output.unlink()
-        if fields.keys() & {"accounts", "names", "script"} and "change" not in fields and result["exit"] == 0:
+        if fields.keys() & {"accounts", "names", "lake", "script"} and "change" not in fields and result["exit"] == 0:
             result["rows"] = [list(map(int, line.split(b","))) for line in out.splitlines()[1:]]
         if "names" in fields and "change" not in fields and result["exit"] == 2:
             result["rows"] = []

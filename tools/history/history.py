@@ -25,12 +25,14 @@ import damage
 import durability
 import elastic
 import hostile
+import lakes
 import limits
 import mounts
 import races
 import removal
 import scenarios
 import services
+import shuffles
 from checker import Checker, load, shortfalls
 from client import Client
 from lab import CALM_LIMIT_S, CLIENTS_HOST, GRACE_S, S3_KEY, S3_PORT, Lab, Machines, listing, until
@@ -53,8 +55,11 @@ EPISODES = [
 ]
 SCRIPTS = scenarios.EPISODES | limits.EPISODES | mounts.EPISODES | hostile.EPISODES | races.EPISODES | elastic.EPISODES
 SCRIPTS |= removal.EPISODES | aimed.EPISODES | damage.EPISODES | durability.EPISODES | services.EPISODES | commits.EPISODES
+SCRIPTS |= lakes.EPISODES | shuffles.EPISODES
 EPISODES += SCRIPTS
 SHORT = {"rows": 100_000, "episodes": ["short-night"], "once": True}
+# In the short run these follow, in this order.
+SHORT_SEQUEL = [*lakes.EPISODES, *shuffles.EPISODES]
 SHORT_LIMIT_S = 900
 # These episodes were made for a cluster of this size, which they get if they run alone.
 OWN_WORKERS = {"splits": 6, "evictions": 3, "crowding": 3, "outliers": 4, "overload": 40, "unsuitable": 7, "rebalancing": 7}
@@ -148,6 +153,8 @@ def record(args):
         name = episodes.pop()
         is_usable = scenarios.run(nemesis, name, SCRIPTS[name]) if name in SCRIPTS else nemesis.episode(name)
         episodes_run += 1
+    for name in SHORT_SEQUEL * args.short:
+        is_usable = is_usable and scenarios.run(nemesis, name, SCRIPTS[name])
     if is_usable:
         until(lambda: not shortfalls(load(args.keep / "history.jsonl")), CALM_LIMIT_S, 1)
     must_end.set()
@@ -252,7 +259,7 @@ def main():
     parser.add_argument("--keep-data", action="store_true", help="also keep the workers' data folders and the outputs")
     parser.add_argument("--check", type=Path, metavar="HISTORY", help="only check a history")
     parser.add_argument("--plant", action="store_true", help="test the checker on the history")
-    parser.add_argument("--short", action="store_true", help="CI's run of about a minute, which only prints a missed bound of a few seconds")
+    parser.add_argument("--short", action="store_true", help="CI's run of about two minutes, which only prints a missed bound of a few seconds")
     if parser.parse_args().short:
         parser.set_defaults(**SHORT)
     if workers := OWN_WORKERS.get(",".join(parser.parse_args().episodes)):

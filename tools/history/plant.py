@@ -3,6 +3,7 @@
 import copy
 
 import accounts
+import plant_in_episodes
 from checker import Checker
 from workload import TABLES
 
@@ -295,6 +296,8 @@ def plant(history, is_timed):
         (killed_drain_ends_with_an_error, "4.7"),
         (killed_drain_ends_for_another_reason, "4.7"),
     ]
+    episodes = {event["episode"] for event in before.events["calm"]}
+    errors += [error for episode, its in plant_in_episodes.ERRORS.items() if episode in episodes for error in its]
     timed_errors = [(crash_loop_stalls_a_job, "4.14"), (hung_mount_holds_up_a_call, "4.19")]
     is_every_error_found = True
     for error, promise in errors + timed_errors * is_timed:
