@@ -370,6 +370,33 @@ class Checker:
         if is_upload and (impaired >= 2 or self.during(start, call["end"], "partial")):
             return "an upload, which is not a job, lost two holders of a file"
 
+    def is_superseded(self, call):
+        """Whether the call is a retry that 2.7 refuses, since another request may have replaced one of its partitions.
+
+        A request's first attempt compares nothing. Of two attempts that overlap, either may be the retry.
+        """
+        write = self.writes.get(call.get("tag"))
+        if not write or write["effect"] != "partitions" or "has changed since this request began" not in call.get("message", ""):
+            return False
+        is_retry = any(other is not call and other["start"] < call["end"] for other in write["calls"])
+        has_rival = any(
+            rival is not write
+            and rival["table"] == write["table"]
+            and rival["outcome"] != "failed"
+            and rival["start"] < call["end"]
+            and rival["end"] > write["start"]
+            and self.expected(rival["query"]).keys() & self.expected(write["query"]).keys()
+            for rival in self.writes.values()
+        )
+        return is_retry and has_rival
+
+    def follows_a_refused_retry(self, call):
+        """That refusal also ends the request's other attempts. Exit code 1 says that none has published."""
+        write = self.writes.get(call.get("tag"))
+        if not write or call["exit"] not in ([4] if write["outcome"] == "ok" else [1, 4]):
+            return False
+        return any(other["start"] < call["end"] and self.is_superseded(other) for other in write["calls"])
+
     def check_failures(self):
         """While a majority is up, a call may fail only for a reason that its client gave it."""
         upset = {call.get("tag") for call in self.calls if call.get("cancels") or call.get("disturbed") == "SIGINT"} - {None}
@@ -413,6 +440,9 @@ class Checker:
             )
             is_conflict = may_conflict and re.search("replace|exist|no table|insert|change", call.get("message", ""))
             if is_conflict or (call.get("reads") == "churn" or "names" in call) and call["exit"] == 2:
+                continue
+            if self.follows_a_refused_retry(call):
+                self.excused["another request replaced the partitions before a retry"] += 1
                 continue
             if "lake" in call and call["exit"] != 0 and lakes.may_fail(call, self.calls):
                 self.excused["another statement deleted old files"] += 1

@@ -211,7 +211,9 @@ def finish(lab, nemesis, client, bystanders):
 
     until(lambda: not runs(), 60)
     lab.record("leftovers", what="runs", names=runs())
-    lab.record("leftovers", what="staging folders", names=[path.name for path in abandoned if path.exists()])
+    # That of a client which had begun to publish stays for a week, with only an empty folder in it.
+    left = {path.name: sorted(str(it.relative_to(path)) for it in path.rglob("*")) for path in abandoned if path.exists()}
+    lab.record("leftovers", what="staging folders", names=[(name, has[:3]) for name, has in left.items() if has != ["revoked"]])
     lab.record("leftovers", what="missing files", names=[path.name for path in bystanders if not path.exists()])
     nemesis.episode("power-cut")
     for table in TABLES:

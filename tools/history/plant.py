@@ -74,6 +74,23 @@ def plant(history, is_timed):
     def failure_without_a_fault(events):
         next(event for event in events if event["type"] == "call" and event.get("table") == "days")["exit"] = 1
 
+    def refused_replacement(events, attempts, has_rival, is_published=False):
+        """Adds a request whose last attempt is refused for changed partitions. It comes before any real write."""
+        call = {"type": "call", "at": 0, "words": ["run"], "table": "days", "effect": "partitions", "query": "days-23", "tag": 10**6}
+        first = {"exit": 0, "outcome": "ok"} if is_published else {"exit": -9, "outcome": "unknown", "disturbed": "SIGKILL"}
+        events += [{**call, "start": -9, "end": -8, **first}] * (attempts - 1)
+        events += [{**call, "tag": 10**6 + 1, "start": -7, "end": -6, "exit": 0, "outcome": "ok"}] * has_rival
+        events.append({**call, "start": -8, "end": -4, "exit": 1, "outcome": "nothing", "message": "has changed since this request began"})
+
+    def first_attempt_is_refused_for_a_change(events):
+        refused_replacement(events, 1, True)
+
+    def retry_is_refused_without_a_change(events):
+        refused_replacement(events, 2, False)
+
+    def published_request_is_called_failed(events):
+        refused_replacement(events, 2, True, is_published=True)
+
     def memory_over_the_cap(events):
         events.append({"type": "memory", "at": 1, "worker": 0, "mib": before.cap + 0.1})
 
@@ -283,6 +300,9 @@ def plant(history, is_timed):
         (runs_are_left, "4.22"),
         (wrong_answer_beside_a_hang, "1"),
         (failure_without_a_fault, "4.1"),
+        (first_attempt_is_refused_for_a_change, "4.1"),
+        (retry_is_refused_without_a_change, "4.1"),
+        (published_request_is_called_failed, "4.1"),
         (memory_over_the_cap, "3"),
         (call_that_hangs, "4"),
         (replicas_share_a_domain, "2.1"),
