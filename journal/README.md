@@ -413,6 +413,7 @@ These record searches and the leads that were followed:
 These supersede the earlier entries on late retries, outcomes, VACUUM and listing in ranges where they differ.
 
 - [Results that the manual admitted might be wrong](admitted-meanings.md)
+- [The history checker on lakes and shuffles](checking-lakes-and-shuffles.md)
 - [How dbt writes a table that keeps its rows](dbt-increments.md)
 - [The health of a spill store](health-of-a-spill-store.md)
 - [What the manual admits about lake tables](lake-limits.md)

@@ -632,3 +632,13 @@ bytes per second, because very slow links now take more trials. The simulator's 
 | `repair_waits_for_the_job_that_a_death_interrupted_but_not_for_ever` | It asserted [bug 3003](bugs/3003-repair-waits-for-any-open-job.md). Its successor asserts that repair begins after 10 to 15 s, and is at least four times slower beside a job |
 | Three tests of a surplus replica in `scenarios/tables.rs` | The assertions are the same. Each runs with a replica that was put on a worker which is not listed, and again with the former steps, which leave that worker listed |
 | The two cases of an old replica on a drain's target, in `drains.py` | The target's old replica is copied into its folder. The rest is the same |
+
+## The history checker's refused retries
+
+Its short run failed in CI, and in two of five other runs, because a retry was refused with "has changed since this request began". In all three histories another request had replaced
+one of the same partitions since the first attempt, which is the refusal of promise 2.7. The checker was older than that rule, and called it a failure without a cause.
+
+It now accepts that message only from a request that has another attempt, and an overlapping rival for one of its partitions. The request's other attempts may then fail too, but with exit code 1 only if none has published.
+The rows are checked as before. Three planted errors show the limits: a refused first attempt, a refusal without a rival, and exit code 1 for a published request.
+
+It also accepts a staging folder that holds only the empty folder `revoked`, which the manual says stays for a week. The workload, the faults and the seed are unchanged. This change still needs its independent check.
