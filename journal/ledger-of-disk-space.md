@@ -34,14 +34,14 @@ It counts runs and not results, or a large load would hold up every repair after
 ## Balance
 
 Equal free space was the first idea for placing a save. It skews tables on disks of different sizes for no reason, and the figures lag. The least loaded copyset was the second, but then a new, empty worker would get three times its share of every new table.
-So a worker is only *crowded* or not: it holds an eighth more than the mean, counting what this job has placed. A writer takes the first of its copysets that has nobody crowded, and keeps no replica if it is crowded or full itself.
+So only an excess counts: a worker is *crowded* by one step for each 32nd and a file that it holds above the mean, counting what this job has placed. A writer takes the least crowded of its copysets, and keeps no replica if it is full or two steps over.
 That one flag in a task fixed 2491 and 2494 with no change to dispatch.
 
 Rebalancing judged each table alone, and skipped small ones. It now judges all together, and takes files in the order of their random ids. A table that was saved while a worker was away is no longer spread to it, unless that worker is below 60% in all.
 
 ## Measured
 
-Eighteen workers on one busy machine, of which six had a higher priority, saved 720 files. Six were then paused for 12 s, with ample room and no job. The builds alternated.
+Eighteen workers on one busy machine, of which six had a higher priority, saved 720 files. Six were then paused for 12 s, with ample room and no job. The builds alternated. The new one still had the first margin of crowding, which is described below.
 
 | | Before, three runs | After, three runs |
 |---|---|---|
@@ -61,11 +61,16 @@ The last row is the cost of displacing. In the model of `scenarios/ledger.rs`, w
   An urgent fetch from another source now overtakes after a second, and a slow source counts against no target.
 - **A tight disk stopped shedding at 75 files, where its share was 62.** Targets had to stay within their shares, which rounding put a fraction of a file too low. They now need only be below them.
 
+- **One margin of an eighth and two files was too wide.** On [66 machines](a-third-goes-away.md) the fullest disk had 1.18 of the mean, which is exactly that margin, and no better than before. Choosing among copysets is free, so it now starts at a 32nd. In the unit test the fullest worker has 1.06.
+- **No tight disk was ever relieved there,** and could not have been. A disk had to be tight for 10 s with no job open, and an insert came every second. Jobs that take under a 64th of a worker's room no longer count.
+- **Urgent copies ignored all promises,** so that throttled copies could not hold them up. On disks four fifths full, 796 then failed. Now only one in each pass may go beyond a disk's promises, a fetch checks for room before it starts, and a retry prefers the disks with room.
+- **Two more came from a tester:** [3300](bugs/3300-stand-ins-stayed-on-few-domains.md), and 3301, in which a job waited for the space of a dropped table that it pinned itself.
+
 ## What it costs
 
 - A file keeps two replicas for up to five minutes if the third would take the room of a recent job.
 - A given-up member is removed only after the files that it shared have been verified, which used to happen during the wait.
-- A crowded writer sends one more replica over the network. In the unit test, where a tenth of the workers write four times as much, that is under 15% of the files.
+- A crowded writer sends one more replica over the network. In the unit test, where a tenth of the workers write four times as much, that is 6% of the files.
 - Repair begins beside an interrupted job after 10 s, and takes up to a tenth of each target's time.
 
 ## Not done

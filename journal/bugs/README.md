@@ -1315,6 +1315,8 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3231 | [Strings lost their zeros beside a column that is not scanned](3231-strings-beside-an-unscanned-column.md) |
 | 3260 | [Exports ran again after a recovery](3260-exports-ran-again-after-a-recovery.md) |
 | 3261 | [An INSERT of no rows counted as the table's last save](3261-no-rows-counted-as-a-save.md) |
+| 3300 | [Stand-ins stayed for ever on a cluster of few failure domains](3300-stand-ins-stayed-on-few-domains.md) |
+| 3302 | [A worker that was drained while it was being filled never exited](3302-drained-while-being-filled.md) |
 | 3800 | [`recover` named a table with a dot ambiguously](3800-recover-named-a-table-ambiguously.md) |
 | 3801 | [A recovery's definitions stopped at a missing folder](3801-definitions-stopped-at-a-missing-folder.md) |
 | 3802 | [The gateway waited for a connection that had not begun TLS](3802-the-gateway-waited-for-an-unused-connection.md) |

@@ -7,6 +7,7 @@ import shutil
 import time
 
 import duckdb
+from fixtures.filling import noise
 from fixtures.services import tmpfs
 from harness import Cluster, case, expect, main, ok, tidewater, wait
 from steps import machines, rollup, start
@@ -78,6 +79,29 @@ def a_save_that_fits_on_the_survivors_outlives_a_loss(folder):
         wait(lambda: used_mib() > 250 or job.done(), "most of the files", 150)
         cluster.kill(leader)
         expect(job.result().returncode == 0, job.result().stderr.splitlines()[-1])
+
+
+@case
+def a_job_does_not_wait_for_the_space_of_a_table_that_it_reads(folder):
+    """A job that is short of room goes on in passes if its input is dropped, since that space is free only after the job.
+
+    Bug: 3301
+    """
+    (folder / "in").mkdir()
+    for number in range(30):
+        noise(folder / "in" / f"{number}.parquet", 1 << 18)
+    sql = "SELECT count(*) FROM (SELECT md5(CAST(v AS STRING)), md5(CAST(v // 2 AS STRING)), count(*) n FROM t GROUP BY 1, 2) WHERE n = 1"
+    with small_disks(folder, "130m") as (cluster, _), concurrent.futures.ThreadPoolExecutor() as pool:
+        def logs():
+            return "".join((folder / f"n{n}.log").read_text() for n in range(3))
+
+        ok(cluster.call("table", "put", "t", folder / "in"))
+        job = pool.submit(cluster.call, "run", sql, "--report", folder / "report.json", timeout=300)
+        wait(lambda: "job accepted" in logs(), "the job")
+        ok(cluster.call("table", "drop", "t"))
+        ok(job.result())
+        assert max(stage["passes"] for stage in json.loads((folder / "report.json").read_text())["stages"]) > 1
+        expect("disk space that is away" not in logs(), "the job waited for disk space")
 
 
 @case

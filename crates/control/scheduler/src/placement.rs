@@ -29,6 +29,9 @@ const MEAN_SEGMENT_LENGTH: u64 = 48;
 /// segment.
 const MIN_DOMAINS_FOR_SEGMENTS: usize = 8;
 
+/// A writer's own replica saves a transfer, which is worth this much crowding.
+const WRITER_CROWDING: u8 = 1;
+
 /// Copysets over one list of members. Any leader derives the same ones from the same list.
 #[derive(Clone, Debug)]
 pub struct ReplicaPlacement {
@@ -97,6 +100,10 @@ impl ReplicaPlacement {
         let position = |id: &WorkerId| self.members.binary_search_by_key(id, |holder| holder.id).ok();
         let held = Vec::from_iter(holders.iter().filter_map(position));
         let ratings = vec![OnceCell::new(); count];
+        let rate = |id| {
+            let allowance = if Some(id) == writer { WRITER_CROWDING } else { 0 };
+            rate(id).map(|it| Rating { crowding: it.crowding.saturating_sub(allowance), ..it })
+        };
         let rating_of = |at: usize| *ratings[at].get_or_init(|| rate(self.members[at].id));
         let search = Search { placement: self, rating_of: &rating_of, held: holders.len(), replicas, serial };
 
@@ -245,7 +252,7 @@ impl Search<'_> {
         for rating in added.iter().filter_map(|&at| (self.rating_of)(at)) {
             // One worse fit outweighs any number of better ones.
             flaws.misfit += 5u32.pow(rating.fit as u32) - 1;
-            flaws.crowded += u32::from(rating.is_crowded);
+            flaws.crowded += u32::from(rating.crowding).pow(2);
         }
         Choice { added, flaws }
     }
@@ -370,7 +377,7 @@ mod tests {
             local += u64::from(holders.contains(&writer));
             assert!(sets.contains(&BTreeSet::from_iter(holders)));
         }
-        assert!(loads.iter().all(|&load| load < 390 * 6 / 5), "{loads:?}");
-        assert!(local > 11_000, "{local}");
+        assert!(loads.iter().all(|&load| load < 390 * 11 / 10), "{loads:?}");
+        assert!(local > 12_000, "{local}");
     }
 }

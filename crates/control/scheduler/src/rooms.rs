@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use tidewater_types::{ByteCount, WorkerId};
 
-/// A worker is crowded if it holds more than the mean by this fraction of it, and by this many files.
-const CROWDED_FRACTION: u64 = 8;
-const CROWDED_FILES: u64 = 2;
+/// One step of crowding is this fraction of the mean, and one file.
+const CROWDING_FRACTION: u64 = 32;
 
 /// The best comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,13 +34,13 @@ impl Fit {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rating {
     pub fit: Fit,
-    /// Whether it holds clearly more than the others. That only decides between copysets.
-    pub is_crowded: bool,
+    /// By how many steps it holds more than the mean. That only decides between copysets.
+    pub crowding: u8,
 }
 
 impl From<Fit> for Rating {
     fn from(fit: Fit) -> Self {
-        Self { fit, is_crowded: false }
+        Self { fit, crowding: 0 }
     }
 }
 
@@ -76,8 +75,8 @@ impl ReplicaRoom {
             Self { is_tight: true, .. } => Fit::Tight,
             _ => Fit::Ample,
         };
-        let margin = (mean.0 / CROWDED_FRACTION).saturating_add(size.0.saturating_mul(CROWDED_FILES));
-        Rating { fit, is_crowded: self.stored.0 > mean.0.saturating_add(margin) }
+        let step = (mean.0 / CROWDING_FRACTION).saturating_add(size.0).max(1);
+        Rating { fit, crowding: (self.stored.0.saturating_sub(mean.0) / step).try_into().unwrap_or(u8::MAX) }
     }
 }
 

@@ -217,6 +217,9 @@ impl ReplicaStore {
         {
             return Ok(());
         }
+        // A copy that cannot fit would take the last of the disk from jobs until it failed.
+        let (space, size) = (self.replicas.space.clone(), file.size.0);
+        run_blocking(move || space.check(None, size)).await.map_err(|error| not_stored(file.id, &error))?;
         let me = self.replica_client.dialer.worker_id();
         let others: Vec<_> = file.holders.iter().copied().filter(|&holder| holder != me).collect();
         let mut candidates = Candidates::new(file.id, &others);

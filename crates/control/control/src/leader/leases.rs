@@ -188,9 +188,13 @@ impl Leases {
     /// Returns the footprint of the retired versions that nobody is known to need, and that will soon be purged.
     pub fn purgeable_footprint(&self, cx: &ControlContext) -> ByteCount {
         let retired = cx.catalog.tables.iter().filter(|(_, table)| table.status == TableStatus::Retired);
-        let is_used = |version| self.has_reader(cx, version) || cx.catalog.jobs.pins(version);
-        let unused = retired.filter(|&(version, _)| !is_used(version));
+        let unused = retired.filter(|&(version, _)| !self.is_used(cx, version));
         ByteCount(unused.map(|(_, table)| table.footprint() as u64).sum())
+    }
+
+    /// Whether a job or a reader is known to need the version.
+    pub fn is_used(&self, cx: &ControlContext, version: CatalogVersion) -> bool {
+        self.has_reader(cx, version) || cx.catalog.jobs.pins(version)
     }
 
     fn may_be_read(&self, cx: &ControlContext, version: CatalogVersion) -> bool {

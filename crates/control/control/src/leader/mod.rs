@@ -303,7 +303,7 @@ impl Leader {
         self.jobs.sync_suspects(cx, &mut self.sessions);
         self.jobs.check_links(cx, &mut self.sessions);
         self.review_slow_workers(cx);
-        self.sessions.ledger.track_retired(cx);
+        self.sessions.ledger.track_retired(cx, |version| self.leases.is_used(cx, version));
         self.jobs.tick(cx, &self.sessions, budget);
         let has_new_absence = self.repair.review_absences(cx, &self.sessions);
         let is_maintenance_due = has_new_absence || cx.uptime >= self.next_maintenance;

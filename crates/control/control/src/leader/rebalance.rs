@@ -32,7 +32,7 @@ const MAX_MOVES_TO_WORKER: usize = 64;
 const MAX_TARGETS: usize = 8;
 /// One pass looks for a target for at most this many replicas on tight disks.
 const MAX_SHED_FILES: usize = 256;
-/// A disk gives up replicas once it has been tight for this long with no job open, by when runs and earlier moves no longer distort that.
+/// A disk gives up replicas once it has been tight for this long with no large job open, by when runs and earlier moves no longer distort that.
 const TIME_UNDER_PRESSURE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -62,10 +62,13 @@ struct Balance<'a> {
 impl Rebalancer {
     /// Returns whether a further worker is to give up replicas, so that a pass is due.
     pub fn review_pressure(&mut self, cx: &ControlContext, ledger: &Ledger) -> bool {
-        let is_idle = cx.catalog.jobs.all_open().next().is_none();
         let due = |worker| self.tight.get(&worker).copied().unwrap_or(cx.uptime + TIME_UNDER_PRESSURE);
-        self.tight =
-            ledger.tight().into_iter().filter(|_| is_idle).map(|worker| (worker, due(worker))).collect();
+        self.tight = ledger
+            .tight()
+            .into_iter()
+            .filter(|_| ledger.is_calm())
+            .map(|worker| (worker, due(worker)))
+            .collect();
         let pressed = self.tight.iter().filter(|&(_, &due)| cx.uptime >= due).map(|(&worker, _)| worker);
         let earlier = std::mem::replace(&mut self.pressed, pressed.collect());
         !self.pressed.is_subset(&earlier)

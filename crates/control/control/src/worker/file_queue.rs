@@ -133,6 +133,10 @@ impl FileQueue {
         self.running.is_empty()
     }
 
+    pub fn has_untried(&self) -> bool {
+        !self.first_tries.is_empty()
+    }
+
     pub fn is_running(&self, file: FileId) -> bool {
         self.running.iter().any(|running| running.id == file)
     }

@@ -319,6 +319,7 @@ impl ReplicaReconciler {
         let is_drained = cx.catalog.members.is_draining(cx.me)
             && self.files.is_empty()
             && self.fetches.is_idle()
+            && !self.fetches.has_untried()
             && self.fetches_for_jobs.is_empty();
         ReplicaReport { missing, received, unlisted, unverified_for, is_drained }
     }
@@ -343,7 +344,9 @@ impl ReplicaReconciler {
             }
             let sources = live_holders(cx, file, down).count();
             let is_here = self.has(file.id);
-            let can_try = sources > 0 || is_here;
+            // A move may have been planned just before a drain, and its file would arrive after the worker has said that it is empty.
+            let is_refused = cx.catalog.members.is_draining(cx.me) && !file.is_held_by(cx.me);
+            let can_try = sources > 0 && !is_refused || is_here;
             if can_try {
                 let is_urgent = sources < 2 || is_here || self.endangered.contains(&file.id);
                 let sole_source = live_holders(cx, file, down).next().filter(|_| sources == 1);

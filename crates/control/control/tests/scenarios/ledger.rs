@@ -327,3 +327,66 @@ fn a_save_that_is_short_of_room_deletes_the_files_of_redone_tasks_and_keeps_its_
         assert!(kept.len() > 10 && kept.iter().all(|&id| table.files.iter().any(|file| file.id == id)));
     }
 }
+
+#[test]
+fn no_stand_in_stays_if_a_table_wants_more_replicas_than_there_are_failure_domains() {
+    for (domains, replicas) in [(2, 3), (3, 4)] {
+        let mut cluster = TestCluster::with_containers(3 * domains, Some(3));
+        let (id, table) = cluster.upload_replicas(60, replicas);
+        assert_eq!(cluster.publish(id, "scans", table), ClientReply::Done);
+        let lost = cluster.follower();
+        cluster.crash(lost);
+        cluster.run_for(20 * SECOND);
+        cluster.restart(lost);
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.files(), 60 * domains);
+        assert!(cluster.machines[lost].disk.files.len() >= 18);
+        let logged = |cluster: &TestCluster| cluster.machines[0].disk.log.as_ref().unwrap().commit_index();
+        let before = logged(&cluster);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(logged(&cluster), before);
+    }
+}
+
+#[test]
+fn a_worker_that_is_drained_just_as_it_is_filled_leaves_with_an_empty_folder() {
+    for delay in (0..30).map(|step| step * SECOND / 20) {
+        let mut cluster = TestCluster::new(4);
+        cluster.put("scans", 40);
+        cluster.fetch_delay = SECOND / 2;
+        let added = cluster.add();
+        cluster.wait_until_up(5);
+        cluster.run_for(delay);
+        crate::repair::drain(&mut cluster, added);
+        crate::repair::finish_drain(&mut cluster, added);
+    }
+}
+
+#[test]
+fn a_tight_disk_is_relieved_between_small_jobs() {
+    let mut disks = Disks::new(8, 1, 200);
+    disks.put(4, 60);
+    disks.sizes[3] = 95;
+    for _ in 0..30 {
+        disks.cluster.submit(plan(1, 400, None));
+        disks.run_for(2);
+    }
+    let table = BTreeSet::from_iter(disks.files.iter().copied());
+    assert!(disks.held()[3].intersection(&table).count() <= 70);
+}
+
+#[test]
+fn urgent_copies_exceed_the_room_of_a_disk_by_no_more_than_its_late_report_hides() {
+    let mut disks = Disks::new(6, 4, 1000);
+    disks.put(1, 480);
+    disks.sizes = Vec::from_iter(disks.used().iter().map(|used| used + 5));
+    disks.run_for(2);
+    disks.crash(&disks.others(2));
+    let most = disks.run_for(20);
+    assert!(
+        most.iter().zip(&disks.sizes).all(|(&most, size)| most <= size + 4),
+        "{most:?} of {:?}",
+        disks.sizes
+    );
+    assert!(disks.cluster.files() >= 1440 + 16);
+}

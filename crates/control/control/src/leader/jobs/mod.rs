@@ -355,7 +355,8 @@ impl JobManager {
 
     pub fn demand(&self) -> Demand {
         let runs = self.running.values().map(|job| job.schedule.held_runs()).sum();
-        Demand { unwritten: admission::reserved_disk(&self.running), runs }
+        let held = self.running.values().map(|job| job.schedule.held_space()).sum();
+        Demand { unwritten: admission::reserved_disk(&self.running), held, runs }
     }
 
     pub fn set_replica_rooms(&mut self, sessions: &Sessions) {

@@ -11,7 +11,7 @@ use crate::leader::absences::Absences;
 use crate::protocol::CatalogVersion;
 
 /// For this long after a version is purged, workers may still be deleting its files, or may not have reported the space.
-const CLEANUP_PERIOD: Duration = Duration::from_secs(15);
+const CLEANUP_PERIOD: Duration = Duration::from_secs(4);
 
 /// These count the planned moves as finished.
 #[derive(Default)]
@@ -80,9 +80,14 @@ fn counted_size(size: ByteCount) -> u64 {
 pub(super) struct Retired(BTreeMap<CatalogVersion, (Duration, u64)>);
 
 impl Retired {
-    pub fn track(&mut self, cx: &ControlContext) {
+    /// A version that `is_used` frees nothing, least of all for the job that reads it.
+    pub fn track(&mut self, cx: &ControlContext, is_used: impl Fn(CatalogVersion) -> bool) {
         let size = |file: &TableFile| file.size.0.saturating_mul(file.holders().count() as u64);
         for (version, table) in cx.catalog.tables.iter().filter(|(_, it)| it.status == TableStatus::Retired) {
+            if is_used(version) {
+                self.0.remove(&version);
+                continue;
+            }
             let first_seen = || (cx.uptime, table.files.iter().map(size).fold(0, u64::saturating_add));
             self.0.entry(version).or_insert_with(first_seen).0 = cx.uptime;
         }

@@ -28,6 +28,7 @@ use self::holdings::Retired;
 use super::absences::Absences;
 use super::sessions::Sessions;
 use crate::context::ControlContext;
+use crate::protocol::CatalogVersion;
 
 /// A routine copy always leaves one part in this many of a disk, besides its reserve.
 const PARTS_OF_A_DISK: u64 = 64;
@@ -56,6 +57,8 @@ pub(super) enum Need {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Demand {
     pub unwritten: ByteCount,
+    /// What they have written, and the part of it that is runs.
+    pub held: ByteCount,
     pub runs: ByteCount,
 }
 
@@ -79,6 +82,7 @@ pub(super) struct Ledger {
     workers: u64,
     rationed_until: Duration,
     is_rationed: bool,
+    is_calm: bool,
     rooms: Arc<ReplicaRooms>,
 }
 
@@ -91,6 +95,7 @@ struct Disk {
     /// What replicas may take, as last reported.
     room: u64,
     promised: u64,
+    is_overdrawn: bool,
     /// The size of its replicas of named tables, and of the others, which will go.
     stored: u64,
     passing: u64,
@@ -134,6 +139,8 @@ impl Ledger {
         self.record_demand(cx.uptime, demand);
 
         let free = self.sum(Disk::free);
+        self.is_calm =
+            demand.unwritten.0.saturating_add(demand.held.0) <= free / self.workers / PARTS_OF_A_DISK;
         let awaited = self.holdings.awaited.0;
         if free.saturating_sub(awaited) < self.sum(|disk| disk.standing_in).saturating_add(awaited) {
             self.rationed_until = cx.uptime + RATION_LINGERS;
@@ -218,6 +225,11 @@ impl Ledger {
         takers.filter(|&worker| self.rooms.get(worker).is_some_and(|room| room.is_tight)).collect()
     }
 
+    /// Whether the running jobs take too little to make a disk seem tight.
+    pub fn is_calm(&self) -> bool {
+        self.is_calm
+    }
+
     pub fn is_rationed(&self) -> bool {
         self.is_rationed
     }
@@ -232,8 +244,9 @@ impl Ledger {
         let [earlier, later] = self.peak_runs.0;
         let ration = if self.is_rationed { LEFT_PER_STAND_IN * disk.standing_in } else { 0 };
         ByteCount(match need {
-            Need::Urgent => disk.room,
-            Need::Drain => disk.free(),
+            // The promises may be to throttled copies, which must not hold these up. So one in each pass goes beyond them.
+            Need::Urgent if !disk.is_overdrawn => disk.room,
+            Need::Urgent | Need::Drain => disk.free(),
             Need::Routine => disk.free().saturating_sub(for_jobs),
             Need::StandIn => disk
                 .free()
@@ -268,7 +281,7 @@ impl Ledger {
             ..self.rooms.get(worker).unwrap_or(ReplicaRoom::UNKNOWN)
         };
         let rate = |size| line.rate(size, self.rooms.mean_stored(ByteCount(0)));
-        let rating = Rating { is_crowded: rate(total).is_crowded, ..rate(size) };
+        let rating = Rating { crowding: rate(total).crowding, ..rate(size) };
         (room.0 > 0).then(|| rating.at_best(if room > size { Fit::Ample } else { Fit::Full }))
     }
 
@@ -282,6 +295,7 @@ impl Ledger {
         if let Some(&at) = self.disk_of.get(&worker) {
             let disk = &mut self.disks[at];
             disk.promised = disk.promised.saturating_add(size.0);
+            disk.is_overdrawn |= need == Need::Urgent && disk.promised >= disk.room;
             disk.standing_in += if need == Need::StandIn { size.0 } else { 0 };
         }
     }
@@ -298,8 +312,8 @@ impl Ledger {
     }
 
     /// Call this at every tick.
-    pub fn track_retired(&mut self, cx: &ControlContext) {
-        self.retired.track(cx);
+    pub fn track_retired(&mut self, cx: &ControlContext, is_used: impl Fn(CatalogVersion) -> bool) {
+        self.retired.track(cx, is_used);
     }
 
     /// Returns the space that jobs may take on the workers that are up, by their latest reports.

@@ -24,12 +24,15 @@ pub(super) struct ReplicaHealth<'a> {
     pub intact: Vec<WorkerId>,
     /// The number of failure domains with a readable replica, including those on draining holders.
     pub readable: usize,
+    /// How many replicas its table asks for, and how many of them the failure domains allow.
+    pub replicas: usize,
     pub wanted: usize,
     pub is_endangered: bool,
 }
 
 impl<'a> Survey<'a> {
-    pub fn health_of(self, file: &'a TableFile, wanted: usize) -> ReplicaHealth<'a> {
+    pub fn health_of(self, table: &TableVersion, file: &'a TableFile, domains: usize) -> ReplicaHealth<'a> {
+        let wanted = table.wanted_replicas(domains);
         let Self { cx, sessions, absences } = self;
         let members = &cx.catalog.members;
         let readable: Vec<_> =
@@ -47,6 +50,7 @@ impl<'a> Survey<'a> {
             file,
             intact: members.one_per_domain(staying).collect(),
             readable: members.one_per_domain(readable.iter().copied()).count(),
+            replicas: table.replicas.into(),
             wanted,
             is_endangered,
         }
@@ -94,9 +98,9 @@ impl<'a> Survey<'a> {
     }
 
     /// Returns a present holder without which the file has all its replicas: one that lacks its own, or else the newest.
-    pub fn spare_holder(self, table: &TableVersion, file: &TableFile) -> Option<WorkerId> {
-        let needed = usize::from(table.replicas).max(1);
-        if file.holders().count() <= needed {
+    pub fn spare_holder(self, table: &TableVersion, health: &ReplicaHealth) -> Option<WorkerId> {
+        let (file, needed) = (health.file, health.wanted.max(table.fewest_replicas()));
+        if file.holders().count() <= health.replicas {
             return None;
         }
         let is_spare = |&holder: &WorkerId| {
@@ -108,7 +112,7 @@ impl<'a> Survey<'a> {
     }
 
     /// Returns the holder that `to` replaces: one in the same failure domain, or else the least useful of a full set. A holder that
-    /// may return stays while the list has room.
+    /// may return stays if a stand-in can be listed.
     pub fn replaced_holder(self, health: &ReplicaHealth, to: WorkerId) -> Option<WorkerId> {
         let file = health.file;
         let listed = file.holders().count();
@@ -121,8 +125,8 @@ impl<'a> Survey<'a> {
             let neighbour = candidates().find(|&holder| self.domain_of(holder) == self.domain_of(to));
             neighbour.or_else(|| least_useful().filter(|_| is_full))
         };
-        choose(false, listed >= health.wanted)
-            .or_else(|| choose(true, true).filter(|_| listed == MAX_REPLICAS))
+        let is_full = listed >= health.wanted;
+        choose(false, is_full).or_else(|| choose(true, is_full).filter(|_| !health.can_list_stand_in()))
     }
 
     pub fn can_receive(self, worker: WorkerId, file: &TableFile) -> bool {
@@ -131,6 +135,11 @@ impl<'a> Survey<'a> {
 }
 
 impl ReplicaHealth<'_> {
+    /// A stand-in is known later by being one more than its table asks for, so that must be how many the file has otherwise.
+    pub fn can_list_stand_in(&self) -> bool {
+        self.wanted == self.replicas && self.file.holders().count() < MAX_REPLICAS
+    }
+
     pub fn is_urgent(&self) -> bool {
         self.is_endangered || self.readable < 2 || self.intact.is_empty()
     }

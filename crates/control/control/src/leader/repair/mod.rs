@@ -65,6 +65,8 @@ struct Progress {
     first_seen: BTreeMap<CatalogVersion, Duration>,
     /// The replicas that each worker has reported holding without being listed for them, sorted.
     unlisted: BTreeMap<WorkerId, Vec<FileId>>,
+    /// The files whose moves replace a holder that may return, and are called off if it does.
+    displacing: BTreeSet<FileId>,
     stalls: Stalls,
 }
 
@@ -72,6 +74,7 @@ impl Progress {
     fn review(&mut self, cx: &ControlContext) {
         let versions = cx.catalog.tables.moves().map(|(_, planned)| planned);
         self.first_seen = versions.map(|it| (it.planned, self.planned_at(it, cx.uptime))).collect();
+        self.displacing.retain(|&file| cx.catalog.tables.move_of(file).is_some());
         self.stalls.expire(cx);
     }
 

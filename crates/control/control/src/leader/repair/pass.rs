@@ -10,7 +10,7 @@ use tidewater_types::{ByteCount, FileId, WorkerId};
 
 use super::health::{ReplicaHealth, Survey};
 use super::{MAX_MOVES_IN_ENTRY, Progress};
-use crate::catalog::{FileRef, MAX_REPLICAS, ReplicaMove, TableVersion};
+use crate::catalog::{FileRef, ReplicaMove, TableVersion};
 use crate::leader::ledger::{Ledger, Need};
 use crate::protocol::CatalogVersion;
 
@@ -37,7 +37,7 @@ pub(super) struct Plan {
     pub immediate: Vec<FileId>,
     /// The endangered files, by the targets of their moves.
     pub hurried: BTreeMap<WorkerId, Vec<FileId>>,
-    /// The holders that may return, and that a move replaces because their file's list is full.
+    /// The holders that may return, and that a move replaces because no stand-in can be listed.
     pub displaced: BTreeSet<WorkerId>,
     /// Whether any file has too few holders or too many, and whether a move is getting one of those anywhere.
     pub has_flaws: bool,
@@ -108,7 +108,7 @@ impl<'a> Pass<'a> {
         let mut urgent_queues = BTreeMap::<WorkerId, (Duration, ByteCount)>::new();
         let domains = self.staying_domains();
         for (at, table, file) in cx.catalog.tables.files() {
-            let health = survey.health_of(file, table.wanted_replicas(domains));
+            let health = survey.health_of(table, file, domains);
             if health.intact.len() >= health.wanted {
                 self.trim(at, table, &health);
                 continue;
@@ -135,7 +135,7 @@ impl<'a> Pass<'a> {
                     && self.progress.stalls.may_redirect(file.id)
             });
             // While room is rationed, a third replica is not worth the place of a holder that may return.
-            let would_displace = need == Need::StandIn && file.holders().count() == MAX_REPLICAS;
+            let would_displace = need == Need::StandIn && !health.can_list_stand_in();
             let list = &mut shortages[usize::from(need != Need::Urgent)];
             if list.len() < MAX_MOVES_IN_ENTRY
                 && (moving.is_none() || is_redirect)
@@ -169,12 +169,12 @@ impl<'a> Pass<'a> {
             return;
         }
         let is_needless = |planned: &ReplicaMove| {
-            let is_for_a_shortage = planned.from.is_none() || file.holders().count() > health.wanted;
+            let is_for_a_shortage = planned.from.is_none() || self.progress.displacing.contains(&file.id);
             // A draining target would go on fetching for ever, and so never be drained.
             survey.cx.catalog.members.is_draining(planned.to)
                 || is_for_a_shortage && survey.count_domains(survey.vouching(file)) >= health.wanted
         };
-        let spare = survey.spare_holder(table, file);
+        let spare = survey.spare_holder(table, health);
         if spare.is_some()
             || planned.is_some_and(|planned| !file.is_held_by(planned.to) && is_needless(planned))
         {
@@ -203,11 +203,15 @@ impl<'a> Pass<'a> {
         }
         self.ledger.plan_copy(to, file.size, need);
         let from = self.survey.replaced_holder(health, to);
-        self.plan.displaced.extend(from.filter(|&from| self.survey.absences.may_return(from)));
+        if let Some(displaced) = from.filter(|&from| self.survey.absences.may_return(from)) {
+            self.plan.displaced.insert(displaced);
+            self.progress.displacing.insert(file.id);
+        }
         self.plan.moves.push(ReplicaMove { file: at, from, to, planned: CatalogVersion::default() });
     }
 
     /// After a target has failed, the members take turns in the order of their ids, so each is tried before any is tried again.
+    /// Those that may lack room, or have stalled, come after all others.
     fn choose_target(&self, shortage: &Shortage) -> Option<WorkerId> {
         let Survey { cx, sessions, .. } = self.survey;
         let &Shortage { ref health, need, is_redirect, .. } = shortage;
@@ -229,7 +233,8 @@ impl<'a> Pass<'a> {
         };
         let taken = Vec::from_iter(health.intact.iter().filter_map(|&id| self.survey.domain_of(id)));
         let others = cx.catalog.members.active().filter(|it| !taken.contains(&&it.failure_domain));
-        others.map(|member| member.id).filter(|&id| rate(id).is_some()).min_by_key(|&id| (id < failed, id))
+        let turns = others.filter_map(|it| Some((rate(it.id)?.fit >= Fit::Scant, it.id < failed, it.id)));
+        turns.min().map(|(.., id)| id)
     }
 
     /// Returns the number of failure domains over which each file is to be spread, at most.
@@ -271,7 +276,8 @@ impl<'a> Pass<'a> {
         let needs_copy = health.readable > 0 && health.intact.len() < health.wanted;
         let is_useful =
             planned.from.map_or(!file.is_held_by(planned.to), |from| !health.intact.contains(&from));
-        let is_vain = needs_copy && (absences.contains(planned.to) || file.is_held_by(planned.to));
+        let takes_none = absences.contains(planned.to) || cx.catalog.members.is_draining(planned.to);
+        let is_vain = needs_copy && (takes_none || file.is_held_by(planned.to));
         let timeout = if sessions.has_replica(planned.to, file.id) { MOVE_TIMEOUT } else { MOVE_RETRY_DELAY };
         is_useful && !is_vain && cx.uptime - self.progress.planned_at(planned, cx.uptime) < timeout
     }
