@@ -18,7 +18,7 @@ The two shuffles record the plan's own words and the workers' count of writes, s
 
 | Run | Result |
 |---|---|
-| 19 errors planted in a recorded short run | All found. Nine of them only change a recorded comparison or list, so they test the judging and not the recording |
+| 19 errors planted in a recorded short run | All found. Eight of them only change a recorded comparison or list, so they test the judging and not the recording |
 | `lakes` with three clients for each table, seed 2 | No violation |
 | The same on 0.4.0 | Its VACUUM deleted the other program's file in all four tables, and killed overwrites left their folders. Both are bugs that were fixed since |
 | `compact-shuffle` and `spill-store`, four jobs each, seed 3 | No violation in those episodes. The background clients met [two cases that the checker lacked](replaced-tests.md#the-history-checkers-refused-retries) |

@@ -635,10 +635,14 @@ bytes per second, because very slow links now take more trials. The simulator's 
 
 ## The history checker's refused retries
 
-Its short run failed in CI, and in two of five other runs, because a retry was refused with "has changed since this request began". In all three histories another request had replaced
+Its short run failed in CI, as did two other runs, because a retry was refused with "has changed since this request began". In all three histories another request had replaced
 one of the same partitions since the first attempt, which is the refusal of promise 2.7. The checker was older than that rule, and called it a failure without a cause.
 
 It now accepts that message only from a request that has another attempt, and an overlapping rival for one of its partitions. The request's other attempts may then fail too, but with exit code 1 only if none has published.
-The rows are checked as before. Three planted errors show the limits: a refused first attempt, a refusal without a rival, and exit code 1 for a published request.
+The rows are checked as before. Six planted errors show the limits.
 
-It also accepts a staging folder that holds only the empty folder `revoked`, which the manual says stays for a week. The workload, the faults and the seed are unchanged. This change still needs its independent check.
+An independent model checked the first version, which excused three cases too many: a retry after the request's confirmation, exit code 1 although the request's rows were read, and a rival
+that was killed long before. Those are violations again, and each has its planted error.
+
+It also accepts a staging folder that holds only the empty folder `revoked`, which the manual says stays for a week. The one run that left two folders did not keep their contents, so that cause is inferred from
+its racing attempts. The workload, the faults and the seed are unchanged.

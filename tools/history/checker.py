@@ -370,6 +370,12 @@ class Checker:
         if is_upload and (impaired >= 2 or self.during(start, call["end"], "partial")):
             return "an upload, which is not a job, lost two holders of a file"
 
+    def latest_effect(self, write):
+        """A killed replacement may be finished as late as by the next write of its folder, which must do that first."""
+        left_at = max(call["end"] for call in write["calls"])
+        later = (other["end"] for other in self.writes.values() if other["table"] == write["table"] and other["start"] > left_at)
+        return min([write["end"], *later])
+
     def is_superseded(self, call):
         """Whether the call is a retry that 2.7 refuses, since another request may have replaced one of its partitions.
 
@@ -384,16 +390,20 @@ class Checker:
             and rival["table"] == write["table"]
             and rival["outcome"] != "failed"
             and rival["start"] < call["end"]
-            and rival["end"] > write["start"]
+            and self.latest_effect(rival) > write["start"]
             and self.expected(rival["query"]).keys() & self.expected(write["query"]).keys()
             for rival in self.writes.values()
         )
         return is_retry and has_rival
 
     def follows_a_refused_retry(self, call):
-        """That refusal also ends the request's other attempts. Exit code 1 says that none has published."""
+        """That refusal also ends the request's other attempts, but not one that finds the receipt of a confirmed request."""
         write = self.writes.get(call.get("tag"))
-        if not write or call["exit"] not in ([4] if write["outcome"] == "ok" else [1, 4]):
+        if not write or call["exit"] not in (1, 4) or call["start"] > write["end"]:
+            return False
+        # Exit code 1 says that no attempt has published.
+        reads = (read for read in self.calls if "reads" in read and "seen" in read)
+        if call["exit"] == 1 and (write["outcome"] == "ok" or any(write["tag"] in tags for read in reads for _, _, tags in read["seen"])):
             return False
         return any(other["start"] < call["end"] and self.is_superseded(other) for other in write["calls"])
 

@@ -74,22 +74,34 @@ def plant(history, is_timed):
     def failure_without_a_fault(events):
         next(event for event in events if event["type"] == "call" and event.get("table") == "days")["exit"] = 1
 
-    def refused_replacement(events, attempts, has_rival, is_published=False):
-        """Adds a request whose last attempt is refused for changed partitions. It comes before any real write."""
+    def refused_replacement(events, earlier, rivals, exit=1):
+        """Adds a request whose attempt from -8 to -4 s is refused for changed partitions. A call is an exit code, a start and an end."""
         call = {"type": "call", "at": 0, "words": ["run"], "table": "days", "effect": "partitions", "query": "days-23", "tag": 10**6}
-        first = {"exit": 0, "outcome": "ok"} if is_published else {"exit": -9, "outcome": "unknown", "disturbed": "SIGKILL"}
-        events += [{**call, "start": -9, "end": -8, **first}] * (attempts - 1)
-        events += [{**call, "tag": 10**6 + 1, "start": -7, "end": -6, "exit": 0, "outcome": "ok"}] * has_rival
-        events.append({**call, "start": -8, "end": -4, "exit": 1, "outcome": "nothing", "message": "has changed since this request began"})
+        outcomes = {0: {"outcome": "ok"}, -9: {"outcome": "unknown", "disturbed": "SIGKILL"}}
+        for n, (code, start, end) in [*((0, it) for it in earlier), *enumerate(rivals, 1)]:
+            events.append({**call, "tag": 10**6 + n, "start": start, "end": end, "exit": code, **outcomes[code]})
+        outcome = "nothing" if exit == 1 else "unknown"
+        events.append({**call, "start": -8, "end": -4, "exit": exit, "outcome": outcome, "message": "has changed since this request began"})
 
     def first_attempt_is_refused_for_a_change(events):
-        refused_replacement(events, 1, True)
+        refused_replacement(events, [], [(0, -7, -6)])
 
     def retry_is_refused_without_a_change(events):
-        refused_replacement(events, 2, False)
+        refused_replacement(events, [(-9, -10, -9)], [])
+
+    def retry_is_refused_for_a_write_killed_long_ago(events):
+        refused_replacement(events, [(-9, -10, -9)], [(-9, -20, -19), (0, -18, -17)])
 
     def published_request_is_called_failed(events):
-        refused_replacement(events, 2, True, is_published=True)
+        refused_replacement(events, [(0, -10, -5)], [(0, -7, -6)])
+
+    def request_whose_rows_are_read_is_called_failed(events):
+        refused_replacement(events, [(-9, -10, -9)], [(0, -7, -6)])
+        seen = [["2", before.digests["days-23"]["2"], [10**6]]]
+        events.append({"type": "call", "at": 0, "start": -9, "end": -8, "reads": "days/day=2", "exit": 0, "outcome": "ok", "seen": seen})
+
+    def retry_of_a_confirmed_request_is_refused(events):
+        refused_replacement(events, [(0, -10, -9)], [(0, -7, -6)], exit=4)
 
     def memory_over_the_cap(events):
         events.append({"type": "memory", "at": 1, "worker": 0, "mib": before.cap + 0.1})
@@ -302,7 +314,10 @@ def plant(history, is_timed):
         (failure_without_a_fault, "4.1"),
         (first_attempt_is_refused_for_a_change, "4.1"),
         (retry_is_refused_without_a_change, "4.1"),
+        (retry_is_refused_for_a_write_killed_long_ago, "4.1"),
         (published_request_is_called_failed, "4.1"),
+        (request_whose_rows_are_read_is_called_failed, "4.1"),
+        (retry_of_a_confirmed_request_is_refused, "4.1"),
         (memory_over_the_cap, "3"),
         (call_that_hangs, "4"),
         (replicas_share_a_domain, "2.1"),
