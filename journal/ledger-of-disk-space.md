@@ -65,6 +65,7 @@ The last row is the cost of displacing. In the model of `scenarios/ledger.rs`, w
 - **No tight disk was ever relieved there,** and could not have been. A disk had to be tight for 10 s with no job open, and an insert came every second. Jobs that take under a 64th of a worker's room no longer count.
 - **Urgent copies ignored all promises,** so that throttled copies could not hold them up. On disks four fifths full, 796 then failed. Now only one in each pass may go beyond a disk's promises, a fetch checks for room before it starts, and a retry prefers the disks with room.
 - **Two more came from a tester:** [3300](bugs/3300-stand-ins-stayed-on-few-domains.md), and 3301, in which a job waited for the space of a dropped table that it pinned itself.
+  That tester also saw that [the rule for deleting counted workers and not domains](bugs/surplus-deleted-beside-holders-of-one-domain.md), and that a rebalancing move to a full disk was never called off.
 
 ## What it costs
 
@@ -75,4 +76,4 @@ The last row is the cost of displacing. In the model of `scenarios/ledger.rs`, w
 
 ## Not done
 
-A result that does not fit still fills the disks before its job fails ([846](bugs/result-larger-than-the-disks.md)). An urgent copy may take the room of a running job, by design. The ten minutes of an unread result start again under each leader.
+A result that does not fit still fills the disks before its job fails ([846](bugs/result-larger-than-the-disks.md)). An urgent copy may take the room of a running job, by design. After a rollback to 0.4.0, stand-ins stay as fourth replicas. The ten minutes of an unread result start again under each leader.

@@ -1338,6 +1338,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 1927 | [Equal disks and links were called slow](1927-equal-disks-and-links-were-called-slow.md) |
 |  | [A worker whose data disk hung was never called slow](a-worker-whose-data-hung-stayed-up.md) |
 |  | [A worker whose data folder was deleted went on acknowledging entries](a-deleted-log-went-on-voting.md) |
+|  | [A surplus replica could be deleted while the live holders shared a failure domain](surplus-deleted-beside-holders-of-one-domain.md) |
 | 2006 | [The large sample's computed keys filled the planner's memory](2006-computed-keys-filled-the-planner.md) |
 | 3900 | [Python called a failure retryable whose request id was closed](3900-python-called-a-closed-request-retryable.md) |
 | 3901 | [A retry without a cluster undoes a correction after empty folders are deleted](3901-a-clean-up-deletes-the-receipts.md) |

@@ -503,12 +503,15 @@ fn live_holders(
     file.holders().filter(|holder| *holder != cx.me && !down.contains(holder))
 }
 
-/// Whether the holders that are up would keep the file saved without this worker.
+/// Whether the holders that are up would keep the file saved without this worker. A stand-in may share the failure domain of another.
 fn has_enough_holders(
     cx: &ControlContext,
     table: &TableVersion,
     file: &TableFile,
     down: &BTreeSet<WorkerId>,
 ) -> bool {
-    live_holders(cx, file, down).count() >= table.fewest_replicas()
+    let (members, needed) = (&cx.catalog.members, table.fewest_replicas());
+    let domains = members.one_per_domain(live_holders(cx, file, down)).count();
+    live_holders(cx, file, down).count() >= needed
+        && (domains >= needed || domains >= members.active_domains())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, UploadRequest};
 use tidewater_control::{ControlEvent, WorkerResources};
-use tidewater_types::{ByteCount, FileId, JobId, JobState};
+use tidewater_types::{ByteCount, FileId, JobId, JobState, StoredFile};
 
 use crate::client::{READER, plan};
 use crate::cluster::{SECOND, TestCluster};
@@ -389,4 +389,39 @@ fn urgent_copies_exceed_the_room_of_a_disk_by_no_more_than_its_late_report_hides
         disks.sizes
     );
     assert!(disks.cluster.files() >= 1440 + 16);
+}
+
+#[test]
+fn a_surplus_replica_stays_while_the_live_holders_are_in_one_failure_domain() {
+    let mut cluster = TestCluster::with_containers(6, Some(2));
+    cluster.machines.iter_mut().for_each(|machine| machine.fails_fetches = true);
+    let (id, mut table) = cluster.upload(0);
+    let file = FileId(cluster.next_id());
+    [0, 1, 4].into_iter().for_each(|index| cluster.store(index, file, id));
+    let holders = [0, 1, 4].map(|index| cluster.id(index)).into();
+    table.files.push(StoredFile { id: file, size: ByteCount(100), rows: 1, holders });
+    assert_eq!(cluster.publish(id, "scans", table), ClientReply::Done);
+    cluster.crash(4);
+    cluster.run_for(10 * SECOND);
+    // One of these may be the target of a move, which keeps its replica anyway.
+    [2, 3].into_iter().for_each(|index| cluster.store(index, file, id));
+    for _ in 0..60 {
+        cluster.run_for(SECOND);
+        assert!(cluster.machines[3].disk.files.contains_key(&file));
+        assert!(cluster.machines[2].disk.files.contains_key(&file));
+    }
+}
+
+#[test]
+fn moves_to_a_disk_that_turns_out_to_be_full_are_called_off() {
+    let mut disks = Disks::new(4, 1, 200);
+    disks.put(1, 60);
+    let added = disks.cluster.add();
+    disks.cluster.machines[added].fails_fetches = true;
+    disks.sizes.push(200);
+    disks.run_for(5);
+    disks.sizes[added] = 0;
+    disks.run_for(5);
+    disks.cluster.machines[added].fails_fetches = false;
+    assert_eq!(disks.run_for(15)[added], 0);
 }

@@ -168,10 +168,14 @@ impl<'a> Pass<'a> {
             }
             return;
         }
+        let has_failed =
+            |planned: &ReplicaMove| survey.sessions.get(planned.to).is_some_and(|it| it.is_missing(file.id));
+        self.plan.has_flaws |= planned.is_some_and(has_failed);
         let is_needless = |planned: &ReplicaMove| {
             let is_for_a_shortage = planned.from.is_none() || self.progress.displacing.contains(&file.id);
-            // A draining target would go on fetching for ever, and so never be drained.
+            // A draining target would never be drained, and a full one would go on trying for ever.
             survey.cx.catalog.members.is_draining(planned.to)
+                || has_failed(planned) && self.ledger.room(planned.to, Need::Drain) <= file.size
                 || is_for_a_shortage && survey.count_domains(survey.vouching(file)) >= health.wanted
         };
         let spare = survey.spare_holder(table, health);
