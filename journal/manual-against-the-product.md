@@ -74,11 +74,11 @@ docstring showed that the program was wrong.
 | Items | Why |
 |---|---|
 | N1, N4, N5, N6, N12, GN7, GN8, GN14, GN16, GN17, GN19, GN23, GN28, and the refusals of GN9 and GN30 | The old promise allowed a loss or a wrong answer, and a refusal or a safer default replaced it. The changelog has the steps |
-| N2, N3, N13 | Deliberate changes of scheduling and of the time limit |
+| N2, N3, N13 | Deliberate changes of scheduling and of the time limit. A higher priority now preempts at once again, and 4.18 says so |
 | N10, N28, GN32 | Limits that were always there. [Two](limits-of-the-design.md) [have](bugs/other-reader-misses-a-swapped-partition.md) proofs |
 | N7 | "The old release can still use its folder" is the guarantee, and the messages carry the rest of the table |
 | N8, N15 to N18, N20, N21, GN2, GN15 | Fixed since, or narrowed to what the known issues list |
-| N9, N14, N19, N22 | Bugs of the known issues, and not omissions. No promise was changed for them here |
+| N9, N14, N19, N22 | Bugs that the known issues list, or listed, and not omissions. No promise was changed for them here |
 | The rest of N24, N26, N27, N31, N33, GN11, GN13, GN21, GN30 and GN31 | Details such as the table of shares, tmpfs, Ctrl-Z and the exact rules of inference. They guard no data, or the journal has them |
 
 ## Admitted wrong results, losses and leaks

@@ -644,5 +644,5 @@ The rows are checked as before. Six planted errors show the limits.
 An independent model checked the first version, which excused three cases too many: a retry after the request's confirmation, exit code 1 although the request's rows were read, and a rival
 that was killed long before. Those are violations again, and each has its planted error.
 
-It also accepts a staging folder that holds only the empty folder `revoked`, which the manual says stays for a week. The one run that left two folders did not keep their contents, so that cause is inferred from
-its racing attempts. The workload, the faults and the seed are unchanged.
+It also accepts a staging folder that holds only the empty folder `revoked`, which the manual says stays for a week. The run that failed for two such folders did not keep their contents, but a later one
+left just that. The workload, the faults and the seed are unchanged.
