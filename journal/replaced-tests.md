@@ -603,7 +603,7 @@ Still weaker than in 0.3.1: a race decides which of two ways [one test](#a-job-t
 ## Late owners
 
 Clean nights now [repeat some merges on purpose](late-owners.md), so three tests of the timing model asserted what is no longer meant. An independent model reader found four of their first replacements weaker,
-and that the new fault test did not show a fault to overlap a relief. Their author then tightened them as below. That reader has not seen this version.
+and that the new fault test did not show a fault to overlap a relief. Their author then tightened them as below. A second one checked this version, and found only that repeated fragments were no longer bounded.
 
 | Test | Now | What stays weaker, as a cost of the design |
 |---|---|---|
@@ -623,9 +623,10 @@ and that the new fault test did not show a fault to overlap a relief. Their auth
 
 The detector's unit tests in `leader/slow/tests.rs` give a disk one more window, since [it now takes two trials](bugs/1927-equal-disks-and-links-were-called-slow.md). Their rates are in units of 10 kB/s, where they were
 bytes per second, because very slow links now take more trials. The simulator's bound of 4 s is unchanged.
+
 ## The ledger of disk space
 
-[An absent holder now stays listed](ledger-of-disk-space.md), so tests that made an unlisted replica by letting repair replace its holder needed another way. No independent reader has checked these yet.
+[An absent holder now stays listed](ledger-of-disk-space.md), so tests that made an unlisted replica by letting repair replace its holder needed another way. An independent model reader found them as strict as before.
 
 | Test | Now |
 |---|---|
@@ -646,3 +647,10 @@ that was killed long before. Those are violations again, and each has its plante
 
 It also accepts a staging folder that holds only the empty folder `revoked`, which the manual says stays for a week. The run that failed for two such folders did not keep their contents, but a later one
 left just that. The workload, the faults and the seed are unchanged.
+
+## Catalogs that are filled with schemas
+
+Schemas [are compressed](bugs/2342-wide-tables-filled-the-catalog.md), so zeros and repeated names no longer fill a catalog. The fillers in `engine.py`, `tables.py`, `fixtures/joining.py`, `tools/history/limits.py` and the control plane's scenarios
+use hashes, in amounts that take the same room. An independent model reader noted that the flood beside a full catalog never checked that it was full, and now it does.
+
+That reader also compared every case that stopped being an expected failure with its earlier form. It found two limits of time that had grown to 120 s (bugs 2344 and 2603), and one command that the case of bug 2459 had dropped.
