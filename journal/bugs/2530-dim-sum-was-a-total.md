@@ -6,10 +6,12 @@ Bug 2530, which is the rest of 1555, found by an independent model tester of fil
 
 **Cause.** A last row that starts with a label was doubted whatever its numbers were, since a total may be a mean.
 
-**Fix.** A name that ends with `Sum` claims a sum, and so can be disproved. The row is data if each of its numbers is less than one above it, no number there is negative, and it neither repeats a field of the row before nor adds up its group.
+**Fix.** None: the row needs `totals=keep`.
 
-`Total Fitness,9` and `Dim Sum,40` still need `totals`. The first may be a mean, and the second the sum of a report that shows only some rows. Accepting them would be a guess.
+One was tried, and undone as bug 3334, which an independent model tester found within the hour. It took the row for data if each of its numbers was less than one above it, since a sum of numbers that are not negative cannot be.
+That holds only for a sum of all the rows. `Remaining Sum,9` below 50, 7 and 2 is a true subtotal, and it was added in. Checking every subset would not help either, because a report may sum rows that it does not show.
+Only knowing that dim sum is a dish tells the two apart.
 
-**Test.** `a_name_that_ends_with_sum_is_data_if_it_is_less_than_a_row` in `tools/reproductions/sampled_types.py`.
+**Test.** `a_sum_of_some_earlier_rows_is_no_row` in `tools/reproductions/sampled_types.py`, and the expected failure after it.
 
-**Cost.** None.
+**Cost.** A wrong answer for an hour, in no release.

@@ -86,5 +86,23 @@ def parts_without_values_fit_every_use(folder):
         expect(found == ["1,1,1", *["7,0,"] * 3], found)
 
 
+@case
+def a_part_keeps_its_values_beside_one_that_has_none(folder):
+    """A value that the sample misses, or an empty string, is still read when another part takes the type of a struct.
+
+    Bug: 3333
+    """
+    row = '{"parcels":[],"y":null,"errors":[]}\n'
+    (folder / "late.json").write_text(row * 170_003 + row.replace('"errors":[]', '"errors":["lost"]') + row * 200_000)
+    (folder / "blank.json").write_text('{"parcels":[],"y":null,"t":"","s":{"note":"","items":[]}}\n')
+    for file, value, wanted in ("late", "get(errors, 0)", "lost"), ("blank", "s.note", ""), ("blank", "t", ""):
+        for column, other in ("parcels", "array(named_struct('a', 1))"), ("y", "named_struct('a', 1)"):
+            sql = f"SELECT max({value}) || '!' FROM j WHERE (SELECT count(*) FROM (SELECT {column} FROM j UNION ALL SELECT {other})) > 0"
+            done = tidewater("run", sql, "--table", f"j={folder}/{file}.json", "--format", "csv", *ONE_WORKER)
+            expect(done.stdout.split()[1:] == [wanted + "!"], f"{sql}: {said(done)}")
+    done, stored = landed(folder, "note", "STRUCT<note: STRING, items: ARRAY<STRUCT<a: INT>>>", [{"note": "", "items": []}], "length(v.note)")
+    expect(stored == ["0"], said(done))
+
+
 if __name__ == "__main__":
     main()

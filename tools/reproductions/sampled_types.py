@@ -868,14 +868,27 @@ def a_total_of_rows_that_round_one_way_is_no_row(folder):
 
 
 @case
-def a_name_that_ends_with_sum_is_data_if_it_is_less_than_a_row(folder):
-    """`Dim Sum,9` is no sum of 12 and 4. A row that may be a sum, or a mean, is still refused.
+def a_sum_of_some_earlier_rows_is_no_row(folder):
+    """A last row that sums only some of the rows above it needs `totals`.
+
+    Bug: 3334
+    """
+    for lines in "North,5\nNorth,7\nSouth,90\nNorth Sum,12", "A,50\nB,7\nC,2\nRemaining Sum,9":
+        found = rows("SELECT sum(n) FROM t", text(folder, "t.csv", f"depot,n\n{lines}\n"))
+        expect(found == REFUSED, f"{lines!r}: {found}")
+
+
+@open_bug
+def a_dish_that_ends_with_sum_is_data(folder):
+    """`Dim Sum,9` is no sum of 12 and 4.
 
     Bug: 2530
+    Class: REFUSAL
+    Cause: a subtotal of rows that the file does not show has the same form.
+    Fix: none is known but `totals`. See journal/bugs/2530-dim-sum-was-a-total.md.
     """
-    for last, wanted in [("Dim Sum,9", ["25"]), ("Dim Sum,16", REFUSED), ("Rice Sum,4", REFUSED), ("Menu Total,8", REFUSED), ("Sum,9", REFUSED)]:
-        found = rows("SELECT sum(n) FROM t", text(folder, "t.csv", f"dish,n\nSoup,12\nRice,4\n{last}\n"))
-        expect(found == wanted, f"{last}: {found}")
+    found = rows("SELECT sum(n) FROM t", text(folder, "t.csv", "dish,n\nSoup,12\nRice,4\nDim Sum,9\n"))
+    expect(found == ["25"], found)
 
 
 @case
@@ -889,6 +902,21 @@ def postcodes_with_letters_are_keys(folder):
     for code in "K1A 0B1", "k1a 0b1":
         done = tidewater("run", "SELECT max(code) FROM t", text(folder, "t.csv", f"id,code\n1,90210\n2,10001\n3,{code}\n"))
         expect(done.returncode == 2 and "null=" not in done.stderr, done.stderr[-300:])
+
+
+@case
+def a_repeated_separator_line_is_no_row_and_names_that_look_alike_are_refused(folder):
+    """Excel's exports can be joined with `cat`. A column whose name has an invisible difference is not NULL in the other files.
+
+    Bug: 3236
+    """
+    expect((found := rows("SELECT count(name) FROM t", text(folder, "t.csv", "\ufeffsep=;\nname;n\nA;1\n" * 2))) == ["2"], found)
+    for at, other in enumerate(["\ufeff\ufeffd\u00e9pot", "d\u00e9pot\u00a0", "de\u0301pot"]):
+        (files := folder / str(at)).mkdir()
+        for number, name in enumerate(["d\u00e9pot", other]):
+            (files / f"{number}.csv").write_text(f"{name},n\nA,1\n")
+        expect((found := rows('SELECT count("d\u00e9pot") FROM t', f"--table=t={files}")) == REFUSED, f"{other!r}: {found}")
+        assert rows("SELECT sum(n) FROM t", f"--table=t={files}") == ["2"]
 
 
 if __name__ == "__main__":

@@ -284,17 +284,23 @@ impl InputTable {
         has_changed
     }
 
-    /// Takes away the type of the parts of arrays and objects that have no values. Returns whether there are any.
-    pub fn untype_empty_parts(&mut self) -> bool {
+    /// Takes away the type of the wanted columns, and parts of columns, in which inference found no value.
+    pub fn untype_parts(&mut self, is_wanted: impl Fn(&str) -> bool) {
+        let of_part = |path: &str| (self.has_no_values_in(path) && is_wanted(path)).then_some(DataType::Null);
         let untyped = |field: &FieldRef| {
-            let of_part =
-                |path: &str| (path != field.name() && self.has_no_values_in(path)).then_some(DataType::Null);
             let data_type =
                 tidewater_parquet::parts::replace_parts(field.name(), field.data_type(), &of_part);
             field.as_ref().clone().with_data_type(data_type)
         };
-        let schema = Arc::new(Schema::new(Vec::from_iter(self.schema.fields().iter().map(untyped))));
-        std::mem::replace(&mut self.schema, schema).fields() != self.schema.fields()
+        self.schema = Arc::new(Schema::new(Vec::from_iter(self.schema.fields().iter().map(untyped))));
+    }
+
+    /// Reads the files to their ends, to find which of those are NULL in all rows.
+    pub fn blank_parts(&self, open: &dyn FileOpener) -> Result<Vec<String>, Failure> {
+        let names = self.schema.fields().iter().map(|it| it.name().clone());
+        let columns =
+            names.filter(|name| self.checks.untyped_columns.iter().any(|path| is_within(path, name)));
+        text::find_blank_paths(&self.files.to_vec(), self.format, &self.options, columns.collect(), open)
     }
 
     /// Whether inference found no value in this column of CSV or JSON, or in this part of one.

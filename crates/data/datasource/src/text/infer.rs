@@ -12,9 +12,10 @@ use tidewater_types::{
 };
 
 use super::csv::{self, CsvRows, FirstLine, StatedOptions};
-use super::doubts::{DoubtfulHeader, TextDoubts};
+use super::doubts::DoubtfulHeader;
 use super::evidence::{ColumnEvidence, MIN_ROWS_PER_FILE, Sampling};
 use super::json::{self, JsonRows};
+use super::lookalikes::Lookalikes;
 use super::notation::is_date_format;
 use super::rows::{TextRows, unless_too_large};
 use super::verdict::{self, Conventions};
@@ -107,7 +108,7 @@ impl TextInference {
         open: &dyn FileOpener,
     ) -> Result<(Vec<Field>, ReadOptions, DeferredChecks), Failure> {
         let mut checks = DeferredChecks::default();
-        let (mut columns, mut options) = self.merge_samples(files, stated, &mut checks.text, open)?;
+        let (mut columns, mut options) = self.merge_samples(files, stated, &mut checks, open)?;
         let stated = [stated, &inner_parts(stated)].concat();
         let names = Vec::from_iter(columns.iter().map(|it| it.name.clone()));
         let position_of = |name: &str| options.find_column(names.iter().map(String::as_str), name);
@@ -152,9 +153,11 @@ impl TextInference {
         &self,
         files: &[InputFile],
         stated: &[Field],
-        doubts: &mut TextDoubts,
+        checks: &mut DeferredChecks,
         open: &dyn FileOpener,
     ) -> Result<(Vec<MergedColumn<ColumnEvidence>>, ReadOptions), Failure> {
+        let doubts = &mut checks.text;
+        let mut lookalikes = Lookalikes::default();
         let mut merger = SchemaMerger::new();
         let mut empty_rows = RowPolicy::Keep;
         let mut known_names: HashSet<String> =
@@ -166,6 +169,7 @@ impl TextInference {
                 empty_rows = empty_rows.max(sample.empty_rows);
                 let mut related = merger.check_related(&file, &sample.columns);
                 merger.add(&file, &sample.columns);
+                lookalikes.add_file(sample.columns.iter().map(|(name, _)| name));
                 match sample.header {
                     Some((names, FirstLine::Header)) => known_names.extend(names),
                     Some((names, line)) if doubts.headers.last().is_none_or(|last| last.names != names) => {
@@ -182,6 +186,9 @@ impl TextInference {
         }
         doubts.settle_headers(known_names);
         let (columns, ignores_case) = merger.finish();
+        checks
+            .conflicts
+            .extend(lookalikes.conflicts(&Vec::from_iter(columns.iter().map(|it| it.name.clone()))));
         let mut options = name_matching(&columns, ignores_case);
         options.values = self.sampling.options.clone();
         options.csv =
@@ -317,10 +324,7 @@ pub(crate) fn check_untyped(
         Vec::from_iter(used.fields().iter().filter(|it| paths.iter().any(|path| is_within(path, it.name()))));
     let names = Vec::from_iter(columns.iter().map(|field| field.name().clone()));
     let found = find_values(files, format, options, &names, Extent::Whole, open)?;
-    let mut pending = Vec::from_iter(names.into_iter().zip(&found));
-    while let Some((name, evidence)) = pending.pop() {
-        let parts = evidence.containers.iter().flat_map(|nested| nested.parts());
-        pending.extend(parts.map(|(step, part)| (format!("{name}.{step}"), part)));
+    for (name, evidence) in with_parts(names, &found) {
         let is_text = !evidence.is_typed() && !evidence.is_of_quantities();
         let is_retyped = columns.iter().any(|it| *it.name() == name && *it.data_type() != DataType::Utf8);
         if paths.contains(&&name) && (!is_text || is_retyped && evidence.has_fields) {
@@ -333,6 +337,32 @@ pub(crate) fn check_untyped(
         }
     }
     Ok(())
+}
+
+/// Searches the files to their ends, and returns the paths within these columns that have only NULL, and not even an empty string.
+pub(crate) fn find_blank_paths(
+    files: &[InputFile],
+    format: InputFormat,
+    options: &ReadOptions,
+    columns: Vec<String>,
+    open: &dyn FileOpener,
+) -> Result<Vec<String>, Failure> {
+    let found = find_values(files, format, options, &columns, Extent::UntilDamage, open)?;
+    let blank = with_parts(columns, &found).filter(|(_, it)| it.is_empty() && !it.has_fields);
+    Ok(blank.map(|(path, _)| path).collect())
+}
+
+fn with_parts(
+    columns: Vec<String>,
+    found: &[ColumnEvidence],
+) -> impl Iterator<Item = (String, &ColumnEvidence)> {
+    let mut pending = Vec::from_iter(columns.into_iter().zip(found));
+    std::iter::from_fn(move || {
+        let (name, evidence) = pending.pop()?;
+        let parts = evidence.containers.iter().flat_map(|nested| nested.parts());
+        pending.extend(parts.map(|(step, part)| (format!("{name}.{step}"), part)));
+        Some((name, evidence))
+    })
 }
 
 /// Searches the files to their ends for columns that the sample lacks, and returns one that has a value.

@@ -74,6 +74,24 @@ struct Trial {
 }
 
 impl Trial {
+    /// A scan checks that a column without a type has no values. But the plan may take it for a constant, and not read it.
+    fn scans_untyped_columns(&self, inputs: &[BoundTable]) -> bool {
+        let reads = self.plan.plan().table_reads();
+        inputs.iter().zip(&self.uses).enumerate().all(|(position, (BoundTable { table, .. }, uses))| {
+            let untyped =
+                table.schema.fields().iter().filter(|it| it.data_type().is_null()).map(|it| it.name());
+            let is_named =
+                |name: &str| name.rsplit('.').take(1).chain([name]).any(|it| uses.named.contains(it));
+            untyped.filter(|name| table.has_no_values_in(name) && is_named(&name.to_lowercase())).all(
+                |name| {
+                    reads
+                        .iter()
+                        .any(|read| read.table == position && read.columns.fields().find(name).is_some())
+                },
+            )
+        })
+    }
+
     /// A column with no values is text unless it needs another type. It then has the null type, or else the narrowest
     /// number, if the doubles that are computed from NULL would round other values.
     fn best(
@@ -97,13 +115,29 @@ impl Trial {
             })
         };
         let mut trial = try_now(inputs).or_else(|failure| {
+            if inputs.iter().all(|it| it.table.has_values_everywhere()) {
+                return Err(failure);
+            }
+            let schemas = Vec::from_iter(inputs.iter().map(|it| it.table.schema.clone()));
             let has_changed = retype(inputs, named, None, DataType::Utf8, DataType::Null);
-            let trial = has_changed.then(|| try_now(inputs).ok()).flatten().or_else(|| {
-                let has_changed =
-                    inputs.iter_mut().fold(false, |any, it| any | it.table.untype_empty_parts());
-                has_changed.then(|| try_now(inputs).ok()).flatten()
-            });
-            trial.ok_or(failure)
+            let trial = has_changed.then(|| try_now(inputs).ok()).flatten();
+            if let Some(trial) = trial {
+                if trial.scans_untyped_columns(inputs) {
+                    return Ok(trial);
+                }
+            } else {
+                // The files are searched only if that can help.
+                inputs.iter_mut().for_each(|it| it.table.untype_parts(|_| true));
+                try_now(inputs).map_err(|_| failure.clone())?;
+            }
+            for (input, schema) in
+                inputs.iter_mut().zip(schemas).filter(|it| !it.0.table.has_values_everywhere())
+            {
+                input.table.schema = schema;
+                let blank = input.table.blank_parts(&*input.opener)?;
+                input.table.untype_parts(|path| blank.iter().any(|it| it == path));
+            }
+            try_now(inputs).map_err(|_| failure)
         })?;
         while retype(inputs, &trial.uses, Some(ColumnUse::Converted), DataType::Utf8, DataType::Null) {
             trial = try_now(inputs)?;

@@ -204,7 +204,9 @@ impl CsvRows {
             (_, Some(Label::Total | Label::Word)) if has_gaps() => return ambiguous(SEEMS_A_TOTAL),
             _ => {}
         }
-        if fields != self.width {
+        if fields == 2 && self.is_separator_line_again() {
+            return Ok(false);
+        } else if fields != self.width {
             let plural = if fields == 1 { "" } else { "s" };
             let expected = if self.header.is_empty() { "the table" } else { "the header" };
             return Err(ScanError::InvalidData(format!(
@@ -250,6 +252,14 @@ impl CsvRows {
         !others.is_empty()
             && others.iter().zip(1..).all(|(name, index)| self.records.field(index) == name)
             && is_first(self.records.field(0))
+    }
+
+    /// They also repeat Excel's `sep=;`.
+    fn is_separator_line_again(&self) -> bool {
+        self.records.field(1).is_empty()
+            && matches!(self.records.field(0), b"sep=" | b"\xEF\xBB\xBFsep=")
+            && !self.header.is_empty()
+            && self.of_spark.is_none()
     }
 
     fn refuse(&self, start: u64, message: &str) -> ScanError {

@@ -133,12 +133,6 @@ impl Sums {
             .all(identity)
     }
 
-    /// Whether numbers follow the label, and each is less than one of its column, which has no negative ones.
-    pub fn exceed_all_after(&self, record: &RecordReader, label: usize) -> bool {
-        self.judge(record, label + 1, |above, it| above.min >= 0.0 && it.value < above.max).min()
-            == Some(true)
-    }
-
     /// Whether a number after the label is clearly not the sum of its column.
     pub fn differ_after(&self, record: &RecordReader, label: usize) -> bool {
         !self.judge(record, label + 1, |above, it| above.add_up_to(it, ROUGH)).all(identity)

@@ -154,21 +154,8 @@ impl RowsAbove {
             record.field(0) == MARGIN && !self.has_margin && self.all.may_be_aggregated_after(record, label);
         self.are_summed_by(record)
             || may_be_margin && !has_id_and_time(record, &self.header)
-            || (starts_with_label && !self.is_no_sum(record, label)
-                || self.all.are_roughly_after(record, label))
+            || (starts_with_label || self.all.are_roughly_after(record, label))
                 && !self.is_data(record, label)
-    }
-
-    /// Whether it is like `Dim Sum,9` below a 12. Unlike `Total`, that word names no mean, so its numbers can disprove it.
-    fn is_no_sum(&self, record: &RecordReader, label: usize) -> bool {
-        let text = record.field(label).trim_ascii();
-        let Some(name) = text.strip_suffix(b" Sum").filter(|it| Label::of(it).is_none()) else {
-            return false;
-        };
-        // A subtotal repeats the name of its group, and may be below another group's rows.
-        !self.previous.iter().any(|it| !it.is_empty() && name.ends_with(it))
-            && !self.group.are_roughly_after(record, label)
-            && self.all.exceed_all_after(record, label)
     }
 
     /// Whether it is like `North,Total,3` or `North,North Total,3` below the rows of `North`.

@@ -1,0 +1,15 @@
+# A repeated `sep=;` was a row, and names that look alike were two columns
+
+Bug 3236, found by an independent model tester of the fixes.
+
+**How it showed.** Two of Excel's exports that were joined with `cat` had a row `sep=`. In a folder, a file with two byte order marks, a no-break space after a name, or a decomposed accent had NULL in that column.
+
+**Cause.** Only the header was known to repeat. Names are matched by their characters, apart from case.
+
+**Fix.** Such a line is skipped below a header. Columns of different files whose names differ only by invisible characters at their ends, or by normalization, are refused when they are used. Matching them was rejected: workers of 0.4.0 would not, and would read NULL for the new client.
+
+**Test.** `a_repeated_separator_line_is_no_row_and_names_that_look_alike_are_refused` in `tools/reproductions/sampled_types.py`.
+
+**Cost.** One comparison for each row of a file with two columns. Files beyond the sampled ones are not compared.
+
+A tester of the gateway saw beside this that the Spark dialect took a small BIGINT parameter for an INT, so `? * ?` overflowed. It is now written with `L`, which `a_bigint_stays_one_in_the_spark_dialect` checks.
