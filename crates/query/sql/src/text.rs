@@ -157,7 +157,13 @@ impl<'a> Placeholders<'a> {
                      write the position into the statement, or cast the parameter",
                 ));
             }
-            bound += &format!("{}({})", &self.sql[copied..span.start], literal(&values[*value])?);
+            let text = literal(&values[*value])?;
+            // A bare number that fits is an INT in Spark, whose arithmetic would then overflow.
+            let is_narrowed = *values[*value].data_type() == DataType::Int64
+                && text.parse::<i32>().is_ok()
+                && crate::spark::Dialect::of_statement(self.sql).is_spark();
+            bound +=
+                &format!("{}({text}{})", &self.sql[copied..span.start], if is_narrowed { "L" } else { "" });
             copied = span.end;
             if bound.len() > MAX_SQL_BYTES {
                 return Err(Failure::invalid(format!(
@@ -286,6 +292,15 @@ mod tests {
         let bind = |sql| Placeholders::find(sql)?.bind(&values);
         assert_eq!(bind("$1, $1, ?").unwrap(), "(1), (1), (2)");
         assert!(bind("$2, ?").is_err());
+    }
+
+    #[test]
+    fn a_bigint_stays_one_in_the_spark_dialect() {
+        let values =
+            [Some(-7), Some(i64::MIN), None].map(|it| Arc::new(Int64Array::from(vec![it])) as ArrayRef);
+        let sql = crate::spark::Dialect::Spark.statement_mark() + "SELECT ?, ?, ?";
+        let bound = Placeholders::find(&sql).unwrap().bind(&values).unwrap();
+        assert!(bound.ends_with("SELECT (-7L), (-9223372036854775808), (NULL)"), "{bound}");
     }
 
     #[test]

@@ -238,6 +238,14 @@ fn dependent_keys_and_shifted_sums_are_computed_for_each_group() {
 }
 
 #[test]
+fn a_boolean_key_matches_half_of_all_pairs() {
+    check(
+        "SELECT 1 FROM a, b, c WHERE a.k = b.k AND (b.v IS NULL) = (c.v IS NULL)",
+        "Inner=(Inner=(a, b), c)",
+    );
+}
+
+#[test]
 fn a_join_that_drops_rows_comes_before_those_that_only_add_columns() {
     check(
         "SELECT b.v FROM a LEFT JOIN b USING (k) JOIN c ON a.v = c.k WHERE c.v = 1",

@@ -4,6 +4,7 @@
 //! with members in one class can be joined, and a filter on one member holds for all. The order is greedy (Fegaras, 1998):
 //! of the pairs that have a key, the one with the smallest estimated result is joined next.
 
+use arrow::datatypes::DataType;
 use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::JoinType;
 
@@ -12,7 +13,7 @@ use super::estimate::{Estimate, selectivity};
 use super::filters::Pushdown;
 use super::{joins, keys, needed_groups};
 use crate::algebra::scalars::{self, EQUALS};
-use crate::algebra::{Columns, Join, Rel, Term};
+use crate::algebra::{Columns, Join, Plan, Rel, Term};
 
 /// With more parts than this, only the joins to the first are considered, which keeps the search quadratic.
 const MAX_SEARCHED_PARTS: usize = 32;
@@ -40,11 +41,11 @@ pub fn push(pushdown: &mut Pushdown, mut join: Rel, above: Vec<Term>) -> Rel {
             let is_own = !term.can_fail && term.reads_only(columns);
             filter.extend(if is_own { Some(term.clone()) } else { implied(pushdown.plan, &term, columns) });
         }
-        if term.can_fail { can_fail.push(term) } else { graph.add(term) }
+        if term.can_fail { can_fail.push(term) } else { graph.add(pushdown.plan, term) }
     }
     graph.transfer(&mut filters);
     // A key that an outer join leaves NULL matches nothing, so that join need not keep the row.
-    for Member { input, value, reads, text } in graph.classes.iter().flatten() {
+    for Member { input, value, reads, text, .. } in graph.classes.iter().flatten() {
         let may_add_nulls = |it: &Rel| matches!(it, Rel::Join(join) if join.kind == JoinType::Full || join.kind == JoinType::Left && reads.is_subset(&join.right.columns()));
         if inputs[*input].operators().any(may_add_nulls) {
             filters[*input]
@@ -126,6 +127,8 @@ struct Member {
     reads: Columns,
     /// The equality that it was first seen in.
     text: String,
+    /// How many values its type has.
+    max_domain: f64,
 }
 
 /// Some inputs that have been joined.
@@ -150,7 +153,7 @@ impl Graph {
         self.inputs.iter().position(|columns| reads.is_subset(columns))
     }
 
-    fn add(&mut self, term: Term) {
+    fn add(&mut self, plan: &Plan, term: Term) {
         if self.input_of(&term.scalar).is_some() {
             return;
         }
@@ -170,6 +173,11 @@ impl Graph {
                     value: value.clone(),
                     reads: scalars::reads(value),
                     text: term.text.clone(),
+                    max_domain: if plan.type_of(value).is_ok_and(|it| it == DataType::Boolean) {
+                        2.0
+                    } else {
+                        f64::MAX
+                    },
                 });
             }
         }
@@ -227,7 +235,12 @@ impl Graph {
     ) -> impl Iterator<Item = (&'a Member, &'a Member, f64)> {
         self.classes.iter().filter_map(move |class| {
             let member_in = |part: &Part| class.iter().find(|member| member.reads.is_subset(&part.columns));
-            let domain = || class.iter().map(|member| self.domains[member.input]).fold(f64::MAX, f64::min);
+            let domain = || {
+                class
+                    .iter()
+                    .map(|member| self.domains[member.input].min(member.max_domain))
+                    .fold(f64::MAX, f64::min)
+            };
             Some((member_in(left)?, member_in(right)?, domain()))
         })
     }

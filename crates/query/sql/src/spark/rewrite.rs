@@ -67,7 +67,7 @@ impl VisitorMut for Rewriter {
         self.apply(query, |query| {
             sort_by_as_order(query);
             minus_as_except(&mut query.body);
-            Ok(())
+            grouping_ids_in_order(query)
         })
     }
 
@@ -154,20 +154,55 @@ fn name_columns(select: &mut ast::Select) {
 }
 
 /// The keys of GROUP BY in the order in which `grouping_id()` has their bits.
-fn keys_in(entries: &[Expr], keys: &mut Vec<Expr>) {
+fn keys_in(entries: &[Expr], items: &[SelectItem], keys: &mut Vec<Expr>) {
     for entry in entries {
         match crate::bind::without_parentheses(entry) {
-            Expr::GroupingSets(sets) | Expr::Rollup(sets) | Expr::Cube(sets) => keys_in(&sets.concat(), keys),
-            Expr::Tuple(set) => keys_in(set, keys),
-            key => _ = crate::names::position_or_push(keys, key.clone()),
+            Expr::GroupingSets(sets) | Expr::Rollup(sets) | Expr::Cube(sets) => {
+                keys_in(&sets.concat(), items, keys)
+            }
+            Expr::Tuple(set) => keys_in(set, items, keys),
+            key => _ = crate::names::position_or_push(keys, selected_at(key, items).unwrap_or(key).clone()),
         }
     }
+}
+
+/// Returns the item whose position `key` is, unless a star comes before it.
+fn selected_at<'a>(key: &Expr, items: &'a [SelectItem]) -> Option<&'a Expr> {
+    let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, false), .. }) = key else {
+        return None;
+    };
+    let mut expressions = items.iter().map_while(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    });
+    expressions.nth(digits.parse::<usize>().ok()?.checked_sub(1)?).map(crate::bind::without_parentheses)
+}
+
+fn grouping_ids_in_order(query: &mut ast::Query) -> Result<()> {
+    let SetExpr::Select(select) = &*query.body else { return Ok(()) };
+    let hides_it = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { alias, .. } if alias.value.eq_ignore_ascii_case("grouping__id"));
+    if !crate::bind::has_grouping_sets(&select.group_by) || select.projection.iter().any(hides_it) {
+        return Ok(());
+    }
+    query.order_by.walk_mut(&mut GroupingIds::of(select)).break_value().map_or(Ok(()), Err)
 }
 
 /// Gives `grouping_id()` its arguments, except in a subquery, which has keys of its own.
 struct GroupingIds {
     keys: Vec<Expr>,
     depth: usize,
+}
+
+impl GroupingIds {
+    fn of(select: &ast::Select) -> Self {
+        let mut keys = Vec::new();
+        if let GroupByExpr::Expressions(entries, _) = &select.group_by {
+            let mut entries = entries.clone();
+            entries.iter_mut().for_each(long_as_constant);
+            keys_in(&entries, &select.projection, &mut keys);
+        }
+        Self { keys, depth: 0 }
+    }
 }
 
 impl VisitorMut for GroupingIds {
@@ -212,17 +247,15 @@ fn loose_spelling(key: &Expr) -> String {
 fn grouping_sets(select: &mut ast::Select) -> Result<()> {
     let has_sets = crate::bind::has_grouping_sets(&select.group_by);
     let is_all = matches!(select.group_by, GroupByExpr::All(_));
-    let mut keys = Vec::new();
+    let ids = has_sets.then(|| GroupingIds::of(select));
     if let GroupByExpr::Expressions(entries, modifiers) = &mut select.group_by {
         entries.iter_mut().for_each(long_as_constant);
-        keys_in(entries, &mut keys);
         if let [GroupByWithModifier::GroupingSets(sets)] = &modifiers[..] {
             *entries = vec![sets.clone()];
             modifiers.clear();
         }
     }
-    if has_sets {
-        let mut ids = GroupingIds { keys, depth: 0 };
+    if let Some(mut ids) = ids {
         if let Some(error) = select.projection.walk_mut(&mut ids).break_value() {
             return Err(error);
         }
