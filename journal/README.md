@@ -95,6 +95,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [The worst gaps of TPC-H and TPC-DS](faster-joins.md) | Prune by a broadcast's keys, do first the joins that drop rows, and distrust a sample's count of groups | |
 | [One sorter](one-sorter.md) | Sort encoded rows as two columns of bytes. **Reverted:** the largest keys ran out of memory | |
 | [Hot keys of joins and windows](hot-rows.md) | Spread probe rows and copy build rows, with witnesses for an outer build side. Cut a partition into segments, with carries from its producers | |
+| [Missed hot keys, and large limits](missed-hot-keys.md) | The attempt that is too large reads a sample that producers have left, and its bounds guide the fragments. A large limit is a window | |
 | [The session's time zone](time-zones.md) | Put the zone into the type of each instant | |
 | [INSERT INTO](inserting-rows.md) | Add the files to the table's current version, and check the save's mode at its commit | |
 | [The Spark dialect](spark-dialect.md) | Respell the tokens, mark each statement and view with its dialect, and refuse every function that is not compared with Spark | |

@@ -87,7 +87,7 @@ The later build has that day's other changes too.
 
 ## What is left
 
-A window's partition that the sample misses is not divided. All producers must agree on its bounds, so a split task would need a third step that samples it.
+A window's partition that the sample misses was not divided, [until later](missed-hot-keys.md). All producers must agree on its bounds, so a split task seemed to need a third step that samples it.
 Sampling every window's input during the job, as a large sort does, would cost them all a second scan.
 
 This is bug 891, and it can fail a job. With 30% of 16 million rows in one partition, on eight workers with disks of 64 MiB, the window took 2.4 s if the sample had the key. Otherwise its task

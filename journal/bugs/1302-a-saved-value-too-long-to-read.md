@@ -14,3 +14,8 @@ What is left to try is to count a table's longest values among its dictionaries 
 **Test.** The last three cases in `tools/reproductions/long_values.py`. The very last is expected to fail.
 
 **Cost.** The rest of that slice is read with less read-ahead.
+
+## A second look
+
+Workers of 256 MiB save a value of 16 or 28 MiB, and refuse an input with one of 40. Workers of 64 MiB save and read 5 MiB, and their task dies at 7.
+Counting long values at planning would need a sample that finds them. Letting one value overdraw the scan's memory would cover these sizes, but would turn a clear refusal into tasks that are killed. Neither was built.

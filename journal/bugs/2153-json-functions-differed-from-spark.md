@@ -10,4 +10,4 @@ Bug 2153. It was found by an independent model tester of the Spark dialect.
 
 **Test.** The comparison with Spark in `crates/programs/cli/tests/storage/spark_dialect.py`.
 
-**Cost.** These calls fail on a worker of 0.4.0.
+**Cost.** These calls are [refused](3262-new-functions-on-old-workers.md) on workers of 0.4.0.

@@ -1161,6 +1161,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2290 | [An added TIMESTAMP column differed from a declared one](2290-added-timestamp-without-a-zone.md) |
 | 2291 | [A shared CTE computed a cast for rows that no reader cast](2291-shared-cte-computed-every-cast.md) |
 | 2292 | [Merged subqueries read a column where neither needed it](2292-merged-scans-read-more.md) |
+| 2293 | [An export's own sort failed for a long row](2293-long-row-in-an-exports-sort.md) |
 | 2295 | [An overwrite of a partition cast its values before it sorted them](2295-values-cast-before-their-sort.md) |
 | 2296 | [An insert was refused for a column that had just been added](2296-insert-refused-beside-a-new-column.md) |
 | 2297 | [TRUNCATE deleted the partition next to its value](2297-truncate-rounded-its-partition.md) |
@@ -1193,7 +1194,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2496 | [Last replicas waited for a slow or hung disk](2496-last-replicas-waited-for-a-slow-disk.md) |
 | 2520 | [An unrelated statement ended the alert of an unconfirmed write](2520-an-unconfirmed-write-loses-its-alert.md) |
 | 2521 | [The page spoke of one job as if it were the statement](2521-the-page-speaks-of-one-job.md) |
-| 2530 | [A last row `Dim Sum,9` was taken for a total](2530-dim-sum-was-a-total.md) |
+| 2530, 3334 | [A last row `Dim Sum,9` was taken for a total](2530-dim-sum-was-a-total.md) |
 | 2531 | [Postcodes with a space were taken for damaged numbers](2531-postcodes-with-a-space.md) |
 | 2532 | [A `CREATE TABLE IF NOT EXISTS` that had exited with 0 was called failed](2532-a-creation-that-succeeded-is-called-failed.md) |
 | 2600 | [Writes to a hung mount kept every upload buffer](2600-hung-writes-kept-every-buffer.md) |
@@ -1295,6 +1296,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3164 | [A retry undid a correction that had kept its file](3164-correction-beside-a-swapped-file.md) |
 | 3232 | [A sampled inner table hid an outer table's late key](3232-inner-table-hid-a-late-key.md) |
 | 3233 | [Spark skipped the NaNs of a file that Tidewater wrote](3233-spark-skipped-nan-by-our-bounds.md) |
+| 3236 | [A repeated `sep=;` was a row, and names that look alike were two columns](3236-separator-lines-and-lookalike-names.md) |
 | 1922 | [Merges of a compact shuffle ran out of memory](compact-merges-out-of-memory.md) |
 | 2005 | [The default plan of 800 small workers merged a compact shuffle](compact-shuffle-merged-by-default.md) |
 | 2342 | [A few hundred wide tables filled the catalog](2342-wide-tables-filled-the-catalog.md) |
@@ -1317,6 +1319,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3261 | [An INSERT of no rows counted as the table's last save](3261-no-rows-counted-as-a-save.md) |
 | 3300 | [Stand-ins stayed for ever on a cluster of few failure domains](3300-stand-ins-stayed-on-few-domains.md) |
 | 3302 | [A worker that was drained while it was being filled never exited](3302-drained-while-being-filled.md) |
+| 3262 | [Spark's JSON functions failed with an internal error on workers of 0.4.0](3262-new-functions-on-old-workers.md) |
 | 3800 | [`recover` named a table with a dot ambiguously](3800-recover-named-a-table-ambiguously.md) |
 | 3801 | [A recovery's definitions stopped at a missing folder](3801-definitions-stopped-at-a-missing-folder.md) |
 | 3802 | [The gateway waited for a connection that had not begun TLS](3802-the-gateway-waited-for-an-unused-connection.md) |
@@ -1347,3 +1350,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 1928 | [A worker with wrong S3 keys was no longer excluded](1928-a-refused-worker-was-not-excluded.md) |
 | 2210, 2345 | [A healthy spill store did not count as room](2210-a-healthy-store-did-not-count-as-room.md) |
 | 3301 | [A job waited for the space of a table that only it pinned](3301-a-job-waited-for-a-table-that-it-pinned.md) |
+| 3333 | [A part of a JSON column lost its values along with its type](3333-a-part-lost-its-type-and-its-values.md) |

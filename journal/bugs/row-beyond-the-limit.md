@@ -10,6 +10,9 @@ Bug 681, found by an independent model tester of earlier leads.
 
 **Test.** `a_row_beyond_the_limit_does_not_fail_the_query` in `tools/reproductions/conversions.py`. `refusals` in `crates/programs/cli/tests/slt`.
 
-**Cost.** A column that can fail is computed up to four times, and the rows that the limit keeps are sorted twice. The top ten of 5 million rows with a JSON field took 3.3 s in place of 1.7 s (one run, lightly optimized, on a loaded machine). The branches of a union, and a correlated subquery, are still computed whole, as in DuckDB.
+**Cost.** A column that can fail is computed up to four times, and the rows that the limit keeps are sorted twice. The top ten of 5 million rows with a JSON field took 3.3 s in place of 1.7 s (one run, lightly optimized, on a loaded machine). A correlated subquery is still computed whole, as in DuckDB.
+
+**Unions.** A union of up to 32 branches below a limit gets the same treatment. Each branch passes on NULL for a value that fails, with a flag and the operands, and the value is computed again above the union for a flagged row.
+The limit then defers that as any other. Each branch has the others' flags and operands as NULLs, hence the bound. `guards` in the `.slt` files has the cases.
 
 **What was rejected.** Breaking ties by the sources would change which rows are kept. Carrying the sources of every row would sort whole documents for one extracted field. The first version had one flag for all columns. Each carried column computed it anew, after the values, which halved the memory for a long string.

@@ -15,7 +15,7 @@ from fixtures.computing import SMALL, table
 from fixtures.networking import Store, ask, forgotten_connections, gateway
 from fixtures.racing import run
 from fixtures.services import SLOW, memory_cgroup, oom_kills, random_keys, s3, said, slow_input, small_disks, tmpfs
-from harness import case, expect, local_cluster, main, ok, open_bug, options, racy_bug, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, options, racy_bug, sh, tidewater, wait
 from steps import background, eventually, holders, last_line, machines, numbers, replicas, rollup, rows, scans, show, small_table, start
 
 
@@ -556,16 +556,11 @@ def the_time_limit_ends_a_query_over_a_long_series(folder):
             expect(done.returncode == 1 and f"bound of {seconds} s" in done.stderr, f"expected it to end at its limit, got {said(done)}")
 
 
-@open_bug
+@case
 def a_hot_partition_that_the_sample_misses_is_divided(folder):
     """No task gets all the rows of a window's hot partition, although its rows are at the ends of their row groups.
 
     Bug: 891
-    Class: PROMISE
-    Promise: B12
-    Takes: plain use. The answer is right and the task spills, but the job waits for it, and fails if no disk can hold it.
-    Cause: all producers must agree on the bounds of the segments, so the planner takes them from its sample (journal/hot-rows.md).
-    Fix: give the split of an oversize window task a step that samples it.
     """
     duckdb.sql(f"""COPY (SELECT hash(i) AS x, if(i % 5 > 0, 0, i) AS seen, if(i % 1024000 > 204800, 0, i) AS missed FROM range(4096000) t(i))
                    TO '{folder}/t.parquet' (ROW_GROUP_SIZE 1024000)""")

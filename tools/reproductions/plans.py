@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 from fixtures.services import fetch, gateway
-from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 
 def run(sql, *flags):
@@ -62,20 +62,11 @@ def two_subqueries_read_no_column_of_a_partition_that_neither_needs(folder):
     expect(done.stdout.split()[1:] == ["1", "1"], f"as readers of a CTE they exited with {done.returncode}: {message(done)}")
 
 
-@open_bug
+@case
 def an_export_to_many_partitions_takes_a_long_row(folder):
     """A row that can be exported to 8 partitions must also be exported to 300, since the query has no sort.
 
     Bug: 2293
-    Class: REFUSAL
-    Promise: B7, 13.31
-    Trigger: plain use with rare data. An export of over 64 MiB to many partitions has one long value that the sample
-        misses. On workers of 64 MiB that is 3 MB.
-    Symptom: `SELECT *` with --partition-by fails with "a row is too large for the memory cap, which allows 2.6 MiB of strings
-        in a row that is joined or sorted". It succeeds with 8 partitions, and in 0.3.1 with 300.
-    Cause: `sort_by_partition` in crates/query/planner/src/cut/partitions.rs adds a sort if the sample has no long row.
-        The sort is only meant to give fewer files, but nothing falls back when it meets such a row.
-    Fix: let rows that are too long for the added sort pass it by, or run the job again without the sort.
     """
     count = 1_200_000
     notes = [f"{n * 2654435761:064x}" for n in range(count)]
@@ -85,6 +76,13 @@ def an_export_to_many_partitions_takes_a_long_row(folder):
     with local_cluster(folder) as cluster:
         few, many = (run(f"SELECT id, depot % {n} AS part, note FROM t", "--table", f"t={folder}/t.parquet", "--output", folder / f"out{n}",
                          "--partition-by", "part", *cluster) for n in (8, 300))
+        words = "SELECT id, depot AS part, note FROM t", "--table", f"t={folder}/t.parquet", "--output", folder / "once", "--partition-by", "part"
+        for _ in range(2):
+            done = run(*words, "--output-format", "delta", "--request-id", "night", *cluster)
+            expect(done.returncode == 0, f"with a request id, it exited with {done.returncode}: {message(done)}")
+        expect(rows(f"SELECT count(*) FROM '{folder}/once'", *cluster) == [str(count)], "its retry wrote again")
+        done = run(f"INSERT INTO once {words[0]}", *words[1:3], "--table", f"once={folder}/once", "--request-id", "insert", *cluster)
+        expect(done.returncode == 0, f"an INSERT exited with {done.returncode}: {message(done)}")
     ok(few)
     expect(many.returncode == 0 and ds.dataset(folder / "out300").count_rows() == count, f"it exited with {many.returncode}: {message(many)}")
 

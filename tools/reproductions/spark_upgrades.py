@@ -155,5 +155,22 @@ def a_table_of_the_default_dialect_of_0_4_0_keeps_its_rules(folder):
         expect((found := answer(cluster, "SELECT sum(n) FROM t")) in (None, [[2]]), f"it gave {found}")
 
 
+@case
+def sparks_json_functions_wait_for_new_workers_under_their_request_id(folder):
+    """Workers of 0.4.0 lack them, so the job is refused. It runs once the workers are new, without `cluster finalize`.
+
+    Bug: 3262
+    """
+    (folder / "t").mkdir()
+    parquet(folder / "t/f.parquet", doc=['{"a": "x"}'])
+    words = "run", "SELECT max(get_json_object(doc, '$.a')) AS a FROM t", "--dialect", "spark", f"--table=t={folder}/t", "--save", "a", "--request-id", "night"
+    with local_cluster(folder, workers=1, binary=released("0.4.0")) as cluster:
+        done = tidewater(*words, *cluster)
+        expect(done.returncode and "upgrade the workers" in done.stderr, f"exit {done.returncode}: {done.stderr[-200:]}")
+    with local_cluster(folder, workers=1) as cluster:
+        done = tidewater(*words, *cluster)
+        expect(done.returncode == 0 and answer(cluster, "SELECT a FROM a") == [["x"]], f"on new workers: {done.stderr[-200:]}")
+
+
 if __name__ == "__main__":
     main()

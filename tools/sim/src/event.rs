@@ -36,7 +36,7 @@ pub enum Operation {
     WriteLog,
     Attempt {
         plan: Arc<JobPlan>,
-        task: TaskDescription,
+        task: Box<TaskDescription>,
         cancel: Rc<Cell<bool>>,
     },
     Fetch(StoredFile),

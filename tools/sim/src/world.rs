@@ -504,7 +504,7 @@ impl World {
                     write.record_plan(&plan);
                 }
                 self.machines[pid.at].accepted.insert((task.job, task.attempt), accepted);
-                self.operations.push((pid, Operation::Attempt { plan, task, cancel }));
+                self.operations.push((pid, Operation::Attempt { plan, task: task.into(), cancel }));
             }
             ControlAction::CancelAttempt { job, attempt } => {
                 _ = process.attempts.get(&(job, attempt)).map(|it| it.set(true))

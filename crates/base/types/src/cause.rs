@@ -38,6 +38,8 @@ pub enum Cause {
     Undeliverable,
     /// A statement is refused for the present state of its input or destination, so the same one may run later.
     Circumstance,
+    /// A row is too long for the sort that was only to give an export fewer files, so the statement can run without that.
+    RowTooLongToSort,
 }
 
 impl Cause {
@@ -100,7 +102,7 @@ impl Serialize for Failure {
         let &Self { kind, ref message, cause } = self;
         let cause = match cause {
             Cause::Undeliverable if !has(14) => Cause::Other,
-            Cause::Circumstance if !has(15) => Cause::Other,
+            Cause::Circumstance | Cause::RowTooLongToSort if !has(15) => Cause::Other,
             known => known,
         };
         match serializer.is_human_readable() {

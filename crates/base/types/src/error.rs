@@ -127,7 +127,13 @@ pub enum TaskError {
     /// The input exceeds the task's limit, so the leader should split the task. This is not a fault. The attempt
     /// had already `received` part of its input.
     #[error("the task's input is larger than its limit")]
-    InputTooLarge { bytes_by_holder: Vec<(WorkerId, ByteCount)>, received: ByteCount },
+    InputTooLarge {
+        bytes_by_holder: Vec<(WorkerId, ByteCount)>,
+        received: ByteCount,
+        /// It becomes the [`guide`](crate::TaskDescription::guide) of the task's fragments.
+        #[serde(with = "crate::format::OptionalSince::<15>")]
+        guide: bytes::Bytes,
+    },
     /// The executor died. The task is blamed only if that also happens on another machine.
     #[error(transparent)]
     Crashed(Failure),

@@ -12,7 +12,7 @@ use crate::{
 
 /// Describes one attempt of one task.
 ///
-/// A task's output is a pure function of the plan, `stage`, `ranges`, `fragment`, `coverage` and `output_pass`. Any attempt can
+/// A task's output is a pure function of the plan, `stage`, `ranges`, `fragment`, `guide`, `coverage` and `output_pass`. Any attempt can
 /// therefore replace any other, even for a reader that has already consumed part of the other's run.
 ///
 /// | Stage  | `ranges`              | `coverage`  | Coverage of the run that it writes |
@@ -52,6 +52,9 @@ pub struct TaskDescription {
     /// Whether its job has given up the spill store, so that its run must not overflow there.
     #[serde(with = "crate::format::OptionalSince::<15>")]
     pub avoids_store: bool,
+    /// What all the fragments of a split task must agree on, if anything. Only the executors decode it.
+    #[serde(with = "crate::format::Since::<15>")]
+    pub guide: bytes::Bytes,
 }
 
 /// The files of earlier stages that a task reads. Another attempt may get other files, which have the same rows.

@@ -15,6 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_types::{ByteCount, Coverage, Partitioning, WorkerId};
 
 use crate::containers::splitmix64;
@@ -95,6 +96,7 @@ pub fn split_oversize(
     execution: &mut Execution,
     task: TaskId,
     bytes_by_holder: &[(WorkerId, ByteCount)],
+    guide: Bytes,
     now: Duration,
 ) {
     let measured: ByteCount = bytes_by_holder.iter().map(|&(_, bytes)| bytes).sum();
@@ -121,7 +123,7 @@ pub fn split_oversize(
         fragment_bytes: (fragment_bytes as u64).max(sources * MIN_TRANSFER_BYTES.0),
         max_fragments,
     });
-    execution.split(task, SplitPlan { inputs, first_step, second_step }, now);
+    execution.split(task, SplitPlan { inputs, first_step, second_step, guide }, now);
 }
 
 /// Splits a merge into a fragment that covers `read` and one for the rest, and returns the first. There is none unless
@@ -147,7 +149,7 @@ pub fn split_off_unread(
     let bytes_each = graph.input_bytes(task) / inputs.len() as u64;
     let spans = [0..first.len() as u32, first.len() as u32..inputs.len() as u32];
     let first_step = spans.map(|span| (span.clone(), span.len() as u64 * bytes_each)).into();
-    execution.split(task, SplitPlan { inputs, first_step, second_step: None }, now);
+    execution.split(task, SplitPlan { inputs, first_step, second_step: None, guide: Bytes::new() }, now);
     execution.graph.fragments().of(task).next()
 }
 
@@ -173,7 +175,7 @@ fn split_evenly(execution: &mut Execution, task: TaskId, count: u32, now: Durati
     let partitioning = partitioning(graph, task, count, false);
     let second_step = SecondStep { partitioning, fragment_bytes: 1, max_fragments: count };
     let second_step = (!graph[task.stage].is_merge()).then_some(second_step);
-    execution.split(task, SplitPlan { inputs, first_step, second_step }, now);
+    execution.split(task, SplitPlan { inputs, first_step, second_step, guide: Bytes::new() }, now);
 }
 
 fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId, now: Duration) -> Option<u32> {

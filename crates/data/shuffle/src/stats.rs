@@ -185,7 +185,9 @@ impl SourceSizes {
         let bytes_by_holder: Vec<(WorkerId, ByteCount)> = bytes_by_holder.collect();
         let total: ByteCount = bytes_by_holder.iter().map(|&(_, bytes)| bytes).sum();
         match limit {
-            Some(limit) if total > limit => Err(TaskError::InputTooLarge { bytes_by_holder, received }),
+            Some(limit) if total > limit => {
+                Err(TaskError::InputTooLarge { bytes_by_holder, received, guide: Default::default() })
+            }
             _ => Ok(()),
         }
     }

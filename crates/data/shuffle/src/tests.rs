@@ -108,6 +108,7 @@ impl Cluster {
             input_pass: None,
             output_pass: None,
             max_input_bytes: None,
+            guide: Default::default(),
             ranges: HashRanges { start: 0, end: 1 },
             coverage: Coverage::all(splits),
             sources: SourceList::new(self.sources.clone().into(), 1),

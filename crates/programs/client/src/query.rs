@@ -67,14 +67,16 @@ impl PreparedJob {
         Self { statement: Some((tracker.clone(), needs_client)), ..self }
     }
 
-    /// Says that the client stays, and starts the statement again if the job loses a race at its commit, or if an input
-    /// file without a digest is touched.
+    /// Says that the client stays, and starts the statement again if the job loses a race at its commit, if an input
+    /// file without a digest is touched, or if a row is too long for an export's own sort.
     pub fn allow_restart(&mut self, name: JobIdentity) {
         let mut files = self.plan.inputs.iter().flat_map(|input| input.files.iter());
         let may_be_touched =
             name.repeatable && files.any(|it| it.stamp != Default::default() && it.stamp.digest == 0);
+        let may_meet_long_row = name.repeatable
+            && self.plan.exchanges.iter().any(|it| it.name.starts_with(tidewater_planner::PARTITION_SORT));
         self.plan.destination.may_restart =
-            matches!(self.plan.destination.mode, SaveMode::Swap(_)) || may_be_touched;
+            matches!(self.plan.destination.mode, SaveMode::Swap(_)) || may_be_touched || may_meet_long_row;
     }
 
     /// Prepares a job that has no input, from a plan that the caller has made.

@@ -71,15 +71,21 @@ impl JobContext {
             let shapes = Vec::from_iter(physical.exchanges_of(position).map(|at| &plan.exchanges[at]));
             AggregationContext::prepare(aggregation, &shapes, available)
         }));
-        let exchange = |(content, shape): (&ExchangeContent, _)| match content {
+        let exchange = |(position, (content, shape)): (usize, (&ExchangeContent, _))| match content {
             &ExchangeContent::Aggregation { aggregation, step } => {
                 aggregations[aggregation].exchanges[step].clone()
             }
             ExchangeContent::Rows(rows) => {
-                ExchangeContext::new(shape, rows.buckets_per_range(), physical.budget).into()
+                let sampled_window =
+                    crate::rows::missed_keys::sampled_window(&physical, position, rows, shape);
+                ExchangeContext {
+                    sampled_window,
+                    ..ExchangeContext::new(shape, rows.buckets_per_range(), physical.budget)
+                }
+                .into()
             }
         };
-        let exchanges = physical.exchanges.iter().zip(&plan.exchanges).map(exchange).collect();
+        let exchanges = physical.exchanges.iter().zip(&plan.exchanges).enumerate().map(exchange).collect();
         physical.budget = physical.budget.limited_to(available);
         Self {
             splits: JobSplits::new(&plan.inputs),

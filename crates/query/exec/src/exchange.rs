@@ -16,6 +16,8 @@ pub struct ExchangeContext {
     pub sorts_blocks: bool,
     /// No valid block is longer than this, whichever worker wrote it.
     pub max_block_bytes: usize,
+    /// If there is one, the last bucket of each range has [a sample](crate::rows::missed_keys) of its rows.
+    pub sampled_window: Option<tidewater_expr::relation::WindowSpec>,
 }
 
 impl ExchangeContext {
@@ -28,6 +30,7 @@ impl ExchangeContext {
             merged_sub_buckets: 1,
             codebook: Codebook { presets: Default::default(), uses_classes: false },
             sorts_blocks: false,
+            sampled_window: None,
             max_block_bytes: 4 * budget.max_record() + (256 << 10),
         }
     }

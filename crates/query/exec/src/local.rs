@@ -213,6 +213,7 @@ fn task(job: JobId, stage: StageId, ranges: HashRanges) -> TaskDescription {
         sources: Default::default(),
         input_bytes: ByteCount(0),
         max_input_bytes: None,
+        guide: Default::default(),
         materialized: Default::default(),
         consumer: None,
         replica_targets: Vec::new(),

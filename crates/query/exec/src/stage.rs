@@ -118,7 +118,13 @@ fn find_input<'a>(attempt: &'a TaskContext, position: usize) -> Result<(&'a Bran
                 Some(Fragment::Reduce(partitioning, ref own)) => {
                     Input::Rows(rows, rows::split::input_stats(attempt, partitioning, own)?)
                 }
-                _ => Input::Rows(rows, attempt.input_stats(&attempt.job.exchanges[exchange])?),
+                _ => {
+                    let sizes = attempt.input_stats(&attempt.job.exchanges[exchange]);
+                    Input::Rows(
+                        rows,
+                        sizes.map_err(|error| rows::missed_keys::with_guide(attempt, rows, error))?,
+                    )
+                }
             },
             &ExchangeContent::Aggregation { aggregation, step } => {
                 let sizes = attempt.input_stats(&attempt.job.exchanges[exchange])?;

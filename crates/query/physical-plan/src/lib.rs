@@ -15,7 +15,7 @@ pub use aggregation::{AggregationPlan, CompactShuffle, DistinctRoute, ExchangeKi
 pub use budget::{SinkKind, SourceKind, stage_budget};
 pub use job::{ExchangeContent, PhysicalPlan};
 pub use overhead::{QueryOverhead, QueryShape, key_vector_bytes, refusal};
-pub use rows::{ExchangeSide, HotPartition, Routing, RowExchange, Segments};
+pub use rows::{ExchangeSide, HotPartition, PARTITION_SORT, Routing, RowExchange, Segments};
 pub use stage::{Branch, Broadcast, JoinPlan, Operator, Source, Stage};
 
 #[test]

@@ -13,6 +13,9 @@ use tidewater_types::{ByteCount, Exchange, Failure, ensure_valid};
 use crate::check::check_buckets;
 use crate::stage::{JoinPlan, have_same_types};
 
+/// How the names of the exchanges start that only give an export fewer files.
+pub const PARTITION_SORT: &str = "sort by partition";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowExchange {
     /// The build side and then the probe side of a join. Any other exchange has one side.
@@ -86,6 +89,12 @@ impl RowExchange {
     pub fn is_splittable(&self) -> bool {
         self.segments.is_none()
             && self.sides.iter().all(|side| matches!(&side.routing, Routing::Hash(keys) if !keys.is_empty()))
+    }
+
+    /// Gives each range one more partition, if a task has room for it.
+    pub fn add_partition(&mut self, shape: &Exchange, task_memory: ByteCount) {
+        let has_room = check_buckets(shape, self.buckets_per_range() + 1, task_memory).is_ok();
+        self.partitions_per_range += u32::from(has_room);
     }
 
     /// The columns that reach the pipeline of the stage that reads it.

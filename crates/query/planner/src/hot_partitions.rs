@@ -20,8 +20,6 @@ const MIN_HOT_ROWS: f64 = 50_000.0;
 const MIN_SAMPLED_ROWS: usize = 64;
 const MAX_HOT_PARTITIONS: usize = 64;
 const MAX_KEY_BYTES: usize = 1024;
-/// The most carries that one producer sends, in rows and in sums.
-const MAX_CARRIES: u64 = 32 << 10;
 
 pub struct HotPartitions {
     window: WindowSpec,
@@ -106,7 +104,7 @@ impl HotPartitions {
                 bounds: SortKeys::of_bounds(bounds),
             })
         }));
-        let by_carries = MAX_CARRIES / (segmentation.carried_rows() + window.calls.len() as u64);
+        let by_carries = segmentation.max_segments(window.calls.len());
         let max_segments = partitions.iter().map(|it| it.bounds.max_ranges()).max()?.min(by_carries as u32);
         Some(Self { window: window.clone(), partitions, max_segments })
     }

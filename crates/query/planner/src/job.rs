@@ -325,6 +325,10 @@ impl StagedJob {
                     rows.hot_keys.sort_unstable();
                     draft.hot_partitions.iter().for_each(|hot| hot.cut(rows, exchange.ranges));
                     exchange.is_splittable = may_split && rows.is_splittable();
+                    // The producers of a window take a partition of each range for their sample.
+                    if exchange.is_splittable && draft.name == "window" {
+                        rows.add_partition(&exchange, self.physical.budget.available);
+                    }
                     *names.entry(draft.name).and_modify(|count| *count += 1).or_insert(1)
                 }
             };

@@ -484,7 +484,7 @@ impl Catalog {
             .is_err()
             .then(|| crate::decode_from_log::<JobReport>(&ending.report).error)
             .flatten();
-        if error.as_ref().is_some_and(|it| it.cause == Cause::FileTouched)
+        if error.as_ref().is_some_and(|it| matches!(it.cause, Cause::FileTouched | Cause::RowTooLongToSort))
             && self.jobs.open(id).is_some_and(|open| open.job.destination.may_restart)
             && self.members.cluster_version() >= FormatVersion::V14
         {

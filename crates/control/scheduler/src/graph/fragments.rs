@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_types::{Fragment, Partitioning};
 
 use super::task::TaskState;
@@ -62,6 +63,8 @@ pub struct SplitPlan {
     pub first_step: Vec<(Range<u32>, u64)>,
     /// Only a reduce task has a second step.
     pub second_step: Option<SecondStep>,
+    /// See [`tidewater_types::TaskDescription::guide`].
+    pub guide: Bytes,
 }
 
 /// The plan for a second step. Its fragments are created once the first step has shown how much data there
@@ -76,6 +79,7 @@ pub struct SecondStep {
 #[derive(Debug)]
 struct SplitTask {
     inputs: Arc<[InputRun]>,
+    guide: Bytes,
     second_step: Option<SecondStep>,
     /// The fragments of the first step, followed by those of the second. A fragment's number is its position
     /// plus one.
@@ -139,7 +143,8 @@ fn ids(task: TaskId, positions: Range<usize>) -> impl Iterator<Item = TaskId> {
 }
 
 impl FragmentTable {
-    pub(super) fn split(&mut self, task: TaskId, SplitPlan { inputs, first_step, second_step }: SplitPlan) {
+    pub(super) fn split(&mut self, task: TaskId, plan: SplitPlan) {
+        let SplitPlan { inputs, first_step, second_step, guide } = plan;
         let fragments: Vec<_> = first_step.into_iter().map(FragmentRecord::new).collect();
         let first_step_len = fragments.len();
         let first_step_bytes = fragments.iter().map(FragmentRecord::weight).sum();
@@ -147,6 +152,7 @@ impl FragmentTable {
             first_step_bytes,
             unread_bytes: first_step_bytes,
             inputs,
+            guide,
             second_step,
             fragments,
             first_step_len,
@@ -229,6 +235,10 @@ impl FragmentTable {
             }
             Some(step) => Fragment::Repartition(step.partitioning),
         })
+    }
+
+    pub fn guide(&self, task: TaskId) -> Bytes {
+        if task.is_fragment() { self.split_of(task).guide.clone() } else { Bytes::new() }
     }
 
     pub(super) fn state(&self, task: TaskId) -> TaskState {

@@ -122,10 +122,10 @@ impl JobScheduler {
         if is_extra && error == TaskError::Cancelled {
             self.execution.give_up_extra_slots(worker);
         }
-        if let TaskError::InputTooLarge { bytes_by_holder, received } = &error
+        if let TaskError::InputTooLarge { bytes_by_holder, received, guide } = &error
             && splitting::max_input_bytes(&self.execution, task).is_some()
         {
-            return self.split_oversize_task(task, worker, bytes_by_holder, *received, now);
+            return self.split_oversize_task(task, worker, bytes_by_holder, *received, guide, now);
         }
         if let TaskError::FileUnreadable { file, .. } = error
             && self.faults.retries().confirms_unreadable_input(&self.execution.workers, task, worker)
@@ -271,6 +271,7 @@ impl JobScheduler {
             replica_targets: replicas.others,
             skips_local_replica: replicas.skips_writer,
             avoids_store: execution.store_policy == StorePolicy::GivenUp,
+            guide: execution.graph.fragments().guide(task),
         };
         redirects::attempt_started(execution, task, worker, now);
         description
@@ -351,13 +352,14 @@ impl JobScheduler {
         worker: WorkerIdx,
         bytes_by_holder: &[(WorkerId, ByteCount)],
         received_bytes: ByteCount,
+        guide: &bytes::Bytes,
         now: Duration,
     ) {
         let execution = &mut self.execution;
         let traffic = TaskStats { received_bytes, ..TaskStats::default() };
         self.metrics.count_traffic(execution, task.stage, worker, &traffic);
         match execution.graph.has_inputs(task) {
-            true => splitting::split_oversize(execution, task, bytes_by_holder, now),
+            true => splitting::split_oversize(execution, task, bytes_by_holder, guide.clone(), now),
             false => execution.requeue_if_stopped(task, now),
         }
     }

@@ -714,7 +714,11 @@ impl SimCluster {
         let bytes_by_holder: Vec<_> = task.sources.iter().map(|source| (source.holder, bytes)).collect();
         match bytes_by_holder.is_empty() {
             true => Ok(()),
-            false => Err(TaskError::InputTooLarge { bytes_by_holder, received: ByteCount(0) }),
+            false => Err(TaskError::InputTooLarge {
+                bytes_by_holder,
+                received: ByteCount(0),
+                guide: Default::default(),
+            }),
         }
     }
 

@@ -118,7 +118,11 @@ fn a_hot_range_that_starts_beside_idle_slots_is_spread() {
             if reduced == 8 && task.max_input_bytes.is_some() {
                 let bytes_by_holder =
                     task.sources.iter().map(|it| (it.holder, ByteCount::mib(100))).collect();
-                let error = TaskError::InputTooLarge { bytes_by_holder, received: ByteCount(0) };
+                let error = TaskError::InputTooLarge {
+                    bytes_by_holder,
+                    received: ByteCount(0),
+                    guide: Default::default(),
+                };
                 scheduler.attempt_failed(worker, task.attempt, error, end);
                 continue;
             }

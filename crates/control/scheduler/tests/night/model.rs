@@ -617,8 +617,11 @@ impl Cluster {
             attempt.sources.push((source.holder.0 as usize, wire_s + RUN_READ_S * source.runs.len() as f64));
             attempt.own_s += wire_s;
         }
-        attempt.oversize =
-            is_oversize.then_some(TaskError::InputTooLarge { bytes_by_holder, received: ByteCount(0) });
+        attempt.oversize = is_oversize.then_some(TaskError::InputTooLarge {
+            bytes_by_holder,
+            received: ByteCount(0),
+            guide: Default::default(),
+        });
         input
     }
 

@@ -61,7 +61,7 @@ pub const FROM_JSON: Kernel = Kernel::of_rows(
 pub const TO_JSON: Kernel = Kernel::of_arrays("to_json", 1, |_| DataType::Utf8, to_json);
 
 /// Those of the Spark dialect, whose names start with `spark.`, also lose what Spark's parser loses: digits, and a document with NaN.
-pub(super) const ALL: &[Kernel] = &[
+pub(crate) const ALL: &[Kernel] = &[
     GET_OBJECT,
     EXTRACT_STRING,
     EXTRACT,

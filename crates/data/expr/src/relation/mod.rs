@@ -21,8 +21,9 @@ pub use self::sources::{TableRead, batch_of_values};
 pub use self::window::{
     Frame, FrameBound, FrameRow, PartitionTop, Ranking, SortColumn, WindowCall, WindowFunction, WindowSpec,
 };
+use crate::kernels::json;
 use crate::query::{AggregateQuery, ColumnDef, NamedExpr, schema_of};
-use crate::scalar::Literal;
+use crate::scalar::{Literal, Operation, ScalarExpr};
 
 /// A position in [`RelationalPlan::nodes`].
 pub type NodeId = usize;
@@ -110,6 +111,28 @@ impl RelationalPlan {
         let columns = relation.output_columns(&self.nodes);
         self.nodes.push(Node { relation, columns, estimated_rows });
         self.root()
+    }
+
+    /// One of the functions that it calls and that the workers of the release before lack.
+    pub fn new_function(&self) -> Option<&str> {
+        fn within(scalar: &ScalarExpr) -> Option<&str> {
+            let ScalarExpr::Apply(operation, operands) = scalar else { return None };
+            let own = match operation {
+                Operation::Call(name) => {
+                    name.strip_prefix("spark.").filter(|_| json::ALL.iter().any(|it| it.name() == name))
+                }
+                Operation::Transform(lambda) => within(lambda),
+                _ => None,
+            };
+            own.or_else(|| operands.iter().find_map(within))
+        }
+        let mut expressions = self.nodes.iter().flat_map(|node| match &node.relation {
+            Relation::Project { filter, outputs, .. } => Vec::from_iter(filter.iter().chain(outputs)),
+            Relation::Join { spec, .. } => Vec::from_iter(&spec.condition),
+            Relation::Aggregate { query, .. } => query.expressions().collect(),
+            _ => Vec::new(),
+        });
+        expressions.find_map(|it| within(&it.scalar))
     }
 
     pub fn root(&self) -> NodeId {

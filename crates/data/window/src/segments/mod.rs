@@ -102,9 +102,11 @@ impl Segmentation {
         self.picks.len() * (SORTER_BYTES + columns * SORTER_BYTES_PER_COLUMN + MIN_SORTED_ROWS * row_bytes)
     }
 
-    /// The most rows that one producer sends to one segment as carries.
-    pub fn carried_rows(&self) -> u64 {
-        1 + self.picks.iter().map(|pick| pick.count * pick.sides.len() as u64).sum::<u64>()
+    /// With more segments than this, a producer would send too many rows and sums as the carries of a window with these calls.
+    pub fn max_segments(&self, calls: usize) -> u64 {
+        const MAX_CARRIES: u64 = 32 << 10;
+        let rows = 1 + self.picks.iter().map(|pick| pick.count * pick.sides.len() as u64).sum::<u64>();
+        MAX_CARRIES / (rows + calls as u64)
     }
 }
 

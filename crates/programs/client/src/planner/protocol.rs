@@ -162,6 +162,7 @@ pub struct JobRequest {
     /// How most workers use a spill store.
     pub spill_store: tidewater_types::SpillStoreUse,
     pub is_encrypted: bool,
+    pub has_old_workers: bool,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,
     /// The positions of the result's columns by which its output is partitioned.

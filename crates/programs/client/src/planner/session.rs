@@ -377,6 +377,13 @@ impl PlannerSession {
     }
 
     fn plan_next_job(&self, request: &JobRequest) -> Result<PlannedJob, Failure> {
+        if let Some(function) = self.next_plan().new_function().filter(|_| request.has_old_workers) {
+            let message = format!(
+                "the leader has release 0.4.0, whose workers lack Spark's rules for {function}: upgrade the workers first, or use a \
+                 client of their release"
+            );
+            return Err(Failure::new(tidewater_types::FailureKind::Refused, message));
+        }
         let mut request = request.clone();
         self.change.iter().for_each(|change| change.adjust(&mut request));
         let mut tables = self.scanned_tables(self.next_plan());

@@ -94,6 +94,7 @@ pub fn request(original: &JobRequest, memory: ByteCount) -> JobRequest {
         free_disk: None,
         spill_store: Default::default(),
         is_encrypted: false,
+        has_old_workers: false,
         destination: original.destination.clone(),
         overrides: PlanOverrides { split_size: Some(MAX_FILE_SIZE), ..PlanOverrides::default() },
         partition_columns: Vec::new(),

@@ -82,6 +82,8 @@ pub struct CheckedQuery {
     needs_job: bool,
     /// See [`Self::set_output_partitions`].
     output_partitions: Vec<usize>,
+    /// Whether an earlier try has met a row that is too long to be sorted by those.
+    has_long_row: bool,
     /// See [`Self::allow_unlogged_job`]. It becomes false if the job is too large for that.
     may_skip_log: bool,
     /// What the earlier statements of its script have read.
@@ -134,6 +136,7 @@ impl CheckedQuery {
             restarts: 0,
             needs_job: false,
             output_partitions: Vec::new(),
+            has_long_row: false,
             may_skip_log: false,
             earlier_inputs: Vec::new(),
             planner,

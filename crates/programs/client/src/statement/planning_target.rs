@@ -1,7 +1,7 @@
 //! What the planner is told of the cluster.
 
 use tidewater_control::protocol::{CatalogVersion, WorkerLiveness};
-use tidewater_types::format::Build;
+use tidewater_types::format::{Build, FormatVersion};
 use tidewater_types::{ByteCount, Failure, FailureKind, IoLimits, Member};
 
 use crate::{Client, Result};
@@ -18,6 +18,8 @@ pub struct PlanningTarget {
     /// Whether the leader, and so every worker that runs a job's tasks, has the client's build, and no older one can
     /// take over.
     pub has_own_build: bool,
+    /// Whether they have the release before the client's.
+    pub has_old_workers: bool,
     /// The catalog's version when the workers were listed.
     pub as_of: CatalogVersion,
 }
@@ -28,6 +30,8 @@ impl PlanningTarget {
         let cluster = client.cluster().await?;
         let has_own_build = cluster.cluster_version == Build::CURRENT.formats.newest
             && cluster.workers.iter().any(|it| it.member.id == cluster.leader && it.build == Build::CURRENT);
+        let has_old_workers = (cluster.workers.iter())
+            .any(|it| it.member.id == cluster.leader && it.build.formats.newest < FormatVersion::V15);
         // To a leader that was only just elected, healthy workers still appear to be joining.
         let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerLiveness::Down && !w.draining);
         let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
@@ -54,6 +58,7 @@ impl PlanningTarget {
             spill_store,
             is_encrypted,
             has_own_build,
+            has_old_workers,
             as_of: cluster.as_of,
         })
     }

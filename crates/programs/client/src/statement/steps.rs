@@ -221,7 +221,7 @@ impl CheckedQuery {
         match failure.cause {
             _ if self.has_lost_race(failure) => self.conflicts < MAX_CONFLICTS,
             _ if self.restarts >= MAX_RESTARTS => false,
-            Cause::FileTouched => true,
+            Cause::FileTouched | Cause::RowTooLongToSort => true,
             Cause::FileUnreadable(file) => self.result_files.contains(&file),
             _ => self.has_lost_job(failure),
         }
@@ -243,7 +243,9 @@ impl CheckedQuery {
         let Self { restarts, conflicts, identity, needs_job, .. } = *self;
         let claim = self.claim.take();
         let earlier_inputs = std::mem::take(&mut self.earlier_inputs);
-        let fresh = Self { restarts, conflicts, identity, claim, earlier_inputs, needs_job, ..parsed };
+        let has_long_row = self.has_long_row || cause.cause == Cause::RowTooLongToSort;
+        let fresh =
+            Self { restarts, conflicts, identity, claim, earlier_inputs, needs_job, has_long_row, ..parsed };
         std::mem::replace(self, fresh).close().await;
         self.bind(Some(client)).await
     }
@@ -257,7 +259,9 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget { workers, io_limits, free_disk, spill_store, is_encrypted, .. } = target;
+        let PlanningTarget {
+            workers, io_limits, free_disk, spill_store, is_encrypted, has_old_workers, ..
+        } = target;
         Ok(JobRequest {
             workers,
             io_limits,
@@ -266,7 +270,9 @@ impl CheckedQuery {
             is_encrypted,
             destination: self.destination(options),
             overrides: options.overrides,
+            has_old_workers,
             partition_columns: match &self.lake {
+                _ if self.has_long_row => Vec::new(),
                 LakeProgress::Prepared(target) => target.partition_columns.clone(),
                 _ => self.output_partitions.clone(),
             },

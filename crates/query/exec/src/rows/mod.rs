@@ -8,6 +8,7 @@
 
 mod bounds;
 mod codec;
+pub mod missed_keys;
 mod reduce;
 mod segments;
 pub mod split;

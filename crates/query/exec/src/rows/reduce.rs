@@ -42,6 +42,19 @@ pub(super) struct Work {
     /// If this is the exchange's build side, the join is swapped.
     pub probe_side: usize,
     pub chosen: Option<ChosenPartitions>,
+    /// Whether it is a segment of a window's hot partition.
+    pub is_segment: bool,
+}
+
+impl Work {
+    pub fn whole(build: Range<u32>, probe: Option<Range<u32>>) -> Self {
+        let (build, probe) = (vec![build], Vec::from_iter(probe));
+        Self { part: Part::Whole, build, probe, probe_side: PROBE, chosen: None, is_segment: false }
+    }
+
+    pub fn segment(bucket: u32) -> Self {
+        Self { is_segment: true, ..Self::whole(bucket..bucket + 1, None) }
+    }
 }
 
 pub(super) struct RowReader<'a> {
@@ -60,23 +73,18 @@ impl Reducer<'_> {
         }
         let buckets = self.sizes.buckets.clone();
         let alone = |bucket: u32| bucket..bucket + 1;
-        let work = |build, probe: Option<_>| Work {
-            part: Part::Whole,
-            build: vec![build],
-            probe: Vec::from_iter(probe),
-            probe_side: PROBE,
-            chosen: None,
-        };
         let all: Vec<_> = match self.exchange.join {
             Some(_) => {
-                buckets.step_by(2).map(|bucket| work(alone(bucket), Some(alone(bucket + 1)))).collect()
+                buckets.step_by(2).map(|bucket| Work::whole(alone(bucket), Some(alone(bucket + 1)))).collect()
             }
             None => {
-                let partitions = self.coalesce(buckets.start..self.segments().start);
+                let segments = buckets.end - self.exchange.segments_per_range()..buckets.end;
+                let has_sample = self.attempt.input_exchange().sampled_window.is_some();
+                let partitions = self.coalesce(buckets.start..segments.start - u32::from(has_sample));
                 partitions
                     .into_iter()
-                    .chain(self.segments().map(alone))
-                    .map(|span| work(span, None))
+                    .map(|span| Work::whole(span, None))
+                    .chain(segments.map(Work::segment))
                     .collect()
             }
         };
@@ -93,12 +101,12 @@ impl Reducer<'_> {
         let spans = Vec::from_iter(all.iter().flat_map(|work| work.build.iter().chain(&work.probe)).cloned());
         let mut input = RowReader::new(attempt, exchange, &spans, self.fetch_memory)?;
         let join = exchange.join.as_ref().map(compile_join).transpose()?;
-        for Work { part, build, probe, probe_side, chosen } in all {
+        for Work { part, build, probe, probe_side, chosen, is_segment } in all {
             let swapped =
                 exchange.join.as_ref().filter(|_| *probe_side == BUILD).map(|it| compile_join(&it.swapped()));
             match swapped.transpose()?.as_ref().or(join.as_ref()).map(|join| join.part(*part)) {
                 None => {
-                    if self.segments().contains(&build[0].start) {
+                    if *is_segment {
                         pipeline.segment()?;
                     }
                     let schema = input.sides[BUILD].0.clone();
@@ -130,11 +138,6 @@ impl Reducer<'_> {
         Ok(input.received)
     }
 
-    /// The buckets that each hold a segment of a window's hot partition.
-    fn segments(&self) -> Range<u32> {
-        self.sizes.buckets.end - self.exchange.segments_per_range()..self.sizes.buckets.end
-    }
-
     pub(super) fn coalesce(&self, buckets: Range<u32>) -> Vec<Range<u32>> {
         let bytes = (self.workspace.memory() / SPANS_IN_MEMORY).min(MAX_SPAN_BYTES);
         let sizes =
@@ -155,10 +158,8 @@ impl<'a> RowReader<'a> {
         let sides = schemas
             .map(|schema| Rows::empty(&schema).map(|layout| (schema, layout)))
             .collect::<Result<Vec<_>, _>>()?;
-        let carries = exchange
-            .segments
-            .iter()
-            .flat_map(|it| Carry::ALL.map(|carry| carry.schema(&it.window, &sides[BUILD].0)));
+        let window = exchange.segments.iter().map(|it| &it.window).chain(&context.sampled_window);
+        let carries = window.flat_map(|it| Carry::ALL.map(|carry| carry.schema(it, &sides[BUILD].0)));
         Ok(Self {
             reader: ShuffleReader::new(attempt, context, context.reduce_level(), spans, memory)?,
             carry_layouts: carries.map(|schema| Rows::empty(&schema)).collect::<Result<_, _>>()?,

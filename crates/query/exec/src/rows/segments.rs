@@ -32,7 +32,7 @@ impl<'a> SegmentRouter<'a> {
     pub fn new(
         exchange: &RowExchange,
         segments: &Segments,
-        ranges: u32,
+        bucket_of: impl Fn(u32) -> u32,
         workspace: &Workspace<'a>,
     ) -> Result<Self, Failure> {
         let Segments { window, partitions: hot, .. } = segments;
@@ -54,7 +54,7 @@ impl<'a> SegmentRouter<'a> {
             next += count;
             (next - count, RangeBounds::new(order.clone(), &partition.bounds))
         }));
-        let buckets = (0..next).map(|segment| exchange.bucket_of_segment(segment, ranges)).collect();
+        let buckets = (0..next).map(bucket_of).collect();
         Ok(Self { keys, hashes, partitions, buckets, carries })
     }
 

@@ -11,6 +11,9 @@
 //! If fragments have spread different sides of one partition, its spread build rows count as if they had stayed.
 //!
 //! Counts do not depend on the order of the rows, so every attempt of a fragment spreads the same ones.
+//!
+//! A window's hot partitions are cut into the segments that the task's [guide](super::missed_keys) has. The first step is their
+//! producer, and each fragment of the second takes its share of them.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -24,8 +27,9 @@ use tidewater_run::Buckets;
 use tidewater_types::{Partitioning, RowTally, TaskError, TaskStats};
 
 use super::reduce::{BUILD, PROBE, Reducer, RowReader, Work};
-use super::writer::scattered;
-use super::{BucketWriter, FIRST_OTHER_KIND, codec};
+use super::segments::SegmentRouter;
+use super::writer::{CARRIES_SHARE, scattered};
+use super::{BucketWriter, FIRST_OTHER_KIND, codec, missed_keys};
 use crate::context::TaskContext;
 use crate::pipeline::{Pipeline, compile_join};
 use crate::reader::ShuffleReader;
@@ -36,7 +40,10 @@ const HOT_PARTITIONS: u64 = 8;
 /// The hashes of the new partitions must not follow from those of the old.
 const SEED_STEP: u64 = 0x9e37_79b9;
 
+const DIRECTORY_KIND: usize = FIRST_OTHER_KIND + tidewater_window::Carry::ALL.len();
+
 /// The buckets of a first step's run. Each section has one for each partition, and the directory comes after them.
+/// Each segment has one after that.
 #[derive(Clone, Copy)]
 struct Layout(u32);
 
@@ -56,6 +63,10 @@ impl Layout {
     /// Each of its records has a hot partition and its side, or -1 and a part of the tally of what the first step has read.
     fn directory(self) -> Range<u32> {
         self.span(SPREAD[PROBE] + 1, &(0..1))
+    }
+
+    fn segment(self, number: u32) -> u32 {
+        self.directory().end + number
     }
 
     /// What the fragment with the partitions `own` does for the `hot` ones, of which `side` is spread and probes in `join`.
@@ -81,6 +92,7 @@ impl Layout {
                 probe,
                 probe_side: side,
                 chosen: Some(ChosenPartitions(self, partitions.clone())),
+                is_segment: false,
             }
         };
         let owned = BTreeSet::from_iter(hot.range(own.clone()).copied());
@@ -122,6 +134,7 @@ struct Repartitioner<'a> {
     joins: Vec<(JoinPlan, Option<Vec<usize>>)>,
     /// Equal rows of different fragments go to different partitions.
     salt: u32,
+    segments: Option<SegmentRouter<'a>>,
     output: BucketWriter<'a>,
 }
 
@@ -132,7 +145,14 @@ pub fn repartition(
 ) -> Result<TaskStats, TaskError> {
     let budget = attempt.job.physical.budget.merge_to_order();
     let layout = Layout(partitioning.buckets);
-    let buckets = attempt.input_stats(attempt.input_exchange())?.buckets;
+    let mut buckets = attempt.input_stats(attempt.input_exchange())?.buckets;
+    buckets.end -= u32::from(attempt.input_exchange().sampled_window.is_some());
+    let segments = missed_keys::segments_of(attempt)?;
+    let carry_memory = if segments.is_some() { budget.buffer / CARRIES_SHARE } else { 0 };
+    let router = |it| {
+        SegmentRouter::new(exchange, it, |number| layout.segment(number), &attempt.workspace(carry_memory))
+    };
+    let output_buckets = layout.segment(segments.as_ref().map_or(0, |it| it.count() as u32));
     let sides = exchange.sides.len();
     let spans = Vec::from_iter(buckets.map(|bucket| (bucket as usize % sides, bucket..bucket + 1)));
     let with_witnesses = |join: JoinPlan| {
@@ -153,7 +173,8 @@ pub fn repartition(
         hot_sides: Vec::new(),
         joins,
         salt: attempt.task.coverage.iter().next().unwrap_or(0),
-        output: BucketWriter::with_buckets(attempt, layout.directory().end, budget.buffer)?,
+        segments: segments.as_ref().map(router).transpose()?,
+        output: BucketWriter::with_buckets(attempt, output_buckets, budget.buffer - carry_memory)?,
     };
 
     let mut counts = vec![[0; 2]; layout.0 as usize];
@@ -200,7 +221,15 @@ impl ChosenPartitions {
 
 impl Repartitioner<'_> {
     fn add(&mut self, rows: &Rows, side: usize) -> Result<(), TaskError> {
-        let partitions = partitions_of(self.exchange, self.layout, rows, side);
+        let mut partitions = partitions_of(self.exchange, self.layout, rows, side);
+        if let (Some(segments), Routing::Hash(keys)) =
+            (&mut self.segments, &self.exchange.sides[side].routing)
+        {
+            let keys = rows.project(keys);
+            // The first section starts at the first bucket, so a partition's number is its bucket's.
+            segments.route(rows, &keys, &hash_rows(&keys, self.exchange.seed), &mut partitions)?;
+            return self.send(BUILD, rows, &partitions);
+        }
         let (hot, cold): (Vec<u32>, Vec<u32>) = (0..rows.count as u32)
             .partition(|&row| self.hot_sides[partitions[row as usize] as usize] == Some(side));
         if hot.is_empty() {
@@ -225,6 +254,12 @@ impl Repartitioner<'_> {
     }
 
     fn finish(mut self, received: RowTally) -> Result<TaskStats, TaskError> {
+        if let Some(segments) = self.segments.take() {
+            segments.finish(|kind, rows, buckets| {
+                self.output
+                    .push_kind(kind, &codec::encode(buckets.iter().map(|&it| i64::from(it)).collect(), rows))
+            })?;
+        }
         let hot =
             (0..).zip(&self.hot_sides).filter_map(|(partition, side)| Some([partition, (*side)? as i64, 0]));
         let entries = Vec::from_iter(hot.chain([[-1, received.rows as i64, received.checksum as i64]]));
@@ -232,7 +267,7 @@ impl Repartitioner<'_> {
         vectors
             .extend((0..3).map(|field| entries.iter().map(|entry| entry[field]).collect::<ColumnVector>()));
         self.output
-            .push_kind(RecordKindId::at(FIRST_OTHER_KIND), &ColumnarBatch { rows: entries.len(), vectors })?;
+            .push_kind(RecordKindId::at(DIRECTORY_KIND), &ColumnarBatch { rows: entries.len(), vectors })?;
         self.output.finish().map(|()| TaskStats::default())
     }
 }
@@ -259,12 +294,11 @@ impl Reducer<'_> {
     ) -> Result<RowTally, TaskError> {
         let layout = Layout(partitioning.buckets);
         let (hot, received) = self.read_directory(layout)?;
-        let whole = |partitions: &Range<u32>, sides: usize| Work {
-            part: Part::Whole,
-            build: vec![layout.span(BUILD, partitions)],
-            probe: (PROBE..sides).map(|side| layout.span(side, partitions)).collect(),
-            probe_side: PROBE,
-            chosen: None,
+        let whole = |partitions: &Range<u32>| {
+            Work::whole(
+                layout.span(BUILD, partitions),
+                self.exchange.join.is_some().then(|| layout.span(PROBE, partitions)),
+            )
         };
         let mut all = Vec::new();
         let owned_hot = Vec::from_iter((&hot[BUILD] | &hot[PROBE]).range(own.clone()).copied());
@@ -272,12 +306,11 @@ impl Reducer<'_> {
         for (start, &end) in
             starts.zip(owned_hot.iter().chain([&own.end])).filter(|&(start, &end)| start < end)
         {
-            all.extend(
-                self.coalesce(start..end)
-                    .iter()
-                    .map(|partitions| whole(partitions, self.exchange.sides.len())),
-            );
+            all.extend(self.coalesce(start..end).iter().map(whole));
         }
+        let segments = missed_keys::segments_of(self.attempt)?.map_or(0, |it| it.count() as u32);
+        let first_of = |partition: u32| layout.segment(partition * segments / layout.0);
+        all.extend((first_of(own.start)..first_of(own.end)).map(Work::segment));
         if let Some(join) = &self.exchange.join {
             all.extend(layout.hot_work(&join.swapped(), BUILD, &(&hot[BUILD] - &hot[PROBE]), false, own));
             all.extend(layout.hot_work(join, PROBE, &hot[PROBE], !hot[BUILD].is_disjoint(&hot[PROBE]), own));

@@ -6,20 +6,20 @@ use arrow::datatypes::SchemaRef;
 use tidewater_batch::{Rows, SizeLimit, hash_rows};
 use tidewater_expr::relation::JoinType;
 use tidewater_expr::schema_of;
-use tidewater_physical_plan::{JoinPlan, Routing, RowExchange};
+use tidewater_physical_plan::{JoinPlan, PARTITION_SORT, Routing, RowExchange};
 use tidewater_record::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, HashPartitioner, RecordKindId};
 use tidewater_run::{Buckets, RunWriter};
 use tidewater_sort::{RangeBounds, RowOrder};
-use tidewater_types::{ByteCount, Failure, HashRanges, RowTally, TaskError};
+use tidewater_types::{ByteCount, Cause, Failure, HashRanges, RowTally, TaskError};
 
-use super::codec;
 use super::reduce::BUILD;
 use super::segments::SegmentRouter;
+use super::{codec, missed_keys};
 use crate::context::{OutputSink, TaskContext};
 use crate::exchange::ExchangeContext;
 
 /// A window's carries may take this share of a writer's memory.
-const CARRIES_SHARE: usize = 6;
+pub(super) const CARRIES_SHARE: usize = 6;
 
 /// Writes records whose first column vector is their bucket at the exchange's last level.
 pub struct BucketWriter<'a> {
@@ -94,6 +94,8 @@ pub struct RowWriter<'a> {
     null_keys: NullKeys,
     segments: Option<SegmentRouter<'a>>,
     partitions: Buckets,
+    /// Whether the last bucket of each range is for [a sample](missed_keys), and not for a partition.
+    samples: bool,
     output: BucketWriter<'a>,
     sent: RowTally,
 }
@@ -161,16 +163,25 @@ impl<'a> RowWriter<'a> {
         };
         let carry_memory = if exchange.segments.is_some() { memory / CARRIES_SHARE } else { 0 };
         let segments = exchange.segments.as_ref().map(|segments| {
-            SegmentRouter::new(exchange, segments, context.shape.ranges, &attempt.workspace(carry_memory))
+            SegmentRouter::new(
+                exchange,
+                segments,
+                |it| exchange.bucket_of_segment(it, context.shape.ranges),
+                &attempt.workspace(carry_memory),
+            )
         });
+        let samples = context.sampled_window.is_some();
         Ok(Self {
+            samples,
             null_keys: exchange.join.as_ref().map(|join| NullKeys::of(join, side)).unwrap_or_default(),
             segments: segments.transpose()?,
             exchange,
             side,
             schema,
             router,
-            partitions: Buckets::all(context.shape.ranges * exchange.partitions_per_range),
+            partitions: Buckets::all(
+                context.shape.ranges * (exchange.partitions_per_range - u32::from(samples)),
+            ),
             output: BucketWriter::new(attempt, context, 0, None, memory - carry_memory)?,
             sent: RowTally::default(),
         })
@@ -210,7 +221,13 @@ impl<'a> RowWriter<'a> {
         if !self.exchange.hot_keys.is_empty() {
             self.spread_hot_keys(rows, &hashes, &mut partitions)?;
         }
-        if let Some(segments) = &mut self.segments {
+        if self.samples {
+            let ranges = Buckets::all(self.partitions.of / (self.exchange.partitions_per_range - 1));
+            partitions
+                .iter_mut()
+                .zip(&hashes)
+                .for_each(|(partition, &hash)| *partition += ranges.bucket_of(hash));
+        } else if let Some(segments) = &mut self.segments {
             let ranges = Buckets::all(self.partitions.of / self.exchange.partitions_per_range);
             let skipped = self.exchange.segments_per_range();
             partitions
@@ -261,7 +278,27 @@ impl<'a> RowWriter<'a> {
             codec::encode(partitions.iter().map(|&it| i64::from(it) * sides + side).collect(), rows);
         self.check_size(&records)?;
         self.sent += codec::tally(&records, &mut self.output.hashes);
-        self.output.push_kind(kind, &records)
+        let mut sampled = Vec::new();
+        if self.samples {
+            let producer = self.output.attempt.task_number();
+            sampled.extend(
+                (0..)
+                    .zip(&self.output.hashes)
+                    .filter(|it| missed_keys::is_sampled(*it.1, producer))
+                    .map(|it| it.0),
+            );
+        }
+        self.output.push_kind(kind, &records)?;
+        if sampled.is_empty() {
+            return Ok(());
+        }
+        let per_range = self.exchange.partitions_per_range;
+        let last_of_range =
+            |&row: &u32| i64::from((partitions[row as usize] + 1).next_multiple_of(per_range) - 1);
+        self.output.push_kind(
+            kind,
+            &codec::encode(sampled.iter().map(last_of_range).collect(), &rows.take(&sampled)),
+        )
     }
 
     fn check_size(&self, records: &ColumnarBatch) -> Result<(), Failure> {
@@ -270,11 +307,13 @@ impl<'a> RowWriter<'a> {
         if records.string_bytes() <= max || (0..records.rows).all(|row| bytes(row) <= max) {
             return Ok(());
         }
+        let is_optional = self.output.attempt.output_exchange().shape.name.starts_with(PARTITION_SORT);
         Err(Failure::data(format!(
             "a row is too large for the memory cap, which allows {} of strings in a row that is joined or sorted: \
              give the workers more memory",
             ByteCount(max as u64)
-        )))
+        ))
+        .because(if is_optional { Cause::RowTooLongToSort } else { Cause::Other }))
     }
 
     pub fn finish(mut self) -> Result<RowTally, TaskError> {

@@ -39,6 +39,7 @@ pub struct AttemptSession<'a> {
     layout: SharedLayout,
     files: TableFileReader<'a>,
     input: Option<MapOutputStats>,
+    is_measured: bool,
     fetcher: Option<ShuffleFetcher>,
     /// What the slot's previous attempt has begun to fetch for this one.
     early: Option<EarlyFetcher>,
@@ -86,6 +87,7 @@ impl<'a> AttemptSession<'a> {
             shared,
             layout: SharedLayout::new(&worker.memory),
             input: None,
+            is_measured: false,
             fetcher: None,
             traffic: TaskStats::default(),
             from_store: Vec::new(),
@@ -149,6 +151,7 @@ impl<'a> AttemptSession<'a> {
     fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64, bool), TaskError> {
         require(!self.task.sources.is_empty() && buckets.len() <= self.worker.memory.max_call_bytes())?;
         let memory = self.worker.memory.source_sizes();
+        self.is_measured = true;
         let input = self.worker.shuffle.map_output_stats(
             self.task,
             buckets,
@@ -195,6 +198,11 @@ impl<'a> AttemptSession<'a> {
             (Some(input), _) => {
                 require(spans.iter().all(|span| span.start <= span.end))?;
                 shuffle.fetch_spans(self.task, input, spans, buffers, self.attempt)
+            }
+            // A task that has been told that it is too large reads only a sample.
+            (None, [buckets]) if self.is_measured => {
+                let task = TaskDescription { max_input_bytes: None, ..self.task.clone() };
+                shuffle.fetch_all(&task, buckets.clone(), buffers, self.attempt)
             }
             (None, [buckets]) => shuffle.fetch_all(self.task, buckets.clone(), buffers, self.attempt),
             (None, _) => return Err(invalid_call()),

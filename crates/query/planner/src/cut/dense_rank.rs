@@ -88,7 +88,7 @@ fn mark_column() -> ColumnDef {
     ColumnDef { name: "place among peers".into(), data_type: SerializedType(DataType::Int64) }
 }
 
-fn unchanged(flow: &Flow) -> Vec<NamedExpr> {
+pub(super) fn unchanged(flow: &Flow) -> Vec<NamedExpr> {
     flow.columns
         .iter()
         .cloned()

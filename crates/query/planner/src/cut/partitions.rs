@@ -6,7 +6,7 @@ use std::collections::HashSet;
 
 use tidewater_batch::hash_rows;
 use tidewater_expr::relation::{Relation, SortColumn, SortSpec};
-use tidewater_physical_plan::Source;
+use tidewater_physical_plan::{PARTITION_SORT, Source};
 
 use super::Cutter;
 use super::flow::Flow;
@@ -19,7 +19,8 @@ const MANY_PARTITIONS: f64 = 128.0;
 const MIN_RESULT_BYTES: f64 = (64 << 20) as f64;
 /// Between those numbers, each slot must have this much for each partition, or its files would be tiny.
 const MIN_BYTES_PER_SLOT_AND_PARTITION: f64 = (16 << 20) as f64;
-/// An exchange limits the size of a row more tightly than a file does.
+/// An exchange limits the size of a row more tightly than a file does. For a long row that the sample misses, the statement runs again
+/// without this sort.
 const MAX_ROW_BYTES: usize = 16 << 10;
 
 impl Cutter<'_> {
@@ -45,7 +46,10 @@ impl Cutter<'_> {
         let order = keys.iter().map(|&column| SortColumn { column, descending: false, nulls_first: true });
         let spec =
             SortSpec { order: order.collect(), limit: None, offset: 0, kept_columns: result.columns.len() };
-        self.sort(result, &spec)
+        let earlier = self.job.exchanges.len();
+        let sorted = self.sort(result, &spec);
+        self.job.exchanges[earlier..].iter_mut().for_each(|it| it.name = PARTITION_SORT);
+        sorted
     }
 }
 

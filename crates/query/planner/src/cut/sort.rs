@@ -15,7 +15,7 @@ use crate::range_bounds::SortKeys;
 /// Each task finds its own first rows of every partition only if that is expected to drop this share of its rows.
 const MIN_DROPPED_SHARE: f64 = 0.5;
 /// The assumed number of rows in one task.
-const TASK_ROWS: f64 = 1e6;
+pub(super) const TASK_ROWS: f64 = 1e6;
 /// A window is computed for only this many rows of a sample, because some frames take long.
 const MAX_WINDOW_SAMPLE_ROWS: usize = 16 << 10;
 /// The job takes a sample for a sort if the planner's may be unlike the rows, and those would fill a task's memory this
@@ -153,7 +153,7 @@ impl Cutter<'_> {
                     ..spec.clone()
                 }));
             }
-            let total_rows = flow.rows().min(wanted as f64 * (flow.source_rows / TASK_ROWS).max(1.0));
+            let total_rows = gathered_rows(&flow, wanted);
             flow.sample = RowSample { total_rows, ..RowSample::default() };
             flow.scanned_bytes = 0.0;
         }
@@ -174,6 +174,11 @@ impl Cutter<'_> {
             rows.partitioned_operators = operators.len();
         }
     }
+}
+
+/// About how many rows are left if each task keeps only this many.
+pub(super) fn gathered_rows(flow: &Flow, wanted: u64) -> f64 {
+    flow.rows().min(wanted as f64 * (flow.source_rows / TASK_ROWS).max(1.0))
 }
 
 fn has_room(flow: &Flow) -> bool {

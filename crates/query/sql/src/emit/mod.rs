@@ -22,6 +22,8 @@ use crate::optimize::Estimator;
 use crate::statement::TableInfo;
 use crate::translate::Output;
 
+const MAX_COUNTED_GROUPS: u64 = 1_000_000;
+
 /// A node and its columns.
 type Emitted = (NodeId, Vec<ColumnId>);
 
@@ -233,7 +235,11 @@ impl Emitter<'_> {
         };
         let mut order = Vec::from_iter(order.iter().map(&mut position_of));
         let rows = stream.rows.min(limit.unwrap_or(u64::MAX));
-        let ends_own_aggregation = stream.groups.is_some();
+        // An aggregation counts its rows in one task, and a sort can divide that.
+        let counted_rows =
+            limit.map_or(if offset > 0 { u64::MAX } else { 0 }, |it| it.saturating_add(offset));
+        let ends_own_aggregation =
+            stream.groups.is_some() && counted_rows.min(stream.rows) <= MAX_COUNTED_GROUPS;
         stream.rows = if ends_own_aggregation { rows } else { stream.rows };
         let input = self.finish(stream, &columns)?;
         let node = &mut self.emitted.nodes[input];
