@@ -6,10 +6,14 @@ WITH unique_scans AS (
     WHERE day BETWEEN DATE '{first_day}' AND DATE '{last_day}'
     GROUP BY scan_id, day, depot, shipment_id, charge, dwell_minutes
 ),
+regions AS (
+    -- A depot that is listed twice must not count twice.
+    SELECT depot, CASE WHEN min(region) = max(region) THEN min(region) END AS region FROM depots GROUP BY depot
+),
 located_scans AS (
     -- A new depot may scan parcels before it is in the list.
-    SELECT unique_scans.*, coalesce(depots.region, 'unknown') AS region
-    FROM unique_scans LEFT JOIN depots ON unique_scans.depot = depots.depot
+    SELECT unique_scans.*, coalesce(regions.region, 'unknown') AS region
+    FROM unique_scans LEFT JOIN regions ON unique_scans.depot = regions.depot
 ),
 day_totals AS (
     SELECT day,

@@ -403,5 +403,27 @@ def dbts_datediff_takes_a_string_with_an_offset_for_its_instant_beside_a_date(fo
         project.expect_rows("SELECT * FROM m, of_file", "741,741,-741,30,0,2160,2160,2")
 
 
+@in_both_dialects
+@case
+def dbts_date_macros_can_be_nested(folder):
+    """They name a long argument or a subquery once. It may be an aggregate, a window function or a string.
+
+    Bug: 3235
+    """
+    def month_of(day):
+        return f"dbt.dateadd('day', 1, dbt.last_day(dbt.dateadd('month', -1, {day!r}), 'month'))"
+
+    table, source = "{{ config(materialized='table') }}", "FROM tidewater.public.days"
+    hours = "dbt.datediff('d', dbt.last_day(dbt.dateadd('day', 1, 'd'), 'quarter'), 'hour')"
+    from_text = f"""dbt.datediff("'2027-01-01 00:00:00+00:00'", '(SELECT max(d) {source})', 'day')"""
+    models = {"latest": f"SELECT d {source} WHERE d >= {{{{ {month_of(f'(SELECT max(d) {source})')} }}}}",
+              "spans": f"SELECT {{{{ {hours} }}}} AS h, {{{{ {from_text} }}}} AS n, day({{{{ {month_of('max(d) OVER ()')} }}}}) AS w {source}",
+              "grouped": f"SELECT month({{{{ {month_of('min(d)')} }}}}) AS m {source}"}
+    with projects(folder, "cluster") as [project]:
+        rows(project.cluster, "CREATE TABLE days AS SELECT DATE '2027-01-31' AS d UNION ALL SELECT DATE '2026-12-30'")
+        project.build({name: f"{table} {sql}" for name, sql in models.items()})
+        project.expect_rows("SELECT * FROM latest, spans, grouped", "2027-01-31,1416,30,1,12", "2027-01-31,24,30,1,12")
+
+
 if __name__ == "__main__":
     main()

@@ -172,5 +172,26 @@ def a_night_refuses_undone_steps_that_it_does_not_know(folder):
             expect("UNDONE_STEPS" in night(folder, cluster, lake, code=2, UNDONE_STEPS=steps), f"the refusal of {steps} does not name it")
 
 
+@case
+def a_night_counts_a_late_scan_without_a_flag_and_a_depot_that_is_listed_twice_once(folder):
+    """An upload leaves out `is_withdrawn` where it is false.
+
+    Bug: 3234
+    """
+    plain, odd = sample_lake(folder / "plain"), sample_lake(folder / "odd")
+    uploads = [json.loads(line) for line in (path := odd / f"uploads/{DAY}.jsonl").read_text().splitlines()]
+    for scan in (scan for upload in uploads for scan in upload["batch"] if not scan["is_withdrawn"]):
+        del scan["is_withdrawn"]
+    path.write_text("".join(json.dumps(upload) + "\n" for upload in uploads))
+    depots = (odd / "depots.csv").read_text()
+    (odd / "depots.csv").write_text(depots + depots.splitlines(keepends=True)[1])
+    with local_cluster(folder, workers=1, memory="512MiB") as cluster:
+        found = []
+        for lake in plain, odd:
+            night(folder, cluster, lake)
+            found.append((totals(cluster, lake), rows(cluster, f"SELECT area, scans FROM '{lake}/totals' WHERE day = '{DAY}'")))
+        expect(found[0] == found[1], f"the nights differ: {found}")
+
+
 if __name__ == "__main__":
     main()

@@ -456,5 +456,43 @@ def the_gateway_stops_without_waiting_for_a_connection_that_has_not_begun_tls(fo
         expect(b"not this gateway" in reply, "the unused connection stayed open until the end of the grace period")
 
 
+@case
+def a_request_that_waits_for_its_input_keeps_its_alert_and_is_shown(folder):
+    """A refused retry leaves the id open, so another write ends the alert only after `job cancel`.
+
+    Bug: 3264
+    """
+    (folder / "good.csv").write_text("k\n9\n")
+    with local_cluster(folder, workers=1) as cluster, gateway(folder, cluster) as fetch:
+        def alerts_after_another_write(name):
+            ok(run(folder, f"INSERT INTO t SELECT 1; CREATE TABLE {name} AS SELECT 1 AS n", *cluster))
+            wait(lambda: f'table="{name}"' in fetch("/metrics"), "the gateway's poll")
+            return json.loads(fetch("/api/overview"))["unwritten"]
+
+        ok(run(folder, "CREATE TABLE t (k INT)", *cluster))
+        first, retry = (run(folder, f"INSERT INTO t SELECT {it}", "--request-id", "a", *cluster) for it in ("k FROM 'late.csv'", "zz FROM 'good.csv'"))
+        assert (first.returncode, retry.returncode) == (4, 2)
+        shown = tidewater("job", "show", re.search(r"job show (\w+)", first.stderr)[1], *cluster)
+        expect("unknown" in shown.stdout, f"the advised command says {shown.stderr}")
+        expect((done := tidewater("job", "wait", "--request-id", "a", *cluster)).returncode == 4, f"`job wait` says {done.stderr}")
+        expect(alerts_after_another_write("while_open"), "the alert has ended")
+        tidewater("job", "cancel", "--request-id", "a", *cluster)
+        expect(not alerts_after_another_write("once_closed"), "the alert outlasts its request")
+
+
+@case
+def the_late_retry_of_a_lake_write_that_was_on_time_misses_no_deadline(folder):
+    """It has nothing to write.
+
+    Bug: 3265
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(folder, "SELECT 1 AS n", "--output", "t", "--output-format", "delta", *cluster))
+        for year in 2100, 2020:
+            ok(run(folder, "INSERT INTO t SELECT 2", "--table", "t=t", "--deadline", f"{year}-01-01T00:00:00Z", "--request-id", "a", *cluster))
+        late = [job for job in json.loads(ok(tidewater("job", "list", "--all", "--json", *cluster)).stdout) if job["late_by_s"]]
+        expect(not late, f"these are late: {late}")
+
+
 if __name__ == "__main__":
     main()

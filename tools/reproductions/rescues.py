@@ -239,5 +239,20 @@ def a_recovery_names_its_tables_and_orders_its_definitions_for_loading(folder):
         expect((found := rows(cluster, "SHOW TABLES")) == ["a.b", "s.t", "z"], f"the new cluster has {found}")
 
 
+@case
+def a_recovery_defines_a_table_before_a_view_of_its_earlier_version(folder):
+    """The view comes first by name.
+
+    Bug: 3263
+    """
+    with local_cluster(old := subfolder(folder, "old"), memory="128MiB") as cluster:
+        ok(run(cluster, "SELECT 1 AS n", "--output", folder / "t", "--output-format", "delta"))
+        ok(run(cluster, f"CREATE TABLE t LOCATION '{folder}/t'; CREATE VIEW a AS SELECT * FROM t VERSION AS OF 0"))
+    ok(tidewater("recover", "--data", *(old / "cluster/workers").iterdir(), "--output", folder / "rescued", "--not-rolled-back"))
+    with local_cluster(subfolder(folder, "new"), memory="128MiB") as cluster:
+        done = tidewater("run", "-f", folder / "rescued/definitions.sql", *cluster)
+        expect(done.returncode == 0, done.stderr)
+
+
 if __name__ == "__main__":
     main()

@@ -13,5 +13,5 @@ USING (
 ON scans.scan_id = late.scan_id AND scans.day = DATE '{day}'
 WHEN MATCHED AND late.is_withdrawn THEN DELETE
 WHEN MATCHED THEN UPDATE SET charge = late.charge, dwell_minutes = late.dwell_minutes
-WHEN NOT MATCHED AND NOT late.is_withdrawn THEN
+WHEN NOT MATCHED AND late.is_withdrawn IS NOT TRUE THEN
     INSERT VALUES (late.day, late.scan_id, late.depot, late.shipment_id, late.charge, late.dwell_minutes, late.received_at)

@@ -201,8 +201,13 @@ fn name_changes() -> impl Iterator<Item = ClientRequest> {
     ];
     let request = |(id, (name, action)): (u64, (&str, NameAction))| {
         let change = NameChange { name: name.into(), action };
-        let request =
-            NameRequest { id: JobId(id), as_of: CatalogVersion(0), change, scope: Default::default() };
+        let request = NameRequest {
+            id: JobId(id),
+            as_of: CatalogVersion(0),
+            change,
+            scope: Default::default(),
+            finishes: None,
+        };
         ClientRequest::ChangeName(request.into())
     };
     let lookup = NameLookup { session: None, names: vec!["t".into(), "s.t".into()] };

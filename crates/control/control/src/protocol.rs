@@ -164,6 +164,10 @@ pub struct NameRequest {
     /// That of the name which a table or a view gets.
     #[serde(with = "OptionalSince::<13>")]
     pub scope: NameScope,
+    /// The request whose last step this is. The change confirms it, and is left out if it is confirmed already. Older versions
+    /// have no record of a request to confirm.
+    #[serde(with = "OptionalSince::<15>")]
+    pub finishes: Option<JobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -125,9 +125,10 @@ impl StatementTracker {
         self.0.lock().statement.output = Some(name_of_output(output));
     }
 
-    /// Records that it has found its work done, and leaves its output as it is.
+    /// Records that it has found its work done, and leaves its output as it is. So it has no deadline to miss.
     pub fn set_done_before(&self) {
-        self.0.lock().statement.was_done_before = true;
+        let statement = &mut self.0.lock().statement;
+        (statement.was_done_before, statement.due_ms) = (true, None);
     }
 
     pub(crate) fn set_affected_rows(&self, rows: Option<u64>) {

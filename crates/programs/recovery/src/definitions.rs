@@ -67,8 +67,9 @@ fn inputs_of(definition: &Definition) -> (Vec<Key>, bool) {
         Definition::Location(_) | Definition::Schema => None,
     };
     let Some(summary) = summary else { return (Vec::new(), matches!(definition, Definition::Location(_))) };
-    let has_path = summary.tables.iter().any(|key| matches!(TableRef::from_key(key), TableRef::Path(_)));
-    let tables = summary.tables.iter().map(|key| (Namespace::Relations, TableName::from_key(key).joined()));
+    let keys = summary.tables.iter().map(|key| TableRef::split_moment(key).0);
+    let has_path = keys.clone().any(|key| matches!(TableRef::from_key(key), TableRef::Path(_)));
+    let tables = keys.map(|key| (Namespace::Relations, TableName::from_key(key).joined()));
     let macros = summary.calls.into_iter().map(|name| (Namespace::Macros, name));
     (tables.chain(macros).map(|(namespace, name)| (namespace, name.to_lowercase())).collect(), has_path)
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    ByteCount, Definition, Failure, FailureKind, NameAction, NameChange, NameScope, Namespace, ObjectKind,
-    TEMPORARY_PREFIX,
+    ByteCount, Definition, Failure, FailureKind, JobId, NameAction, NameChange, NameScope, Namespace,
+    ObjectKind, TEMPORARY_PREFIX,
 };
 
 use super::{Catalog, refusal};
@@ -99,13 +99,16 @@ impl Catalog {
 
     pub(super) fn change_name(
         &mut self,
-        NameRequest { id, as_of, change, scope }: NameRequest,
+        NameRequest { id, as_of, change, scope, finishes }: NameRequest,
     ) -> ClientReply {
         if !self.jobs.knows(id) {
             if let Err(failure) = self.jobs.check_not_forgotten(id, as_of) {
                 return ClientReply::Refused(failure);
             }
-            let applied = self.apply_name_change(change, scope);
+            let applied = match finishes {
+                Some(request) => self.finish_request(request, change, scope),
+                None => self.apply_name_change(change, scope),
+            };
             let outcome = match applied {
                 Ok(true) => Ok(()),
                 Ok(false) => Err(FailureKind::Invalid),
@@ -121,6 +124,18 @@ impl Catalog {
             Some(Err(FailureKind::Invalid)) => ClientReply::NotFound,
             _ => ClientReply::Refused(refusal("nothing was changed: run the statement again to learn why")),
         }
+    }
+
+    /// A request gives its name only once, so that no retry undoes what has become of that name since.
+    fn finish_request(&mut self, id: JobId, change: NameChange, scope: NameScope) -> Result<bool, Failure> {
+        if self.jobs.is_published(id) {
+            return Ok(true);
+        }
+        let is_applied = self.apply_name_change(change, scope)?;
+        if is_applied {
+            self.jobs.end_publication(id);
+        }
+        Ok(is_applied)
     }
 
     /// Returns false if the name is in use and should not be, or the other way round.

@@ -73,8 +73,15 @@ impl Statements {
         for record in self.records.iter_mut().filter(|record| record.id == id || record.claim == Some(id)) {
             if matches!(record.state, StatementState::InClient | StatementState::Unknown(_)) {
                 record.state = StatementState::Failed(failure.clone());
-                settle_alerts(&mut self.alerts, record);
             }
+        }
+        self.settle_request(id);
+    }
+
+    /// Call this once the id is closed.
+    pub(super) fn settle_request(&mut self, id: JobId) {
+        for record in self.records.iter().filter(|record| record.id == id || record.claim == Some(id)) {
+            settle_alerts(&mut self.alerts, record);
         }
     }
 
@@ -275,7 +282,12 @@ impl Statements {
         if has_failed && jobs.is_publishing(statement.claim.unwrap_or(statement.id)) {
             // Only this attempt has failed.
             return;
-        } else if has_failed {
+        }
+        // A refused retry leaves the id open, and so settles nothing.
+        let is_open = |id| !jobs.is_closed(id) && !matches!(jobs.outcome(id), Some(Err(_)));
+        let is_awaited = self.alerts.iter().any(|alert| alert.is_unsettled && is_own(statement, alert));
+        let has_failed = has_failed && !(is_awaited && statement.claim.is_some_and(is_open));
+        if has_failed {
             settle_alerts(&mut self.alerts, statement);
         }
         let Some(error) = statement.error().filter(|error| error.kind != FailureKind::Cancelled) else {

@@ -126,7 +126,8 @@ impl Leases {
         if let Some((name, _)) = self.temporary_schemas.iter().find(|(_, until)| cx.uptime >= **until) {
             let action = NameAction::Drop { kind: ObjectKind::Schema, cascades: true };
             let (as_of, change) = (cx.catalog.version, NameChange { name: name.clone(), action });
-            let request = NameRequest { id: JobId(as_of.0), as_of, change, scope: Default::default() };
+            let request =
+                NameRequest { id: JobId(as_of.0), as_of, change, scope: Default::default(), finishes: None };
             cx.propose(&CatalogCommand::ChangeName(request.into()));
         }
     }

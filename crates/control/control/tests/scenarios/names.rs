@@ -14,8 +14,13 @@ const DROP_SCHEMA: NameAction = NameAction::Drop { kind: ObjectKind::Schema, cas
 
 fn changes(cluster: &mut TestCluster, name: &str, action: NameAction, scope: NameScope) -> bool {
     let change = NameChange { name: name.into(), action };
-    let request =
-        NameRequest { id: JobId(cluster.next_id()), as_of: cluster.cluster_status().as_of, change, scope };
+    let request = NameRequest {
+        id: JobId(cluster.next_id()),
+        as_of: cluster.cluster_status().as_of,
+        change,
+        scope,
+        finishes: None,
+    };
     cluster.request(ClientRequest::ChangeName(request.into())) == ClientReply::Done
 }
 

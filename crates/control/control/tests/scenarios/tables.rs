@@ -66,6 +66,7 @@ fn a_repeated_rename_spares_a_newer_table() {
         as_of: cluster.cluster_status().as_of,
         change,
         scope: Default::default(),
+        finishes: None,
     };
     let rename = ClientRequest::ChangeName(request.into());
     assert_eq!(cluster.request(rename.clone()), ClientReply::Done);

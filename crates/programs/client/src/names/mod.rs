@@ -66,6 +66,7 @@ pub(crate) async fn apply(
     mut change: NameChange,
     is_optional: bool,
     is_temporary: bool,
+    finishes: Option<JobId>,
     names: &Resolver,
     environment: &QueryEnvironment,
     client: &Client,
@@ -97,7 +98,7 @@ pub(crate) async fn apply(
         match scope {
             Some(scope) => {
                 let as_of = client.cluster().await?.as_of;
-                let request = NameRequest { id: JobId(rand::random()), as_of, change, scope };
+                let request = NameRequest { id: JobId(rand::random()), as_of, change, scope, finishes };
                 client.change(ClientRequest::ChangeName(request.into()), refusal).await
             }
             None => Err(refusal()),

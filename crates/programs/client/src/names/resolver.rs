@@ -181,8 +181,16 @@ impl Client {
         {
             let action = NameAction::Define { definition: Definition::Schema, replaces: false };
             let change = NameChange { name: schema, action };
-            super::apply(change, true, false, &names, &QueryEnvironment::unrestricted(Vec::new()), self)
-                .await?;
+            super::apply(
+                change,
+                true,
+                false,
+                None,
+                &names,
+                &QueryEnvironment::unrestricted(Vec::new()),
+                self,
+            )
+            .await?;
             scope = NameScope::OwnSchema;
         }
         Ok(OutputDestination { scope, ..OutputDestination::new(Some(name), replicas) })

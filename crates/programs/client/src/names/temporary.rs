@@ -91,7 +91,13 @@ impl TemporarySchema {
     async fn change(&self, client: &Client, action: NameAction) -> Result<()> {
         let as_of = client.cluster().await?.as_of;
         let change = NameChange { name: self.name(), action };
-        let request = NameRequest { id: JobId(rand::random()), as_of, change, scope: Default::default() };
+        let request = NameRequest {
+            id: JobId(rand::random()),
+            as_of,
+            change,
+            scope: Default::default(),
+            finishes: None,
+        };
         client.leader.call(&ClientRequest::ChangeName(request.into())).await.map(drop)
     }
 }

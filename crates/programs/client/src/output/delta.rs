@@ -26,7 +26,7 @@ use super::permit::{Permit, published_before};
 use super::receipts::{self, Receipts};
 use super::tasks::OutputLayout;
 use crate::fingerprint::resolved;
-use crate::{Error, Result};
+use crate::{Error, Result, run_blocking};
 
 const DATA_FOLDER_PREFIX: &str = "tidewater-";
 /// A transaction's version holds this many bits of each of the request's two digests.
@@ -89,6 +89,20 @@ pub(super) fn check_free_for_table(path: &Path) -> Result<(), Failure> {
         )));
     }
     check_not_inside_a_table(path)
+}
+
+/// Comes before a new table's first data folder, which readers would otherwise take for plain files. In S3, a marker hides that.
+pub(super) async fn create_log_folder(table: &Path) -> Result<()> {
+    if S3Url::parse(&table.to_string_lossy())?.is_some() {
+        return Ok(());
+    }
+    let table = table.to_owned();
+    run_blocking(move || {
+        let created =
+            fs::create_dir_all(table.join(LOG_FOLDER)).and_then(|()| tidewater_sys::sync_folder(&table));
+        Ok(created.map_err(|error| unusable(&table, &error))?)
+    })
+    .await
 }
 
 /// The random number in the name of a data folder.

@@ -14,7 +14,8 @@ use tidewater_types::{Failure, JobId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::delta::{
-    check_free_for_table, data_files, has_data_folder, nonce_of, remove_folder, transaction_id,
+    check_free_for_table, create_log_folder, data_files, has_data_folder, nonce_of, remove_folder,
+    transaction_id,
 };
 use super::dispatch::{ExportDispatcher, ExportSummary};
 use super::tasks::{ExportSources, OutputLayout};
@@ -148,8 +149,12 @@ impl LakeTarget {
         let layout = self.output_layout();
         let mut added = Vec::new();
         let mut export = None;
-        // A retry of a creation goes on only if it finds this folder, so even one without rows has it until its commit.
-        let needs_folder = digest != 0 && self.version().is_none();
+        let is_delta = matches!(self.writer, LakeWriter::Delta(_));
+        // A retry goes on only if it finds this folder, so even a write without rows has it until its commit.
+        let needs_folder = digest != 0 && (is_delta || self.version().is_none());
+        if is_delta && self.version().is_none() {
+            create_log_folder(Path::new(&root)).await?;
+        }
         if let Some(rows) = rows.filter(|rows| rows.manifest().rows() > 0) {
             let dispatcher = ExportDispatcher::for_snapshot(rows).await?;
             let sources = ExportSources::of_snapshot(rows).await?;
@@ -159,7 +164,7 @@ impl LakeTarget {
             );
             added.retain(|file| file.rows > 0);
             export = Some(dispatcher.into_summary());
-        } else if needs_folder || matches!(self.writer, LakeWriter::Delta(_)) {
+        } else if needs_folder || is_delta {
             // Even an empty export creates the table's folder, and checks that S3 has the conditional writes that a commit needs.
             let schema = Arc::new(layout.schema.clone());
             let sources = run_blocking(move || ExportSources::spool(schema, std::iter::empty())).await?;
@@ -207,13 +212,15 @@ impl LakeTarget {
         _ = tokio::task::spawn_blocking(move || writer.note_request(&swap.id)).await;
     }
 
-    /// Returns the digest that another attempt has recorded, if one was faster. `planner` has the statement.
+    /// Returns the digest that another attempt has recorded, if one was faster. `planner` has the statement. `withdrawal` runs
+    /// if no attempt is known to have committed, and this one certainly has not.
     pub async fn commit(
         &self,
         written @ WrittenSwap { swap, read, .. }: &WrittenSwap,
         planner: &Planner,
         record: &PublicationRecord,
         accepts_existing: bool,
+        withdrawal: impl Future<Output = ()>,
     ) -> Result<Option<i64>> {
         // A request that changes nothing is recorded too, since a retry might find rows to change.
         if !written.changes_table() && swap.digest == 0 {
@@ -248,8 +255,10 @@ impl LakeTarget {
                 break rejection;
             }
         };
-        if rejection != Rejection::NameTaken {
-            written.discard().await;
+        match rejection {
+            Rejection::NameTaken => {}
+            Rejection::Recorded(_) => written.discard().await,
+            _ => withdrawal.await,
         }
         match rejection {
             Rejection::Recorded(digest) => Ok(Some(digest)),

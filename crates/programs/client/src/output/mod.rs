@@ -399,6 +399,9 @@ impl OutputLocation {
                 let of_job = of_job.filter(|url| Path::new(url).parent() == new.parent());
                 let shared = of_job.map(S3Url::parse).transpose()?.flatten();
                 let folder = of_job.map_or(new, PathBuf::from);
+                if !table.writer.exists() {
+                    delta::create_log_folder(&table.path).await?;
+                }
                 let files = write_data_folder(&folder, result, &task_layout, dispatcher, progress).await?;
                 run_blocking(move || {
                     let files = match &shared {

@@ -311,7 +311,9 @@ impl CheckedQuery {
         }
         // A cancellation must not come between the commit and the table's name.
         let pending = client.record.begin()?;
-        let outcome = target.commit(&written, &self.planner, &client.record, accepts_existing).await;
+        let withdrawal = self.withdraw(target.version(), &written);
+        let outcome =
+            target.commit(&written, &self.planner, &client.record, accepts_existing, withdrawal).await;
         let is_own = outcome.as_ref().is_ok_and(|twin| twin.is_none());
         // Each attempt at a creation has another UUID, so an earlier note would refuse the next.
         if needs_note && is_own && target.version().is_none() {

@@ -3,7 +3,9 @@
 //! The table's own receipt keeps two attempts from both committing to it. The record adds what a table cannot know: that an
 //! attempt was allowed to commit to an earlier table of that name, or has succeeded without a commit.
 
-use tidewater_control::protocol::{CatalogEntry, ClaimState, PublicationStep, RequestRecord, RequestState};
+use tidewater_control::protocol::{
+    CatalogEntry, ClaimState, PublicationStep, RequestPhase, RequestRecord, RequestState,
+};
 use tidewater_datasource::LakeVersion;
 use tidewater_lake::LakeCatalog;
 use tidewater_sql::StatementKind;
@@ -13,9 +15,9 @@ use super::CheckedQuery;
 use crate::output::{WrittenSwap, commit_id, open_lake_table};
 use crate::{Client, Error, Permission, Result, run_blocking};
 
-/// The first byte of the name of a write. A digest of the table's UUID follows it.
+/// The first byte of the name of a write. A digest of the table's UUID follows it, and then the [trace](WrittenSwap::trace) of its files.
 const COMMIT: u8 = b'C';
-/// The write creates its table, which has no UUID yet. The [trace](WrittenSwap::trace) of its files follows.
+/// The write creates its table, which has no UUID yet. The trace follows.
 const CREATE: u8 = b'T';
 /// The request's digest follows this one, as it would stand in the table's receipt.
 const NOTHING_TO_DO: u8 = b'N';
@@ -24,6 +26,15 @@ const NOTHING_TO_DO: u8 = b'N';
 fn digest_without_commit(record: &RequestRecord) -> Option<i64> {
     let digest = record.staged.as_ref()?.strip_prefix(&[NOTHING_TO_DO])?;
     digest.try_into().ok().map(i64::from_le_bytes)
+}
+
+fn digest_of(definition: Option<&Definition>) -> [u8; 8] {
+    crate::fingerprint::digest(&definition).to_le_bytes()
+}
+
+/// How the name of each write to this table starts.
+fn commit_to(table: &LakeVersion) -> Vec<u8> {
+    [&[COMMIT][..], &crate::fingerprint::digest(&table.uuid).to_le_bytes()].concat()
 }
 
 /// The error of a statement whose table is at its LOCATION, but may lack its name.
@@ -36,7 +47,7 @@ pub(super) fn unnamed(name: &str, cause: &Error) -> Error {
 fn taken_by_earlier_attempt() -> Error {
     Failure::data(
         "an earlier attempt at this request has ended it, or was allowed to commit before the table was created, \
-         dropped or made again, so this attempt changed nothing",
+         dropped, made again or restored from a backup, so this attempt changed nothing",
     )
     .into()
 }
@@ -98,9 +109,39 @@ impl CheckedQuery {
     ) -> Result<()> {
         self.note_name().await?;
         match table {
-            Some(table) => self.ask_for(COMMIT, &crate::fingerprint::digest(&table.uuid).to_le_bytes()).await,
+            Some(table) => self.ask_to_change(&commit_to(&table), written).await,
             None => self.ask_to_create(written).await,
         }
+    }
+
+    /// An attempt may take an earlier one's place, since the table lets only one of them commit. But if that one's files are gone, so
+    /// may be its commit, as when the table's folder has been restored from a backup.
+    async fn ask_to_change(&self, start: &[u8], written: &WrittenSwap) -> Result<()> {
+        let Some(claim) = &self.claim else { return Ok(()) };
+        let own = [start, &written.trace()?].concat();
+        let mut replaced = None;
+        // Each further round means that another attempt has been allowed to commit.
+        while let Permission::Taken(record) = claim.ask_to_publish(&own, replaced.as_deref()).await? {
+            let earlier = record.staged.filter(|_| record.phase == RequestPhase::Publishing);
+            match earlier.as_ref().and_then(|it| it.strip_prefix(start)) {
+                Some(trace) if !written.finds_removed(trace).await? => replaced = earlier,
+                _ => return Err(taken_by_earlier_attempt()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the files of a commit that `table` has rejected, unless a retry would look for them.
+    pub(super) async fn withdraw(&self, table: Option<LakeVersion>, written: &WrittenSwap) {
+        if let (Some(claim), Some(table), true) = (&self.claim, table, self.identity.repeatable) {
+            // This is granted only if no other attempt may have committed.
+            match claim.ask_to_publish(&commit_to(&table), None).await {
+                Ok(Permission::Granted) => {}
+                Ok(Permission::Taken(record)) if record.phase != RequestPhase::Publishing => {}
+                _ => return,
+            }
+        }
+        written.discard().await;
     }
 
     /// An attempt may join an earlier one's creation, since only one of them can succeed. But if that one's files are gone, so may be
@@ -126,7 +167,7 @@ impl CheckedQuery {
             Some(CatalogEntry::Defined(definition)) => Some(definition),
             _ => None,
         };
-        Ok(crate::fingerprint::digest(&definition).to_le_bytes())
+        Ok(digest_of(definition))
     }
 
     /// Records what the name led to, if the statement is about to change that.
@@ -150,9 +191,12 @@ impl CheckedQuery {
     async fn name_unless_taken(&mut self, client: &Client) -> Result<()> {
         let RequestState { claim, record, .. } = client.request_state(self.identity.id).await?;
         self.resolve_names(Some(client)).await?;
-        let is_unchanged = record.and_then(|it| it.first_seen).as_deref() == Some(&self.digest_name()?);
+        let first_seen = record.and_then(|it| it.first_seen);
+        let is_unchanged = first_seen.as_deref() == Some(&self.digest_name()?);
+        let own = self.lake_path.clone().map(Definition::Location);
+        let had_name = first_seen.as_deref() == Some(&digest_of(own.as_ref()));
         match self.named_before()? {
-            _ if claim == Some(ClaimState::Committed) => Ok(()),
+            _ if claim == Some(ClaimState::Committed) || had_name => Ok(()),
             Some(CatalogEntry::Defined(Definition::Location(path)))
                 if Some(path) == self.lake_path.as_ref() =>
             {

@@ -198,9 +198,18 @@ impl CheckedQuery {
             action: NameAction::Define { definition: Definition::Location(path), replaces },
         };
         let client = client.clone().recording_to(PublicationRecord::default());
-        names::apply(change, self.accepts_existing_table(), false, &self.names, &self.environment, &client)
-            .await
-            .map(drop)
+        let request = self.claim.as_ref().map(|claim| claim.id);
+        names::apply(
+            change,
+            self.accepts_existing_table(),
+            false,
+            request,
+            &self.names,
+            &self.environment,
+            &client,
+        )
+        .await
+        .map(drop)
     }
 }
 

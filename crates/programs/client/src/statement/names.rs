@@ -409,7 +409,7 @@ impl CheckedQuery {
             // With any option, it is not taken for a path that the Spark dialect may have remembered.
             *path += "#format=parquet";
         }
-        names::apply(change, *is_optional, is_temporary, &self.names, &self.environment, client)
+        names::apply(change, *is_optional, is_temporary, None, &self.names, &self.environment, client)
             .await
             .map(Some)
     }

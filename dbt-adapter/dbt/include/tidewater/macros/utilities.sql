@@ -2,8 +2,25 @@
 
 {% macro tidewater__current_timestamp() %} now() {% endmacro %}
 
-{# dbt counts the boundaries that are crossed. So does the SQL function if its unit is quoted, except for weeks. #}
+{# Gives the caller a short name for each value, if a subquery or a long expression would otherwise be repeated. #}
+{% macro tidewater_once(first, second) %}
+  {% set text = (first ~ ' ' ~ second).split() | join(' ') %}
+  {% if text | length > 200 or modules.re.search('(?i)\\bselect\\b', text) %}
+    {% set is_literal = modules.re.compile("'[^']*'|[-+]?[0-9]+").fullmatch %}
+    element_at(transform(array(named_struct('a', {{ first }}, 'b', {{ second }})), __dbt_value -> {{ caller(
+      first if is_literal(first | string | trim) else '__dbt_value.a', second if is_literal(second | string | trim) else '__dbt_value.b'
+    ) }}), 1)
+  {% else %}
+    {{ caller(first, second) }}
+  {% endif %}
+{% endmacro %}
+
 {% macro tidewater__datediff(first_date, second_date, datepart) %}
+  {% call(first, second) tidewater_once(first_date, second_date) %} {{ tidewater_boundaries(first, second, datepart) }} {% endcall %}
+{% endmacro %}
+
+{# dbt counts the boundaries that are crossed. So does the SQL function if its unit is quoted, except for weeks. #}
+{% macro tidewater_boundaries(first_date, second_date, datepart) %}
   {% set unit = datepart | trim(" '") | lower %}
   {% set micros = {'hour': 3600000000, 'minute': 60000000, 'second': 1000000, 'millisecond': 1000, 'microsecond': 1}.get(unit.rstrip('s')) %}
   {# Beside a local time, and in the default dialect beside a date, a string with an offset would become a local time too. #}
@@ -48,14 +65,15 @@
 
 {# The SQL function takes a date for its first instant, and would carry the 01:00 of a skipped midnight over to every other day. #}
 {% macro tidewater__dateadd(datepart, interval, from_date_or_timestamp) %}
-  {% set sum = dbt.default__dateadd(datepart, interval, from_date_or_timestamp) %}
   {% if (datepart | trim(" '") | lower).rstrip('s') in ['day', 'week', 'month', 'quarter', 'year'] %}
-    {% set local, day = 'TRY_CAST(' ~ from_date_or_timestamp ~ ' AS TIMESTAMP_NTZ)', 'CAST(' ~ from_date_or_timestamp ~ ' AS DATE)' %}
-    {% set start = dbt.default__dateadd('second', 0, from_date_or_timestamp) %}
-    if(hour({{ start }}) <> 0 AND {{ start }} = {{ day }} AND {{ local }} = {{ day }},
-       CAST({{ dbt.default__dateadd(datepart, interval, local) }} AS DATE), {{ sum }})
+    {% call(count, time) tidewater_once(interval, from_date_or_timestamp) %}
+      {% set local, day = 'TRY_CAST(' ~ time ~ ' AS TIMESTAMP_NTZ)', 'CAST(' ~ time ~ ' AS DATE)' %}
+      {% set start = dbt.default__dateadd('second', 0, time) %}
+      if(hour({{ start }}) <> 0 AND {{ start }} = {{ day }} AND {{ local }} = {{ day }},
+         CAST({{ dbt.default__dateadd(datepart, count, local) }} AS DATE), {{ dbt.default__dateadd(datepart, count, time) }})
+    {% endcall %}
   {% else %}
-    {{ sum }}
+    {{ dbt.default__dateadd(datepart, interval, from_date_or_timestamp) }}
   {% endif %}
 {% endmacro %}
 

@@ -58,6 +58,20 @@ impl Jobs {
         self.record(id).is_some_and(|record| record.phase == RequestPhase::Publishing)
     }
 
+    pub(in crate::catalog) fn is_published(&self, id: JobId) -> bool {
+        self.record(id).is_some_and(|record| record.phase == RequestPhase::Published)
+    }
+
+    pub(in crate::catalog) fn is_closed(&self, id: JobId) -> bool {
+        self.record(id).is_some_and(|record| record.phase == RequestPhase::Closed)
+    }
+
+    pub(in crate::catalog) fn end_publication(&mut self, id: JobId) {
+        if self.is_publishing(id) {
+            self.change_record(id, |record| record.end_as(RequestPhase::Published));
+        }
+    }
+
     /// Whether an attempt is left that would start the request again.
     pub(in crate::catalog) fn has_running_attempt(&self, id: JobId) -> bool {
         self.record(id).is_some_and(|record| record.has_any(Role::Running))
@@ -268,7 +282,7 @@ impl Catalog {
         } else if self.jobs.outcome(id) == Some(Ok(())) && !has_result {
             return Err(Failure::data(format!("job {id} has the same request id and has succeeded")));
         }
-        self.jobs.change_record(id, Record::close)
+        self.jobs.change_record(id, Record::close).map(|()| self.statements.settle_request(id))
     }
 
     /// A statement without a request id is cancelled through the record of its latest job, and then gets no further one.

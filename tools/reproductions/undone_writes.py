@@ -1,0 +1,90 @@
+"""A client is killed at the worst moment of a write to a Delta table, and an operator acts before the retry."""
+
+import contextlib
+import os
+import shutil
+import signal
+
+from fixtures.racing import message, rows, run, started, watched
+from harness import case, expect, main, ok
+from steps import machines, start
+
+
+@contextlib.contextmanager
+def killing(folder):
+    """Yields a cluster, and a function that runs a statement until a condition holds. Nothing reaches the cluster after that."""
+    with machines(folder, 1) as fleet:
+        start(fleet)
+        fleet.ready()
+
+        def kill_once(has_happened, sql, *flags):
+            def check(is_from_client):
+                if is_from_client and has_happened():
+                    os.killpg(client.pid, signal.SIGKILL)
+                    raise ConnectionResetError
+
+            with started(("--cluster", watched(fleet.addresses[0], check)), sql, *flags) as client:
+                assert client.wait() == -9, client.stderr.read()
+
+        yield ("--cluster", fleet.addresses[0]), kill_once
+
+
+@case
+def the_first_write_of_a_delta_table_is_not_read_before_its_commit(folder):
+    """Its folder is not taken for one of plain files, and its retry creates the table.
+
+    Bug: 3201
+    """
+    with killing(folder) as (cluster, kill_once):
+        writes = {"exported": ("SELECT 1 AS n", "--output", folder / "exported", "--output-format", "delta"),
+                  "created": ("CREATE TABLE t AS SELECT 1 AS n", "--table", f"t={folder}/created#format=delta")}
+        for name, write in writes.items():
+            kill_once(lambda: any((folder / name).glob("tidewater-*")), *write, "--request-id", name)
+            done = run(cluster, query := f"SELECT n FROM '{folder / name}'")
+            expect(done.returncode == 2, f"a reader of the {name} table got {done.stdout}")
+            ok(run(cluster, *write, "--request-id", name))
+            assert rows(cluster, query) == ["1"]
+
+
+@case
+def a_retry_does_not_give_a_location_its_name_again(folder):
+    """The name has been dropped since the first try, which created the table, adopted it, or replaced it under that name.
+
+    Bug: 3202
+    """
+    with killing(folder) as (cluster, kill_once):
+        for name, value in ("adopted", 1), ("replaced", 0):
+            ok(run(cluster, f"SELECT {value} AS n", "--output", folder / name, "--output-format", "delta"))
+        ok(run(cluster, f"CREATE TABLE replaced LOCATION '{folder}/replaced'"))
+        for name in "created", "adopted", "replaced":
+            place = f"USING delta LOCATION '{folder / name}'"
+            sql = f"CREATE TABLE {name} {place}" if name == "adopted" else f"CREATE OR REPLACE TABLE {name} {place} AS SELECT 1 AS n"
+            request = sql, "--dialect", "spark", "--request-id", name
+            kill_once(lambda: run(cluster, f"SELECT n FROM {name}", "--format", "csv").stdout.split() == ["n", "1"], *request)
+            ok(run(cluster, f"DROP TABLE {name}"))
+            done = run(cluster, *request)
+            expect((done.returncode, names := rows(cluster, "SHOW TABLES")) == (0, []), f"the retry left {names}: {message(done)}")
+
+
+@case
+def a_retry_does_not_change_a_delta_table_that_was_restored_from_a_backup(folder):
+    """The first try had committed, with or without new files.
+
+    Bug: 3203
+    """
+    with killing(folder) as (cluster, kill_once):
+        for name, sql in ("overwritten", "INSERT OVERWRITE t SELECT 1"), ("emptied", "TRUNCATE t"):
+            table = "--table", f"t={(path := folder / name)}"
+            ok(run(cluster, "SELECT 0 AS n", "--output", path, "--output-format", "delta"))
+            shutil.copytree(path, backup := folder / "backup")
+            kill_once((path / f"_delta_log/{1:020}.json").exists, sql, *table, "--request-id", name)
+            shutil.rmtree(path)
+            backup.rename(path)
+            ok(run(cluster, "INSERT INTO t SELECT 2", *table))
+            done = run(cluster, sql, *table, "--request-id", name)
+            found = done.returncode, rows(cluster, "SELECT n FROM t", *table)
+            expect(found == (4, ["0", "2"]), f"the retry of {sql} gave {found}: {message(done)}")
+
+
+if __name__ == "__main__":
+    main()
