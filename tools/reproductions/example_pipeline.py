@@ -179,7 +179,8 @@ def a_night_counts_a_late_scan_without_a_flag_and_a_depot_that_is_listed_twice_o
     Bug: 3234
     """
     plain, odd = sample_lake(folder / "plain"), sample_lake(folder / "odd")
-    uploads = [json.loads(line) for line in (path := odd / f"uploads/{DAY}.jsonl").read_text().splitlines()]
+    path = odd / f"uploads/{DAY}.jsonl"
+    uploads = [json.loads(line) for line in path.read_text().splitlines()]
     for scan in (scan for upload in uploads for scan in upload["batch"] if not scan["is_withdrawn"]):
         del scan["is_withdrawn"]
     path.write_text("".join(json.dumps(upload) + "\n" for upload in uploads))

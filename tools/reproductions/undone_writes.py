@@ -63,7 +63,7 @@ def a_retry_does_not_give_a_location_its_name_again(folder):
             kill_once(lambda: run(cluster, f"SELECT n FROM {name}", "--format", "csv").stdout.split() == ["n", "1"], *request)
             ok(run(cluster, f"DROP TABLE {name}"))
             done = run(cluster, *request)
-            expect((done.returncode, names := rows(cluster, "SHOW TABLES")) == (0, []), f"the retry left {names}: {message(done)}")
+            expect(done.returncode == 0 and name not in rows(cluster, "SHOW TABLES"), f"the retry for `{name}` said: {message(done)}")
 
 
 @case

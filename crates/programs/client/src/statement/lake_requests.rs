@@ -28,8 +28,15 @@ fn digest_without_commit(record: &RequestRecord) -> Option<i64> {
     digest.try_into().ok().map(i64::from_le_bytes)
 }
 
+/// The usual spellings of a Delta table's path have the same.
 fn digest_of(definition: Option<&Definition>) -> [u8; 8] {
-    crate::fingerprint::digest(&definition).to_le_bytes()
+    let plain = definition.map(|it| match it {
+        Definition::Location(path) => {
+            Definition::Location(path.trim_end_matches("#format=delta").trim_end_matches('/').into())
+        }
+        other => other.clone(),
+    });
+    crate::fingerprint::digest(&plain).to_le_bytes()
 }
 
 /// How the name of each write to this table starts.
