@@ -58,7 +58,7 @@ def a_retry_does_not_give_a_location_its_name_again(folder):
         ok(run(cluster, f"CREATE TABLE replaced LOCATION '{folder}/replaced'"))
         for name in "created", "adopted", "replaced":
             place = f"USING delta LOCATION '{folder / name}'"
-            sql = f"CREATE TABLE {name} {place}" if name == "adopted" else f"CREATE OR REPLACE TABLE {name} {place} AS SELECT 1 AS n"
+            sql = f"CREATE TABLE {name} (n BIGINT) {place}" if name == "adopted" else f"CREATE OR REPLACE TABLE {name} {place} AS SELECT 1 AS n"
             request = sql, "--dialect", "spark", "--request-id", name
             kill_once(lambda: run(cluster, f"SELECT n FROM {name}", "--format", "csv").stdout.split() == ["n", "1"], *request)
             ok(run(cluster, f"DROP TABLE {name}"))
