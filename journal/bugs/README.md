@@ -1321,6 +1321,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3302 | [A worker that was drained while it was being filled never exited](3302-drained-while-being-filled.md) |
 | 3262 | [Spark's JSON functions failed with an internal error on workers of 0.4.0](3262-new-functions-on-old-workers.md) |
 | 3201 | [A Delta table's first write was read before its commit](3201-an-uncommitted-first-write-was-read.md) |
+| 3201, 3332 | [A Delta table's first write was read before its commit](3201-an-uncommitted-first-write-was-read.md) |
 | 3202 | [A retry gave a LOCATION its name again](3202-a-retry-gave-a-name-again.md) |
 | 3203 | [A statement's retry changed a Delta table that was restored from a backup](3203-a-retry-changed-a-restored-table.md) |
 | 3234 | [The example dropped a late scan without a flag](3234-the-example-dropped-a-late-scan.md) |
@@ -1328,6 +1329,8 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3263 | [A recovery defined a view of an earlier version before its table](3263-a-view-came-before-its-table.md) |
 | 3264 | [An open request lost its alert, and `job show` did not know it](3264-an-open-request-lost-its-alert.md) |
 | 3265 | [The retry of a lake write that was on time counted as late](3265-an-idle-retry-was-late.md) |
+| 3330 | [With DISTINCT, a file's `NA` was stored as NULL in a column of text](3330-a-groups-key-was-stored-as-null.md) |
+| 3331 | [`dbt.datediff` missed the offset of the session's own zone](3331-datediff-missed-the-zones-own-offset.md) |
 | 3800 | [`recover` named a table with a dot ambiguously](3800-recover-named-a-table-ambiguously.md) |
 | 3801 | [A recovery's definitions stopped at a missing folder](3801-definitions-stopped-at-a-missing-folder.md) |
 | 3802 | [The gateway waited for a connection that had not begun TLS](3802-the-gateway-waited-for-an-unused-connection.md) |

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 from fixtures import connecting
 from fixtures.connecting import in_both_dialects, package_variables
 from fixtures.projects import incremental, projects, snapshot, values
-from harness import case, expect, main, options
+from harness import case, expect, local_cluster, main, options, tidewater
 
 SYNC, APPEND = "on_schema_change='sync_all_columns'", "on_schema_change='append_new_columns'"
 STRATEGIES = {"append": "incremental_strategy='append'", "merge": "unique_key='id'", "keys": "unique_key=['id', 'day'], merge_update_columns=['n']",
@@ -255,6 +255,21 @@ def dbt_prints_no_field_of_a_text_file_into_a_column_of_text(folder):
         for name, (*_, column, wanted) in files.items():
             project.expect_rows(f"SELECT {column} FROM {name}_typed", *wanted)
             project.expect_rows(f"SELECT {column} FROM {name}", *(wanted if column == "v" else ["x"]))
+
+
+@case
+def a_groups_key_is_not_stored_as_text_if_its_file_writes_it_otherwise(folder):
+    """Such a key has only its value. Plain whole numbers and dates print as they are written, and are stored.
+
+    Bug: 3330
+    """
+    fields = {"NA,7": 2, "-0,7": 2, "7 ,8": 2, "2027-1-2,2027-01-03": 2, "-6,7": 0, ",7": 0, "2027-01-02,2027-01-03": 0}
+    with local_cluster(folder, workers=1) as cluster:
+        connecting.rows(cluster, "CREATE TABLE t (n BIGINT, code STRING)")
+        for number, (codes, wanted) in enumerate(fields.items()):
+            (path := folder / f"{number}.csv").write_text("n,code\n" + "".join(f"1,{code}\n" for code in codes.split(",")))
+            done = tidewater("run", f"INSERT INTO t SELECT DISTINCT * FROM '{path}#header=true'", *cluster)
+            expect(done.returncode == wanted and ("types=code:VARCHAR" in done.stderr) == bool(wanted), f"{codes} gave: {done.stderr}")
 
 
 if __name__ == "__main__":

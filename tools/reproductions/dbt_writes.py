@@ -425,5 +425,20 @@ def dbts_date_macros_can_be_nested(folder):
         project.expect_rows("SELECT * FROM latest, spans, grouped", "2027-01-31,1416,30,1,12", "2027-01-31,24,30,1,12")
 
 
+@in_both_dialects
+@case
+def dbts_datediff_sees_the_offset_of_the_sessions_own_zone(folder):
+    """On the day that the clocks change, each spelling of an instant gives the same answer.
+
+    Bug: 3331
+    """
+    spans = ", ".join(f"{{{{ dbt.datediff('{start}', '{end}', 'hour') }}}} AS {start}_{end}" for start in "dn" for end in ("berlin", "utc"))
+    left = ", ".join(f"{{{{ dbt.datediff('d', dbt.last_day('d', 'month'), '{unit}') }}}} AS {unit}s" for unit in ("hour", "minute"))
+    row = values("(DATE '2027-03-28', TIMESTAMP_NTZ '2027-03-28 01:30:00', '2027-03-28T05:00:00+02:00', '2027-03-28T03:00:00Z')", "d, n, berlin, utc")
+    with projects(folder, "cluster", profile=", time_zone: Europe/Berlin") as [project]:
+        project.build({"m": f"{{{{ config(materialized='table') }}}} SELECT {spans}, {left} FROM ({row})"})
+        project.expect_rows("SELECT * FROM m", "4,4,3,3,72,4320")
+
+
 if __name__ == "__main__":
     main()

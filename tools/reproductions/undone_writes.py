@@ -6,7 +6,8 @@ import shutil
 import signal
 
 from fixtures.racing import message, rows, run, started, watched
-from harness import case, expect, main, ok
+from fixtures.services import s3
+from harness import case, expect, local_cluster, main, ok
 from steps import machines, start
 
 
@@ -84,6 +85,22 @@ def a_retry_does_not_change_a_delta_table_that_was_restored_from_a_backup(folder
             done = run(cluster, sql, *table, "--request-id", name)
             found = done.returncode, rows(cluster, "SELECT n FROM t", *table)
             expect(found == (4, ["0", "2"]), f"the retry of {sql} gave {found}: {message(done)}")
+
+
+@case
+def the_first_write_of_a_delta_table_in_s3_is_not_read_before_its_commit(folder):
+    """Its data folder is a finished export, and the table has no log yet.
+
+    Bug: 3332
+    """
+    with s3(folder), local_cluster(folder, workers=1) as cluster:
+        write = "SELECT 1 AS n", "--output", "s3://lake/t", "--output-format", "delta"
+        ok(run(cluster, *write))
+        shutil.rmtree(folder / "s3/lake/t/_delta_log")
+        done = run(cluster, query := "SELECT n FROM 's3://lake/t'")
+        expect(done.returncode == 2, f"a reader got {done.stdout}")
+        ok(run(cluster, *write))
+        assert rows(cluster, query) == ["1"]
 
 
 if __name__ == "__main__":

@@ -74,6 +74,12 @@ impl ExportRoots {
             if !is_finished {
                 return Err(refuse(part));
             }
+            if root.len() > prefix.len() && is_data_folder(root) {
+                return Err(Failure::invalid(format!(
+                    "{part} was written for a Delta or an Iceberg table, and no commit here says that it belongs to one: \
+                     repeat the table's first write, or remove that folder"
+                )));
+            }
             // If keys are listed in sequence, only those that follow `_SUCCESS` were surely listed after it appeared.
             if !is_sequential || root.len() < prefix.len() || &part.key()[root.len()..] < SUCCESS_MARKER {
                 unconfirmed.insert(root);
@@ -119,6 +125,16 @@ fn check_listed(url: &S3Url, root: &str, parts: &[&S3Url]) -> Result<(), Failure
             "{part} is not listed in {marker}, so another export may have left it there: remove the file, or remove \
              {STARTED_MARKER} if it belongs there"
         )))
+    })
+}
+
+/// Whether an export's root is named as those in a lake table are. S3 has no empty `_delta_log` to show a table before its first commit.
+fn is_data_folder(root: &str) -> bool {
+    const DIGITS: usize = 16;
+    let digits =
+        root.trim_end_matches('/').rsplit('/').next().and_then(|name| name.strip_prefix("tidewater-"));
+    digits.is_some_and(|it| {
+        it.len() == DIGITS && it.bytes().all(|it| it.is_ascii_digit() || it.is_ascii_lowercase())
     })
 }
 

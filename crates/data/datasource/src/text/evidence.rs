@@ -88,6 +88,8 @@ pub(super) struct ColumnEvidence {
     pub has_rewritten_dates: bool,
     /// Whether a Boolean, a time or a timestamp would be printed otherwise, as `TRUE` and `2027-01-31T09:30Z` would.
     has_unusual_form: bool,
+    /// Whether even a whole number or a date would not print as its field is written, as with `NA`, `-0`, `2027-1-2` or a space.
+    pub has_odd_fields: bool,
     /// What has come between a date and a time.
     pub time_separators: BTreeSet<u8>,
     /// Whether a timestamp has an offset other than zero.
@@ -127,6 +129,7 @@ impl ColumnEvidence {
         if is_missing(text, options) {
             let marker = NULL_MARKERS.iter().position(|it| *it == text).filter(|_| options.null.is_none());
             self.null_markers |= marker.map_or(0, |bit| 1 << bit);
+            self.has_odd_fields |= marker.is_some();
             self.has_gaps |= options.null.as_deref() != Some(text);
             return;
         }
@@ -143,6 +146,7 @@ impl ColumnEvidence {
             return self.containers.get_or_insert_default().observe(value, 0, row, sampling);
         }
         self.fractions.observe(text);
+        self.has_odd_fields |= text.len() != field.len() || text == "-0" || text.starts_with('+');
         let is_another_integer =
             || self.count(Shape::Digits) >= MIN_ROWS_PER_FILE && values::integer(text).is_some();
         if row >= *rows && (!self.may_change() || is_another_integer()) {
@@ -153,6 +157,7 @@ impl ColumnEvidence {
         self.shapes[shape as usize] += 1;
         self.spellings.observe(text, shape, options.date_format.as_deref());
         self.has_unusual_form |= !has_usual_form(text);
+        self.has_odd_fields |= text.len() != "2027-01-31".len() && text.matches('-').count() == 2;
         self.time_separators.extend(values::time_separator(field));
         self.has_other_zones |= values::has_other_zone(text);
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
@@ -258,6 +263,7 @@ impl ColumnEvidence {
         self.has_padded_fractions |= other.has_padded_fractions;
         self.has_whole_numbers |= other.has_whole_numbers;
         self.has_unusual_form |= other.has_unusual_form;
+        self.has_odd_fields |= other.has_odd_fields;
         self.time_separators.extend(&other.time_separators);
         self.has_other_zones |= other.has_other_zones;
         self.triples += other.triples;

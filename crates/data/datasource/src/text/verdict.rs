@@ -153,9 +153,9 @@ impl Conventions {
                 "has values that print otherwise than the file has them, but the query also uses it as text",
             ),
             (
-                !is_text && !has_one_standard_form(data_type),
+                !is_text && (!has_one_standard_form(data_type) || is_rewritten || column.has_odd_fields),
                 DoubtKind::Reformatted,
-                "has numbers, times or Booleans, which a column of text would store as they print and not as the file has them",
+                "has numbers, dates, times or Booleans, which a column of text would store as they print and not as the file has them",
             ),
             (
                 !is_text,

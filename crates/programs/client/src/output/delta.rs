@@ -91,7 +91,7 @@ pub(super) fn check_free_for_table(path: &Path) -> Result<(), Failure> {
     check_not_inside_a_table(path)
 }
 
-/// Comes before a new table's first data folder, which readers would otherwise take for plain files. In S3, a marker hides that.
+/// Comes before a new table's first data folder, which readers would otherwise take for plain files. In S3, its name and marker show it.
 pub(super) async fn create_log_folder(table: &Path) -> Result<()> {
     if S3Url::parse(&table.to_string_lossy())?.is_some() {
         return Ok(());

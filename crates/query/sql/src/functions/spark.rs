@@ -32,6 +32,8 @@ pub const PIVOTED: &str = "of_spark.pivoted";
 pub const STRICTLY: &str = "in_ansi_mode";
 /// Gives what a column of text would store, which for a field of CSV or JSON is no cast of its value. dbt's adapter writes it.
 pub const STORED_AS_TEXT: &str = "stored_as_text";
+/// Whether a value is a string with an offset or a zone after its time. Unlike a cast, it prints no other value. dbt's adapter writes it.
+pub const NAMES_ZONE: &str = "names_its_zone";
 /// Gives NULL for an empty string and for the name of NULL's folder, as a partition's folder does.
 pub const PARTITION_VALUE: &str = "as_partition_value";
 /// Takes a column of a lasting view and the name of the type that it was made with. It is TRUE, or else the statement is refused.
@@ -58,6 +60,7 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&[WITH_HOURS]).lowered(with_hours),
     unlisted(&[STRICTLY]).lowered(|call| call.mismatch()),
     unlisted(&[STORED_AS_TEXT]).lowered(|call| call.mismatch()),
+    unlisted(&[NAMES_ZONE]).lowered(names_zone),
     unlisted(&[PARTITION_VALUE]).lowered(partition_value),
     unlisted(&[HAS_TYPE]).lowered(has_type),
     unlisted(&[WITHIN_LENGTH]).lowered(within_length),
@@ -211,6 +214,16 @@ fn has_type(call: Call) -> Result<TypedExpr> {
         false => plan_err!(
             "a view was made when this column was {wanted}, and it is now {found}: create the view again"
         ),
+    }
+}
+
+fn names_zone(call: Call) -> Result<TypedExpr> {
+    match &call.args[..] {
+        [text] if text.storage.is_string() => {
+            call.other("regexp_like", [text.clone(), TypedExpr::constant(r":[0-9.]+\s*[A-Za-z+-]")?])
+        }
+        [_] => TypedExpr::constant(false),
+        _ => call.mismatch(),
     }
 }
 

@@ -1,7 +1,9 @@
 //! The functions of the Spark dialect. Each is compared with Spark by a test, and any other is refused.
 
 use crate::functions::ScalarFunction;
-use crate::functions::spark::{HAS_TYPE, PARTITION_VALUE, PREFIX, STORED_AS_TEXT, STRICTLY, WITHIN_LENGTH};
+use crate::functions::spark::{
+    HAS_TYPE, NAMES_ZONE, PARTITION_VALUE, PREFIX, STORED_AS_TEXT, STRICTLY, WITHIN_LENGTH,
+};
 
 /// These mean the same in both dialects.
 const SHARED: &str = "\
@@ -53,6 +55,7 @@ pub fn own_name(name: &str) -> Option<String> {
         crate::precedence::BOUND_BEFORE_COMPARISON,
         STRICTLY,
         STORED_AS_TEXT,
+        NAMES_ZONE,
         PARTITION_VALUE,
         WITHIN_LENGTH,
         HAS_TYPE,

@@ -24,10 +24,11 @@
   {% set unit = datepart | trim(" '") | lower %}
   {% set micros = {'hour': 3600000000, 'minute': 60000000, 'second': 1000000, 'millisecond': 1000, 'microsecond': 1}.get(unit.rstrip('s')) %}
   {# Beside a local time, and in the default dialect beside a date, a string with an offset would become a local time too. #}
-  {% set has_offset = tidewater_has_offset(first_date) ~ ' OR ' ~ tidewater_has_offset(second_date) %}
+  {% set has_offset = 'names_its_zone(' ~ first_date ~ ') OR names_its_zone(' ~ second_date ~ ')' %}
   {% set first_instant, second_instant = dbt.default__dateadd('second', 0, first_date), dbt.default__dateadd('second', 0, second_date) %}
   {% if target.dialect == 'spark' and micros %}
-    if({{ has_offset }}, {{ tidewater_elapsed_units(first_instant, second_instant, micros) }}, {{ tidewater_elapsed_units(first_date, second_date, micros) }})
+    {% set elapsed = 'unix_micros(CAST(' ~ second_instant ~ ' AS TIMESTAMP)) - unix_micros(CAST(' ~ first_instant ~ ' AS TIMESTAMP))' %}
+    if({{ has_offset }}, {{ tidewater_whole_units(first_instant, elapsed, micros) }}, {{ tidewater_elapsed_units(first_date, second_date, micros) }})
   {% elif target.dialect == 'spark' %}
     CAST({{ tidewater_period_number(second_date, unit.rstrip('s')) }} - {{ tidewater_period_number(first_date, unit.rstrip('s')) }} AS BIGINT)
   {% elif unit.rstrip('s') == 'week' %}
@@ -36,17 +37,6 @@
     date_diff('{{ unit }}', {{ first_date }}, {{ second_date }})
   {% else %}
     if({{ has_offset }}, date_diff('{{ unit }}', {{ first_instant }}, {{ second_instant }}), date_diff('{{ unit }}', {{ first_date }}, {{ second_date }}))
-  {% endif %}
-{% endmacro %}
-
-{# Whether a value is a string with an offset. Unless it is a literal, the offset shows only if it moves the local time.
-   So does a skipped midnight, which is exempt. #}
-{% macro tidewater_has_offset(time) %}
-  {% if modules.re.fullmatch("'[^']*:[0-9.]+ ?(Z|[+-][0-9:]+)'", time | string | trim) %}
-    true
-  {% else %}
-    {% set local, day, instant = 'TRY_CAST(' ~ time ~ ' AS TIMESTAMP_NTZ)', 'TRY_CAST(' ~ time ~ ' AS DATE)', dbt.default__dateadd('second', 0, time) %}
-    ({{ local }} <> CAST({{ instant }} AS TIMESTAMP_NTZ) AND NOT ({{ instant }} = {{ day }} AND {{ local }} = {{ day }}))
   {% endif %}
 {% endmacro %}
 
@@ -90,10 +80,15 @@
   {% set start, end = in_common_type.format(first, second), in_common_type.format(second, first) %}
   {% set local = 'timestampdiff(MICROSECOND, ' ~ start ~ ', ' ~ end ~ ')' %}
   {% set change = 'unix_micros(CAST(' ~ end ~ ' AS TIMESTAMP)) - unix_micros(CAST(timestampadd(MICROSECOND, ' ~ local ~ ', ' ~ start ~ ') AS TIMESTAMP))' %}
-  {% set begun = "pmod(timestampdiff(MICROSECOND, TIMESTAMP_NTZ '1970-01-01 00:00:00', CAST(" ~ start ~ ' AS TIMESTAMP_NTZ)), ' ~ micros ~ ')' %}
   if({{ tidewater_is_date(first) }} AND {{ tidewater_is_date(second) }},
      CAST({{ tidewater_period_number(second, 'day') }} - {{ tidewater_period_number(first, 'day') }} AS BIGINT) * {{ 86400000000 // micros }},
-     CAST(floor(CAST({{ begun }} + {{ local }} + {{ change }} AS DECIMAL(20, 0)) / {{ micros }}) AS BIGINT))
+     {{ tidewater_whole_units(start, local ~ ' + ' ~ change, micros) }})
+{% endmacro %}
+
+{# How many units begin in the microseconds that elapse after `start`. #}
+{% macro tidewater_whole_units(start, elapsed, micros) %}
+  {% set begun = "pmod(timestampdiff(MICROSECOND, TIMESTAMP_NTZ '1970-01-01 00:00:00', CAST(" ~ start ~ ' AS TIMESTAMP_NTZ)), ' ~ micros ~ ')' %}
+  CAST(floor(CAST({{ begun }} + {{ elapsed }} AS DECIMAL(20, 0)) / {{ micros }}) AS BIGINT)
 {% endmacro %}
 
 {% macro tidewater__safe_cast(field, type) %} TRY_CAST({{ field }} AS {{ type }}) {% endmacro %}
