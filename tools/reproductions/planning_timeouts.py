@@ -27,7 +27,7 @@ def a_statement_on_a_hung_mount_ends_at_its_planning_timeout(folder):
         server = mounts.mount(folder / "real", lake)
         ok(tidewater("run", "CREATE TABLE lake.ns.t AS SELECT 1 AS n", f"--catalog=lake={lake}", *cluster))
         hang(server)
-        outcomes = pool.map(lambda words: tidewater("run", *words, f"--catalog=lake={lake}", "--planning-timeout=3s", *cluster), commands)
+        outcomes = pool.map(lambda words: tidewater("run", *words, f"--catalog=lake={lake}", "--planning-timeout=3s", *cluster, timeout=40), commands)
         for words, done in zip(commands, outcomes, strict=True):
             expect(done.returncode == (4 if "--request-id" in words else 3), f"{words} gave {said(done)}")
 
@@ -41,9 +41,9 @@ def the_planning_timeout_bounds_a_script_of_the_spark_dialect(folder):
     (script := folder / "long.sql").write_text("SELECT a" + "[1]" * 20_000 + ";")
     with local_cluster(folder, workers=1) as cluster:
         flags = "--dialect", "spark", "--planning-timeout", "1s", *cluster
-        expect((done := tidewater("run", "-f", script, *flags)).returncode in (2, 3), f"`run` gave {said(done)}")
+        expect((done := tidewater("run", "-f", script, *flags, timeout=30)).returncode in (2, 3), f"`run` gave {said(done)}")
         with script.open() as text:
-            done = subprocess.run(["timeout", "-s", "KILL", "120", options.binary, "shell", *flags], stdin=text, capture_output=True, text=True)
+            done = subprocess.run(["timeout", "-s", "KILL", "30", options.binary, "shell", *flags], stdin=text, capture_output=True, text=True)
         expect(done.returncode in (2, 3), f"the shell gave {said(done)}")
 
 
