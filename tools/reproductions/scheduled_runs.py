@@ -30,6 +30,7 @@ def a_write_after_a_setting_takes_a_request_id(folder):
             for other in sql.replace("Oslo", "London"), sql.replace("USE night;", ""), f"DELETE FROM night.t; {sql}":
                 expect((done := attempt(other, dialect, "--dialect", dialect)).returncode == 2, f"{other} gave {said(done)}")
         expect((found := (db.rows("SELECT n FROM night.t"), db.rows("SELECT n FROM t"))) == (["13", "13"], []), f"the tables have {found}")
+        expect((done := attempt("SET TIME ZONE 'Europe/Oslo'; SELECT 1 AS n", "save", "--save", "saved")).returncode == 0, f"--save gave {said(done)}")
         expect(re.fullmatch("[0-9a-f]{16}\n", (done := db.attempt(f"USE night; {insert}", "--detach")).stdout), f"--detach gave {said(done)}")
 
 

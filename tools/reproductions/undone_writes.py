@@ -40,7 +40,7 @@ def the_first_write_of_a_delta_table_is_not_read_before_its_commit(folder):
         writes = {"exported": ("SELECT 1 AS n", "--output", folder / "exported", "--output-format", "delta"),
                   "created": ("CREATE TABLE t AS SELECT 1 AS n", "--table", f"t={folder}/created#format=delta")}
         for name, write in writes.items():
-            kill_once(lambda: any((folder / name).glob("tidewater-*")), *write, "--request-id", name)
+            kill_once(lambda name=name: any((folder / name).glob("tidewater-*")), *write, "--request-id", name)
             done = run(cluster, query := f"SELECT n FROM '{folder / name}'")
             expect(done.returncode == 2, f"a reader of the {name} table got {done.stdout}")
             ok(run(cluster, *write, "--request-id", name))
@@ -61,7 +61,7 @@ def a_retry_does_not_give_a_location_its_name_again(folder):
             place = f"USING delta LOCATION '{folder / name}'"
             sql = f"CREATE TABLE {name} (n BIGINT) {place}" if name == "adopted" else f"CREATE OR REPLACE TABLE {name} {place} AS SELECT 1 AS n"
             request = sql, "--dialect", "spark", "--request-id", name
-            kill_once(lambda: run(cluster, f"SELECT n FROM {name}", "--format", "csv").stdout.split() == ["n", "1"], *request)
+            kill_once(lambda name=name: run(cluster, f"SELECT n FROM {name}", "--format", "csv").stdout.split() == ["n", "1"], *request)
             ok(run(cluster, f"DROP TABLE {name}"))
             done = run(cluster, *request)
             expect(done.returncode == 0 and name not in rows(cluster, "SHOW TABLES"), f"the retry for `{name}` said: {message(done)}")
