@@ -14,3 +14,7 @@ cluster grants only if no other attempt may have committed, and then removes it.
 
 **Cost.** One more log entry after a conflict. An attempt that has followed another leaves the files of a rejected commit to VACUUM. If VACUUM has
 removed a killed attempt's files, the retry exits with 4. An Iceberg write that adds no file is still named by the UUID alone.
+
+**What remains.** If an Iceberg table's older metadata file is registered again, the killed attempt's files are still there and its receipt is
+not. The table and the cluster are then as after a kill just before the commit, whose retry must commit. Only the abandoned metadata file differs, and
+a catalog also leaves one after a commit that failed. No fix was tried. `undone_writes.py` has the expected failure.

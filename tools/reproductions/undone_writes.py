@@ -1,4 +1,4 @@
-"""A client is killed at the worst moment of a write to a Delta table, and an operator acts before the retry."""
+"""A client is killed at the worst moment of a write to a lake table, and an operator acts before the retry."""
 
 import contextlib
 import os
@@ -7,7 +7,8 @@ import signal
 
 from fixtures.racing import message, rows, run, started, watched
 from fixtures.services import s3
-from harness import case, expect, local_cluster, main, ok
+from fixtures.sharing import rest_catalog
+from harness import case, expect, local_cluster, main, ok, open_bug
 from steps import machines, start
 
 
@@ -101,6 +102,26 @@ def the_first_write_of_a_delta_table_in_s3_is_not_read_before_its_commit(folder)
         expect(done.returncode == 2, f"a reader got {done.stdout}")
         ok(run(cluster, *write))
         assert rows(cluster, query) == ["1"]
+
+
+@open_bug
+def a_retry_does_not_change_an_iceberg_table_whose_old_metadata_was_registered_again(folder):
+    """The first try had committed.
+
+    Bug: 3203
+    Cause: The table has the first try's files and lacks its receipt, just as if that try had died before its commit.
+    Fix: None is known. See journal/bugs/3203-a-retry-changed-a-restored-table.md.
+    """
+    with killing(folder) as (cluster, kill_once), rest_catalog(folder) as (url, catalog):
+        lake = "--catalog", f"lake={url}"
+        ok(run(cluster, "CREATE TABLE lake.db.t AS SELECT 0 AS n", *lake))
+        old = catalog.load_table("db.t").metadata_location
+        request = "INSERT OVERWRITE lake.db.t SELECT 1", *lake, "--request-id", "a"
+        kill_once(lambda: catalog.load_table("db.t").metadata_location != old, *request)
+        catalog.drop_table("db.t")
+        catalog.register_table("db.t", old)
+        run(cluster, *request)
+        expect((found := rows(cluster, "SELECT n FROM lake.db.t", *lake)) == ["0"], f"the retry left {found}")
 
 
 if __name__ == "__main__":
