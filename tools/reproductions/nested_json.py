@@ -99,7 +99,7 @@ def a_part_keeps_its_values_beside_one_that_has_none(folder):
         for column, other in ("parcels", "array(named_struct('a', 1))"), ("y", "named_struct('a', 1)"):
             sql = f"SELECT max({value}) || '!' FROM j WHERE (SELECT count(*) FROM (SELECT {column} FROM j UNION ALL SELECT {other})) > 0"
             done = tidewater("run", sql, "--table", f"j={folder}/{file}.json", "--format", "csv", *ONE_WORKER)
-            expect(done.stdout.split()[1:] == [wanted + "!"], f"{sql}: {said(done)}")
+            expect(done.stdout.splitlines()[1:] == [wanted + "!"], f"{sql}: {said(done)}")
     done, stored = landed(folder, "note", "STRUCT<note: STRING, items: ARRAY<STRUCT<a: INT>>>", [{"note": "", "items": []}], "length(v.note)")
     expect(stored == ["0"], said(done))
 
