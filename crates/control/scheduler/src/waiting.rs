@@ -15,6 +15,7 @@ use crate::ids::{TaskId, WorkerIdx};
 /// Members that went together return within moments of each other, so a wait lasts this long after each return.
 const TIME_BETWEEN_RETURNS: Duration = Duration::from_secs(2);
 /// Passes would make up for the room, at about the cost of the job so far. So it is awaited for as long as that, and this much more.
+/// They also keep half of the time that the job has left.
 const MIN_WAIT_FOR_ROOM: Duration = Duration::from_secs(45);
 /// Without absent members, the room is that of files which are being deleted, and may be held up. It is awaited for as long as the
 /// job has run, within these limits.
@@ -64,18 +65,18 @@ impl Waiter {
         }
     }
 
-    /// Returns how the job is to wait from now on, if at all. It has run for `age`.
+    /// Returns how the job is to wait from now on, if at all. It has run for `age`, and has `time_left` until its bound.
     pub fn review(
         &mut self,
         execution: &mut Execution,
         room: Room,
-        age: Duration,
+        (age, time_left): (Duration, Duration),
         now: Duration,
     ) -> Option<Wait> {
         if !room.is_partly_away {
             self.room_deadline = None;
         } else if room.is_short {
-            self.room_deadline.get_or_insert(now + age + MIN_WAIT_FOR_ROOM);
+            self.room_deadline.get_or_insert(now + (age + MIN_WAIT_FOR_ROOM).min(time_left / 2));
         }
         if let Some(deadline) = self.room_deadline.as_mut().filter(|_| execution.awaited.is_empty()) {
             *deadline = (*deadline).min(now + age.clamp(WAIT_FOR_DELETIONS.0, WAIT_FOR_DELETIONS.1));

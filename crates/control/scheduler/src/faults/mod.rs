@@ -102,6 +102,9 @@ impl FaultTracker {
             }
             None => "none of its tasks had a slot".into(),
         };
+        if execution.wait.is_some() {
+            text += &format!(". It was waiting for {} absent members", execution.awaited.len());
+        }
         if let losses @ 2.. = execution.losses.total {
             text += &format!(". Workers were lost {losses} times, and their work had to be redone");
         }

@@ -444,7 +444,9 @@ impl JobScheduler {
 
     fn review_wait(&mut self, now: Duration) {
         let room = self.space.room(&self.execution, &self.result);
-        let wait = self.waiter.review(&mut self.execution, room, now.saturating_sub(self.job.created), now);
+        let age = now.saturating_sub(self.job.created);
+        let time_left = (self.job.timeout + self.extension).saturating_sub(age);
+        let wait = self.waiter.review(&mut self.execution, room, (age, time_left), now);
         if self.is_waiting() && wait.is_none() {
             self.space.wait_ended(&self.execution, &self.result);
         }

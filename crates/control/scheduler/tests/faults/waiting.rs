@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidewater_types::{ByteCount, Exchange, JobInput, JobReport};
+use tidewater_types::{ByteCount, Exchange, JobInput, JobPlan, JobReport};
 
 use crate::cluster::{Fault, SimCluster};
 use crate::common::{exchange, member, plan, table};
@@ -13,6 +13,15 @@ const AWAY_MS: u64 = 25_000;
 
 /// Returns a rollup of 960 MiB, and a third of its workers. Those include all the holders of some files, if it has any.
 fn night(is_stored: bool, is_reduce_side_merge: bool, disk_mib: u64) -> (SimCluster, Vec<usize>) {
+    night_within(None, is_stored, is_reduce_side_merge, disk_mib)
+}
+
+fn night_within(
+    time_limit_s: Option<u32>,
+    is_stored: bool,
+    is_reduce_side_merge: bool,
+    disk_mib: u64,
+) -> (SimCluster, Vec<usize>) {
     let members = Vec::from_iter((0..WORKERS).map(|id| member(id, id, 1)));
     let stored = table(&members, 10 * WORKERS, 2, ByteCount::mib(1));
     let mut third = Vec::new();
@@ -24,7 +33,8 @@ fn night(is_stored: bool, is_reduce_side_merge: bool, disk_mib: u64) -> (SimClus
         true => Exchange { is_reduce_side_merge, ..exchange(480, &[(48, 12, 120)]) },
         false => exchange(480, &[]),
     };
-    let mut cluster = SimCluster::new(1, &members, plan(input, vec![first, exchange(48, &[])]));
+    let mut cluster =
+        SimCluster::new(1, &members, JobPlan { time_limit_s, ..plan(input, vec![first, exchange(48, &[])]) });
     (cluster.own_disk_size, cluster.repairs) = (Some(ByteCount::mib(disk_mib)), false);
     (cluster, third)
 }
@@ -78,6 +88,21 @@ fn room_that_stays_away_is_made_up_for_by_passes() {
     cluster.plan_fault(2_000, Fault::Absence(third, 800_000, true));
     cluster.run().unwrap();
     assert!(cluster.now_ms < 120_000, "{} ms", cluster.now_ms);
+}
+
+#[test]
+fn a_wait_for_room_leaves_a_job_the_time_for_its_passes() {
+    let (mut cluster, third) = night_within(Some(90), false, false, 38);
+    cluster.plan_fault(2_000, Fault::Absence(third, 800_000, true));
+    cluster.run().unwrap();
+}
+
+#[test]
+fn a_job_that_reaches_its_bound_says_that_it_was_waiting() {
+    let (mut cluster, third) = night_within(Some(20), true, false, 1000);
+    cluster.plan_fault(2_000, Fault::Absence(third, 800_000, true));
+    let message = cluster.run().unwrap_err().message;
+    assert!(message.contains("waiting for 16 absent members"), "{message}");
 }
 
 #[test]
