@@ -17,6 +17,7 @@ def work_redone_after_pauses(folder):
         cluster.found(*range(5))
         cluster.ready()
         ok(cluster.call("scans", "save", "scans", "--rows", 12_000_000, timeout=300))
+        reports = []
         for n in range(4):
             follower = (cluster.leader() + 1 + n) % 5
             job = submit(cluster, "SELECT shipment_id, count(*) n, max(scanned_at) m FROM scans GROUP BY 1", "--save", "o", "--split-size", "4MiB")
@@ -26,7 +27,9 @@ def work_redone_after_pauses(folder):
             cluster.signal(signal.SIGCONT, follower)
             ok(cluster.call("job", "wait", job, timeout=300))
             if (report := show(cluster, job))["redone"]["tasks"] and report["taken_over_at_s"] is None:
-                yield report
+                reports.append(report)
+        assert reports, "no pause cost any work"
+        return reports
 
 
 @case

@@ -1,7 +1,7 @@
 //! Keeping a job's runs within its space, which is the free disk and the memory for runs.
 //!
 //! Runs are kept for lineage for as long as there is room. When the real sizes show that the job will not fit, it first deletes
-//! the runs of the exchanges that have been reduced. If that is not enough, an exchange goes on in [passes](Pass). Its producers
+//! the runs of the exchanges that have been reduced, and then those that have been merged. If that is not enough, an exchange goes on in [passes](Pass). Its producers
 //! keep only the records of some ranges, those ranges are reduced, and the runs are deleted. Lineage then has the producers run
 //! again, for the next ranges. Each pass is sized when it starts, and also takes the ranges whose output has been lost.
 //!
@@ -53,6 +53,8 @@ pub struct DiskSpace {
     /// The latest offer, and what is missing from it for only a while.
     free: ByteCount,
     returning: ByteCount,
+    /// The latest space at hand for all the jobs together.
+    of_all_jobs: ByteCount,
     /// The most that it could have had without the other jobs.
     max_space: Option<ByteCount>,
     /// The most that has been missing from its offers for only a while.
@@ -100,6 +102,7 @@ impl DiskSpace {
             offered: None,
             free: ByteCount(0),
             returning: ByteCount(0),
+            of_all_jobs: ByteCount(0),
             max_space: None,
             awaited: ByteCount(0),
             held: ByteCount(0),
@@ -130,7 +133,9 @@ impl DiskSpace {
             return Room { has_full_disk, ..Room::default() };
         };
         let (held, expected) = self.totals(&execution.graph, files);
-        let at_hand = self.free.0 as f64 + held;
+        let expected = expected - dispensable_bytes(&execution.graph);
+        // What other jobs hold or expect to need is no reason to wait for the absent.
+        let at_hand = (self.free.0 as f64 + held).max(self.of_all_jobs.0 as f64);
         let whole = (at_hand + self.returning.0 as f64).max(offered.0 as f64);
         let overflows = expected > MAX_FILL * at_hand
             && held >= MIN_FILL_TO_PROJECT * at_hand
@@ -164,6 +169,7 @@ impl DiskSpace {
     pub fn set_max_space(&mut self, at_hand: ByteCount, awaited: ByteCount) {
         self.max_space = self.max_space.max(Some(ByteCount(at_hand.0.saturating_add(awaited.0))));
         self.awaited = self.awaited.max(awaited);
+        self.of_all_jobs = at_hand;
     }
 
     pub fn held(&self) -> ByteCount {
@@ -429,17 +435,22 @@ impl DiskSpace {
             let time = now.saturating_sub(began);
             times.insert(times.partition_point(|&other| other < time), time);
         }
-        let is_spent = |it: &&ExchangeSize| {
-            it.held > 0.0
-                && !std::iter::successors(Some(it.reducer), |&level| graph.level_before(level))
-                    .any(|level| is_wanted(graph, level))
-                && (graph[it.reducer].pass.is_some() || !is_read_again(graph, it.reducer))
-        };
-        if let Some(spent) =
-            sizes.iter().find(is_spent).filter(|_| is_short || has_filled_one || ended.is_some())
+        if let Some(spent) = sizes
+            .iter()
+            .find(|it| it.held > 0.0 && is_spent(graph, it.reducer))
+            .filter(|_| is_short || has_filled_one || ended.is_some())
         {
             self.full.clear();
             return delete_input(execution, spent.reducer, now);
+        }
+        let holds_merged_runs = |&stage: &usize| graph[stage].done() > 0 && is_merged(graph, stage);
+        let merged = graph.stages_with_runs().filter(|_| is_short).find(holds_merged_runs);
+        if let Some(stage) = merged {
+            self.full.clear();
+            let runs = execution.runs().accepted_runs().map(|(task, ..)| task);
+            let runs = runs.filter(|&task| task.stage == stage && !graph.fragments().is_repartition(task));
+            lineage::delete(execution, runs.collect(), now);
+            return vec![stage];
         }
         if ended.is_none() && !is_short {
             return Vec::new();
@@ -530,7 +541,9 @@ impl ExchangeSize {
                 _ => !writer.is_deferred(task),
             };
             let expected = match writer.pass {
-                _ if !is_wanted(graph, reducer) => run_bytes * f64::from(writer.done()),
+                _ if !is_wanted(graph, reducer) || is_merged(graph, stage) => {
+                    run_bytes * f64::from(writer.done())
+                }
                 Some(_) => run_bytes * writer.tasks().filter(is_coming).count() as f64,
                 None => whole,
             };
@@ -577,6 +590,36 @@ fn min_ranges(graph: &TaskGraph, reducer: usize) -> u32 {
 
 fn is_wanted(graph: &TaskGraph, reducer: usize) -> bool {
     graph[reducer].batches().iter().any(|batch| batch.wanted > 0)
+}
+
+/// Whether only a loss would need the runs of a reduce stage's exchange again.
+fn is_spent(graph: &TaskGraph, reducer: usize) -> bool {
+    !std::iter::successors(Some(reducer), |&level| graph.level_before(level))
+        .any(|level| is_wanted(graph, level))
+        && (graph[reducer].pass.is_some() || !is_read_again(graph, reducer))
+}
+
+/// Returns the size of the runs that could be deleted without a pass.
+fn dispensable_bytes(graph: &TaskGraph) -> f64 {
+    let of_stage = |stage: usize| {
+        let reducer =
+            graph.reducer_after(stage).filter(|&it| is_spent(graph, it) || is_merged(graph, stage))?;
+        Some(
+            graph[stage].metrics.mean_run_bytes() as f64
+                * f64::from(graph[stage].done())
+                * graph[reducer].pass_share(),
+        )
+    };
+    graph.stages_with_runs().filter_map(of_stage).sum()
+}
+
+/// Whether all of a stage's runs have been merged, so that only a loss would need them again.
+fn is_merged(graph: &TaskGraph, stage: usize) -> bool {
+    let consumer = graph.consumer(stage);
+    let merge = &graph[consumer];
+    merge.is_merge()
+        && (0..merge.shape().parts_before()).all(|part| merge.is_fully_batched(part))
+        && !is_wanted(graph, consumer)
 }
 
 fn later_reducers(graph: &TaskGraph, stage: usize) -> impl Iterator<Item = usize> {
