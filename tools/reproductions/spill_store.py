@@ -46,8 +46,9 @@ def shared_folder(folder: Path) -> Store:
 
 
 @contextlib.contextmanager
-def workers(folder: Path, *flags: str, elastic: int = 3, disk: str | None = None, memory_mib: int = 192) -> Iterator[Fleet]:
-    with Fleet(options.binary, folder, [f"--memory={memory_mib}MiB", "--cores=1", *flags], disk and SMALL_DISK) as fleet:
+def workers(folder: Path, *flags: str, elastic: int = 3, disk: str | None = None, memory_mib: int = 192,
+            member_disk: str = SMALL_DISK) -> Iterator[Fleet]:
+    with Fleet(options.binary, folder, [f"--memory={memory_mib}MiB", "--cores=1", *flags], disk and member_disk) as fleet:
         fleet.add(elastic, disk)
         fleet.wait_until_up()
         yield fleet
@@ -295,18 +296,31 @@ def short_outages_of_the_store_only_pause_the_job(folder: Path) -> None:
         expect("is lost" not in fleet.logs(), "runs were given up")
 
 
-@case
-def a_job_ends_in_passes_if_the_store_never_returns(folder: Path) -> None:
-    """Small disks suffice without the store, so they do when it fails for good after the map stage."""
-    with bucket(folder) as store, workers(folder, store.flag, SLOW_LINKS, disk="12m", memory_mib=128) as fleet:
+def passes_after_the_store_has_gone(folder: Path, member_disk: str) -> int:
+    """The store fails for good after the map stage, and has runs then. The job must still end."""
+    with bucket(folder) as store, workers(folder, store.flag, SLOW_LINKS, disk="12m", memory_mib=128, member_disk=member_disk) as fleet:
         job = Rollup(fleet, 128)
         job.reach("map", 1)
         expect(store.names(), "nothing overflowed")
         store.set_down(True)
-        passes = [stage["passes"] for stage in job.finish()["stages"]]
-        expect(max(passes) > 1, f"the job did not need the store, since its stages took {passes} passes")
+        passes = max(stage["passes"] for stage in job.finish()["stages"])
+        expect("the spill store is given up" in fleet.logs(), "the job did not need the store")
         store.set_down(False)
         eventually(lambda: not store.names(), "objects outlast the outage")
+        return passes
+
+
+@case
+def a_job_that_barely_fits_ends_if_the_store_never_returns(folder: Path) -> None:
+    """These disks hold the shuffle only if its runs are spread well, so the job may or may not need passes."""
+    passes_after_the_store_has_gone(folder, SMALL_DISK)
+
+
+@case
+def a_job_ends_in_passes_if_the_store_never_returns(folder: Path) -> None:
+    """Small disks suffice without the store, so they do when it fails for good after the map stage."""
+    passes = passes_after_the_store_has_gone(folder, "55m")
+    expect(passes > 1, f"the job took {passes} passes on disks that cannot hold its shuffle")
 
 
 @case
@@ -391,6 +405,20 @@ def a_leader_without_a_store_has_another_worker_empty_it(folder: Path) -> None:
         wait(store.manifests, "a saved run")
         job.finish()
         eventually(lambda: not store.names(), "objects outlast their job")
+
+
+@case
+def the_objects_of_a_small_query_go_although_their_worker_was_killed(folder: Path) -> None:
+    """A small query changes nothing in the catalog, so the sweep cannot tell by its version that it has ended."""
+    store = shared_folder(folder)
+    ok(tidewater("scans", "write", folder / "scans", *ROWS))
+    with workers(folder, store.flag, SLOW_LINKS, disk="12m", memory_mib=128) as fleet:
+        sql = "SELECT depot, count(DISTINCT shipment_id), count(DISTINCT scanned_at), sum(charge) FROM scans GROUP BY depot"
+        with subprocess.Popen(fleet.command("run", sql, f"--table=scans={folder / 'scans'}", "--split-size=4MiB"), stdout=subprocess.DEVNULL) as query:
+            wait(lambda: len(store.names()) > 5, "the query to overflow")
+            fleet.kill(fleet.elastic())
+        expect(query.returncode == 0, "the query failed")
+        eventually(lambda: not store.names(), "objects outlast their query")
 
 
 if __name__ == "__main__":

@@ -20,7 +20,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(3);
 #[derive(Debug, Default)]
 pub(crate) struct Cleanup {
     dropped: Mutex<VecDeque<(StoreLocation, Vec<String>)>>,
-    sweep: Mutex<Option<Sweep>>,
+    /// The next sweep, and the folders that had been listed before it was requested.
+    sweep: Mutex<Option<(Sweep, Vec<String>)>>,
+    /// The folders that the latest sweep has left.
+    listed: Mutex<Vec<String>>,
 }
 
 /// The jobs that were open at one version of the catalog, each with the version at which it was accepted.
@@ -42,7 +45,7 @@ impl Cleanup {
     }
 
     pub fn request(&self, sweep: Sweep) {
-        *self.sweep.lock() = Some(sweep);
+        *self.sweep.lock() = Some((sweep, self.listed.lock().clone()));
     }
 
     /// Names that cannot be deleted now are left to the sweep, which is repeated until it succeeds or a later one is due.
@@ -50,8 +53,12 @@ impl Cleanup {
         let dropped = std::mem::take(&mut *self.dropped.lock());
         let deleting = dropped.into_iter().try_for_each(|(folder, names)| folder.delete(names));
         let sweep = self.sweep.lock().take();
-        let sweeping = sweep.map_or(Ok(()), |sweep| {
-            sweep.run(root).inspect_err(|_| _ = self.sweep.lock().get_or_insert(sweep))
+        let sweeping = sweep.map_or(Ok(()), |(sweep, older)| {
+            let left = sweep
+                .run(root, &older)
+                .inspect_err(|_| _ = self.sweep.lock().get_or_insert((sweep, older)))?;
+            *self.listed.lock() = left;
+            Ok(())
         });
         if let Err(error) = deleting.and(sweeping) {
             tracing::warn!(%error, "could not delete objects of the spill store, and will try again");
@@ -61,18 +68,22 @@ impl Cleanup {
 }
 
 impl Sweep {
-    fn run(&self, root: &StoreLocation) -> Result<(), RequestError> {
+    /// Returns the folders that stay. The `older` ones existed before the jobs were found to be open.
+    fn run(&self, root: &StoreLocation, older: &[String]) -> Result<Vec<String>, RequestError> {
         let cluster = root.join(&self.cluster.to_string());
-        let ended = cluster.children()?.0.into_iter().filter(|name| self.has_ended(name));
-        ended.map(|name| cluster.join(&name).delete_folder()).fold(Ok(()), Result::and)
+        let mut names = cluster.children()?.0;
+        let ended = names.extract_if(.., |name| self.has_ended(name, older));
+        ended.map(|name| cluster.join(&name).delete_folder()).fold(Ok(()), Result::and)?;
+        Ok(names)
     }
 
-    /// A job that was accepted later is not known to have ended, so even a deposed leader deletes nothing that is in use.
-    fn has_ended(&self, name: &str) -> bool {
+    /// A job that was accepted later is not known to have ended, so even a deposed leader deletes nothing that a logged job uses.
+    /// An unlogged job leaves the version as it is, so one of this very version may have begun later, unless its folder is older.
+    fn has_ended(&self, name: &String, older: &[String]) -> bool {
         let parse = || name.split_once('-').and_then(|(job, at)| job.parse().ok().zip(at.parse().ok()));
         parse().is_some_and(|(job, submission)| {
-            folder_name(job, submission) == name
-                && submission < self.version
+            folder_name(job, submission) == *name
+                && (submission < self.version || submission == self.version && older.contains(name))
                 && !self.open.contains(&(job, submission))
         })
     }

@@ -144,6 +144,12 @@ fn a_sweep_deletes_only_the_ended_jobs_of_its_own_cluster() {
     kept.sort();
     left.sort();
     assert_eq!(left, kept);
+    // A job of the sweep's own version has ended if its folder was there before.
+    wait_until(|| {
+        store.sweep(ClusterId(1), 8, vec![(JobId(2), 6)]);
+        !cluster.join(format!("{}-8", JobId(3))).exists()
+    });
+    assert_eq!(files(root.path()).len(), kept.len() - 1);
 }
 
 #[test]
