@@ -285,6 +285,10 @@ impl SlowWorkerDetector {
         let count = history.failed_trial_of(metric).map_or(1, |failed| failed.count + 1);
         if count < trials_needed(metric, peer_rate) {
             history.failed_trial = Some(FailedTrial { resource: metric.resource(), rate, at: now, count });
+            // A disk's symptom comes and goes with the tasks, so waiting for it again could take seconds.
+            if metric == LoadMetric::Disk {
+                self.begin_trial(suspect, metric, &self.meters.summarize(now), now);
+            }
             return;
         }
         let serving_bytes_per_second = match metric {
