@@ -39,4 +39,13 @@ A byte earns the time that it would take at 256 KiB/s, shared among the worker's
 The bytes of earlier requests count too, since a store may serve them in turn. Those of later ones do not, so a request that is lost among healthy ones times out as before.
 The kernel shows [an upload's progress](bugs/1921-a-silent-upload-was-given-22-minutes.md), and a folder's file is written in pieces. A proxy that swallows a whole part and forwards it slowly still looks silent.
 
+A rollup that takes 4 s on its small disks then ran once beside each of these stores, and was exact each time.
+
+| The store | Seconds | Given up |
+|---|---|---|
+| Changes one bit of every object | 8 | By no worker |
+| Fails 30% of the requests, and never answers 5% | 26 | By no worker |
+| Takes 120 KB/s in all | 40 | By all three |
+| Never answers a read of a run | 39 | By all three |
+
 **A wrong guess:** the first reproduction passed on 0.4.0, because its runs were smaller than a part. With splits of 3 million rows, 0.4.0 had an outage after 18 s, and the new build none.

@@ -654,3 +654,9 @@ Schemas [are compressed](bugs/2342-wide-tables-filled-the-catalog.md), so zeros 
 use hashes, in amounts that take the same room. An independent model reader noted that the flood beside a full catalog never checked that it was full, and now it does.
 
 That reader also compared every case that stopped being an expected failure with its earlier form. It found two limits of time that had grown to 120 s (bugs 2344 and 2603), and one command that the case of bug 2459 had dropped.
+It also accepts a staging folder that holds only the empty folder `revoked`, which the manual says stays for a week. The workload, the faults and the seed are unchanged. This change still needs its independent check.
+
+## A store that never returns
+
+`a_job_ends_in_passes_if_the_store_never_returns` required passes on disks that barely hold the shuffle. The job now sometimes fits without them, in a run of CI and in one of three more, and was exact each time.
+The case keeps that assertion on members' disks of 55 MiB, in place of 90, which cannot hold it. `a_job_that_barely_fits_ends_if_the_store_never_returns` keeps the old disks. Both also require that a worker gave the store up.

@@ -1362,3 +1362,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2210, 2345 | [A healthy spill store did not count as room](2210-a-healthy-store-did-not-count-as-room.md) |
 | 3301 | [A job waited for the space of a table that only it pinned](3301-a-job-waited-for-a-table-that-it-pinned.md) |
 | 3333 | [A part of a JSON column lost its values along with its type](3333-a-part-lost-its-type-and-its-values.md) |
+|  | [A small query left objects in the spill store](a-small-query-left-its-objects.md) |

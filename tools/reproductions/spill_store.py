@@ -412,7 +412,7 @@ def the_objects_of_a_small_query_go_although_their_worker_was_killed(folder: Pat
     """A small query changes nothing in the catalog, so the sweep cannot tell by its version that it has ended."""
     store = shared_folder(folder)
     ok(tidewater("scans", "write", folder / "scans", *ROWS))
-    with workers(folder, store.flag, SLOW_LINKS, disk="12m", memory_mib=128) as fleet:
+    with workers(folder, store.flag, disk="12m", memory_mib=128) as fleet:
         sql = "SELECT depot, count(DISTINCT shipment_id), count(DISTINCT scanned_at), sum(charge) FROM scans GROUP BY depot"
         with subprocess.Popen(fleet.command("run", sql, f"--table=scans={folder / 'scans'}", "--split-size=4MiB"), stdout=subprocess.DEVNULL) as query:
             wait(lambda: len(store.names()) > 5, "the query to overflow")
