@@ -6,7 +6,7 @@ import time
 import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import case, expect, main, ok
+from harness import case, expect, main, ok, racy_bug
 from racks import RACKS, WORKERS, failure_to_save, four_racks
 from steps import eventually, holders, machines, show, start, submit, tables
 
@@ -48,11 +48,17 @@ def a_cluster_can_save_after_a_rack_was_away_for_80_s(folder):
         expect(not (found := failure_to_save(cluster)), f"a save of 7 MiB gave {found}")
 
 
-@case
+@racy_bug
 def a_rack_gets_its_places_back_although_the_leader_has_changed(folder):
     """A worker that returns before it is given up gets its replicas' places back.
 
     Bug: 3002
+    Class: PROMISE
+    Promise: 2.9
+    Trigger: disks that are three quarters full, and leaders that restart while a rack is away.
+    Symptom: the rack gets its places back, but seconds later rebalancing moves 5 to 8 of its replicas away.
+    Cause: not traced. Shares are probably judged before the dropped stand-ins are reported as surplus or as free space.
+    Fix: let rebalancing wait until the workers' reports show that.
     """
     with four_racks(folder, 8) as cluster:
         expect(not (moved := pause_a_rack(cluster, 0, leader_restarts=3)), f"{moved} replicas did not get their places back")
