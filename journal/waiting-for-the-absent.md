@@ -15,7 +15,7 @@ excluded their workers, so more disks filled, and the job threw all its runs awa
 | **Start nothing** | Chosen for missing room, or once a disk has filled during a wait |
 
 A job waits for input while a needed split has only holders that are silent or have been gone for under 90 s. It waits for room while at least a tenth is away, it does not fit without that, and it
-would fit with it. That wait is limited to 45 s plus the job's age, since passes cost about as much as the job so far. While it waits it deletes no run, begins no pass, splits no task, races no
+would fit with it. That wait is limited to 45 s plus the job's age, and to half of the time that it has left, since passes cost about as much as the job so far. While it waits it deletes no run, begins no pass, splits no task, races no
 straggler, preempts no reader and relieves no owner.
 
 **One split is tried all the same,** because [the holders may be cut off only from the leader](bugs/leader-cut-off-from-the-holders.md). If it succeeds, the job does not wait. Waiting only after such a
@@ -32,6 +32,7 @@ It ran on 18 local workers with links of 2 MB/s, where a clean night takes 17 to
 | Still 211 MB in one night | After any loss, a job splits its last tasks for idle slots, which sends their rows twice more | A job whose members have all returned with their runs counts as undisturbed. This was not timed by itself |
 | A job waited 45 s for a replaced table that it was reading itself (bug 3301) | The space of dropped tables counted like that of absent members | It is awaited for 5 to 20 s |
 | A one-row insert waited for 63 s | The waiting job's estimate exceeded what was left of the disks, and the queue admits by estimates | Jobs that together fit in a 64th of the free disk start anyway |
+| Jobs halted 193 times in 900 simulations with a permanent loss, of which only 31 made any pass | Runs that could be deleted counted as needed, which explained ten. The rest is probably the space that other jobs had reserved | A job waits only if it would not fit the present disks by itself. The halts were not counted again |
 
 The guess that the parts had been sized without the absent owners was wrong for the night with 211 MB. They had been sized before anyone was suspected.
 

@@ -20,7 +20,10 @@ So none is a hang, and all are within the shortest time that is promised, which 
 Two late seeds of 450 with those traits were traced. In both, the late job was submitted about 20 s *after* the only loss, so it lost nothing. It has 19 or 25 stages, and two slots that were never idle for 3 s. Its sibling exchanges
 all grow at once, and together overflow the two disks that are left after 105 to 115 s. Passes then throw some away, so that about 415 different tasks take about 780 attempts, of which about 130 only find a task oversize.
 
-**Fix.** None. A job that is short of space should finish one exchange before it begins a sibling, which needs another order in the dispatcher. Deleting runs that have been merged, before any pass, would also help. Neither was built. The limits are unchanged, so a change of the draws can bring such a seed into either test.
+**Fix.** None. A job that is short of space should finish one exchange before it begins a sibling, which needs another order in the dispatcher. That was not built.
+
+Runs that have all been merged are now deleted before any pass (`runs_that_have_been_merged_give_way_before_any_pass`). In 900 seeds with these traits, that took the attempts in passes from 13,384 to 10,987, and the late seeds
+from three to two. It costs a whole map if an owner is then lost. Seed 951 of `copies_of_runs_keep_every_promise` was late once. Later commits changed its draws, so it was not traced. The limits are unchanged, so a change of the draws can bring such a seed into either test.
 
 **Test.** `expected_failure_graphs_of_stages_end_in_time_on_three_workers_that_lose_one` in `tools/sim/tests/seeds.rs`. A fixed seed would stop showing the bug at the next change of a message.
 So the test fixes the four seeds' common traits, under which 2 of the first 300 seeds were late, and searches up to 10,000. No test shows the pattern of seed 338.

@@ -81,6 +81,13 @@ fn a_job_whose_exchanges_fit_one_at_a_time_needs_no_pass() {
 }
 
 #[test]
+fn runs_that_have_been_merged_give_way_before_any_pass() {
+    let merged = Exchange { is_reduce_side_merge: true, ..exchange(400, &[(8, 8, 8)]) };
+    let (cluster, report) = run(vec![merged, exchange(8, &[])], 1000, 1000, &[]);
+    assert_eq!((passes_of(&report), cluster.full_disk_errors), (vec![0; 4], 0));
+}
+
+#[test]
 fn two_exchanges_that_are_both_too_large_share_the_space() {
     let (_, report) = run(vec![exchange(400, &[]), exchange(64, &[])], 250, 250, &[]);
     assert!(report.stages[2].passes <= 5 && report.stages[1].passes <= 25, "{:?}", passes_of(&report));
