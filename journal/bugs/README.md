@@ -1363,3 +1363,5 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3301 | [A job waited for the space of a table that only it pinned](3301-a-job-waited-for-a-table-that-it-pinned.md) |
 | 3333 | [A part of a JSON column lost its values along with its type](3333-a-part-lost-its-type-and-its-values.md) |
 |  | [A small query left objects in the spill store](a-small-query-left-its-objects.md) |
+|  | [A join on a boolean was taken for a selective one](a-boolean-key-was-joined-first.md) |
+|  | [The Spark dialect refused `grouping_id()` in ORDER BY](grouping-id-in-order-by.md) |
