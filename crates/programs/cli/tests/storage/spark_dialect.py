@@ -37,7 +37,7 @@ SELECT id, row_number() OVER w AS a, rank() OVER v AS b, dense_rank() OVER v AS 
   first(s) IGNORE NULLS OVER w AS p, count(*) OVER (PARTITION BY k ORDER BY n RANGE 3 PRECEDING) AS q FROM t
   WINDOW w AS (PARTITION BY k ORDER BY n, id), v AS (PARTITION BY k ORDER BY n DESC)
 SELECT k, b, grouping(k), grouping_id() AS g, grouping__id AS h, count(*) FROM t GROUP BY b, k GROUPING SETS ((k, b), k, (b), ())
-SELECT b, k + 1 AS j, grouping_id() AS g, count(*) FROM t GROUP BY CUBE(2, 1)
+SELECT b, upper(k) AS j, grouping_id() AS g, count(*) FROM t GROUP BY CUBE(2, 1)
 SELECT k, b, count(*) FROM t GROUP BY CUBE(k, b) ORDER BY grouping_id() DESC, k, b LIMIT 5
 SELECT k, b, grouping_id(k, b), sum(n) FROM t GROUP BY k, b WITH ROLLUP HAVING sum(n) > 0 OR k IS NULL
 SELECT coalesce(k, 'all') AS k, count(*) FROM t GROUP BY CUBE (k, b)
