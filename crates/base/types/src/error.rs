@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 
 use serde::{Deserialize, Serialize};
 
+use crate::format::OptionalSince;
 use crate::{AttemptId, ByteCount, Cause, FileId, WorkerId};
 
 /// The reason why a job or a command failed. The message is for the user, and names the file, column or worker.
@@ -108,7 +109,14 @@ pub enum TaskError {
     UnsuitableWorker(Failure),
     /// The holder responded, but the run is missing or corrupt, so it must be recomputed.
     #[error("run {run} on {holder} is lost: {detail}")]
-    RunLost { holder: WorkerId, run: AttemptId, detail: String },
+    RunLost {
+        holder: WorkerId,
+        run: AttemptId,
+        detail: String,
+        /// Whether the spill store has lost it, and not its holder.
+        #[serde(with = "OptionalSince::<15>")]
+        is_in_store: bool,
+    },
     /// A peer refused or closed a connection, or could not store a replica. Either end may be at fault, and the
     /// fault may be transient.
     #[error("{peer} could not be reached: {detail}")]
@@ -122,8 +130,9 @@ pub enum TaskError {
     #[error("the attempt was cancelled")]
     Cancelled,
     /// S3 returned no valid response in time. Such an outage usually affects every worker, and is transient.
+    /// The flag says that it was the spill store, and not a job's input or output.
     #[error("{0}")]
-    ObjectStoreOutage(String),
+    ObjectStoreOutage(String, #[serde(with = "OptionalSince::<15>")] bool),
     /// The input exceeds the task's limit, so the leader should split the task. This is not a fault. The attempt
     /// had already `received` part of its input.
     #[error("the task's input is larger than its limit")]
@@ -159,7 +168,7 @@ impl TaskError {
 
     /// Whether the spill store has lost or changed a run, or has not taken one.
     pub fn is_fault_of_spill_store(&self) -> bool {
-        matches!(self, Self::RunLost { detail, .. } | Self::ObjectStoreOutage(detail) if detail.contains("spill store"))
+        matches!(self, Self::RunLost { is_in_store: true, .. } | Self::ObjectStoreOutage(_, true))
     }
 
     /// The cause of a job's failure, if it ends with this error.

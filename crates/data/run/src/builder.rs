@@ -125,7 +125,7 @@ impl RunBuilder {
 }
 
 fn not_stored(error: std::io::Error) -> TaskError {
-    TaskError::ObjectStoreOutage(format!("could not write to the spill store: {error}"))
+    TaskError::ObjectStoreOutage(format!("could not write to the spill store: {error}"), true)
 }
 
 fn inconsistent() -> TaskError {

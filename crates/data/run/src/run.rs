@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_record::{BucketBuffer, Buckets, Codebook, RowBlock};
+use tidewater_spill_store::StoreFault;
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::TaskError;
 
@@ -152,12 +153,11 @@ impl Run {
         };
         let (ends, checksum) = buffer[at].split_at(length - CHECKSUM_BYTES);
         if self.checksum_seed.checksum(ends) != checksum {
-            let place =
-                spill.file.blob().inspect(|blob| blob.record_loss()).map_or("", |_| " in the spill store");
-            return Err(io::Error::new(
-                io::ErrorKind::InvalidData,
-                format!("an index{place} fails its checksum"),
-            ));
+            let kind = io::ErrorKind::InvalidData;
+            return Err(match spill.file.blob().inspect(|blob| blob.record_loss()) {
+                Some(_) => StoreFault::error(kind, "has changed an index"),
+                None => io::Error::new(kind, "an index fails its checksum"),
+            });
         }
         let ends: Vec<_> = ends.as_chunks().0.iter().map(|end| u32::from_le_bytes(*end)).collect();
         let size = spill.bytes.end - spill.bytes.start;

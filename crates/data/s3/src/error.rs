@@ -127,7 +127,7 @@ impl S3Error {
 impl From<S3Error> for TaskError {
     fn from(error: S3Error) -> Self {
         match error.kind {
-            S3ErrorKind::Unavailable => Self::ObjectStoreOutage(error.message),
+            S3ErrorKind::Unavailable => Self::ObjectStoreOutage(error.message, false),
             // This worker may have other credentials or another endpoint than the rest.
             _ => Self::UnsuitableWorker(Failure::data(error.message)),
         }

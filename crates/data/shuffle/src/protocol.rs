@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewater_spill_store::StoreFault;
 use tidewater_types::{AttemptId, Coverage, JobId, RunSet, RunTag, TaskError, WorkerId};
 
 /// The limit on the size of any message. The longest ones list some thousands of runs or buckets.
@@ -102,12 +103,19 @@ pub enum ServeError {
         run: AttemptId,
         detail: String,
     },
+    /// The spill store has lost the run, or has been given up.
+    Store {
+        run: AttemptId,
+        detail: String,
+    },
     DiskHung,
     /// The run may yet come from the spill store. It is lost once the reader has asked for this long.
     Pending {
         run: AttemptId,
         detail: String,
         patience: Duration,
+        /// Whether the store is failing. Otherwise the run has only not been opened yet.
+        is_outage: bool,
     },
 }
 
@@ -117,19 +125,22 @@ impl ServeError {
     }
 
     pub fn unreadable(run: AttemptId, error: std::io::Error) -> Self {
+        let detail = error.to_string();
         match crate::saved::is_outage(&error) {
             true => {
-                Self::Pending { run, detail: error.to_string(), patience: crate::saved::MAX_WAIT_FOR_STORE }
+                Self::Pending { run, detail, patience: crate::saved::MAX_WAIT_FOR_STORE, is_outage: true }
             }
-            false => Self::new(run, error),
+            false if StoreFault::is(&error) => Self::Store { run, detail },
+            false => Self::Run { run, detail },
         }
     }
 
     pub fn into_task_error(self, holder: WorkerId) -> TaskError {
+        let lost = |run, detail, is_in_store| TaskError::RunLost { holder, run, detail, is_in_store };
         match self {
-            Self::Run { run, detail } | Self::Pending { run, detail, .. } => {
-                TaskError::RunLost { holder, run, detail }
-            }
+            Self::Run { run, detail } => lost(run, detail, false),
+            Self::Store { run, detail } => lost(run, detail, true),
+            Self::Pending { run, detail, is_outage, .. } => lost(run, detail, is_outage),
             Self::DiskHung => TaskError::Unresponsive { peer: holder, detail: "its disk hangs".into() },
         }
     }

@@ -64,7 +64,7 @@ impl SavedRuns {
         let is_opening = self.states.lock().contains_key(&(job, run));
         let patience = if is_opening { MAX_WAIT_FOR_STORE } else { MAX_COMMAND_DELAY };
         match self.has_store.get() {
-            Some(()) => ServeError::Pending { run, detail, patience },
+            Some(()) => ServeError::Pending { run, detail, patience, is_outage: false },
             None => ServeError::Run { run, detail },
         }
     }

@@ -185,7 +185,7 @@ impl RunStore {
         for run in runs {
             match self.check(job, run).await {
                 Ok(()) => {}
-                Err(ServeError::Run { .. }) => lost.push(run),
+                Err(ServeError::Run { .. } | ServeError::Store { .. }) => lost.push(run),
                 Err(ServeError::DiskHung | ServeError::Pending { .. }) => break,
             }
         }

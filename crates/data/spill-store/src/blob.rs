@@ -18,6 +18,7 @@ use tidewater_s3::Patience;
 use tidewater_sys::{CancellationToken, PageBuffer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::fault::StoreFault;
 use crate::health::{Access, MAX_OUTAGE};
 use crate::job::JobFolder;
 use crate::location::RequestError;
@@ -115,10 +116,7 @@ impl Blob {
         })?;
         if count < buffer.len() {
             self.record_loss();
-            return Err(io::Error::new(
-                ErrorKind::UnexpectedEof,
-                "an object of the spill store is too short",
-            ));
+            return Err(StoreFault::error(ErrorKind::UnexpectedEof, "has cut an object short"));
         }
         self.id.mask(part, offset, buffer);
         Ok(())

@@ -9,6 +9,8 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use crate::fault::StoreFault;
+
 /// How long readers and writers wait for a store that has begun to fail. Its runs are then recomputed.
 pub const MAX_OUTAGE: Duration = Duration::from_secs(30);
 const MAX_REST: Duration = Duration::from_secs(960);
@@ -82,7 +84,7 @@ impl Health {
             Some(outage) => (ErrorKind::ResourceBusy, outage.detail.as_str()),
             None => return Ok(()),
         };
-        Err(io::Error::new(kind, format!("the spill store is failing: {detail}")))
+        Err(StoreFault::error(kind, format!("is failing: {detail}")))
     }
 
     pub fn succeeded(&mut self, access: Access, bytes: usize) {

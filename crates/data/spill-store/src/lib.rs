@@ -16,6 +16,7 @@
 //! | `store` | A worker's access: the check at its start, and those during an outage |
 //! | `health` | Whether the store takes reads and writes, and when it is given up |
 //! | `transfers` | How long a slow request is waited for |
+//! | `fault` | The errors that are the store's |
 //! | `job` | The objects of one job, and the count of its requests |
 //! | `blob` | Writing and reading a sequence of bytes as parts |
 //! | `read_ahead` | Turning small reads into large requests |
@@ -23,6 +24,7 @@
 
 mod blob;
 mod cleanup;
+mod fault;
 mod health;
 mod job;
 mod location;
@@ -33,6 +35,7 @@ mod tests;
 mod transfers;
 
 pub use blob::{Blob, BlobId, BlobWriter};
+pub use fault::StoreFault;
 pub use health::MAX_OUTAGE;
 pub use job::JobFolder;
 pub use location::StoreLocation;

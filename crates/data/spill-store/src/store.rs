@@ -14,6 +14,7 @@ use tidewater_types::{ClusterId, Failure, FailureKind, JobId};
 
 use crate::blob::UploadBuffers;
 use crate::cleanup::{Cleanup, Sweep};
+use crate::fault::StoreFault;
 use crate::health::{Access, Health, MAX_OUTAGE, Phase};
 use crate::job::JobFolder;
 use crate::location::{READ_TIMEOUT, RequestError, StoreLocation, WRITE_TIMEOUT, within};
@@ -193,12 +194,12 @@ impl SpillStore {
             }
             Err(RequestError::Absent(detail)) => {
                 health.succeeded(access, bytes);
-                Err(io::Error::new(ErrorKind::NotFound, format!("the spill store lacks it: {detail}")))
+                Err(StoreFault::error(ErrorKind::NotFound, format!("lacks it: {detail}")))
             }
             Err(error) => {
                 let detail = error.to_string();
                 health.failed(access, bytes, &detail, began..transfer.stalled_since(), Instant::now());
-                Err(io::Error::new(ErrorKind::ResourceBusy, format!("the spill store is failing: {detail}")))
+                Err(StoreFault::error(ErrorKind::ResourceBusy, format!("is failing: {detail}")))
             }
         }
     }

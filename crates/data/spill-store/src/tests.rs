@@ -11,7 +11,7 @@ use tidewater_memory::SpillStoreBudget;
 use tidewater_sys::PagePool;
 use tidewater_types::{AttemptId, ClusterId, JobId};
 
-use crate::{Blob, JobFolder, SpillStore, StoreLocation};
+use crate::{Blob, JobFolder, SpillStore, StoreFault, StoreLocation};
 
 const MIB: usize = 1 << 20;
 const RUN: AttemptId = AttemptId { term: 3, serial: 9 };
@@ -101,7 +101,9 @@ fn a_part_that_is_missing_short_or_another_blobs_never_reads_as_its_own() {
     fs::write(&own, [0; 999]).unwrap();
     assert_eq!(read(&blob, 0, 1000).unwrap_err().kind(), ErrorKind::UnexpectedEof);
     fs::remove_file(&own).unwrap();
-    assert_eq!(read(&blob, 0, 1000).unwrap_err().kind(), ErrorKind::NotFound);
+    let absent = read(&blob, 0, 1000).unwrap_err();
+    assert!(absent.kind() == ErrorKind::NotFound && StoreFault::is(&absent));
+    assert!(!StoreFault::is(&std::io::Error::other(absent.to_string())));
 }
 
 #[test]

@@ -54,8 +54,12 @@ impl<'a> ShuffleReader<'a> {
             self.attempt.report_progress();
             let holder = transfer.holder;
             for (number, &(run, mut bytes)) in (1..).zip(&transfer.pieces) {
-                let lost =
-                    |corrupt: CorruptBlock| TaskError::RunLost { holder, run, detail: corrupt.0.into() };
+                let lost = |corrupt: CorruptBlock| TaskError::RunLost {
+                    holder,
+                    run,
+                    detail: corrupt.0.into(),
+                    is_in_store: false,
+                };
                 let checksum_seed = ChecksumSeed::new(self.attempt.task.job, run);
                 while let Some(block) =
                     self.blocks.next(&mut bytes, checksum_seed, &sub_buckets).map_err(lost)?

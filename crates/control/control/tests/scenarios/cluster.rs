@@ -403,7 +403,12 @@ impl TestCluster {
         for source in task.sources.iter() {
             let Machine { runs, disk, .. } = &self.machines[self.index_of(source.holder)];
             if let Some(run) = source.runs.iter().find(|&run| !runs.contains(&(task.job, run))) {
-                return Err(TaskError::RunLost { holder: source.holder, run, detail: "gone".into() });
+                return Err(TaskError::RunLost {
+                    holder: source.holder,
+                    run,
+                    detail: "gone".into(),
+                    is_in_store: false,
+                });
             }
             let own = &self.machines[index].disk;
             assert_eq!(

@@ -189,7 +189,7 @@ impl FaultTracker {
             TaskError::Unresponsive { peer, .. } => {
                 self.handle_link_error(execution, failed, peer, Symptom::Timeout, message, now)
             }
-            TaskError::FileUnreadable { .. } | TaskError::ObjectStoreOutage(_) => self
+            TaskError::FileUnreadable { .. } | TaskError::ObjectStoreOutage(..) => self
                 .handle_unavailable_input(execution, failed, &error, now)
                 .map_err(|failure| failure.because(error.cause())),
         }

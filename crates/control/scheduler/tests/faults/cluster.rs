@@ -747,7 +747,7 @@ impl SimCluster {
     fn read(&self, task: &TaskDescription) -> Result<(Coverage, u64), TaskError> {
         let (mut sets, mut sum) = (Vec::new(), 0u64);
         for (holder, run) in task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run))) {
-            let lost = || TaskError::RunLost { holder, run, detail: "not found".into() };
+            let lost = || TaskError::RunLost { holder, run, detail: "not found".into(), is_in_store: false };
             let (output, value) = self.machines[holder.0 as usize].runs.get(&run).ok_or_else(lost)?;
             let producer = &self.stages[usize::from(output.stage.0)];
             assert!(

@@ -258,7 +258,12 @@ fn a_minority_that_finds_every_run_corrupt_does_not_fail_the_job() {
                 let runs = Vec::from_iter(runs.filter(|&(holder, _)| holder != worker));
                 if worker.0 < faulty && !runs.is_empty() {
                     let (holder, run) = runs[task.attempt.serial as usize % runs.len()];
-                    let error = TaskError::RunLost { holder, run, detail: "wrong checksum".into() };
+                    let error = TaskError::RunLost {
+                        holder,
+                        run,
+                        detail: "wrong checksum".into(),
+                        is_in_store: false,
+                    };
                     script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
                 } else {
                     script.succeed(worker, &task);
@@ -315,7 +320,8 @@ fn run_with_corrupt_reads(
                 continue;
             }
             let (holder, run) = corrupt[task.attempt.serial as usize * stride % corrupt.len()];
-            let error = TaskError::RunLost { holder, run, detail: "wrong checksum".into() };
+            let error =
+                TaskError::RunLost { holder, run, detail: "wrong checksum".into(), is_in_store: false };
             script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
         }
     }
@@ -342,7 +348,8 @@ fn a_minority_whose_runs_are_all_corrupt_does_not_fail_a_job_with_few_readers() 
                     continue;
                 }
                 let (holder, run) = corrupt[task.attempt.serial as usize * 7919 % corrupt.len()];
-                let error = TaskError::RunLost { holder, run, detail: "wrong checksum".into() };
+                let error =
+                    TaskError::RunLost { holder, run, detail: "wrong checksum".into(), is_in_store: false };
                 script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
             }
         }
@@ -366,7 +373,8 @@ fn a_minority_that_keeps_losing_runs_is_excluded_and_its_readers_are_not() {
         for (worker, task) in tasks {
             let mut runs = task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run)));
             if let Some((holder, run)) = runs.find(|(_, run)| lost.contains(run)) {
-                let error = TaskError::RunLost { holder, run, detail: "no such run".into() };
+                let error =
+                    TaskError::RunLost { holder, run, detail: "no such run".into(), is_in_store: false };
                 script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
                 continue;
             }

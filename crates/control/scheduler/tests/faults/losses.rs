@@ -78,7 +78,8 @@ fn runs_lost_to_restarts_do_not_use_up_the_retries() {
         let (holder, map) = script.next_task();
         script.succeed(holder, &map);
         let (reader, reduce) = script.next_task();
-        let error = TaskError::RunLost { holder, run: map.attempt, detail: "no such run".into() };
+        let error =
+            TaskError::RunLost { holder, run: map.attempt, detail: "no such run".into(), is_in_store: false };
         script.scheduler.attempt_failed(reader, reduce.attempt, error, script.now);
         script.restart(holder);
     }
@@ -102,7 +103,7 @@ fn runs_that_most_workers_have_lost_are_not_found_one_by_one() {
             script.succeed(worker, &task);
             continue;
         };
-        let error = TaskError::RunLost { holder, run, detail: "no such run".into() };
+        let error = TaskError::RunLost { holder, run, detail: "no such run".into(), is_in_store: false };
         script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
         failures += 1;
     }

@@ -28,7 +28,7 @@ fn retries_do_not_wait_for_one_worker_after_an_outage() {
                 Some((_, task)) => scheduler.attempt_failed(
                     worker,
                     task.attempt,
-                    TaskError::ObjectStoreOutage("503".into()),
+                    TaskError::ObjectStoreOutage("503".into(), false),
                     now,
                 ),
                 None => {}

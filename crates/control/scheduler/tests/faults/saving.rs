@@ -117,7 +117,12 @@ fn a_job_gives_up_a_store_that_keeps_losing_its_runs_and_blames_no_worker() {
             let Some(task) = scheduler.next_task(worker, false, now) else { continue };
             let mut runs = task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run)));
             if let Some((holder, run)) = runs.find(|(_, run)| in_store.contains(run)) {
-                let error = TaskError::RunLost { holder, run, detail: "the spill store lacks it".into() };
+                let error = TaskError::RunLost {
+                    holder,
+                    run,
+                    detail: "the spill store lacks it".into(),
+                    is_in_store: true,
+                };
                 scheduler.attempt_failed(worker, task.attempt, error, now);
                 continue;
             }

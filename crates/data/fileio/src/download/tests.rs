@@ -29,7 +29,7 @@ impl RemoteFile for Object {
         self.requests.fetch_add(1, Relaxed);
         self.downloaded_bytes.fetch_add(bytes.end - bytes.start, Relaxed);
         let outcome = match self.broken_at.is_some_and(|at| bytes.end > at) {
-            true => Err(TaskError::ObjectStoreOutage("down".into())),
+            true => Err(TaskError::ObjectStoreOutage("down".into(), false)),
             false => content(bytes).chunks(50_000).try_for_each(|chunk| sink.receive(chunk)),
         };
         sink.finish(outcome);
@@ -100,7 +100,7 @@ fn a_failed_download_fails_only_the_reads_of_its_bytes() {
     let object = Arc::new(Object { broken_at: Some(MIB), ..Object::default() });
     let file = StagedFile::new(object, &readers([(0, 2 * MIB)]), &window_of(8 * MIB));
     check_read(&file, 0..MIB).unwrap();
-    assert!(matches!(check_read(&file, MIB..MIB + 1), Err(TaskError::ObjectStoreOutage(_))));
+    assert!(matches!(check_read(&file, MIB..MIB + 1), Err(TaskError::ObjectStoreOutage(..))));
 }
 
 #[test]

@@ -129,9 +129,10 @@ impl<'a> AttemptSession<'a> {
 
     pub fn finish(self, mut outcome: Result<TaskStats, TaskError>) -> Result<AttemptOutput, TaskError> {
         // The leader must not blame the holder's disk for a checksum that the store has failed.
-        if let Err(TaskError::RunLost { run, detail, .. }) = &mut outcome
+        if let Err(TaskError::RunLost { run, detail, is_in_store, .. }) = &mut outcome
             && self.from_store.contains(run)
         {
+            *is_in_store = true;
             detail.push_str(", in the spill store");
         }
         let TaskStats { received_bytes, transfers, .. } = self.traffic;
