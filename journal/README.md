@@ -417,6 +417,7 @@ These supersede the earlier entries on late retries, outcomes, VACUUM and listin
 - [The history checker on lakes and shuffles](checking-lakes-and-shuffles.md)
 - [How dbt writes a table that keeps its rows](dbt-increments.md)
 - [The health of a spill store](health-of-a-spill-store.md)
+- [Stalls that stay](stalls-that-stay.md)
 - [What the manual admits about lake tables](lake-limits.md)
 - [Late deliveries as a compare-and-swap](late-deliveries.md)
 - [Three losses and holes that no safe default removes](limits-of-the-design.md)
