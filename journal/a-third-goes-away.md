@@ -44,3 +44,23 @@ This was `73ec9d03`, on other machines, which were noisier: one was lost for som
 
 No task ran out of memory, now that [spilled rows are counted in spans that fit](bugs/spilled-rows-taken-for-a-hot-value.md). The table still took between 2.8 and 4.6 GiB of a machine. Each fault made repair fetch 550 to 870 replicas, nearly all of them for files with one replica left.
 The visit cost 75 core-hours.
+
+## After the second round of fixes
+
+Tiny jobs now pass a waiting one, saves are spread more evenly, and [deaths that come together](bugs/two-cuts-unseated-the-leader.md) no longer make the leader resign. This was `4ebdf08c`, on a third set of machines, one or two of which had slow disks.
+The planner chose a compact shuffle. Clean nights took 13.6 and 12.7 s, so the targets count 13.2, also for the merged nights. Every digest was exact, no night ran in passes, retried a task for memory or excluded a worker, and the first leader led to the end.
+
+| Night | Seconds | The target | Input read again | The slowest insert |
+|---|---|---|---|---|
+| A third cut off for 25 s; the next night | 40.6; 11.3 | 44.8; 15.8 | 1% | 2.2 s |
+| A third paused for 12 s, with a merge; the next night | 23.5; 10.3 | 31.8; 15.8 | 0 | 0.6 s |
+| A third stopped with SIGTERM for 30 s; the next night | 17.9; 12.9 | 49.8; 15.8 | 29% | 1.3 s |
+| Disks two thirds full, and a third cut off for 70 s | 84.5 | 89.8 | 3% | 1.1 s |
+| Disks four fifths full: clean | **21.9** | | 1% | 0.6 s |
+
+**The targets are met, each by a single night.** The first visit shows that most of the gain over 0.4.0's 110 s came before the ledger, from earlier changes of repair and from quicker machines. The ledger and the waiting removed the exclusions, the
+repeated input and the slow nights afterwards. They did not shorten the cut's night, which must wait for the files that only the absent third has.
+
+**What is left.** At four fifths, the fullest machine held 7.4 GiB of tables where the mean was 6.2, and 162 attempts met a full disk. The first table took between 2.5 and 4.4 GiB of a machine, and slow disks are given less on purpose.
+Two of this visit's three large saves were confirmed with some file in two replicas, and so was one of the three before it. None was in the first visit. Slow or lost machines may explain that, but it was not traced.
+A cut between two thirds on such full disks, slow links and a power cut of all machines were not repeated. The visit cost 53 core-hours.
