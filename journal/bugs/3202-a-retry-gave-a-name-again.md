@@ -1,6 +1,6 @@
 # A retry gave a LOCATION its name again
 
-Bug 3202, found by a tester.
+Bug 3202, found by an independent model tester.
 
 **How it showed.** The client of `CREATE TABLE … USING delta LOCATION` died after giving the name. The retry undid a later DROP, or a return to the old location.
 

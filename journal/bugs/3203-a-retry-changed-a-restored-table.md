@@ -1,6 +1,6 @@
 # A statement's retry changed a Delta table that was restored from a backup
 
-Bug 3203, found by a tester.
+Bug 3203, found by an independent model tester.
 
 **How it showed.** The client died after its commit, the folder was put back from a copy, and the retry committed again over later rows.
 

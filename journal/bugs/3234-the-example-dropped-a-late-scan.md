@@ -1,6 +1,6 @@
 # The example dropped a late scan without a flag
 
-Bug 3234, found by a tester.
+Bug 3234, found by an independent model tester.
 
 **How it showed.** `night.sh` did not insert a scan that lacked `is_withdrawn`, and counted the scans of a depot that was listed twice double.
 

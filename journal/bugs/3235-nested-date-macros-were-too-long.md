@@ -1,6 +1,6 @@
 # Nested date macros of dbt were too long
 
-Bug 3235, found by a tester.
+Bug 3235, found by an independent model tester.
 
 **How it showed.** `dateadd` inside `last_day` inside `dateadd` compiled to 246 KB, and was refused.
 

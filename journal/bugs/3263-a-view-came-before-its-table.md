@@ -1,6 +1,6 @@
 # A recovery defined a view of an earlier version before its table
 
-Bug 3263, found by a tester.
+Bug 3263, found by an independent model tester.
 
 **How it showed.** `definitions.sql` stopped at a view with `VERSION AS OF`.
 

@@ -1,6 +1,6 @@
 # An open request lost its alert, and `job show` did not know it
 
-Bug 3264, found by a tester.
+Bug 3264, found by an independent model tester.
 
 **How it showed.** After exit 4 and a refused retry, any other write ended the alert. For an INSERT whose input was missing, the advised `job show` found no job.
 

@@ -1,6 +1,6 @@
 # The retry of a lake write that was on time counted as late
 
-Bug 3265, found by a tester.
+Bug 3265, found by an independent model tester.
 
 **How it showed.** A retry after the deadline wrote nothing, but raised the alert for a missed deadline.
 

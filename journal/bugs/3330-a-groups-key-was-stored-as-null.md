@@ -1,6 +1,6 @@
 # With DISTINCT, a file's `NA` was stored as NULL in a column of text
 
-Bug 3330, found by a tester.
+Bug 3330, found by an independent model tester.
 
 **How it showed.** `INSERT … SELECT DISTINCT *`, and a dbt model like it, stored NULL for `NA`, `0` for `-0` and `2027-01-02` for `2027-1-2`.
 

@@ -1,6 +1,6 @@
 # `dbt.datediff` missed the offset of the session's own zone
 
-Bug 3331, found by a tester.
+Bug 3331, found by an independent model tester.
 
 **How it showed.** On the day that the clocks change, two spellings of one instant gave answers an hour apart.
 
