@@ -78,13 +78,13 @@ impl Client {
             None if claim_state.is_some() => StatementState::Unknown(
                 "an attempt at this request has begun, and has not reported its end".into(),
             ),
-            // An attempt that has ended before its first job is listed under an id of its own.
+            // An attempt that has ended before its first job is listed under an id of its own, but shown under the request's.
             None if self.find_job(id).await?.is_none() => {
                 let mut listed =
                     self.overview().await?.jobs.into_iter().filter_map(|job| job.metadata.statement);
-                return Ok(
-                    listed.find(|it| it.claim == Some(id) && matches!(it.state, StatementState::Unknown(_)))
-                );
+                let attempt =
+                    listed.find(|it| it.claim == Some(id) && matches!(it.state, StatementState::Unknown(_)));
+                return Ok(attempt.map(|it| Box::new(Statement { id, jobs: Vec::new(), ..*it })));
             }
             _ => return Ok(record),
         };
