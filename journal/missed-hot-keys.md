@@ -49,6 +49,9 @@ These are still not divided if the sample misses their key:
 
 - Several windows that share one task, since the later ones rely on whole partitions.
 - A window for which the planner has cut another key, since such a task is never split.
+- A window that carries whole rows, as `lag` does, if they have strings or nested values besides the key. That was divided at first. But a tester's sixteen rows of 2 MB, which no sample shows, then exhausted workers of 64 MiB that
+  had passed before. Every fragment sends some rows to every segment, so with rows of 400 KB the workers received 1.66 GB for a shuffle of 68 MB (bug 3362, in `tools/reproductions/slow_windows.py`).
+  A key that the planner's sample finds is still cut by the mean length of its rows.
 - The windows that cannot be cut at all, and `dense_rank`, which the planner has to rewrite.
 - A percentile. Its group's counting is split, but the sort that follows has its bounds in the plan, and carries of its own that a fragment cannot make.
 

@@ -13,3 +13,8 @@ Bug 3236, found by an independent model tester of the fixes.
 **Cost.** One comparison for each row of a file with two columns. Files beyond the sampled ones are not compared.
 
 A tester of the gateway saw beside this that the Spark dialect took a small BIGINT parameter for an INT, so `? * ?` overflowed. It is now written with `L`, which `a_bigint_stays_one_in_the_spark_dialect` checks.
+
+## Bug 3360
+
+An independent model tester found that the fix dropped a real row `sep=,` from any file with a header. Such a line is now skipped only if it has no quotes, and either has a byte order mark or is in a file that starts with one like it. If that file has two columns, the line could be a row, and is refused. The sample does not know of the first line, so within it a repeat without the mark is refused in wider files too, for its number of fields.
+The test is `a_row_that_looks_like_a_separator_line_is_kept_or_refused`.

@@ -11,3 +11,8 @@ Bug 3333, found by an independent model tester of files. The fix of [2456](2456-
 **Test.** `a_part_keeps_its_values_beside_one_that_has_none` in `tools/reproductions/nested_json.py`.
 
 **Cost.** The client reads those files once more, also the partitions that the statement prunes. That happens only if the statement cannot be planned with text in those places.
+
+## Bug 3361
+
+The same tester reached such a column without naming it, through a list of columns or a union, and got NULL again. Asking for the name was meant to save the search, and was wrong. Now any column without a type that the plan does not read is searched.
+The test is `empty_strings_are_kept_under_another_name`.

@@ -1296,7 +1296,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3164 | [A retry undid a correction that had kept its file](3164-correction-beside-a-swapped-file.md) |
 | 3232 | [A sampled inner table hid an outer table's late key](3232-inner-table-hid-a-late-key.md) |
 | 3233 | [Spark skipped the NaNs of a file that Tidewater wrote](3233-spark-skipped-nan-by-our-bounds.md) |
-| 3236 | [A repeated `sep=;` was a row, and names that look alike were two columns](3236-separator-lines-and-lookalike-names.md) |
+| 3236, 3360 | [A repeated `sep=;` was a row, and names that look alike were two columns](3236-separator-lines-and-lookalike-names.md) |
 | 1922 | [Merges of a compact shuffle ran out of memory](compact-merges-out-of-memory.md) |
 | 2005 | [The default plan of 800 small workers merged a compact shuffle](compact-shuffle-merged-by-default.md) |
 | 2342 | [A few hundred wide tables filled the catalog](2342-wide-tables-filled-the-catalog.md) |
@@ -1361,7 +1361,8 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 1928 | [A worker with wrong S3 keys was no longer excluded](1928-a-refused-worker-was-not-excluded.md) |
 | 2210, 2345 | [A healthy spill store did not count as room](2210-a-healthy-store-did-not-count-as-room.md) |
 | 3301 | [A job waited for the space of a table that only it pinned](3301-a-job-waited-for-a-table-that-it-pinned.md) |
-| 3333 | [A part of a JSON column lost its values along with its type](3333-a-part-lost-its-type-and-its-values.md) |
+| 3362 | [A missed hot partition with a few long rows crawled, or ran out of memory](../missed-hot-keys.md#what-is-left) |
+| 3333, 3361 | [A part of a JSON column lost its values along with its type](3333-a-part-lost-its-type-and-its-values.md) |
 |  | [A small query left objects in the spill store](a-small-query-left-its-objects.md) |
 |  | [A join on a boolean was taken for a selective one](a-boolean-key-was-joined-first.md) |
 |  | [The Spark dialect refused `grouping_id()` in ORDER BY](grouping-id-in-order-by.md) |

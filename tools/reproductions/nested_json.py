@@ -104,5 +104,17 @@ def a_part_keeps_its_values_beside_one_that_has_none(folder):
     expect(stored == ["0"], said(done))
 
 
+@case
+def empty_strings_are_kept_under_another_name(folder):
+    """A column of empty strings that is reached by its position is still read when another takes the type of a struct.
+
+    Bug: 3361
+    """
+    (folder / "j.json").write_text('{"y":null,"t":""}\n')
+    for source in "j AS x(v, u)", "(WITH x(v, u) AS (SELECT * FROM j) SELECT * FROM x)", "(SELECT NULL AS v, NULL AS u UNION ALL SELECT * FROM j)":
+        sql = f"SELECT (SELECT max(u) FROM {source}) || '!', count(y) FROM (SELECT y FROM j UNION ALL SELECT named_struct('a', 1))"
+        expect((found := rows(sql, "--table", f"j={folder}/j.json", *ONE_WORKER)) == ["!,1"], f"{source}: {found}")
+
+
 if __name__ == "__main__":
     main()
