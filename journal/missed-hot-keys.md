@@ -49,10 +49,16 @@ These are still not divided if the sample misses their key:
 
 - Several windows that share one task, since the later ones rely on whole partitions.
 - A window for which the planner has cut another key, since such a task is never split.
-- A window that carries whole rows, as `lag` does, if they have strings or nested values besides the key. That was divided at first. But a tester's sixteen rows of 2 MB, which no sample shows, then exhausted workers of 64 MiB that
-  had passed before. Every fragment sends some rows to every segment, so with rows of 400 KB the workers received 1.66 GB for a shuffle of 68 MB (bug 3362, in `tools/reproductions/slow_windows.py`).
-  A key that the planner's sample finds is still cut by the mean length of its rows.
 - The windows that cannot be cut at all, and `dense_rank`, which the planner has to rewrite.
 - A percentile. Its group's counting is split, but the sort that follows has its bounds in the plan, and carries of its own that a fragment cannot make.
 
 A limit's bounds come from the planner's sample, so a limit over a sum or a rank can be uneven.
+
+## Long rows
+
+Bug 3362 is open, and came with this change. An independent model tester put a few long rows, which no sample shows, into a missed partition. The carries are sized by the sample's mean row, and every fragment sends its rows to every segment.
+With `lag(s, 20)` and rows of 400 KB, workers of 64 MiB received 1.66 GB for a shuffle of 68 MB. With rows of 1 MB, a job that had taken 13 to 33 s had not ended after 150. With rows of 2 MB and six calls, it ran out of memory.
+
+A fix is in the commit "datasource, exec: keep a row sep=, and renamed empty strings, and carry no long rows", which the next commit undid because the full tests had not run on it. It cuts no partition whose carries could hold strings or nested values.
+The job with rows of 1 MB then took 11 s. The one with 2 MB passed once and ran out of memory once, so it is not cured. Whether it had been reliable before is not known: that build passed its only complete run.
+The expected failure is in `tools/reproductions/slow_windows.py`.

@@ -16,5 +16,8 @@ A tester of the gateway saw beside this that the Spark dialect took a small BIGI
 
 ## Bug 3360
 
-An independent model tester found that the fix dropped a real row `sep=,` from any file with a header. Such a line is now skipped only if it has no quotes, and either has a byte order mark or is in a file that starts with one like it. If that file has two columns, the line could be a row, and is refused. The sample does not know of the first line, so within it a repeat without the mark is refused in wider files too, for its number of fields.
-The test is `a_row_that_looks_like_a_separator_line_is_kept_or_refused`.
+It is open. An independent model tester found that this fix drops a real row `sep=,` from any file with a header.
+
+A fix is in the commit "datasource, exec: keep a row sep=, and renamed empty strings, and carry no long rows", which the next commit undid because the full tests had not run on it. It skips such a line only if it has no quotes, and either has a byte order mark or is in a file that
+starts with one like it. If that file has two columns, the line is refused. Its sample does not know of the first line, so there it refuses a repeat without the mark in wider files too.
+`a_row_that_looks_like_a_separator_line_is_kept_or_refused` passed with it, and is now expected to fail.

@@ -14,5 +14,7 @@ Bug 3333, found by an independent model tester of files. The fix of [2456](2456-
 
 ## Bug 3361
 
-The same tester reached such a column without naming it, through a list of columns or a union, and got NULL again. Asking for the name was meant to save the search, and was wrong. Now any column without a type that the plan does not read is searched.
-The test is `empty_strings_are_kept_under_another_name`.
+It is open. Another independent model tester reached such a column without naming it, through a list of columns or a union, and got NULL again. Asking for the name was meant to save the search, and was wrong.
+
+A fix is in the commit "datasource, exec: keep a row sep=, and renamed empty strings, and carry no long rows", which the next commit undid because the full tests had not run on it. It searches whenever the plan does not read a column without a type.
+`empty_strings_are_kept_under_another_name` passed with it, and is now expected to fail.

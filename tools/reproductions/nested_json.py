@@ -5,7 +5,7 @@ import json
 import pyarrow as pa
 import pyarrow.parquet as pq
 from fixtures.services import said
-from harness import case, expect, main, ok, tidewater
+from harness import case, expect, main, ok, open_bug, tidewater
 
 ONE_WORKER = "--workers", 1, "--cores", 1, "--memory", "256MiB"
 MERGE = "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
@@ -104,11 +104,13 @@ def a_part_keeps_its_values_beside_one_that_has_none(folder):
     expect(stored == ["0"], said(done))
 
 
-@case
+@open_bug
 def empty_strings_are_kept_under_another_name(folder):
     """A column of empty strings that is reached by its position is still read when another takes the type of a struct.
 
     Bug: 3361
+    Class: WRONG
+    Cause: the files are searched only if the statement names the column. See journal/bugs/3333-a-part-lost-its-type-and-its-values.md.
     """
     (folder / "j.json").write_text('{"y":null,"t":""}\n')
     for source in "j AS x(v, u)", "(WITH x(v, u) AS (SELECT * FROM j) SELECT * FROM x)", "(SELECT NULL AS v, NULL AS u UNION ALL SELECT * FROM j)":

@@ -1,23 +1,28 @@
-"""Windows that take small workers a minute."""
+"""Windows that take small workers up to a minute."""
+
+import json
 
 import duckdb
-from harness import case, expect, local_cluster, main, tidewater
+from harness import expect, local_cluster, main, ok, open_bug, tidewater
 
 
-@case
-def a_missed_partition_with_a_few_long_rows_fits_small_workers(folder):
-    """Rows of 2 MB that no sample shows are not copied into the carries of every segment.
+@open_bug
+def a_few_long_rows_of_a_missed_partition_are_not_sent_to_every_segment(folder):
+    """Workers receive about as much as is shuffled, although `lag` and `lead` reach rows of 400 KB that no sample shows.
 
     Bug: 3362
+    Class: REFUSAL
+    Cause: the carries are sized by the sample's mean row. With longer rows, the job crawls or runs out of memory. See journal/missed-hot-keys.md.
     """
     duckdb.sql(f"""COPY (SELECT i AS id, if(i % 614400 < 87771, i, -1) AS k,
-                            if(i % 614400 IN (307200, 614397, 614398, 614399), repeat('z', 2000000), 'a') || i AS s FROM range(2457600) r(i))
+                            if(i % 614400 >= 614380, repeat('z', 400000), 'a') || i AS s FROM range(2457600) r(i))
                    TO '{folder}/t.parquet' (ROW_GROUP_SIZE 614400)""")
-    calls = " || ".join(f"{it} OVER w" for it in ["lag(s)", "lead(s)", "min(s)", "first_value(s)", "lag(s IGNORE NULLS)"])
-    sql = f"SELECT sum(ascii(n)) FROM (SELECT {calls} AS n FROM t WINDOW w AS (PARTITION BY k ORDER BY id))"
+    sql = "SELECT sum(ascii(a) + ascii(b)) FROM (SELECT lag(s, 20) OVER w AS a, lead(s, 20) OVER w AS b FROM t WINDOW w AS (PARTITION BY k ORDER BY id))"
     with local_cluster(folder, workers=5, memory="64MiB") as cluster:
-        done = tidewater("run", sql, "--table", f"t={folder}/t.parquet", "--format", "csv", *cluster, timeout=600)
-    expect(done.stdout.splitlines()[1:] == ["204332208"], done.stdout + done.stderr[-300:])
+        ok(tidewater("run", sql, "--table", f"t={folder}/t.parquet", "--report", folder / "report.json", *cluster, timeout=600))
+    report = json.loads((folder / "report.json").read_text())
+    received, shuffled = sum(it["received_bytes"] for it in report["workers"]), report["stages"][0]["run_bytes"]
+    expect(received < 4 * shuffled, f"the workers received {received} bytes for a shuffle of {shuffled}")
 
 
 if __name__ == "__main__":

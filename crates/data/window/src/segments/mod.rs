@@ -94,11 +94,6 @@ impl Segmentation {
         self.divides_peers && !self.picks.is_empty()
     }
 
-    /// Whether its carries include whole rows.
-    pub fn carries_rows(&self) -> bool {
-        !self.picks.is_empty()
-    }
-
     /// The least memory with which a producer can find its carries. It sorts whole rows for each pick.
     pub fn min_memory(&self, columns: usize, row_bytes: usize) -> usize {
         const SORTER_BYTES: usize = 16 << 10;

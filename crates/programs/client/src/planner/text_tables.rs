@@ -77,12 +77,18 @@ impl Trial {
     /// A scan checks that a column without a type has no values. But the plan may take it for a constant, and not read it.
     fn scans_untyped_columns(&self, inputs: &[BoundTable]) -> bool {
         let reads = self.plan.plan().table_reads();
-        inputs.iter().enumerate().all(|(position, BoundTable { table, .. })| {
+        inputs.iter().zip(&self.uses).enumerate().all(|(position, (BoundTable { table, .. }, uses))| {
             let untyped =
                 table.schema.fields().iter().filter(|it| it.data_type().is_null()).map(|it| it.name());
-            untyped.filter(|name| table.has_no_values_in(name)).all(|name| {
-                reads.iter().any(|read| read.table == position && read.columns.fields().find(name).is_some())
-            })
+            let is_named =
+                |name: &str| name.rsplit('.').take(1).chain([name]).any(|it| uses.named.contains(it));
+            untyped.filter(|name| table.has_no_values_in(name) && is_named(&name.to_lowercase())).all(
+                |name| {
+                    reads
+                        .iter()
+                        .any(|read| read.table == position && read.columns.fields().find(name).is_some())
+                },
+            )
         })
     }
 

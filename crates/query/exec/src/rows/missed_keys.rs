@@ -96,16 +96,6 @@ fn hot_partitions(
 ) -> Result<Vec<HotPartition>, TaskError> {
     let columns = &exchange.sides[BUILD].columns;
     let segmentation = Segmentation::of(window, &schema_of(columns)).expect("the window can be cut");
-    // The sample would miss a rare long row, and its copies in the carries could fill a fragment's memory. A hot key is short.
-    let may_be_long = |at: usize| {
-        let data_type = &columns[at].data_type.0;
-        !window.partition.contains(&at)
-            && !data_type.is_primitive()
-            && *data_type != arrow::datatypes::DataType::Boolean
-    };
-    if segmentation.carries_rows() && (0..columns.len()).any(may_be_long) {
-        return Ok(Vec::new());
-    }
     let budget = attempt.job.physical.budget.merge_to_order();
     let context = attempt.input_exchange();
     let end = attempt.input_buckets(context, context.reduce_level()).0.span.end;
