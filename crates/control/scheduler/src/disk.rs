@@ -2,32 +2,35 @@
 
 use tidewater_types::{ByteCount, WorkerId};
 
+/// Every job has one for each worker, so it does without `Option`s, which would add half to its size.
 #[derive(Debug, Default)]
 pub struct Disk {
     /// As of the worker's latest request for a task.
-    free: Option<ByteCount>,
+    free: ByteCount,
+    is_measured: bool,
     /// The size of the runs that it has made since that figure last changed. It is measured only about once a second.
     written: ByteCount,
     /// How many other workers have the same disk.
     neighbours: u32,
-    /// The first of all those workers, if there are several.
-    shared_as: Option<WorkerId>,
+    /// The id of the first of all those workers, if there are several.
+    shared_as: u64,
 }
 
 impl Disk {
     pub fn set_free(&mut self, bytes: ByteCount) {
-        if self.free.replace(bytes) != Some(bytes) {
+        if self.free() != Some(bytes) {
+            (self.free, self.is_measured) = (bytes, true);
             self.written = ByteCount(0);
         }
     }
 
     pub fn set_workers(&mut self, all: &[WorkerId]) {
         self.neighbours = all.len() as u32 - 1;
-        self.shared_as = all.first().copied().filter(|_| self.neighbours > 0);
+        self.shared_as = all[0].0;
     }
 
     pub fn is_shared_with(&self, other: &Self) -> bool {
-        self.shared_as.is_some() && self.shared_as == other.shared_as
+        self.neighbours > 0 && other.neighbours > 0 && self.shared_as == other.shared_as
     }
 
     pub fn record_run(&mut self, bytes: ByteCount) {
@@ -36,11 +39,11 @@ impl Disk {
 
     /// Returns the free space that the worker last reported for the whole disk.
     pub fn free(&self) -> Option<ByteCount> {
-        self.free
+        self.is_measured.then_some(self.free)
     }
 
     /// Returns about how many bytes the worker can still write, if its neighbours write as many.
     pub fn room(&self) -> Option<u64> {
-        Some((self.free?.0 / u64::from(self.neighbours + 1)).saturating_sub(self.written.0))
+        Some((self.free()?.0 / u64::from(self.neighbours + 1)).saturating_sub(self.written.0))
     }
 }
