@@ -25,3 +25,6 @@ The risk is closed by the check before a commit, which is newer than this table.
 **Test.** `a_save_of_half_the_disks_survives_a_restart` in `tools/reproductions/space.py` no longer failed even before that fix, in six runs. `a_save_that_fits_on_the_survivors_outlives_a_loss`, beside it, failed every time before and never after. See also the last test in `crates/control/control/tests/scenarios/ledger.rs`, and `a_nearly_full_disk_breaks_no_promise` in the simulator.
 
 **Cost.** Three session messages of format 15. While room is short, each member lists its files of a save every 3 s, and a worker that returns with finished tasks may find their other replicas gone.
+
+**That fix first had a hole,** which seed 9120 of the simulator found before any release. A commit had been proposed, and lacked a majority. A holder died, so the scheduler dropped the job's files, and they were discarded as strays.
+The entry then committed, with a file on one machine. The argument above had missed that the check precedes the proposal, and not the commit. A job whose end has been proposed now has no strays.

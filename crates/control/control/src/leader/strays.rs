@@ -6,6 +6,7 @@
 //!
 //! A mistake here costs a task and never a table. A member obeys only in the session in which it was asked, and a commit needs
 //! [two holders to vouch](super::replica_check) for each file in their present sessions, after any such command.
+//! No such command follows the proposal of that commit, since nothing would be checked again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -57,7 +58,7 @@ impl Strays {
         if cx.consensus.cluster_version() < FormatVersion::V15 {
             return;
         }
-        for (id, schedule) in jobs.schedules() {
+        for (id, schedule) in jobs.uncommitted_schedules() {
             let is_save = cx.catalog.jobs.open(id).is_some_and(|open| open.job.destination.table.is_some());
             if is_save && schedule.outcome().is_none() && is_room_short(cx, sessions, schedule) {
                 let mut search = earlier.remove(&id).unwrap_or_default();

@@ -349,8 +349,9 @@ impl JobManager {
         cx.propose(&CatalogCommand::End { id, ending }).is_some() && self.ending.insert(id)
     }
 
-    pub fn schedules(&self) -> impl Iterator<Item = (JobId, &JobScheduler)> {
-        self.running.iter().map(|(&id, job)| (id, &job.schedule))
+    /// Leaves out the jobs whose end has been proposed. A loss can make their schedulers drop files that the entry still commits.
+    pub fn uncommitted_schedules(&self) -> impl Iterator<Item = (JobId, &JobScheduler)> {
+        self.running.iter().filter(|(id, _)| !self.ending.contains(id)).map(|(&id, job)| (id, &job.schedule))
     }
 
     pub fn demand(&self) -> Demand {
