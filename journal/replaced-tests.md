@@ -660,3 +660,8 @@ It also accepts a staging folder that holds only the empty folder `revoked`, whi
 
 `a_job_ends_in_passes_if_the_store_never_returns` required passes on disks that barely hold the shuffle. The job now sometimes fits without them, in a run of CI and in one of three more, and was exact each time.
 The case keeps that assertion on members' disks of 55 MiB, in place of 90, which cannot hold it. `a_job_that_barely_fits_ends_if_the_store_never_returns` keeps the old disks. Both also require that a worker gave the store up.
+
+## An empty log after a refused retry
+
+`a_commit_whose_table_is_moved_just_after_it_is_not_called_unmade` required that the retry leaves no `_delta_log`. [A first write now makes that folder before its data](bugs/3201-an-uncommitted-first-write-was-read.md), so a refused one leaves it empty.
+The case now allows that one empty folder and nothing else, where it used to allow any data files.
