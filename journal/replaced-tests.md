@@ -654,7 +654,6 @@ Schemas [are compressed](bugs/2342-wide-tables-filled-the-catalog.md), so zeros 
 use hashes, in amounts that take the same room. An independent model reader noted that the flood beside a full catalog never checked that it was full, and now it does.
 
 That reader also compared every case that stopped being an expected failure with its earlier form. It found two limits of time that had grown to 120 s (bugs 2344 and 2603), and one command that the case of bug 2459 had dropped.
-It also accepts a staging folder that holds only the empty folder `revoked`, which the manual says stays for a week. The workload, the faults and the seed are unchanged. This change still needs its independent check.
 
 ## A store that never returns
 
@@ -664,4 +663,4 @@ The case keeps that assertion on members' disks of 55 MiB, in place of 90, which
 ## An empty log after a refused retry
 
 `a_commit_whose_table_is_moved_just_after_it_is_not_called_unmade` required that the retry leaves no `_delta_log`. [A first write now makes that folder before its data](bugs/3201-an-uncommitted-first-write-was-read.md), so a refused one leaves it empty.
-The case now allows that one empty folder and nothing else, where it used to allow any data files.
+The case now allows that one empty folder after the retry and nothing else, where it used to allow any data files. An independent model reader checked it, and also found the two cases of a store that never returns as strict as the one that they replace.

@@ -485,7 +485,7 @@ def a_commit_whose_table_is_moved_just_after_it_is_not_called_unmade(folder):
                 out.rename(folder / f"{name}-archived")
             if request:
                 tidewater(*words)
-            left = [it for it in out.rglob("*") if it != commit.parent]
+            left = [it for it in out.rglob("*") if not (request and it == commit.parent)]
             expect(client.returncode in (0, 4) and not left, f"{name}: exit code {client.returncode}, {left}")
 
 
