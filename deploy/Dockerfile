@@ -1,5 +1,5 @@
 # One image for workers, the gateway and clients. From the repository's root:
-#   docker build --file deploy/Dockerfile --tag tidewater:0.4.0 .
+#   docker build --file deploy/Dockerfile --tag tidewater:0.4.1 .
 FROM rust:1.95.0-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./

@@ -22,7 +22,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: worker
-          image: tidewater:0.4.0
+          image: tidewater:0.4.1
           # With IPv6, write "[$(POD_IP)]:7440".
           args: [node, --elastic, --config=/etc/tidewater/settings/tidewater.toml, "--advertise=$(POD_IP):7440"]
           env:

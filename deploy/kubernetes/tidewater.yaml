@@ -72,7 +72,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: tidewater, app.kubernetes.io/component: worker}
       containers:
         - name: worker
-          image: tidewater:0.4.0
+          image: tidewater:0.4.1
           args: [node, --config=/etc/tidewater/settings/tidewater.toml, "--advertise=$(POD_NAME).tidewater:7440"]
           env:
             - name: POD_NAME
@@ -169,7 +169,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: gateway
-          image: tidewater:0.4.0
+          image: tidewater:0.4.1
           # Each query may take 512 MiB in a child process, so seven and the gateway itself fit in the limit below.
           args: [serve, --config=/etc/tidewater/settings/tidewater.toml, --max-queries=7]
           envFrom:
