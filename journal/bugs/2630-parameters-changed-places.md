@@ -1,6 +1,6 @@
 # Parameters changed places in an INSERT after WITH
 
-Bug 2630. It was found by an independent model tester, during the work on 0.5.
+Bug 2630. It was found by an independent model tester, during the work on 0.4.1.
 
 **How it showed.** `WITH c AS (… ?) INSERT OVERWRITE t PARTITION (day = ?) …` overwrote the partition that the other value names.
 

@@ -1,6 +1,6 @@
 # The Spark plug-in took the user's dialect
 
-Bug 2631. It was found by an independent model tester, during the work on 0.5.
+Bug 2631. It was found by an independent model tester, during the work on 0.4.1.
 
 **How it showed.** With `TIDEWATER_DIALECT=spark` on the driver, each column was taken for a string of its name.
 

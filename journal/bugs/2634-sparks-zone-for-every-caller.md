@@ -1,6 +1,6 @@
 # Every caller of a gateway got Spark's time zone
 
-Bug 2634. It was found by an independent model tester, during the work on 0.5.
+Bug 2634. It was found by an independent model tester, during the work on 0.4.1.
 
 **How it showed.** `serve --var spark.sql.session.timeZone=…` changed the days and hours of callers in the default dialect.
 

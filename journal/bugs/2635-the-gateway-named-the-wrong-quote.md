@@ -1,6 +1,6 @@
 # The gateway named the wrong quote to callers in the Spark dialect
 
-Bug 2635. It was found by an independent model tester, during the work on 0.5.
+Bug 2635. It was found by an independent model tester, during the work on 0.4.1.
 
 **How it showed.** A JDBC tool quoted a column as it was told to, which makes a string in that dialect.
 

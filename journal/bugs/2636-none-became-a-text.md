@@ -1,6 +1,6 @@
 # Python's None became the text of a variable
 
-Bug 2636. It was found by an independent model tester, during the work on 0.5.
+Bug 2636. It was found by an independent model tester, during the work on 0.4.1.
 
 **How it showed.** With `variables={"cutoff": None}`, `DELETE … WHERE day < '${cutoff}'` deleted every row.
 

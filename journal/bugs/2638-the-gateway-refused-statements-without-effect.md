@@ -1,6 +1,6 @@
 # The gateway refused statements without effect
 
-Bug 2638. It was found by an independent model tester, during the work on 0.5.
+Bug 2638. It was found by an independent model tester, during the work on 0.4.1.
 
 **How it showed.** REFRESH, ANALYZE and the like failed with advice about `--var`. `? DIV 2` was a syntax error, and a table in a new folder
 was refused.

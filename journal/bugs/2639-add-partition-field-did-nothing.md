@@ -1,6 +1,6 @@
 # Iceberg's ADD PARTITION FIELD did nothing
 
-Bug 2639. It was found by an independent model tester, during the work on 0.5.
+Bug 2639. It was found by an independent model tester, during the work on 0.4.1.
 
 **How it showed.** The statement succeeded, and a later dynamic overwrite erased a whole day in place of one hour.
 

@@ -1,6 +1,6 @@
 # A namespace lost its LOCATION
 
-Bug 2641. It was found by an independent model tester, during the work on 0.5.
+Bug 2641. It was found by an independent model tester, during the work on 0.4.1.
 
 **How it showed.** `CREATE DATABASE catalog.ns LOCATION '…'` succeeded, and the namespace had no such location.
 

@@ -1,6 +1,6 @@
 # Two hyphens in a variable cut a SET short
 
-Bug 2780. It was found by an independent model tester of the Spark dialect, during the work on 0.5.
+Bug 2780. It was found by an independent model tester of the Spark dialect, during the work on 0.4.1.
 
 **How it showed.** With `base=/data/scans--test`, `SET out=${base}/daily` gave `/data/scans`, and an overwrite replaced that other folder.
 

@@ -1,6 +1,6 @@
 # Folders that 0.4.0 declared were not read by Spark's rules
 
-Bug 2781. It was found by an independent model tester of the Spark dialect, during the work on 0.5.
+Bug 2781. It was found by an independent model tester of the Spark dialect, during the work on 0.4.1.
 
 **How it showed.** After an upgrade, such a table still counted a `backup/` subfolder and blank lines, and misread TIMESTAMP partitions.
 

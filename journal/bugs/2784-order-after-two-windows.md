@@ -1,6 +1,6 @@
 # After two windows, a list had the order of the wrong one
 
-Bug 2784. It was found by an independent model tester of the Spark dialect, during the work on 0.5.
+Bug 2784. It was found by an independent model tester of the Spark dialect, during the work on 0.4.1.
 
 **How it showed.** `collect_list` and `first` followed the first window of the select list, and Spark's follow the last.
 

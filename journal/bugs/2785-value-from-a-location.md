@@ -1,6 +1,6 @@
 # A declared column took its value from the table's LOCATION
 
-Bug 2785. It was found by an independent model tester of the Spark dialect, during the work on 0.5.
+Bug 2785. It was found by an independent model tester of the Spark dialect, during the work on 0.4.1.
 
 **How it showed.** With the LOCATION `…/x=7`, a column `x` that the files lack was 7, and not NULL.
 

@@ -1,6 +1,6 @@
 # A window undid the order of a generator or a sort
 
-Bug 2786. It was found by an independent model tester of the Spark dialect, during the work on 0.5.
+Bug 2786. It was found by an independent model tester of the Spark dialect, during the work on 0.4.1.
 
 **How it showed.** `collect_list` gave [1,2,3] for Spark's [3,1,2] above a window whose rows tie or a UNION ALL, and it followed a window that nothing reads. The second was new with the order of rows.
 

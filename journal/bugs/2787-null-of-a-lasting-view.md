@@ -1,6 +1,6 @@
 # A lasting view's NULL became an integer
 
-Bug 2787. It was found by an independent model tester of the Spark dialect, during the work on 0.5.
+Bug 2787. It was found by an independent model tester of the Spark dialect, during the work on 0.4.1.
 
 **How it showed.** Beside a view's `NULL AS zip`, the string `'0150'` became 150. 0.4.0 was right.
 

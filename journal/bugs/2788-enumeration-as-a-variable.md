@@ -1,6 +1,6 @@
 # A member of an enumeration gave a variable its name
 
-Bug 2788. It was found by an independent model tester of the Spark dialect, during the work on 0.5.
+Bug 2788. It was found by an independent model tester of the Spark dialect, during the work on 0.4.1.
 
 **How it showed.** With a member of a `(str, Enum)` as `keep`, `DELETE … WHERE status <> '${keep}'` deleted every row.
 

@@ -1,6 +1,6 @@
 # A column of text ignored a written cast
 
-Bug 2810. It was found by an independent model tester of storing, during the work on 0.5.
+Bug 2810. It was found by an independent model tester of storing, during the work on 0.4.1.
 
 **How it showed.** `CAST(day AS DATE)` or `to_date(day)` of a CSV column stored `31.01.2027`, and `try_cast` stored `NA`. 0.4.0 was right.
 

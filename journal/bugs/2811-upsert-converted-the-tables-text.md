@@ -1,6 +1,6 @@
 # An upsert converted the table's own text
 
-Bug 2811. It was found by an independent model tester of storing, during the work on 0.5.
+Bug 2811. It was found by an independent model tester of storing, during the work on 0.4.1.
 
 **How it showed.** `SET zip = coalesce(s.zip, t.zip)` made `1234` of the table's `01234`, if the file's column had only whole numbers.
 

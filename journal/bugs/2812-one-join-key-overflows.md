@@ -1,6 +1,6 @@
 # A join failed if its left key overflowed and the right one could
 
-Bug 2812. It was found by an independent model tester of storing, during the work on 0.5.
+Bug 2812. It was found by an independent model tester of storing, during the work on 0.4.1.
 
 **How it showed.** `a.n + 1 = b.n + 1` failed if only `a` had the greatest BIGINT. 0.4.0 matched no row for it.
 

@@ -1,6 +1,6 @@
 # `coalesce(share, 0)` failed for a stored quotient
 
-Bug 2813. It was found by an independent model tester of storing, during the work on 0.5.
+Bug 2813. It was found by an independent model tester of storing, during the work on 0.4.1.
 
 **How it showed.** A table's DECIMAL(38,31) beside the literal 0 had no common type that holds it. 0.4.0 rounded it.
 

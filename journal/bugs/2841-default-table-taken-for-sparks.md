@@ -1,6 +1,6 @@
 # A table of the default dialect was taken for one of Spark's
 
-Bug 2841. It was found by an independent model tester of the fix of bug 2781, during the work on 0.5.
+Bug 2841. It was found by an independent model tester of the fix of bug 2781, during the work on 0.4.1.
 
 **How it showed.** With `#format=parquet&schema=…`, the Spark dialect left out the table's subfolders.
 

@@ -1,6 +1,6 @@
 # A table's string was printed again from a file's type
 
-Bug 2842. It was found by an independent model tester of the fix of bug 2811, during the work on 0.5.
+Bug 2842. It was found by an independent model tester of the fix of bug 2811, during the work on 0.4.1.
 
 **How it showed.** `SET v = trim(coalesce(s.v, t.v))` made `1234` of `01234`. So does `INSERT OVERWRITE t … EXCEPT` a CSV file of numbers.
 
