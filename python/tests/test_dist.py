@@ -47,6 +47,7 @@ def test_the_wheel_gives_the_command_and_the_api(artifact, trips, tmp_path):
 def test_the_tarball_gives_the_command(artifact, trips, tmp_path):
     subprocess.run(["tar", "-xf", artifact("tidewater-*.tar.gz"), "-C", tmp_path, "--strip-components=1"], check=True)
     check_command(tmp_path / "tidewater", trips)
+    assert (tmp_path / "CHANGELOG.md").exists(), "the guide to upgrades begins with the changelog"
 
 
 @pytest.mark.skipif(platform.libc_ver()[1] not in ["2.34", "2.35", "2.36"], reason="releases are built on glibc 2.34 to 2.36")

@@ -66,7 +66,8 @@ fn build_wheel_and_tarball(folder: &str, maturin_arguments: &[&str]) -> TaskResu
     let maturin = ["target/venv/bin/maturin", "build", "--release", "--out", folder];
     run("env", &[&settings[..], &maturin, maturin_arguments].concat())?;
 
-    run("cp", &["-r", "LICENSE", "README.md", "deploy", "docs", "examples", &contents])?;
+    run("cp", &["LICENSE", "README.md", "CHANGELOG.md", "SECURITY.md", "ARCHITECTURE.md", &contents])?;
+    run("cp", &["-r", "deploy", "docs", "examples", &contents])?;
     let tarball = format!("--file={contents}.tar.gz");
     run("tar", &["--create", "--gzip", "--owner=0", "--group=0", &tarball, "--directory", folder, &name])?;
     fs::remove_dir_all(&contents).map_err(|error| format!("{contents}: {error}"))
