@@ -16,8 +16,9 @@ A tester of the gateway saw beside this that the Spark dialect took a small BIGI
 
 ## Bug 3360
 
-It is open. An independent model tester found that this fix drops a real row `sep=,` from any file with a header.
+An independent model tester found that this fix dropped a real row `sep=,` from any file with a header.
 
-A fix is in the commit "datasource, exec: keep a row sep=, and renamed empty strings, and carry no long rows", which the next commit undid because the full tests had not run on it. It skips such a line only if it has no quotes, and either has a byte order mark or is in a file that
-starts with one like it. If that file has two columns, the line is refused. Its sample does not know of the first line, so there it refuses a repeat without the mark in wider files too.
-`a_row_that_looks_like_a_separator_line_is_kept_or_refused` passed with it, and is now expected to fail.
+Such a line is now skipped only if it has no quotes, and either has a byte order mark or is in a file that starts with one like it. If that file has two columns, the line could be a row, and is refused.
+That also holds without a header, where the line had been a row. The first version of this fix did not tell the sample about the first line, so it refused a repeat in wider files too, for its number of fields.
+
+The test is `a_row_that_looks_like_a_separator_line_is_kept_or_refused`.

@@ -14,7 +14,15 @@ Bug 3333, found by an independent model tester of files. The fix of [2456](2456-
 
 ## Bug 3361
 
-It is open. Another independent model tester reached such a column without naming it, through a list of columns or a union, and got NULL again. Asking for the name was meant to save the search, and was wrong.
+Another independent model tester reached such a column without naming it, through a list of columns or a union, and got NULL again. Asking for the name was meant to save the search, and was wrong.
 
-A fix is in the commit "datasource, exec: keep a row sep=, and renamed empty strings, and carry no long rows", which the next commit undid because the full tests had not run on it. It searches whenever the plan does not read a column without a type.
-`empty_strings_are_kept_under_another_name` passed with it, and is now expected to fail.
+The first fix searched whenever the plan did not read a column without a type. That made the client read a wide file once more for any empty column that the statement had no use for. Now such a column becomes text again, and the files
+are searched only if the statement then cannot be planned.
+
+Its developer found two more ways to the same NULL. A column also loses its type when it is converted, as in `coalesce(t, 1)`, and nothing checked that the plan read it then. And one scan that reads it says nothing of the partitions which that scan prunes,
+while the plan has folded `max(t)` of all partitions. Mending the folds was rejected, since there are many: `t = t` and `array(t)` are constants too. So the reads of such a column are counted against the scans that the statement
+writes, and if there are fewer, all files are searched.
+
+The tests are `empty_strings_are_kept_under_another_name` and `a_column_that_one_scan_takes_for_a_number_keeps_its_text_in_another`.
+
+**Cost.** A statement that uses an empty column as a number, and reads its table a second time without that column, now makes the client read all of the table's files once.

@@ -5,7 +5,7 @@ import json
 import pyarrow as pa
 import pyarrow.parquet as pq
 from fixtures.services import said
-from harness import case, expect, main, ok, open_bug, tidewater
+from harness import case, expect, main, ok, tidewater
 
 ONE_WORKER = "--workers", 1, "--cores", 1, "--memory", "256MiB"
 MERGE = "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
@@ -104,18 +104,32 @@ def a_part_keeps_its_values_beside_one_that_has_none(folder):
     expect(stored == ["0"], said(done))
 
 
-@open_bug
+@case
 def empty_strings_are_kept_under_another_name(folder):
     """A column of empty strings that is reached by its position is still read when another takes the type of a struct.
 
     Bug: 3361
-    Class: WRONG
-    Cause: the files are searched only if the statement names the column. See journal/bugs/3333-a-part-lost-its-type-and-its-values.md.
     """
     (folder / "j.json").write_text('{"y":null,"t":""}\n')
     for source in "j AS x(v, u)", "(WITH x(v, u) AS (SELECT * FROM j) SELECT * FROM x)", "(SELECT NULL AS v, NULL AS u UNION ALL SELECT * FROM j)":
         sql = f"SELECT (SELECT max(u) FROM {source}) || '!', count(y) FROM (SELECT y FROM j UNION ALL SELECT named_struct('a', 1))"
         expect((found := rows(sql, "--table", f"j={folder}/j.json", *ONE_WORKER)) == ["!,1"], f"{source}: {found}")
+
+
+@case
+def a_column_that_one_scan_takes_for_a_number_keeps_its_text_in_another(folder):
+    """The plan takes `max` of a column without a type for NULL. That is refused if files which no scan reads have text there.
+
+    Bug: 3361
+    """
+    for day, text in enumerate([None, ""]):
+        (folder / f"j/day={day}").mkdir(parents=True)
+        (folder / f"j/day={day}/0.json").write_text(json.dumps({"id": 1, "t": text, "y": None}) + "\n")
+    for number in "coalesce({}, 1) FROM j LIMIT 0", "max(coalesce({}, 1)) FROM j WHERE day = 0":
+        for column, code in ("t", 2), ("y", 0):
+            sql = f"SELECT (SELECT max({column}) FROM j), (SELECT {number.format(column)})"
+            done = tidewater("run", sql, "--table", f"j={folder}/j", *ONE_WORKER)
+            expect(done.returncode == code and ("types=t:" in done.stderr) == bool(code), f"{sql}: {said(done)}")
 
 
 if __name__ == "__main__":

@@ -919,19 +919,18 @@ def a_repeated_separator_line_is_no_row_and_names_that_look_alike_are_refused(fo
         assert rows("SELECT sum(n) FROM t", f"--table=t={files}") == ["2"]
 
 
-@open_bug
+@case
 def a_row_that_looks_like_a_separator_line_is_kept_or_refused(folder):
     """`sep=,` is data in a file that has no such line, or if it has quotes. Below such a line, two columns cannot tell.
 
     Bug: 3360
-    Class: WRONG
-    Cause: the line that `cat` repeats is skipped in any file with a header. See journal/bugs/3236-separator-lines-and-lookalike-names.md.
     """
     for first, row, wanted in [("", "sep=,", ["3"]), ("", '"sep=",""', ["3"]), ("sep=,\n", '"sep=",', ["3"]), ("sep=,\n", "sep=,", REFUSED)]:
         found = rows("SELECT count(token) FROM t", text(folder, "t.csv", f"{first}token,note\nalpha,1a\n{row}\nbeta,2b\n") + "#header=true")
         expect(found == wanted, f"{row} after {first!r}: {found}")
-    done = tidewater("run", "SELECT count(name) FROM t", text(folder, "t.csv", "sep=;\nname;n;m\nA;1;2\n" * 2), "--format", "csv")
-    expect(done.stdout.split()[1:] == ["2"] or "it has 2 fields" in done.stderr, done.stdout + done.stderr[-300:])
+    for line in "sep=;", "SEP=;":
+        expect((found := rows("SELECT count(name) FROM t", text(folder, "t.csv", f"{line}\nname;n;m\nA;1;2\n" * 2))) == ["2"], found)
+    expect((found := rows("SELECT count(*) FROM t", text(folder, "t.csv", "sep=;\nA;1\n" * 2) + "#header=false")) == REFUSED, found)
 
 
 if __name__ == "__main__":

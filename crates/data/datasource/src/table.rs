@@ -58,6 +58,8 @@ pub struct DeferredChecks {
     pub(crate) unfinished_files: HashMap<String, Failure>,
     /// The columns of text files, and the parts of such columns, that are taken for text because no value of theirs was seen.
     pub(crate) untyped_columns: Vec<String>,
+    /// Those of them in which a search of all the files has found only NULL.
+    pub(crate) blank_columns: Vec<String>,
     pub(crate) text: text::TextDoubts,
     /// The partition columns whose type is not text, and has only been inferred from the names of folders.
     pub(crate) guessed_partitions: Vec<String>,
@@ -295,12 +297,36 @@ impl InputTable {
         self.schema = Arc::new(Schema::new(Vec::from_iter(self.schema.fields().iter().map(untyped))));
     }
 
-    /// Reads the files to their ends, to find which of those are NULL in all rows.
-    pub fn blank_parts(&self, open: &dyn FileOpener) -> Result<Vec<String>, Failure> {
+    /// Reads the files to their ends, and does so for those that are NULL in all rows.
+    pub fn untype_blank_parts(&mut self, open: &dyn FileOpener) -> Result<(), Failure> {
         let names = self.schema.fields().iter().map(|it| it.name().clone());
         let columns =
             names.filter(|name| self.checks.untyped_columns.iter().any(|path| is_within(path, name)));
-        text::find_blank_paths(&self.files.to_vec(), self.format, &self.options, columns.collect(), open)
+        let blank = self.find_blank_paths(columns.collect(), open)?;
+        self.untype_parts(|path| blank.iter().any(|it| it == path));
+        Arc::make_mut(&mut self.checks).blank_columns = blank;
+        Ok(())
+    }
+
+    /// The columns that have another type than text although they have no values, as far as the sample shows.
+    pub fn retyped_empty_columns(&self) -> Vec<String> {
+        let retyped = self.schema.fields().iter().filter(|it| *it.data_type() != DataType::Utf8);
+        let names = retyped.map(|it| it.name()).filter(|name| self.has_no_values_in(name));
+        names.filter(|name| !self.checks.blank_columns.contains(name)).cloned().collect()
+    }
+
+    /// Reads the files to their ends, and fails unless these columns are NULL in all rows.
+    pub fn check_blank(&self, columns: Vec<String>, open: &dyn FileOpener) -> Result<(), Failure> {
+        if columns.is_empty() {
+            return Ok(());
+        }
+        let blank = self.find_blank_paths(columns.clone(), open)?;
+        let filled = columns.iter().find(|name| !blank.contains(name));
+        filled.map_or(Ok(()), |name| Err(text::later_values(name, None)))
+    }
+
+    fn find_blank_paths(&self, columns: Vec<String>, open: &dyn FileOpener) -> Result<Vec<String>, Failure> {
+        text::find_blank_paths(&self.files.to_vec(), self.format, &self.options, columns, open)
     }
 
     /// Whether inference found no value in this column of CSV or JSON, or in this part of one.

@@ -1,6 +1,7 @@
 //! Plans a statement: from its text to one relational plan.
 
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
+use datafusion_common::tree_node::TreeNodeRecursion;
 use datafusion_common::{DataFusionError, Result, ScalarValue};
 use datafusion_expr::{LogicalPlan, LogicalPlanBuilder, Subquery, lit};
 use tidewater_expr::compile::root_cause;
@@ -156,6 +157,20 @@ impl StatementPlan {
             uses.extend(uses.contains(&ColumnUse::StoredAsText).then_some(ColumnUse::RetypesText));
         }
         Ok(roundings)
+    }
+
+    /// How often the statement reads this table as it is written, with a CTE or a view counted at each use.
+    pub fn written_scans(&self, table: usize) -> usize {
+        let UntypedStatement { context, plan, .. } = &self.statement;
+        let mut count = 0;
+        let visited = plan.apply_with_subqueries(|node| {
+            if let LogicalPlan::TableScan(scan) = node {
+                count +=
+                    usize::from(context.table_position(scan.table_name.table()).is_ok_and(|it| it == table));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        });
+        visited.map_or(usize::MAX, |_| count)
     }
 
     /// See [`Context::outer_names`].

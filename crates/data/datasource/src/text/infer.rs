@@ -328,15 +328,18 @@ pub(crate) fn check_untyped(
         let is_text = !evidence.is_typed() && !evidence.is_of_quantities();
         let is_retyped = columns.iter().any(|it| *it.name() == name && *it.data_type() != DataType::Utf8);
         if paths.contains(&&name) && (!is_text || is_retyped && evidence.has_fields) {
-            let of_type =
-                evidence.type_in(Notation::Standard).map_or(String::new(), |it| format!(" of type {it}"));
-            return Err(Failure::invalid(format!(
-                "column \"{name}\" is NULL in the rows that types are inferred from, and later has values{of_type}: \
-                 state its type after the table's path, as in PATH#types={name}:DOUBLE"
-            )));
+            return Err(later_values(&name, evidence.type_in(Notation::Standard)));
         }
     }
     Ok(())
+}
+
+pub(crate) fn later_values(name: &str, data_type: Option<DataType>) -> Failure {
+    let of_type = data_type.map_or(String::new(), |it| format!(" of type {it}"));
+    Failure::invalid(format!(
+        "column \"{name}\" is NULL in the rows that types are inferred from, and later has values{of_type}: state its type \
+         after the table's path, as in PATH#types={name}:DOUBLE"
+    ))
 }
 
 /// Searches the files to their ends, and returns the paths within these columns that have only NULL, and not even an empty string.

@@ -36,7 +36,7 @@ use tidewater_types::{CsvOptions, InputFormat, ReadOptions, ValueOptions};
 use self::column::ColumnParser;
 pub(crate) use self::doubts::TextDoubts;
 use self::infer::open_rows;
-pub(crate) use self::infer::{TextInference, check_untyped, find_blank_paths, find_key};
+pub(crate) use self::infer::{TextInference, check_untyped, find_blank_paths, find_key, later_values};
 use self::rows::TextRows;
 use self::stream::TextStream;
 pub(crate) use self::types::{TypeEvidence, parse_stated};

@@ -35,6 +35,9 @@ pub(super) fn plan_over(
     inputs.iter_mut().zip(&uses).for_each(|(input, uses)| input.table.settle_headers(uses));
     let trial =
         Trial::best(sql, catalog, inputs, &uses).map_err(|it| with_likely_cause(it, inputs, &uses))?;
+    for (input, columns) in inputs.iter().zip(trial.unchecked_columns(inputs)) {
+        input.table.check_blank(columns, &*input.opener)?;
+    }
     settle(&trial.plan, catalog, inputs, &trial.uses)?;
     Ok(trial.plan)
 }
@@ -74,22 +77,20 @@ struct Trial {
 }
 
 impl Trial {
-    /// A scan checks that a column without a type has no values. But the plan may take it for a constant, and not read it.
-    fn scans_untyped_columns(&self, inputs: &[BoundTable]) -> bool {
+    /// A scan checks that a column without a type has no values. But the plan may take it for a constant, and not read it. For each
+    /// table, this returns the columns that have lost their type of text, and that one of the statement's scans does not read.
+    fn unchecked_columns(&self, inputs: &[BoundTable]) -> Vec<Vec<String>> {
         let reads = self.plan.plan().table_reads();
-        inputs.iter().zip(&self.uses).enumerate().all(|(position, (BoundTable { table, .. }, uses))| {
-            let untyped =
-                table.schema.fields().iter().filter(|it| it.data_type().is_null()).map(|it| it.name());
-            let is_named =
-                |name: &str| name.rsplit('.').take(1).chain([name]).any(|it| uses.named.contains(it));
-            untyped.filter(|name| table.has_no_values_in(name) && is_named(&name.to_lowercase())).all(
-                |name| {
-                    reads
-                        .iter()
-                        .any(|read| read.table == position && read.columns.fields().find(name).is_some())
-                },
-            )
-        })
+        let of_table = |(position, input): (usize, &BoundTable)| {
+            let mut columns = input.table.retyped_empty_columns();
+            let scans = if columns.is_empty() { 0 } else { self.plan.written_scans(position) };
+            columns.retain(|name| {
+                let own = reads.iter().filter(|read| read.table == position);
+                own.filter(|read| read.columns.fields().find(name).is_some()).count() < scans
+            });
+            columns
+        };
+        inputs.iter().enumerate().map(of_table).collect()
     }
 
     /// A column with no values is text unless it needs another type. It then has the null type, or else the narrowest
@@ -120,22 +121,29 @@ impl Trial {
             }
             let schemas = Vec::from_iter(inputs.iter().map(|it| it.table.schema.clone()));
             let has_changed = retype(inputs, named, None, DataType::Utf8, DataType::Null);
-            let trial = has_changed.then(|| try_now(inputs).ok()).flatten();
-            if let Some(trial) = trial {
-                if trial.scans_untyped_columns(inputs) {
-                    return Ok(trial);
-                }
-            } else {
+            let mut trial = has_changed.then(|| try_now(inputs).ok()).flatten();
+            if trial.is_none() {
                 // The files are searched only if that can help.
                 inputs.iter_mut().for_each(|it| it.table.untype_parts(|_| true));
                 try_now(inputs).map_err(|_| failure.clone())?;
+            }
+            while let Some(untyped) = trial {
+                let unchecked = untyped.unchecked_columns(inputs);
+                if unchecked.iter().all(Vec::is_empty) {
+                    return Ok(untyped);
+                }
+                // Those that can stay text need no search.
+                for (input, columns) in inputs.iter_mut().zip(unchecked) {
+                    let is_wanted = |name: &str| columns.iter().any(|it| it == name);
+                    input.table.retype_empty_columns(is_wanted, &DataType::Null, &DataType::Utf8);
+                }
+                trial = try_now(inputs).ok();
             }
             for (input, schema) in
                 inputs.iter_mut().zip(schemas).filter(|it| !it.0.table.has_values_everywhere())
             {
                 input.table.schema = schema;
-                let blank = input.table.blank_parts(&*input.opener)?;
-                input.table.untype_parts(|path| blank.iter().any(|it| it == path));
+                input.table.untype_blank_parts(&*input.opener)?;
             }
             try_now(inputs).map_err(|_| failure)
         })?;

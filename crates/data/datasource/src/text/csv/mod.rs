@@ -121,6 +121,7 @@ impl CsvRows {
         let names = read_names(first_records, csv)?;
         let header = first_records.to_fields();
         let header_end = first_records.reader.position();
+        records.has_separator_line = first_records.has_separator_line;
         let find = |column: &String| options.find_column(names.iter().map(String::as_str), column);
         // The client checks only a sample of a large table's files.
         if !names.is_empty() && !csv.column_names.iter().any(|column| find(column).is_some()) {
@@ -204,7 +205,7 @@ impl CsvRows {
             (_, Some(Label::Total | Label::Word)) if has_gaps() => return ambiguous(SEEMS_A_TOTAL),
             _ => {}
         }
-        if fields == 2 && self.is_separator_line_again() {
+        if fields == 2 && self.is_separator_line_again()? {
             return Ok(false);
         } else if fields != self.width {
             let plural = if fields == 1 { "" } else { "s" };
@@ -254,12 +255,20 @@ impl CsvRows {
             && is_first(self.records.field(0))
     }
 
-    /// They also repeat Excel's `sep=;`.
-    fn is_separator_line_again(&self) -> bool {
-        self.records.field(1).is_empty()
-            && matches!(self.records.field(0), b"sep=" | b"\xEF\xBB\xBFsep=")
-            && !self.header.is_empty()
-            && self.of_spark.is_none()
+    /// They also repeat Excel's `sep=;`. Only a byte order mark or the file's first line shows that it is such a line.
+    fn is_separator_line_again(&self) -> Result<bool> {
+        let records = &self.records;
+        if !records.field(1).is_empty() || records.quotes.opening > 0 || self.of_spark.is_some() {
+            return Ok(false);
+        }
+        let marked = records.field(0).strip_prefix("\u{FEFF}".as_bytes());
+        match marked.unwrap_or(records.field(0)).eq_ignore_ascii_case(b"sep=") {
+            true if marked.is_some() => Ok(true),
+            true if records.has_separator_line && self.width == 2 => Err(ScanError::Ambiguous(
+                "it may be a row, or the sep= line of another file. Delete the line, or put its first field in quotes".into(),
+            )),
+            is_alike => Ok(is_alike && records.has_separator_line),
+        }
     }
 
     fn refuse(&self, start: u64, message: &str) -> ScanError {

@@ -23,6 +23,8 @@ pub(super) struct RecordReader {
     ends: Vec<usize>,
     pub fields: usize,
     pub quotes: QuoteCounts,
+    /// Whether the file starts with Excel's `sep=;`.
+    pub has_separator_line: bool,
     budget: ScanMemory,
     reserved: Option<MemoryReservation>,
 }
@@ -45,8 +47,8 @@ pub(super) fn skip_preamble(stream: &mut TextStream, options: &CsvOptions) -> Re
 impl RecordReader {
     /// Reads the records of a stream that is at the start of its file.
     pub fn at_start(mut reader: TextStream, options: &CsvOptions, budget: &ScanMemory) -> Result<Self> {
-        skip_preamble(&mut reader, options)?;
-        Ok(Self::new(reader, options, budget))
+        let has_separator_line = skip_preamble(&mut reader, options)?.is_some();
+        Ok(Self { has_separator_line, ..Self::new(reader, options, budget) })
     }
 
     pub fn new(reader: TextStream, options: &CsvOptions, budget: &ScanMemory) -> Self {
@@ -66,6 +68,7 @@ impl RecordReader {
             ends: vec![0; 64],
             fields: 0,
             quotes: QuoteCounts::default(),
+            has_separator_line: false,
             budget: budget.clone(),
             reserved: None,
         }

@@ -100,6 +100,7 @@ pub(in crate::text) fn sample(
         check_delimiter(&lines, options.delimiter)?;
     }
     let mut records = RecordReader::new(stream, options, budget);
+    records.has_separator_line = named.is_some();
     let names = read_names(&mut records, options)?;
     let first_line = records.to_fields();
     let width = names.len();
