@@ -56,9 +56,19 @@ A limit's bounds come from the planner's sample, so a limit over a sum or a rank
 
 ## Long rows
 
-Bug 3362 is open, and came with this change. An independent model tester put a few long rows, which no sample shows, into a missed partition. The carries are sized by the sample's mean row, and every fragment sends its rows to every segment.
+Bug 3362 came with this change. An independent model tester put a few long rows, which no sample shows, into a missed partition. The carries were sized by the sample's mean row, and every fragment sends its rows to every segment.
 With `lag(s, 20)` and rows of 400 KB, workers of 64 MiB received 1.66 GB for a shuffle of 68 MB. With rows of 1 MB, a job that had taken 13 to 33 s had not ended after 150. With rows of 2 MB and six calls, it ran out of memory.
 
-A fix is in the commit "datasource, exec: keep a row sep=, and renamed empty strings, and carry no long rows", which the next commit undid because the full tests had not run on it. It cuts no partition whose carries could hold strings or nested values.
-The job with rows of 1 MB then took 11 s. The one with 2 MB passed once and ran out of memory once, so it is not cured. Whether it had been reliable before is not known: that build passed its only complete run.
-The expected failure is in `tools/reproductions/slow_windows.py`.
+| Option | Outcome |
+|---|---|
+| Cut no partition whose carries could hold strings or nested values | Built, in the commit "datasource, exec: keep a row sep=, and renamed empty strings, and carry no long rows". The job with rows of 1 MB took 11 s. But `lag` beside any short string was back in one task |
+| Copy every long row to the sample | Not built. It doubles the shuffle of a table whose rows are all long |
+| **Each producer reports its longest row for each range** | Chosen. It is one record in the sample's bucket, and only if that row has over 1 KiB of strings |
+
+The guide then takes that length for the memory of the carries, and makes each segment as large as the longest carries that 16 fragments could send it. So a few rows of 2 KB change nothing, and rows of 400 KB keep a small partition in one task, as in 0.4.0.
+The record names no key, so a long row of another key in the range counts too. The cost is one pass over the offsets of each batch's strings.
+
+The tests are `a_missed_partition_of_strings_is_divided_unless_its_carries_would_be_too_long` in `tools/reproductions/hot_rows.py`, and the first report's case in `slow_windows.py`.
+
+**Rows of 2 MB** with five calls are at the limit of a worker of 64 MiB, whether or not the partition is cut. The new build passed three runs of three, in 48 to 141 s on a busy machine. 0.4.0 passed one, in 144 s, and ran out of memory in two.
+A key that the planner's sample finds is still cut by the mean length of its rows, as in 0.4.0.

@@ -37,6 +37,23 @@ def a_window_whose_hot_partitions_the_sample_misses_has_its_values(folder):
 
 
 @case
+def a_missed_partition_of_strings_is_divided_unless_its_carries_would_be_too_long(folder):
+    """A few rows of 2 KB do not keep it in one task, and a few of 400 KB are not sent to every segment.
+
+    Bug: 3362
+    """
+    sql = "SELECT sum(length(a) * (id % 997)) FROM (SELECT id, lag(s, 5) OVER (PARTITION BY k ORDER BY id) AS a FROM t)"
+    with local_cluster(folder, workers=8) as cluster:
+        for length, most in (2_000, 0.6), (400_000, 1.5):
+            duckdb.sql(f"""COPY (SELECT i AS id, if(i % 1024000 < 100000, i, -1) AS k,
+                                    if(i % 1024000 >= 1023995, repeat('z', {length}), 'a') || i AS s FROM range(4096000) r(i))
+                           TO '{folder}/t.parquet' (ROW_GROUP_SIZE 1024000)""")
+            rows, share = run(folder, cluster, sql)
+            expect(rows == reference(folder, sql), f"rows of {length} bytes gave {rows}")
+            expect(share < most, f"with rows of {length} bytes, one worker received {share:.0%} of the shuffle")
+
+
+@case
 def a_large_limit_is_not_counted_by_one_task(folder):
     """ORDER BY with a LIMIT of millions keeps the right rows in a subquery, after an aggregation and as the result."""
     duckdb.sql(f"COPY (SELECT i AS id, (hash(i) % 100000)::INT AS x FROM range(12000000) r(i)) TO '{folder}/t.parquet'")

@@ -3,16 +3,14 @@
 import json
 
 import duckdb
-from harness import expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 
-@open_bug
+@case
 def a_few_long_rows_of_a_missed_partition_are_not_sent_to_every_segment(folder):
     """Workers receive about as much as is shuffled, although `lag` and `lead` reach rows of 400 KB that no sample shows.
 
     Bug: 3362
-    Class: REFUSAL
-    Cause: the carries are sized by the sample's mean row. With longer rows, the job crawls or runs out of memory. See journal/missed-hot-keys.md.
     """
     duckdb.sql(f"""COPY (SELECT i AS id, if(i % 614400 < 87771, i, -1) AS k,
                             if(i % 614400 >= 614380, repeat('z', 400000), 'a') || i AS s FROM range(2457600) r(i))

@@ -105,8 +105,12 @@ impl Segmentation {
     /// With more segments than this, a producer would send too many rows and sums as the carries of a window with these calls.
     pub fn max_segments(&self, calls: usize) -> u64 {
         const MAX_CARRIES: u64 = 32 << 10;
-        let rows = 1 + self.picks.iter().map(|pick| pick.count * pick.sides.len() as u64).sum::<u64>();
-        MAX_CARRIES / (rows + calls as u64)
+        MAX_CARRIES / (1 + self.carried_rows() + calls as u64)
+    }
+
+    /// The most rows that one producer copies for one segment.
+    pub fn carried_rows(&self) -> u64 {
+        self.picks.iter().map(|pick| pick.count * pick.sides.len() as u64).sum()
     }
 }
 

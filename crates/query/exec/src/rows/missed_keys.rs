@@ -3,13 +3,16 @@
 //! All the fragments must cut such a partition at the same bounds, and each sees only some producers. So every producer copies a
 //! few of its rows to the last bucket of their range, which no reduce task reads. An attempt that is too large reads only that
 //! bucket, and returns the bounds as the *guide* that the leader gives to each fragment. See journal/missed-hot-keys.md.
+//!
+//! One long row, which no sample shows, can be copied for every segment. So that bucket also has each producer's [`LongestRows`].
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use tidewater_batch::{Rows, hash_rows};
+use tidewater_batch::{RowSizes, Rows, hash_rows};
 use tidewater_expr::relation::WindowSpec;
 use tidewater_expr::{Literal, schema_of};
 use tidewater_physical_plan::{HotPartition, Operator, PhysicalPlan, RowExchange, Segments, Source};
+use tidewater_record::{ColumnVector, ColumnarBatch};
 use tidewater_types::{ByteCount, Exchange, Failure, TaskError, format};
 use tidewater_window::Segmentation;
 
@@ -25,6 +28,10 @@ const MAX_KEPT_ROWS: usize = 4096;
 const HOT_DIVISOR: usize = 32;
 const MIN_ROWS_PER_SEGMENT: usize = 4;
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
+/// A segment has room for the longest carries that this many fragments could send it.
+const CARRIES_PER_SEGMENT: u64 = 16;
+/// A row with no more bytes of strings is not worth reporting.
+const MAX_SHORT_ROW_BYTES: usize = 1024;
 /// Every fragment is sent the guide.
 const MAX_BOUND_BYTES: usize = 32 << 10;
 const MAX_KEY_BYTES: usize = 1024;
@@ -51,6 +58,37 @@ pub fn sampled_window(
 /// Whether a producer copies the record with this hash. Each has another choice among rows that are equal.
 pub fn is_sampled(hash: u64, producer: u32) -> bool {
     (hash ^ u64::from(producer)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SAMPLING_BITS) == 0
+}
+
+/// For the bucket of each sample, the bytes of strings in the longest row that a producer has sent to its range.
+#[derive(Default)]
+pub(super) struct LongestRows(BTreeMap<i64, usize>);
+
+impl LongestRows {
+    /// The `records` are those of the `rows`.
+    pub fn add(&mut self, rows: &Rows, records: &ColumnarBatch, bucket_of: impl Fn(usize) -> i64) {
+        let at_most = RowSizes::of(&rows.columns);
+        if at_most.uniform_bytes().is_some_and(|bytes| bytes <= MAX_SHORT_ROW_BYTES) {
+            return;
+        }
+        for row in (0..rows.count).filter(|&row| at_most.bytes(row) > MAX_SHORT_ROW_BYTES) {
+            let bytes: usize = records.vectors.iter().map(|vector| vector.string(row).len()).sum();
+            if bytes > MAX_SHORT_ROW_BYTES {
+                let longest = self.0.entry(bucket_of(row)).or_default();
+                *longest = bytes.max(*longest);
+            }
+        }
+    }
+
+    pub fn into_records(self) -> Option<ColumnarBatch> {
+        let buckets: ColumnVector = self.0.keys().copied().collect();
+        let vectors = vec![buckets, self.0.values().map(|&bytes| bytes as i64).collect()];
+        (!self.0.is_empty()).then_some(ColumnarBatch { rows: self.0.len(), vectors })
+    }
+
+    pub fn longest_in(records: &ColumnarBatch) -> usize {
+        (0..records.rows).map(|row| records.vectors[1].word(row) as usize).fold(0, usize::max)
+    }
 }
 
 /// The segments that the guide of a fragment describes.
@@ -118,12 +156,13 @@ fn hot_partitions(
         sample.bytes += rows.bytes();
         Ok(())
     })?;
-    if segmentation.min_memory(columns.len(), sample.bytes / sample.rows.max(1))
-        > budget.buffer / CARRIES_SHARE
-    {
+    let row_bytes = input.longest_row.max(sample.bytes / sample.rows.max(1));
+    if segmentation.min_memory(columns.len(), row_bytes) > budget.buffer / CARRIES_SHARE {
         return Ok(Vec::new());
     }
-    let max_segments = (size.0 / MIN_SEGMENT_BYTES).min(segmentation.max_segments(window.calls.len()));
+    let carried_bytes = segmentation.carried_rows() * input.longest_row as u64;
+    let segment_bytes = MIN_SEGMENT_BYTES.max(CARRIES_PER_SEGMENT * carried_bytes);
+    let max_segments = (size.0 / segment_bytes).min(segmentation.max_segments(window.calls.len()));
     Ok(sample.into_partitions(max_segments as usize))
 }
 

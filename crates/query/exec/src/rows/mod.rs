@@ -24,6 +24,9 @@ use crate::reader::ShuffleReader;
 
 /// All records of one kind have the same vectors, so the rows of each side have the kind with that side's number.
 const FIRST_OTHER_KIND: usize = 2;
+/// These follow the kinds of a window's carries.
+const DIRECTORY_KIND: usize = FIRST_OTHER_KIND + tidewater_window::Carry::ALL.len();
+const LONGEST_ROWS_KIND: usize = DIRECTORY_KIND + 1;
 
 /// The merge task of any exchange that a [`BucketWriter`] writes.
 pub fn merge(

@@ -10,7 +10,9 @@ use tidewater_physical_plan::RowExchange;
 use tidewater_types::{Fragment, RowTally, TaskError};
 use tidewater_window::Carry;
 
+use super::LONGEST_ROWS_KIND;
 use super::codec;
+use super::missed_keys::LongestRows;
 use super::segments::carry_of;
 use super::split::ChosenPartitions;
 use crate::context::TaskContext;
@@ -63,6 +65,8 @@ pub(super) struct RowReader<'a> {
     sides: Vec<(SchemaRef, Rows)>,
     carry_layouts: Vec<Rows>,
     pub received: RowTally,
+    /// See [`LongestRows`], which only the bucket of a sample has.
+    pub longest_row: usize,
 }
 
 impl Reducer<'_> {
@@ -165,6 +169,7 @@ impl<'a> RowReader<'a> {
             carry_layouts: carries.map(|schema| Rows::empty(&schema)).collect::<Result<_, _>>()?,
             sides,
             received: RowTally::default(),
+            longest_row: 0,
         })
     }
 
@@ -176,6 +181,10 @@ impl<'a> RowReader<'a> {
     ) -> Result<(), TaskError> {
         let mut hashes = Vec::new();
         self.reader.read_span(span, &mut |kind, records| {
+            if kind.index() == LONGEST_ROWS_KIND {
+                self.longest_row = self.longest_row.max(LongestRows::longest_in(&records));
+                return Ok(());
+            }
             self.received += codec::tally(&records, &mut hashes);
             let carry = carry_of(kind);
             let layout = carry.map_or(&self.sides[side].1, |carry| &self.carry_layouts[carry as usize]);

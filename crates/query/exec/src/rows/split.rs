@@ -29,7 +29,7 @@ use tidewater_types::{Partitioning, RowTally, TaskError, TaskStats};
 use super::reduce::{BUILD, PROBE, Reducer, RowReader, Work};
 use super::segments::SegmentRouter;
 use super::writer::{CARRIES_SHARE, scattered};
-use super::{BucketWriter, FIRST_OTHER_KIND, codec, missed_keys};
+use super::{BucketWriter, DIRECTORY_KIND, codec, missed_keys};
 use crate::context::TaskContext;
 use crate::pipeline::{Pipeline, compile_join};
 use crate::reader::ShuffleReader;
@@ -39,8 +39,6 @@ use crate::services::InputStats;
 const HOT_PARTITIONS: u64 = 8;
 /// The hashes of the new partitions must not follow from those of the old.
 const SEED_STEP: u64 = 0x9e37_79b9;
-
-const DIRECTORY_KIND: usize = FIRST_OTHER_KIND + tidewater_window::Carry::ALL.len();
 
 /// The buckets of a first step's run. Each section has one for each partition, and the directory comes after them.
 /// Each segment has one after that.

@@ -12,9 +12,10 @@ use tidewater_run::{Buckets, RunWriter};
 use tidewater_sort::{RangeBounds, RowOrder};
 use tidewater_types::{ByteCount, Cause, Failure, HashRanges, RowTally, TaskError};
 
+use super::missed_keys::{self, LongestRows};
 use super::reduce::BUILD;
 use super::segments::SegmentRouter;
-use super::{codec, missed_keys};
+use super::{LONGEST_ROWS_KIND, codec};
 use crate::context::{OutputSink, TaskContext};
 use crate::exchange::ExchangeContext;
 
@@ -96,6 +97,7 @@ pub struct RowWriter<'a> {
     partitions: Buckets,
     /// Whether the last bucket of each range is for [a sample](missed_keys), and not for a partition.
     samples: bool,
+    longest_rows: LongestRows,
     output: BucketWriter<'a>,
     sent: RowTally,
 }
@@ -173,6 +175,7 @@ impl<'a> RowWriter<'a> {
         let samples = context.sampled_window.is_some();
         Ok(Self {
             samples,
+            longest_rows: LongestRows::default(),
             null_keys: exchange.join.as_ref().map(|join| NullKeys::of(join, side)).unwrap_or_default(),
             segments: segments.transpose()?,
             exchange,
@@ -278,8 +281,11 @@ impl<'a> RowWriter<'a> {
             codec::encode(partitions.iter().map(|&it| i64::from(it) * sides + side).collect(), rows);
         self.check_size(&records)?;
         self.sent += codec::tally(&records, &mut self.output.hashes);
-        let mut sampled = Vec::new();
+        let per_range = self.exchange.partitions_per_range;
+        let last_of_range = |row: usize| i64::from((partitions[row] + 1).next_multiple_of(per_range) - 1);
+        let mut sampled: Vec<u32> = Vec::new();
         if self.samples {
+            self.longest_rows.add(rows, &records, last_of_range);
             let producer = self.output.attempt.task_number();
             sampled.extend(
                 (0..)
@@ -292,13 +298,8 @@ impl<'a> RowWriter<'a> {
         if sampled.is_empty() {
             return Ok(());
         }
-        let per_range = self.exchange.partitions_per_range;
-        let last_of_range =
-            |&row: &u32| i64::from((partitions[row as usize] + 1).next_multiple_of(per_range) - 1);
-        self.output.push_kind(
-            kind,
-            &codec::encode(sampled.iter().map(last_of_range).collect(), &rows.take(&sampled)),
-        )
+        let buckets = sampled.iter().map(|&row| last_of_range(row as usize)).collect();
+        self.output.push_kind(kind, &codec::encode(buckets, &rows.take(&sampled)))
     }
 
     fn check_size(&self, records: &ColumnarBatch) -> Result<(), Failure> {
@@ -319,6 +320,9 @@ impl<'a> RowWriter<'a> {
     pub fn finish(mut self) -> Result<RowTally, TaskError> {
         if let Some(segments) = self.segments.take() {
             segments.finish(|kind, rows, buckets| self.send(kind, rows, buckets))?;
+        }
+        if let Some(records) = self.longest_rows.into_records() {
+            self.output.push_kind(RecordKindId::at(LONGEST_ROWS_KIND), &records)?;
         }
         self.output.finish().map(|()| self.sent)
     }
