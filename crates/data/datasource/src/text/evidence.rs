@@ -157,7 +157,8 @@ impl ColumnEvidence {
         self.shapes[shape as usize] += 1;
         self.spellings.observe(text, shape, options.date_format.as_deref());
         self.has_unusual_form |= !has_usual_form(text);
-        self.has_odd_fields |= text.len() != "2027-01-31".len() && text.matches('-').count() == 2;
+        self.has_odd_fields |=
+            matches!(text.as_bytes(), [_, _, _, _, b'-', ..]) && text.len() != "2027-01-31".len();
         self.time_separators.extend(values::time_separator(field));
         self.has_other_zones |= values::has_other_zone(text);
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');

@@ -208,7 +208,8 @@ pub(super) fn timestamp(text: &str, unit: TimeUnit, allows_offset: bool, local: 
     let zone = zone.trim_ascii_start();
     // A named zone is not read, because its local times are ambiguous when the clocks go back.
     let is_offset = matches!(zone, "Z" | "z" | "UTC") || zone.starts_with(['+', '-']);
-    let has_valid_time = time.is_empty() || (time.contains(':') && has_exact_seconds(time, unit));
+    let has_valid_time =
+        time.is_empty() || (time.bytes().any(|byte| byte == b':') && has_exact_seconds(time, unit));
     if !has_valid_time || !(zone.is_empty() || (allows_offset && is_offset)) {
         return None;
     }
@@ -255,7 +256,9 @@ fn has_exact_seconds(time: &str, unit: TimeUnit) -> bool {
         TimeUnit::Microsecond => 6,
         TimeUnit::Millisecond | TimeUnit::Second => return false,
     };
-    let (seconds, rest) = split_digits(time.splitn(3, ':').nth(2).unwrap_or_default());
+    // A search for a character costs more than the rest of this function.
+    let after_minutes = time.as_bytes().splitn(3, |&byte| byte == b':').nth(2).map_or(0, <[u8]>::len);
+    let (seconds, rest) = split_digits(&time[time.len() - after_minutes..]);
     let (fraction, _) = split_digits(rest.strip_prefix('.').unwrap_or_default());
     seconds != "60" && fraction.trim_end_matches('0').len() <= max_fraction_digits
 }
