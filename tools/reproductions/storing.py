@@ -78,6 +78,61 @@ def a_string_column_takes_no_reprinted_value_without_a_cast(folder):
 
 
 @case
+def a_field_after_the_sample_is_stored_as_written_or_refused(folder):
+    """A key, an aggregate or an element has only its value, so the scan fails at a late field that would print otherwise.
+
+    Bug: 3330
+    """
+    def late(name, usual, field, options=""):
+        line = (lambda it: f'{{"n": 1, "code": {it}}}\n') if name.endswith("json") else (lambda it: f"1,{it}\n")
+        (folder / name).write_text(("" if name.endswith("json") else "n,code\n") + line(usual) * 300 + line(field))
+        return "--table", f"s={folder / name}#sample_rows=100{options}"
+
+    def expect_refusal(sql, *flags):
+        done = run(cluster, sql, *flags)
+        expect(done.returncode in (1, 2) and "types=code" in done.stderr, f"{sql} of {flags} gave exit {done.returncode}: {done.stderr}")
+
+    distinct = "INSERT INTO t SELECT DISTINCT * FROM s"
+    with local_cluster(folder, workers=1) as cluster:
+        ok(run(cluster, "CREATE TABLE t (n BIGINT, code STRING); CREATE TABLE lists (n BIGINT, code ARRAY<STRING>)"))
+        ok(run(cluster, "INSERT INTO t VALUES (0, 'old')"))
+        for sql in (distinct, "INSERT INTO t SELECT count(*), code FROM s GROUP BY code", "INSERT INTO t SELECT * FROM s UNION SELECT * FROM s",
+                    "INSERT INTO lists SELECT n, array(code) FROM s", "UPDATE t SET code = (SELECT max(code) FROM s)",
+                    "MERGE INTO t USING (SELECT DISTINCT * FROM s) s ON t.n = s.n WHEN NOT MATCHED THEN INSERT *"):
+            for dialect in (), SPARK:
+                expect_refusal(sql, *late("s.csv", 7, "NA"), *dialect)
+        for fields in (7, "-0"), (7, " 7"), (7, " "), (7, "", "&null=-"), ("2027-01-02", "2027-1-3"), ("2027-01-02", "NaT"), ("1" * 20, "1e3"):
+            expect_refusal(distinct, *late("s.csv", *fields))
+        expect_refusal(distinct, *late("s.json", '"7"', '" 7"'))
+        expect_refusal("INSERT INTO lists SELECT * FROM s", *late("s.json", '["2027-01-02"]', '["2027-1-3"]'))
+        assert column(cluster, "SELECT code FROM t") == ["old"]
+        for fields in (7, -8), (7, ""), (7, "NA", "&null=NA"), (7, "NA", "&types=code:VARCHAR"), ("2027-01-02", "0999-12-31"), ("1" * 20, 7):
+            ok(run(cluster, distinct, *late("s.csv", *fields)))
+        wanted = ["-8", "0999-12-31", "1" * 20, "2027-01-02", "7", "NA", "old", None]
+        assert column(cluster, "SELECT DISTINCT code FROM t ORDER BY code NULLS LAST") == wanted
+        ok(run(cluster, "INSERT INTO t SELECT DISTINCT code, CAST(code AS STRING) FROM s", *late("s.csv", 7, "NA")))
+
+
+@case
+def a_folders_value_is_stored_as_written_or_refused(folder):
+    """A partition column has no text beside its inferred value, so a column of text takes only those that print alike.
+
+    Bug: 3330
+    """
+    plain = ["7,-8", "2027-01-02", "2027-01-02 09%3A30%3A00", "1.50,2.25", "0.5,2.25", "true,false"]
+    with local_cluster(folder, workers=1) as cluster:
+        for number, values in enumerate(["7,None", "7,9.5", "2027-01-02T09%3A30", "2027-01-02,2027-01-03 09%3A30%3A00", "1e-7,0.5", *plain]):
+            for value in values.split(","):
+                (folder / f"s{number}/code={value}").mkdir(parents=True)
+                pq.write_table(pa.table({"n": [1]}), folder / f"s{number}/code={value}/0.parquet")
+            ok(run(cluster, "CREATE OR REPLACE TABLE t (n BIGINT, code STRING)"))
+            done = run(cluster, f"INSERT INTO t SELECT * FROM '{folder}/s{number}'")
+            stored = column(cluster, "SELECT code FROM t")
+            is_refused = done.returncode == 2 and "types=code:VARCHAR" in done.stderr and values not in plain
+            expect(is_refused or set(stored) == set(values.replace("%3A", ":").split(",")), f"{values} gave {stored}: {done.stderr}")
+
+
+@case
 def codes_with_an_e_between_digits_are_not_taken_for_numbers(folder):
     """The doors 100 and 1E2 are never one group. What can only be a number stays one.
 

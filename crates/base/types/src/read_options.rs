@@ -162,8 +162,19 @@ impl Default for CsvOptions {
 const LENIENT_PREFIX: &str = "tidewater lenient column ";
 /// Likewise, for a column that no file may have.
 const ABSENT_PREFIX: &str = "tidewater absent column ";
+/// Likewise, for a column whose values must print as they are written.
+const PRINTED_PREFIX: &str = "tidewater printed column ";
 
 impl ReadOptions {
+    /// Makes a scan fail at a field of this column, or part of one, whose value would print otherwise. A column of text stores it.
+    pub fn assume_printed_as_written(&mut self, path: &str) {
+        self.values.notations.push((format!("{PRINTED_PREFIX}{path}"), Notation::Standard));
+    }
+
+    pub fn must_print_as_written(&self, path: &str) -> bool {
+        self.values.notations.iter().any(|(name, _)| name.strip_prefix(PRINTED_PREFIX) == Some(path))
+    }
+
     /// Makes a scan fail at a file that has a column of this name in any case. The statement has taken that name for an alias.
     pub fn assume_absent(&mut self, column: &str) {
         self.values.notations.push((format!("{ABSENT_PREFIX}{}", column.to_lowercase()), Notation::Standard));

@@ -110,6 +110,24 @@ impl FolderColumn {
         }
     }
 
+    /// Whether each value is known to print as its folder has it, if the column has its [inferred type](Self::data_type).
+    pub fn prints_as_written(&self, data_type: &DataType) -> bool {
+        let is_plain = |value: &str| match data_type {
+            DataType::Date32 => value.len() == "2027-01-31".len(),
+            DataType::Timestamp(_, zone) => {
+                zone.is_none() && value.len() == "2027-01-31 09:30:00".len() && value.as_bytes()[10] == b' '
+            }
+            DataType::Decimal128(_, scale) => *scale <= 6,
+            // No dialect gives a double of this size an exponent.
+            DataType::Float64 => {
+                decimal_scale(value).is_some_and(|scale| scale > 0)
+                    && value.parse().is_ok_and(|it: f64| it == 0.0 || (1e-3..1e7).contains(&it.abs()))
+            }
+            _ => true,
+        };
+        self.values.iter().all(|value| !NULL_WORDS.contains(&value.as_str()) && is_plain(value))
+    }
+
     fn type_in_spark(&self) -> Result<DataType, Failure> {
         use DataType::*;
         let types = HashSet::<_>::from_iter(self.values.iter().map(|value| type_in_spark(value)));

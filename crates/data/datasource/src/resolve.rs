@@ -288,6 +288,9 @@ impl InferredSchema {
                 let is_guessed =
                     !checks.follows_spark && !matches!(field.data_type(), DataType::Utf8 | DataType::Null);
                 checks.guessed_partitions.extend(is_guessed.then(|| field.name().clone()));
+                if is_guessed && !folder.prints_as_written(field.data_type()) {
+                    checks.reprinted_partitions.push(field.name().clone());
+                }
             }
         }
         partition_names

@@ -1,6 +1,6 @@
 //! A table that has been listed, and its conversion to a job's input. This runs in the client.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
@@ -63,6 +63,8 @@ pub struct DeferredChecks {
     pub(crate) text: text::TextDoubts,
     /// The partition columns whose type is not text, and has only been inferred from the names of folders.
     pub(crate) guessed_partitions: Vec<String>,
+    /// The partition columns with a folder whose value would print otherwise than the folder has it.
+    pub(crate) reprinted_partitions: Vec<String>,
     /// See [`InputTable::spellings`].
     pub(crate) spellings: HashMap<String, Spelling>,
     /// Whether every file is known to have exactly the table's columns.
@@ -77,6 +79,13 @@ fn retyping_partition(name: &str) -> Failure {
     Failure::invalid(format!(
         "the folders of \"{name}\" have numbers, dates or Booleans, to which the strings beside them would be converted, as \
          '01234' is to 1234. To read it as it is written, give PATH#types={name}:VARCHAR, or else state its type there"
+    ))
+}
+
+fn reprinting_partition(name: &str) -> Failure {
+    Failure::invalid(format!(
+        "the folders of \"{name}\" have values which a column of text would store as they print, and not as they are written. To \
+         read them as they are written, give PATH#types={name}:VARCHAR, or else state their type there"
     ))
 }
 
@@ -235,7 +244,14 @@ impl InputTable {
     pub fn settle_doubts(&mut self, uses: &ColumnUses) {
         let retyping =
             self.checks.guessed_partitions.iter().filter(|it| uses.of(it).contains(&ColumnUse::RetypesText));
-        let refusals = Vec::from_iter(retyping.map(|name| (name.clone(), retyping_partition(name))));
+        let mut refusals = Vec::from_iter(retyping.map(|name| (name.clone(), retyping_partition(name))));
+        let is_stored = |name: &&String| uses.of(name).contains(&ColumnUse::StoredAsText);
+        let reprinted =
+            self.checks.reprinted_partitions.iter().filter(|it| self.checks.guessed_partitions.contains(it));
+        refusals.extend(reprinted.filter(is_stored).map(|name| (name.clone(), reprinting_partition(name))));
+        // The sample cannot vouch for the later rows.
+        let stored = BTreeSet::from_iter(self.checks.spellings.keys().filter(is_stored));
+        stored.into_iter().for_each(|path| self.options.assume_printed_as_written(path));
         Arc::make_mut(&mut self.checks).conflicts.extend(refusals);
         let doubts = &mut Arc::make_mut(&mut self.checks).text;
         doubts.settle(uses, self.options.values.time_zone.is_none());

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use arrow::array::timezone::Tz;
-use arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder};
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use tidewater_fileio::{Result, ScanError};
 use tidewater_nested::json::{JsonReader, Misfit, RawValue, text_of};
@@ -20,6 +20,8 @@ pub(super) struct ColumnParser {
     /// Whether it is the key of a map, which is never NULL.
     is_key: bool,
     pub is_lenient: bool,
+    /// Whether a column of text stores its printed values, which must then be the fields themselves.
+    pub must_print_as_written: bool,
     /// JSON has a null of its own, so only the option `null` makes one of its strings NULL.
     is_json: bool,
     notation: Notation,
@@ -74,6 +76,8 @@ impl ColumnParser {
             null_bytes: null_bytes(field.data_type()),
             element_bytes: element_bytes(field.data_type()),
             is_lenient: options.is_lenient(field.name()),
+            must_print_as_written: !field.data_type().is_string()
+                && options.must_print_as_written(field.name()),
             notation: notation.map_or(Notation::Standard, |position| notations[position].1),
             assumptions: options
                 .values
@@ -108,12 +112,28 @@ impl ColumnParser {
             return Err(row);
         }
         let parsed = self.parse_all(fields, options);
-        if parsed.is_ok() || !self.is_lenient {
+        if let Some(row) = parsed.as_ref().ok().and_then(|values| self.first_reprinted(fields, values)) {
+            return Err(row);
+        } else if parsed.is_ok() || !self.is_lenient {
             return parsed;
         }
         let fits = |row| self.parse_all(&BinaryArray::from_iter_values([fields.value(row)]), options).is_ok();
         let fitting = fields.iter().enumerate().map(|(row, field)| field.filter(|_| fits(row)));
         self.parse_all(&fitting.collect(), options)
+    }
+
+    /// The first row whose value must print as its field is written, and does not. A marker of NULL is such a field.
+    fn first_reprinted(&self, fields: &BinaryArray, values: &ArrayRef) -> Option<usize> {
+        if !self.must_print_as_written || self.is_lenient {
+            return None;
+        }
+        let Ok(printed) = arrow::compute::cast(values, &DataType::Utf8) else {
+            return fields.iter().position(|field| field.is_some());
+        };
+        fields
+            .iter()
+            .zip(printed.as_string::<i32>())
+            .position(|(field, text)| field != text.map(str::as_bytes))
     }
 
     /// A batch in the standard form is not rewritten.
@@ -283,6 +303,14 @@ impl ColumnParser {
                 "separates its date and its time otherwise than the first rows, and the query uses it as text. Cast it to \
                  STRING, or give PATH#types={name}:VARCHAR to read it as it is written"
             ),
+            _ if self.must_print_as_written
+                && self.parse_all(&BinaryArray::from_iter_values([field]), options).is_ok() =>
+            {
+                format!(
+                    "would not be stored in a column of text as it is written, since the first rows gave its column the type \
+                     {data_type}. To read it as it is written, give PATH#types={name}:VARCHAR, or else state its type there"
+                )
+            }
             _ if *data_type == DataType::Utf8 => "is not text in UTF-8".into(),
             _ if self.is_json && is_missing(text.trim_ascii(), options) => format!(
                 "is a string among values of type {data_type}. If it means NULL, give PATH#null={}. To read the column \

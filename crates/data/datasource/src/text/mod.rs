@@ -26,7 +26,7 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, BinaryArray, BinaryBuilder, BooleanArray, Scalar};
 use arrow::compute::kernels::zip::zip;
-use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::datatypes::{DataType, SchemaRef};
 use tidewater_fileio::{
     BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanError, ScanMemory, ScanOutput, ScanStats,
     SliceReader, corrupt,
@@ -104,14 +104,17 @@ impl TextSlice {
             .map(|field| Ok(ColumnParser::new(field, options)?.in_format(format)))
             .collect::<Result<Vec<_>>>()?;
         let names = Vec::from_iter(wanted.fields().iter().map(|field| field.name().clone()));
-        let is_empty_null =
-            |field: &Field| format == InputFormat::Csv && *field.data_type() != DataType::Utf8;
+        let is_empty_null = |parser: &ColumnParser| {
+            format == InputFormat::Csv
+                && *parser.field.data_type() != DataType::Utf8
+                && !parser.must_print_as_written
+        };
         Ok(Self {
             rows: open_rows(file, slice.clone(), &names, format, options, budget)?,
+            is_empty_null: parsers.iter().map(is_empty_null).collect(),
             parsers,
             options: options.values.clone(),
             format,
-            is_empty_null: wanted.fields().iter().map(|field| is_empty_null(field)).collect(),
             defaults: vec![None; wanted.fields().len()],
             batch_bytes: budget.batch / 3,
             start: slice.start,
