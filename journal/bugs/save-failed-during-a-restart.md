@@ -28,3 +28,16 @@ The risk is closed by the check before a commit, which is newer than this table.
 
 **That fix first had a hole,** which seed 9120 of the simulator found before any release. A commit had been proposed, and lacked a majority. A holder died, so the scheduler dropped the job's files, and they were discarded as strays.
 The entry then committed, with a file on one machine. The argument above had missed that the check precedes the proposal, and not the commit. A job whose end has been proposed now has no strays.
+`a_loss_while_the_commit_of_a_save_is_pending_deletes_none_of_its_files` in `ledger.rs` shows that without a seed: it delays the followers' logs, and so the commit, for longer than it takes to notice a death.
+
+Every other way to delete a replica was then read for the same mistake, a decision from state that a pending entry can overtake. None has it.
+
+| What deletes | Why a pending entry cannot overtake it |
+|---|---|
+| Strays, under the next leader | It leads only once it has applied every earlier entry, so an end that its predecessor proposed is applied or gone |
+| Strays, by a deposed leader | A holder that has vouched in a later session ignores it |
+| A file that no table has | The worker's own catalog must show its job as ended, and the same entry lists the files |
+| A surplus replica | Its job must have ended too, and a move to this worker ends only after the worker has seen the move and read the file |
+| An abandoned upload, or a purged version | These are entries themselves, so the log orders them with a publication |
+| A stop, or the end of a drain | They wait while any job's end is pending. A dead member that is removed deletes nothing |
+| A writer whose targets have failed | Its attempt fails, so no job lists that file |

@@ -329,6 +329,44 @@ fn a_save_that_is_short_of_room_deletes_the_files_of_redone_tasks_and_keeps_its_
 }
 
 #[test]
+fn a_loss_while_the_commit_of_a_save_is_pending_deletes_none_of_its_files() {
+    let mut cluster = TestCluster::new(3);
+    let leader = cluster.leader().unwrap();
+    let [lost, late] = [1, 2].map(|step| (leader + step) % 3);
+    for index in 0..3 {
+        let free_disk = ByteCount::mib(16) + ByteCount(1000);
+        let resources = WorkerResources { device: index as u64, free_disk, ..WorkerResources::default() };
+        cluster.inject(index, ControlEvent::Resources(resources));
+    }
+    let mut save = plan(4, 100, Some("saved"));
+    save.destination.replicas = 2;
+    save.exchanges[0].ranges = 12;
+    let job = cluster.submit(save);
+    cluster.run_until(10 * SECOND, |cluster| cluster.files() > 0);
+    // The commit is proposed, but no follower can write it for longer than it takes to notice a death.
+    [lost, late].into_iter().for_each(|index| cluster.machines[index].write_delay = 7 * SECOND);
+    let last_entry = |cluster: &TestCluster| cluster.machines[leader].disk.log_bytes;
+    cluster.run_until(10 * SECOND, |cluster| cluster.files() == 24);
+    let before = last_entry(&cluster);
+    cluster.run_until(SECOND, |cluster| last_entry(cluster) != before);
+    let survivors =
+        |cluster: &TestCluster| [leader, late].map(|index| cluster.machines[index].disk.files.clone());
+    let written = survivors(&cluster);
+    cluster.crash(lost);
+    cluster.machines[late].write_delay = Duration::ZERO;
+    cluster.run_until(6 * SECOND, |cluster| !cluster.deaths.is_empty());
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.leader(), Some(leader));
+    assert_eq!(survivors(&cluster), written);
+
+    cluster.finish(job);
+    let (_, table) = cluster.open("saved").unwrap();
+    assert_eq!(table.files.len(), 12);
+    assert!(table.files.iter().all(|file| written.iter().any(|files| files.contains_key(&file.id))));
+    assert!(table.files.iter().all(|file| cluster.replicas(file.id) > 0));
+}
+
+#[test]
 fn no_stand_in_stays_if_a_table_wants_more_replicas_than_there_are_failure_domains() {
     for (domains, replicas) in [(2, 3), (3, 4)] {
         let mut cluster = TestCluster::with_containers(3 * domains, Some(3));
