@@ -62,5 +62,5 @@ The planner chose a compact shuffle. Clean nights took 13.6 and 12.7 s, so the t
 repeated input and the slow nights afterwards. They did not shorten the cut's night, which must wait for the files that only the absent third has.
 
 **What is left.** At four fifths, the fullest machine held 7.4 GiB of tables where the mean was 6.2, and 162 attempts met a full disk. The first table took between 2.5 and 4.4 GiB of a machine, and slow disks are given less on purpose.
-Two of this visit's three large saves were confirmed with some file in two replicas, and so was one of the three before it. None was in the first visit. Slow or lost machines may explain that, but it was not traced.
+Two of this visit's three large saves were confirmed with some file in two replicas, and so was one of the three before it. None was in the first visit. Slow or lost machines [can cause that](bugs/a-save-kept-two-replicas.md), which has since been fixed.
 A cut between two thirds on such full disks, slow links and a power cut of all machines were not repeated. The visit cost 53 core-hours.

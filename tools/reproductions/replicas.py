@@ -1,11 +1,12 @@
 """Replicas that are corrupt, misplaced, moving or out of reach. Some cases need loop devices or `debugfs`."""
 
 import os
+import signal
 import subprocess
 import time
 
 from harness import Bug, Cluster, case, expect, main, ok, sh, wait
-from steps import background, disks, eventually, flip_a_bit, holders, last_line, numbers, replicas, rows, tables, wait_until_down
+from steps import background, disks, eventually, flip_a_bit, holders, last_line, numbers, replicas, rows, spawn, tables, wait_until_down
 
 
 def put_beside(cluster, leader, rows):
@@ -362,6 +363,25 @@ def a_job_reads_from_holders_that_only_the_leader_cannot_reach(folder):
             expect(done.returncode == 0 and "starts again" not in done.stderr,
                    f"only the leader's links are broken, and the query exited with {done.returncode}: {done.stderr.strip()[-250:]}")
             expect(sorted(done.stdout.split()[1:]) == ["1,10", "2,20"], f"the query returned {done.stdout!r}")
+
+
+@case
+def a_save_gets_its_third_replicas_although_a_worker_is_paused(folder):
+    """One of six workers is silent for 2 s, and the writers go on without it. Every file is confirmed in three replicas (2.1).
+
+    See journal/bugs/a-save-kept-two-replicas.md.
+    """
+    with Cluster(folder, 6, "--network-rate", "4MB") as cluster:
+        cluster.start()
+        cluster.ready()
+        paused = (cluster.leader() + 1) % 6
+        save = spawn(cluster, "scans", "save", "scans", "--rows", 3_000_000, "--rows-per-file", 100_000)
+        wait(lambda: replicas(cluster, paused), "the first files")
+        cluster.signal(signal.SIGSTOP, paused)
+        time.sleep(2)
+        cluster.signal(signal.SIGCONT, paused)
+        said = save.communicate(timeout=200)[1]
+        expect(save.returncode == 0 and " in 3 replicas" in said, said.strip()[-250:])
 
 
 if __name__ == "__main__":

@@ -33,7 +33,8 @@ pub struct ResultTracker {
     max_files: usize,
     replicas_wanted: usize,
     /// Whether new files get at most two replicas.
-    pub is_short_of_space: bool,
+    is_short_of_space: bool,
+    has_been_short_of_space: bool,
     is_saved: bool,
     /// This is rebuilt on first use after a worker's failure domain has changed.
     placement: Option<ReplicaPlacement>,
@@ -80,6 +81,7 @@ impl ResultTracker {
                 .max(2 * usize::from(destination.table.is_some())),
             is_saved: destination.table.is_some(),
             is_short_of_space: false,
+            has_been_short_of_space: false,
             placement: None,
             has_two_domains: false,
             has_two_live_domains: false,
@@ -94,6 +96,11 @@ impl ResultTracker {
 
     pub fn replicas_wanted(&self) -> usize {
         self.replicas_wanted
+    }
+
+    pub fn set_short_of_space(&mut self, is_short: bool) {
+        self.is_short_of_space = is_short;
+        self.has_been_short_of_space |= is_short;
     }
 
     /// The files of the result.
@@ -263,6 +270,22 @@ impl ResultTracker {
 
     pub fn lacking_replicas(&self) -> impl Iterator<Item = &StoredFile> {
         self.iter().filter(|file| file.holders.len() < self.replicas_wanted)
+    }
+
+    /// Returns those of a task's files that lack a replica of a table, although neither workers nor space are short.
+    pub fn needlessly_short_files(&mut self, workers: &Workers, task: TaskId) -> Vec<FileId> {
+        let matters = self.is_saved && task.stage == self.last_stage && !self.has_been_short_of_space;
+        let files = self.files.get(&task).filter(|_| matters).into_iter().flatten();
+        let mut short = Vec::from_iter(files.filter(|it| it.holders.len() < self.replicas_wanted).cloned());
+        let rooms = self.rooms.clone();
+        short.retain(|file| {
+            let has_room = |id| {
+                rooms.get(id).is_none_or(|room| room.free > file.size)
+                    && workers.find(id).is_some_and(|it| workers[it].filled_disk_at.is_none())
+            };
+            self.choose_new_holder(workers, file, has_room).is_some()
+        });
+        short.iter().map(|file| file.id).collect()
     }
 
     /// Chooses a usable worker that `admits` accepts, in a failure domain that has no replica of the file.

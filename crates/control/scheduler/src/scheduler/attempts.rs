@@ -401,6 +401,7 @@ impl JobScheduler {
         self.copier.task_accepted(&self.job, execution, task, &output.stats, now);
         self.faults.task_accepted(execution, task, worker, is_recomputation, now);
         if self.execution.has_started {
+            self.restorer.files_written(&self.execution.workers, &mut self.result, task);
             self.finish_if_complete();
         }
     }

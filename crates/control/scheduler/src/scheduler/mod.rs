@@ -296,6 +296,9 @@ impl JobScheduler {
         if self.outcome.is_some() {
             return;
         }
+        if self.metrics.receipt(&self.job, &self.execution.graph).is_some() {
+            return self.await_replicas(now);
+        }
         let own = StepBudget::begin();
         self.review_wait(now);
         self.ticks_without_review += 1;
@@ -320,7 +323,7 @@ impl JobScheduler {
         {
             self.fail(failure);
         }
-        if now > self.job.created + self.job.timeout + self.extension {
+        if self.is_overdue(now) {
             let seconds = self.job.timeout.as_secs();
             let cause = self.faults.describe_delay(&self.execution, now);
             let message = format!("the job did not end within its bound of {seconds} s: {cause}");
@@ -456,6 +459,19 @@ impl JobScheduler {
         self.execution.set_wait(wait, now);
     }
 
+    fn is_overdue(&self, now: Duration) -> bool {
+        now > self.job.created + self.job.timeout + self.extension
+    }
+
+    /// This is the whole tick of a save whose tasks are all done. It never fails for a replica that it can do without.
+    fn await_replicas(&mut self, now: Duration) {
+        self.restorer.start_fetches(&mut self.execution, &mut self.result, now);
+        if self.is_overdue(now) {
+            self.restorer.stop_waiting();
+        }
+        self.finish_if_complete();
+    }
+
     fn review_owners(&mut self, now: Duration) {
         let room = self.space.room_for_repeats(&self.execution.graph);
         self.relief.review(&mut self.execution, room, now);
@@ -484,8 +500,8 @@ impl JobScheduler {
         {
             return self.fail(failure);
         }
-        self.result.is_short_of_space =
-            self.space.is_reserved_for_result(&self.execution.graph, &self.result);
+        self.result
+            .set_short_of_space(self.space.is_reserved_for_result(&self.execution.graph, &self.result));
         self.result_room.review(&mut self.execution, self.result.replicas_wanted(), now);
         let deleted = self.space.review(&mut self.execution, &self.result, now);
         if !deleted.is_empty() {
@@ -503,6 +519,9 @@ impl JobScheduler {
     }
 
     fn finish_if_complete(&mut self) {
+        if self.restorer.delays_end() {
+            return;
+        }
         let Some(receipt) = self.metrics.receipt(&self.job, &self.execution.graph) else { return };
         let manifest = || TableManifest {
             schema: self.job.plan.result_schema.clone(),

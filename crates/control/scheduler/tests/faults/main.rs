@@ -19,6 +19,7 @@ mod resuming;
 mod saving;
 mod slow;
 mod splitting;
+mod third_replicas;
 mod waiting;
 
 use std::ops::Range;
