@@ -308,8 +308,16 @@ impl Workers {
         }
         let index = WorkerIdx::try_from(self.list.len()).ok().filter(|&index| index < WorkerIdx::MAX)?;
         self.indexes.insert(id, index);
+        if self.list.len() == self.list.capacity() {
+            // Doubling would take far more than the queue has counted.
+            self.reserve(1 + self.list.len() / 16);
+        }
         self.list.push(WorkerInfo::new(id, now));
         Some(index)
+    }
+
+    pub fn reserve(&mut self, additional: usize) {
+        self.list.reserve_exact(additional);
     }
 
     /// Gives a dead worker's index and groups to another, which the job then takes for that worker after a restart.

@@ -49,6 +49,7 @@ fn the_largest_job_fits_in_a_leader() {
     check_peak("a reduce-side merge", merge, ByteCount::mib(11));
     check_peak_with_many_sets_of_holders();
     check_estimates();
+    check_records_of_workers();
     check_estimate_when_all_runs_are_lost();
     check_peak_with_too_many_files();
 }
@@ -75,6 +76,23 @@ fn check_estimates() {
                 assert!(peak.0 <= estimate.0 / 4 * 5, "{name}: {peak} against an estimate of {estimate}");
             }
         }
+    }
+}
+
+/// Many small jobs take little besides these. A failure domain is as long as the default one, and the last worker joins late.
+fn check_records_of_workers() {
+    for workers in [257, 513, 1025, 2049, 3000] {
+        let member = |id| Member { failure_domain: format!("{id:036}"), ..member(id, id, 1) };
+        let members = Vec::from_iter((0..workers).map(member));
+        let plan = plan(table(&members, 1, 1, ByteCount::mib(1)), Vec::new());
+        let (estimate, _) = JobScheduler::estimate_size(&plan, &members);
+        let (late, others) = members.split_last().unwrap();
+        let before = IN_USE.load(Relaxed);
+        let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), others, Duration::ZERO);
+        scheduler.worker_up(late, Duration::ZERO);
+        assert!(members.iter().any(|it| scheduler.next_task(it.id, false, Duration::ZERO).is_some()));
+        let held = (IN_USE.load(Relaxed) - before) as u64;
+        assert!(held <= estimate.0, "{workers} workers: {held} bytes against an estimate of {estimate}");
     }
 }
 

@@ -13,6 +13,11 @@ use crate::execution::{Execution, State, layout, lineage};
 use crate::ids::WorkerIdx;
 use crate::workers::WorkerState;
 
+/// Makes room for the records of this many more workers.
+pub fn expect_members(execution: &mut Execution, count: usize) {
+    execution.state.workers.reserve(count);
+}
+
 /// Records that a worker has joined, has returned after being lost, or has stopped draining. Returns whether its
 /// failure domain has changed.
 pub fn add_member(execution: &mut Execution, member: &Member, now: Duration) -> bool {

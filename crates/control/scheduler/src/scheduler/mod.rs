@@ -21,7 +21,7 @@ use crate::copies::Copier;
 use crate::crashes::CrashRecord;
 use crate::execution::adoption::Adoption;
 use crate::execution::layout::GridLayout;
-use crate::execution::{Execution, batching, layout, lineage};
+use crate::execution::{Execution, batching, layout, lineage, transitions};
 use crate::faults::FaultTracker;
 use crate::graph::{MemoryLimits, StageShape, TaskGraph};
 use crate::ids::{TaskId, WorkerIdx};
@@ -139,6 +139,7 @@ impl JobScheduler {
             job,
             outcome,
         };
+        transitions::expect_members(&mut scheduler.execution, members.len());
         members.into_iter().for_each(|member| scheduler.add_member(member, now));
         scheduler.recompute_unreplicated_results(now);
         scheduler
