@@ -1368,3 +1368,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 |  | [The Spark dialect refused `grouping_id()` in ORDER BY](grouping-id-in-order-by.md) |
 |  | [A save kept two replicas although workers and space were ample](a-save-kept-two-replicas.md) |
 |  | [A scheduler's records of workers took more than was counted](a-schedulers-workers-took-more-than-counted.md) |
+|  | [A job was blamed for a crash that an ended job had caused](blamed-for-the-crash-of-an-ended-job.md) |

@@ -1,6 +1,8 @@
 //! The worker's side of [`crate::crash`]. It keeps the crash note current, and reports the previous process's
 //! note.
 
+use std::time::Duration;
+
 use tidewater_types::format;
 
 use crate::channel::Channel;
@@ -11,12 +13,15 @@ use crate::message::WorkerEvent;
 
 /// A worker that keeps crashing before its reports reach the log keeps only this many of the latest reports.
 const MAX_UNREPORTED: usize = 4;
+/// A job's tasks may still send requests for this long after its end. Their workers have then heard of it, or been declared dead.
+const TIME_TO_STOP_TASKS: Duration = Duration::from_secs(7);
 
 pub(super) struct CrashReporter {
     note: CrashNote,
     has_changed: bool,
     /// The log knows nothing of an unlogged job, so each report is sent at least once.
     has_had_session: bool,
+    ended_jobs_stop_at: Duration,
 }
 
 impl CrashReporter {
@@ -25,6 +30,7 @@ impl CrashReporter {
             note: CrashNote { incarnation, ..CrashNote::default() },
             has_changed: false,
             has_had_session: false,
+            ended_jobs_stop_at: Duration::ZERO,
         }
     }
 
@@ -56,12 +62,20 @@ impl CrashReporter {
         self.has_changed = true;
     }
 
+    /// The ends that a restarted worker replays do not count, or no crash that soon follows a restart would be conclusive.
+    pub fn job_ended(&mut self, now: Duration) {
+        if self.has_had_session {
+            self.ended_jobs_stop_at = now + TIME_TO_STOP_TASKS;
+        }
+    }
+
     /// Call this before the actions that start the attempts in `running` are queued.
     pub fn update(&mut self, cx: &mut ControlContext, running: Vec<Suspect>) {
         let note = &mut self.note;
         let unreported = note.unreported.len();
         note.unreported.retain(|report| !self.has_had_session || !report.is_logged(&cx.catalog));
-        let has_several_jobs = !running.is_empty() && cx.known_jobs().count() > 1;
+        let has_several_jobs =
+            !running.is_empty() && (cx.known_jobs().count() > 1 || cx.now < self.ended_jobs_stop_at);
         let has_changed = std::mem::take(&mut self.has_changed)
             || note.unreported.len() != unreported
             || (&note.running, note.has_several_jobs) != (&running, has_several_jobs);

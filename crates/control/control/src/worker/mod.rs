@@ -202,6 +202,7 @@ impl Worker {
                 }
                 WorkerCommand::JobEnded(ended) => {
                     cx.job_copies.retain(|job| job != ended);
+                    self.crashes.job_ended(cx.now);
                     self.attempts.drop_ended_jobs(cx);
                 }
             }
@@ -335,6 +336,7 @@ impl Worker {
                 update_queries(cx);
             }
             CatalogChange::JobEnded(_) => {
+                self.crashes.job_ended(cx.now);
                 self.attempts.drop_ended_jobs(cx);
                 update_queries(cx);
             }

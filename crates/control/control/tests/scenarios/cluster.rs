@@ -48,6 +48,7 @@ pub struct Machine {
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
     pub queries: BTreeSet<JobId>,
     pub removed: Option<bool>,
+    pub crash_note: Option<bytes::Bytes>,
     /// The cluster version that made the process exit.
     pub unsupported: Option<FormatVersion>,
     /// While this is set, the machine's pending events wait.
@@ -510,6 +511,7 @@ impl TestCluster {
                 machine.disk.files.retain(|file, _| !files.contains(file));
                 files.into_iter().for_each(|file| self.inject(index, ControlEvent::FileDeleted(file)));
             }
+            ControlAction::SaveCrashNote(note) => machine.crash_note = note,
             ControlAction::AnnounceSuccessor { .. } => {}
             ControlAction::UpdateFileLocations(files) => machine.relocated = files,
             ControlAction::UpdateQueries(queries) => machine.queries = queries,
@@ -531,8 +533,7 @@ impl TestCluster {
             | ControlAction::Probe(_)
             | ControlAction::PeersFound(_)
             | ControlAction::CheckLinks(_)
-            | ControlAction::Membership(_)
-            | ControlAction::SaveCrashNote(_) => {}
+            | ControlAction::Membership(_) => {}
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod client;
 mod cluster;
+mod crashes;
 mod departures;
 mod elastic;
 mod full_catalog;
