@@ -150,5 +150,48 @@ def a_set_keeps_two_hyphens_of_a_variable(folder):
         expect(kept.exists(), f"exit {done.returncode}: an overwrite of scans--test/daily has replaced the folder scans")
 
 
+@case
+def an_inserted_list_of_values_has_its_common_type(folder):
+    """As in Spark, the rows of VALUES get one type before they are stored, and strings beside other types are refused.
+
+    Bug: 4031
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        for name, kind in ("own", "parquet"), ("lake", f"delta LOCATION '{folder}/lake'"), ("plain", f"parquet LOCATION '{folder}/plain'"):
+            ok(spark(cluster, f"CREATE TABLE {name} (a STRING, b STRING) USING {kind}"))
+            for verb in "INTO", "OVERWRITE":
+                found = answer(cluster, f"""INSERT {verb} {name} VALUES (1, date'2024-01-01'), (2.5, timestamp'2024-01-01 10:00:00'), (NULL, NULL);
+                    SELECT * FROM {name} WHERE a IS NOT NULL""")
+                expect(found == [["1.0", "2024-01-01 00:00:00"], ["2.5", "2024-01-01 10:00:00"]], f"{verb} {name} gave {found}")
+            for values in "('007', 'a'), (2, 'b')", "('a', '2024-01-01 10:00:00'), ('b', date'2024-01-01')":
+                done = spark(cluster, f"INSERT OVERWRITE {name} VALUES {values}")
+                expect(done.returncode == 2 and "strings beside" in done.stderr, f"{values} into {name}: {done.stderr}")
+        expect(answer(cluster, "SELECT * FROM VALUES (array('007')), (array(2))") is None, "an array's string became a number")
+        for other in "NULL", "array()", "array(NULL)":
+            expect(answer(cluster, f"SELECT count(*) FROM VALUES (array('a')), ({other})") == [[2]], f"{other} was refused")
+        for other in "named_struct('a', NULL, 'b', 'y')", "NULL":
+            found = answer(cluster, f"SELECT count(*) FROM VALUES ({other}), (named_struct('a', struct(1, 2), 'b', 'x'))")
+            expect(found == [[2]], f"{other} was refused")
+
+
+@case
+def csv_files_are_read_as_in_spark_or_refused(folder):
+    """Spark would name the columns after the largest file, keep a row `sep=,`, and fill `_corrupt_record` itself.
+
+    Bug: 4032
+    """
+    def read(files, columns, options, query):
+        (path := folder / f"in{len(list(folder.glob('in*')))}").mkdir()
+        for number, text in enumerate(files):
+            (path / f"{number}.csv").write_text(text)
+        return answer(cluster, f"CREATE TEMPORARY VIEW v {columns} USING csv OPTIONS (path '{path}'{options}); SELECT {query} FROM v")
+
+    with local_cluster(folder, workers=1) as cluster:
+        control(read(["a,b\n1,2\n", "", "A,b\n30,40\n50,60\n"], "", ", header true", "sum(a)"), [[81]])
+        expect((found := read(["a,b\n1,2\n", "b,a\n30,40\n50,60\n"], "", ", header true", "sum(a)")) is None, f"other headers gave {found}")
+        expect((found := read(["sep=,\nx,y\n"], "(a STRING, b STRING)", "", "count(a)")) == [[2]], f"a first row sep=, gave {found}")
+        expect((found := read(["x,y\n"], "(a STRING, _corrupt_record STRING)", "", "*")) is None, f"_corrupt_record gave {found}")
+
+
 if __name__ == "__main__":
     main()

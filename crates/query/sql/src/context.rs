@@ -122,6 +122,8 @@ pub struct Context {
     pub alias_names: RefCell<std::collections::BTreeSet<String>>,
     /// The dialect in which the plan is translated. A scalar operation of another one says so.
     pub dialect: Dialect,
+    /// Whether a list of VALUES is Spark's, whose rows get a common type even if an INSERT stores them.
+    pub has_inline_tables: bool,
     pub noting: std::cell::Cell<crate::column_uses::notes::Noting>,
 }
 
@@ -146,6 +148,7 @@ impl Context {
             outer_names: RefCell::default(),
             alias_names: RefCell::default(),
             dialect: Dialect::Tidewater,
+            has_inline_tables: false,
             noting: Default::default(),
             char_lengths: RefCell::default(),
             functions: RefCell::default(),

@@ -213,6 +213,8 @@ impl UntypedStatement {
             }
         }
         let Some(mut query) = query else { return Self::of_text(context, &["rows"], Vec::new()) };
+        let dialect = Dialect::of_statement(sql);
+        context.has_inline_tables = dialect.is_spark();
         let mut target = match &summary.kind {
             StatementKind::Insert { name, columns } => Some((name.as_str(), columns.clone())),
             _ => None,
@@ -225,7 +227,6 @@ impl UntypedStatement {
         let runs = !catalog.only_describes
             && !matches!(summary.kind, StatementKind::Describe | StatementKind::Define { .. });
         let foreign_views = if runs { view_zones::made_in_other_zones(&query) } else { Vec::new() };
-        let dialect = Dialect::of_statement(sql);
         context.dialect = dialect.of_operators(&query);
         let _dialect = dialect.enter();
         let (mut result_names, char_lengths): (Vec<_>, _) =

@@ -405,6 +405,9 @@ impl Table {
         let is_nested = self.columns.iter().any(|it| it.column.1.contains('<'));
         let options = match self.format.as_deref().unwrap_or("parquet") {
             format @ ("parquet" | "json") => vec![("format".into(), format.into())],
+            "csv" if self.columns.iter().any(|it| it.column.0 == "_corrupt_record") => {
+                return unsupported("the column _corrupt_record for CSV");
+            }
             "csv" => {
                 let csv = CsvSource {
                     location: location.into(),

@@ -111,6 +111,10 @@ impl CsvRows {
             stream.consume(1);
         }
         let (mut records, mut first_records) = match slice.start {
+            // For Spark, a first line `sep=,` is a row like any other.
+            0 if options.values.follows_spark && csv.skipped_lines == 0 => {
+                (RecordReader::new(stream, csv, budget), None)
+            }
             0 => (RecordReader::at_start(stream, csv, budget)?, None),
             _ => {
                 let first = RecordReader::at_start(TextStream::open_start(file, budget)?, csv, budget)?;

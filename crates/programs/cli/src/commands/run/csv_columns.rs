@@ -33,11 +33,21 @@ fn infer(source: &CsvSource) -> Result<Vec<(String, String)>, Box<dyn Error>> {
         let mut builder = csv::ReaderBuilder::new();
         builder.delimiter(source.delimiter as u8).escape(Some(b'\\')).has_headers(source.has_header);
         let mut reader = builder.from_reader(file);
+        let name = |(at, name): (usize, &str)| {
+            if source.has_header && !name.is_empty() { name.into() } else { format!("_c{at}") }
+        };
+        let names: Vec<String> = reader.headers()?.iter().enumerate().map(name).collect();
         if columns.is_empty() {
-            let name = |(at, name): (usize, &str)| {
-                if source.has_header && !name.is_empty() { name.into() } else { format!("_c{at}") }
-            };
-            columns.extend(reader.headers()?.iter().enumerate().map(|it| (name(it), BTreeSet::new())));
+            columns.extend(names.into_iter().map(|name| (name, BTreeSet::new())));
+        } else if !names.is_empty()
+            && !names.iter().map(|it| it.to_lowercase()).eq(columns.iter().map(|it| it.0.to_lowercase()))
+        {
+            // Spark reads every file by position, under the names of whichever it happens to read first.
+            return Err(format!(
+                "{} has other columns than the files before it, or another order",
+                path.display()
+            )
+            .into());
         }
         for record in reader.records().take_while(|_| source.infers_types) {
             let record = record?;

@@ -1,0 +1,17 @@
+# The Spark dialect typed VALUES, and named CSV columns, otherwise than Spark
+
+Bugs 4031 and 4032, found by an independent model tester of the clients, who compared the dialect with Spark 4.1.
+
+**How it showed.** `INSERT … VALUES (1), (2.5)` stored `1` in a STRING column, where Spark stores `1.0`. For a plain folder, `VALUES ('007'), (2)` stored `7`, and Spark refuses it.
+A view of CSV files whose headers had different orders gave `sum(a)` of another column than in Spark.
+
+**Cause.** An INSERT cast each value by itself, which is the default dialect's rule. Elsewhere a list of VALUES was a union, which converts strings. The names of CSV columns came from the first file by name, and Spark takes the largest.
+
+**Fix.** In this dialect, a list always gets its common type first, and a column with strings beside another type is refused, also within arrays and structs. Files whose headers differ by more than case are refused unless the columns are declared.
+Copying Spark's choice of file was rejected, since it depends on how Spark packs its splits, and misreads the other files anyway.
+
+The same report had three smaller cases. A first row `sep=,` of a table without a header is now a row, and a CSV column `_corrupt_record` is refused. A file named `README` is still skipped, as in any folder, although Spark reads its lines as rows.
+
+**Tests.** `an_inserted_list_of_values_has_its_common_type` and `csv_files_are_read_as_in_spark_or_refused` in `tools/reproductions/spark_scripts.py`.
+
+**Cost.** An INSERT that mixes strings with other values in one column worked for a cluster's table, and now needs casts, as it does in Spark.
