@@ -15,6 +15,18 @@ cluster grants only if no other attempt may have committed, and then removes it.
 **Cost.** One more log entry after a conflict. An attempt that has followed another leaves the files of a rejected commit to VACUUM. If VACUUM has
 removed a killed attempt's files, the retry exits with 4. An Iceberg write that adds no file is still named by the UUID alone.
 
-**What remains.** If an Iceberg table's older metadata file is registered again, the killed attempt's files are still there and its receipt is
-not. The table and the cluster are then as after a kill just before the commit, whose retry must commit. Only the abandoned metadata file differs, and
-a catalog also leaves one after a commit that failed. No fix was tried. `undone_writes.py` has the expected failure.
+**Iceberg.** If an older metadata file is registered again, the killed attempt's files are still there and its receipt is not. Only the abandoned metadata file
+shows the commit. An attempt that follows one which was allowed to commit, or that has no standing cluster, now reads the files that the table's log does not list. If one has the table's UUID and
+the request's id, it waits 10 s for a running twin's commit, and then exits with 4. It looks only before its own first commit, since a try that loses a race may leave such a file too.
+The test is `a_retry_does_not_change_an_iceberg_table_whose_old_metadata_was_registered_again`, and `a_retry_commits_to_an_iceberg_table_that_its_first_try_never_reached` has the other side.
+
+| Rejected | Why |
+|---|---|
+| Take the file for a lost race if its sibling in the table's history is older | Two writers' clocks would decide it |
+| Delete a rejected commit's manifest list, and take that for the proof | It changes the commit, and a kill before the deletion leaves the same doubt |
+| Look in every request | It takes a listing for each small write, and a cluster knows when no earlier attempt has committed |
+
+**Its cost.** A catalog that fails between writing the file and committing it leaves the same trace. If that attempt then ends without a commit, the request is refused for good, and needs a new id.
+An Iceberg change with a request id and without `--cluster` lists the metadata folder once more.
+
+**What remains.** A restore that leaves no trace is still noticed only by the cluster that had the first attempt. That is a restored folder, or a registration whose later metadata files were deleted. A retry on another standing cluster does not look.

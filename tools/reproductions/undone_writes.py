@@ -6,9 +6,9 @@ import shutil
 import signal
 
 from fixtures.racing import message, rows, run, started, watched
-from fixtures.services import s3
+from fixtures.services import Proxy, s3
 from fixtures.sharing import rest_catalog
-from harness import case, expect, local_cluster, main, ok, open_bug
+from harness import case, expect, local_cluster, main, ok
 from steps import machines, start
 
 
@@ -104,24 +104,58 @@ def the_first_write_of_a_delta_table_in_s3_is_not_read_before_its_commit(folder)
         assert rows(cluster, query) == ["1"]
 
 
-@open_bug
+@case
 def a_retry_does_not_change_an_iceberg_table_whose_old_metadata_was_registered_again(folder):
-    """The first try had committed.
+    """The first try had committed. Others may have committed after it, and after the registration.
 
     Bug: 3203
-    Cause: The table has the first try's files and lacks its receipt, just as if that try had died before its commit.
-    Fix: None is known. See journal/bugs/3203-a-retry-changed-a-restored-table.md.
     """
     with killing(folder) as (cluster, kill_once), rest_catalog(folder) as (url, catalog):
         lake = "--catalog", f"lake={url}"
+        for name, later, place in ("idle", 0, cluster), ("busy", 3, cluster), ("local", 1, ("--workers", "1")):
+            ok(run(cluster, f"CREATE TABLE lake.db.{name} AS SELECT 0 AS n", *lake))
+            old = catalog.load_table(table := f"db.{name}").metadata_location
+            request = f"INSERT OVERWRITE lake.{table} SELECT 1", *lake, "--request-id", name
+            kill_once(lambda table=table, old=old: catalog.load_table(table).metadata_location != old, *request)
+            inserts = [f"INSERT INTO lake.{table} SELECT 2"] * later
+            for insert in inserts[1:]:
+                ok(run(cluster, insert, *lake))
+            catalog.drop_table(table)
+            catalog.register_table(table, old)
+            for insert in inserts:
+                ok(run(cluster, insert, *lake))
+            done = run(place, *request)
+            found = done.returncode, rows(cluster, query := f"SELECT n FROM lake.{table}", *lake)
+            expect(found == (4, ["0"] + ["2"] * later), f"the retry for `{name}` gave {found}: {message(done)}")
+            ok(run(place, *request[:-1], f"{name}-again"))
+            assert rows(cluster, query, *lake) == ["1"]
+
+
+@case
+def a_retry_commits_to_an_iceberg_table_that_its_first_try_never_reached(folder):
+    """The table's folder has the abandoned commit of another request.
+
+    Bug: 3203
+    """
+    with killing(folder) as (cluster, _), rest_catalog(folder) as (url, catalog), Proxy(int(url.rsplit(":", 1)[1])) as proxy:
+        lake = "--catalog", f"lake={proxy.url}"
         ok(run(cluster, "CREATE TABLE lake.db.t AS SELECT 0 AS n", *lake))
         old = catalog.load_table("db.t").metadata_location
-        request = "INSERT OVERWRITE lake.db.t SELECT 1", *lake, "--request-id", "a"
-        kill_once(lambda: catalog.load_table("db.t").metadata_location != old, *request)
+        ok(run(cluster, "INSERT INTO lake.db.t SELECT 9", *lake, "--request-id", "other"))
         catalog.drop_table("db.t")
         catalog.register_table("db.t", old)
-        run(cluster, *request)
-        expect((found := rows(cluster, "SELECT n FROM lake.db.t", *lake)) == ["0"], f"the retry left {found}")
+        request = "INSERT INTO lake.db.t SELECT 1", *lake, "--request-id", "a"
+
+        def kill():
+            os.killpg(client.pid, signal.SIGKILL)
+            raise ConnectionResetError
+
+        proxy.once(lambda method, path, _: method == "POST" and path.endswith("/tables/t"), kill)
+        with started(cluster, *request) as client:
+            assert client.wait() == -9, client.stderr.read()
+        assert rows(cluster, query := "SELECT n FROM lake.db.t", *lake) == ["0"]
+        ok(run(cluster, *request))
+        assert rows(cluster, query, *lake) == ["0", "1"]
 
 
 if __name__ == "__main__":

@@ -191,6 +191,15 @@ impl LakeWriter {
         }
     }
 
+    /// Returns the location of a commit with this id that the table may have had, before it was put back to an earlier state. One that has
+    /// lost a race looks the same, so an attempt asks only before it sends its first. A Delta table's restored log has no such trace.
+    pub fn abandoned_commit(&self, id: &str) -> Result<Option<String>, Failure> {
+        match self {
+            Self::Delta(_) => Ok(None),
+            Self::Iceberg(table) => table.abandoned_commit(id),
+        }
+    }
+
     /// Notes outside the table that the request with this commit id is for it, if the catalog allows that. A retry then leaves the
     /// table's successor alone, whoever drops it. A Delta table is its folder, so it has no such place.
     pub fn note_request(&self, id: &str) {

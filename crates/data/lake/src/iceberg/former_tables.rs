@@ -4,19 +4,16 @@
 //! the namespace. Another engine does not, but most catalogs give the next table the same folder, which still has the old metadata.
 //! For the other cases, a request that no cluster remembers leaves a note in the namespace.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::fmt::Display;
 use std::sync::{Mutex, PoisonError};
 
 use serde_json::{Value, json};
-use tidewater_datasource::parallel_map_with;
 use tidewater_types::{Cause, Failure};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::current_version::catalog_version;
-use super::metadata_file::{FOLDER, Origin, name_of};
-use super::write::{COMMITS_KEY, IcebergWriter, MAX_REMEMBERED_REQUESTS};
-use crate::storage;
+use super::abandoned_files::last_unlogged_files;
+use super::write::{COMMITS_KEY, IcebergWriter, MAX_REMEMBERED_REQUESTS, digest_in_list};
 
 /// A JDBC catalog keeps 1,000 characters of a property's value, and a record has up to 70.
 const RECORDS_PER_PROPERTY: usize = 14;
@@ -27,8 +24,7 @@ const NOTES: &str = "latest";
 impl IcebergWriter {
     /// Refuses a request that has changed an earlier table of this name.
     pub(crate) fn check_not_applied_before(&self, id: &str) -> Result<(), Failure> {
-        let has_id =
-            |list: &String| list.split(',').any(|it| it.split_once('=').is_some_and(|(own, _)| own == id));
+        let has_id = |list: &String| digest_in_list(list, id).is_some();
         let properties = self.catalog.namespace_properties()?;
         let own_note = self.note_of(id);
         let is_for_another_table =
@@ -107,29 +103,8 @@ impl IcebergWriter {
     /// Reads the last metadata files of the other tables in the folder.
     fn lists_in_folder(&self) -> Result<Vec<String>, Failure> {
         let Some(table) = self.current.as_ref().or(self.staged.as_ref()) else { return Ok(Vec::new()) };
-        let root = storage::normalize(table.location().trim_end_matches('/'))?;
-        if self.allowed.check(format!("{root}/{FOLDER}")).is_err() {
-            return Ok(Vec::new());
-        }
-        let own =
-            HashSet::<&str>::from_iter(table.metadata_log().iter().map(|it| name_of(&it.metadata_file)));
-        let mut by_version = BTreeMap::<u64, Vec<String>>::new();
-        for name in storage::all_names(&self.allowed, &root, FOLDER)? {
-            if let Some(version) = catalog_version(&name).filter(|_| !own.contains(name.as_str())) {
-                by_version.entry(version).or_default().push(name);
-            }
-        }
-        // A table's versions have no gaps, so one ends where a version has more files than the next. Its last file may be that of a
-        // commit that failed, so the version before is read too.
-        let count = |version| by_version.get(&version).map_or(0, Vec::len);
-        let is_last = |version| count(version) > count(version + 1);
-        let last = by_version.iter().filter(|(version, _)| is_last(**version) || is_last(**version + 1));
-        let names = Vec::from_iter(last.flat_map(|(_, names)| names));
-        let read =
-            |name: &&String, (): &mut ()| Origin::read(&self.allowed, &format!("{root}/{FOLDER}/{name}"));
-        // A file that is not valid was never committed.
-        let origins = parallel_map_with(&names, || (), read)?.into_iter().flatten();
         let own_id = Some(json!(table.uuid()).to_string());
-        Ok(origins.filter(|it| it.table_id != own_id).filter_map(|it| it.requests).collect())
+        let files = last_unlogged_files(table, |_| false, &self.allowed)?.into_iter();
+        Ok(files.filter(|(_, it)| it.table_id != own_id).filter_map(|(_, it)| it.requests).collect())
     }
 }

@@ -5,6 +5,7 @@
 //! partition fields by name, and neither is its scan planning, which does not pass on the files' bounds.
 //! Its transactions can only append, so `write` makes the commits, and `rest` talks to the catalog.
 
+mod abandoned_files;
 mod catalog;
 mod current_version;
 mod deletes;

@@ -380,8 +380,11 @@ impl SwapTarget for IcebergWriter {
 }
 
 fn digest_in(properties: &HashMap<String, String>, id: &str) -> Option<i64> {
-    let mut records = properties.get(COMMITS_KEY)?.split(',');
-    records.find_map(|record| record.strip_prefix(id)?.strip_prefix('=')?.parse().ok())
+    digest_in_list(properties.get(COMMITS_KEY)?, id)
+}
+
+pub(super) fn digest_in_list(list: &str, id: &str) -> Option<i64> {
+    list.split(',').find_map(|record| record.strip_prefix(id)?.strip_prefix('=')?.parse().ok())
 }
 
 /// DELETE, UPDATE and MERGE each have a level of isolation, which is serializable by default. The other changes of rows have none,

@@ -206,6 +206,19 @@ impl LakeTarget {
         .await
     }
 
+    /// Refuses a request that has [an abandoned commit](LakeWriter::abandoned_commit).
+    pub async fn check_not_rolled_back(&self, written: &WrittenSwap) -> Result<()> {
+        let (writer, swap) = (self.writer.clone(), written.swap.clone());
+        let found = run_blocking(move || Ok(writer.abandoned_commit(&swap.id)?)).await;
+        let Some(location) = found.map_err(Error::for_now)? else { return Ok(()) };
+        Err(Error::AlreadyPublished(format!(
+            "\"{}\" does not record this request, but {location} does. Either an earlier attempt has committed and older \
+             metadata has been registered since, or that commit has failed in the catalog. This attempt changed nothing, and \
+             nor will a retry. Only if it should run again, use a new request id",
+            self.name
+        )))
+    }
+
     /// See [`LakeWriter::note_request`].
     pub async fn note_request(&self, written: &WrittenSwap) {
         let (writer, swap) = (self.writer.clone(), written.swap.clone());

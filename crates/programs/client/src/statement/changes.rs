@@ -294,10 +294,11 @@ impl CheckedQuery {
         let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &self.lake else {
             unreachable!("the statement has a lake table")
         };
-        if let Err(error) = self.ask_to_commit(target.version(), &written).await {
+        if let Err(error) = self.ask_to_commit(target, &written).await {
             written.discard().await;
             return Err(error);
         }
+        self.has_sent_commit = true;
         let [removed, added] = [written.swap.removed.len(), written.swap.added.len()];
         let rows = self.effect.rows.unwrap_or(written.swap.added.iter().map(|file| file.rows).sum());
         let keeps_rows = match &target.intent.alteration {

@@ -12,7 +12,7 @@ use tidewater_sql::StatementKind;
 use tidewater_types::{Alteration, Cause, Definition, Failure, TableOperation};
 
 use super::CheckedQuery;
-use crate::output::{WrittenSwap, commit_id, open_lake_table};
+use crate::output::{LakeTarget, WrittenSwap, commit_id, open_lake_table};
 use crate::{Client, Error, Permission, Result, run_blocking};
 
 /// The first byte of the name of a write. A digest of the table's UUID follows it, and then the [trace](WrittenSwap::trace) of its files.
@@ -108,23 +108,24 @@ impl CheckedQuery {
         .into())
     }
 
-    /// Comes before a commit to `table`, which is absent if the commit creates it.
-    pub(super) async fn ask_to_commit(
-        &self,
-        table: Option<LakeVersion>,
-        written: &WrittenSwap,
-    ) -> Result<()> {
+    /// Comes before a commit to `target`.
+    pub(super) async fn ask_to_commit(&self, target: &LakeTarget, written: &WrittenSwap) -> Result<()> {
         self.note_name().await?;
-        match table {
-            Some(table) => self.ask_to_change(&commit_to(&table), written).await,
+        match target.version() {
+            Some(table) => self.ask_to_change(&commit_to(&table), target, written).await,
             None => self.ask_to_create(written).await,
         }
     }
 
     /// An attempt may take an earlier one's place, since the table lets only one of them commit. But if that one's files are gone, so
     /// may be its commit, as when the table's folder has been restored from a backup.
-    async fn ask_to_change(&self, start: &[u8], written: &WrittenSwap) -> Result<()> {
+    async fn ask_to_change(&self, start: &[u8], target: &LakeTarget, written: &WrittenSwap) -> Result<()> {
         let Some(claim) = &self.claim else { return Ok(()) };
+        let looks_for_commit = self.identity.repeatable && !self.has_sent_commit;
+        // A cluster that was started for this command knows of no earlier attempt.
+        if looks_for_commit && self.environment.has_no_standing_cluster {
+            target.check_not_rolled_back(written).await?;
+        }
         let own = [start, &written.trace()?].concat();
         let mut replaced = None;
         // Each further round means that another attempt has been allowed to commit.
@@ -133,6 +134,9 @@ impl CheckedQuery {
             match earlier.as_ref().and_then(|it| it.strip_prefix(start)) {
                 Some(trace) if !written.finds_removed(trace).await? => replaced = earlier,
                 _ => return Err(taken_by_earlier_attempt()),
+            }
+            if looks_for_commit {
+                target.check_not_rolled_back(written).await?;
             }
         }
         Ok(())

@@ -73,6 +73,8 @@ pub struct CheckedQuery {
     first_try: Option<crate::RequestFingerprint>,
     /// Its claim on that id, once the cluster has it.
     claim: Option<RequestClaim>,
+    /// Whether this attempt has come as far as a commit to a lake table, in any of its tries.
+    has_sent_commit: bool,
     effect: ChangeEffect,
     /// How often it has started again because another statement changed its table.
     conflicts: u32,
@@ -125,6 +127,7 @@ impl CheckedQuery {
             saved_as: None,
             first_try: None,
             claim: None,
+            has_sent_commit: false,
             tables: Vec::new(),
             bound: None,
             target: None,

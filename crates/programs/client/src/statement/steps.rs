@@ -240,12 +240,21 @@ impl CheckedQuery {
             false => self.restarts += 1,
         }
         let parsed = Self::parse(self.sql.clone(), self.environment.clone(), self.planner.renewed()).await?;
-        let Self { restarts, conflicts, identity, needs_job, .. } = *self;
+        let Self { restarts, conflicts, identity, needs_job, has_sent_commit, .. } = *self;
         let claim = self.claim.take();
         let earlier_inputs = std::mem::take(&mut self.earlier_inputs);
         let has_long_row = self.has_long_row || cause.cause == Cause::RowTooLongToSort;
-        let fresh =
-            Self { restarts, conflicts, identity, claim, earlier_inputs, needs_job, has_long_row, ..parsed };
+        let fresh = Self {
+            restarts,
+            conflicts,
+            identity,
+            claim,
+            earlier_inputs,
+            needs_job,
+            has_long_row,
+            has_sent_commit,
+            ..parsed
+        };
         std::mem::replace(self, fresh).close().await;
         self.bind(Some(client)).await
     }

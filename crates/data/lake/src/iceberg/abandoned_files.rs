@@ -1,0 +1,77 @@
+//! The metadata files in an Iceberg table's folder that its current version does not lead to, and the requests that they record.
+//!
+//! Such a file is left by a dropped table, by a commit that has failed inside the catalog, and by one that has succeeded if an older
+//! file is then registered again. Nothing tells the last two apart, so a request that has such a file does not commit again.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::{Duration, Instant};
+
+use iceberg::spec::TableMetadata;
+use serde_json::json;
+use tidewater_datasource::{AllowedPaths, parallel_map_with};
+use tidewater_types::Failure;
+
+use super::current_version::catalog_version;
+use super::metadata_file::{FOLDER, Origin, name_of};
+use super::write::{IcebergWriter, digest_in_list};
+use crate::commit::TableHistory;
+use crate::storage;
+
+/// A catalog writes the file before it commits, so that of a running attempt looks abandoned for a moment.
+const MAX_COMMIT_WAIT: Duration = Duration::from_secs(10);
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+impl IcebergWriter {
+    /// See [`LakeWriter::abandoned_commit`](crate::LakeWriter::abandoned_commit).
+    pub(crate) fn abandoned_commit(&self, id: &str) -> Result<Option<String>, Failure> {
+        let Some(table) = &self.current else { return Ok(None) };
+        let logged = table.metadata_log().iter().filter_map(|it| catalog_version(name_of(&it.metadata_file)));
+        let logged = HashSet::<u64>::from_iter(logged);
+        let own_id = Some(json!(table.uuid()).to_string());
+        let files = last_unlogged_files(table, |version| logged.contains(&version), &self.allowed)?;
+        let has_id =
+            |file: &Origin| file.requests.as_ref().is_some_and(|list| digest_in_list(list, id).is_some());
+        let Some((location, _)) = files.into_iter().find(|(_, file)| file.table_id == own_id && has_id(file))
+        else {
+            return Ok(None);
+        };
+        let started = Instant::now();
+        while started.elapsed() < MAX_COMMIT_WAIT {
+            if TableHistory::recorded(&self.reopened()?, id)?.is_some() {
+                return Ok(None);
+            }
+            std::thread::sleep(COMMIT_POLL_INTERVAL);
+        }
+        Ok(Some(location))
+    }
+}
+
+/// Of the files that the table's log does not list, reads those that end a line of commits, and all of the versions that `is_wanted`
+/// selects. Each comes with its location.
+pub(super) fn last_unlogged_files(
+    table: &TableMetadata,
+    is_wanted: impl Fn(u64) -> bool,
+    allowed: &AllowedPaths,
+) -> Result<Vec<(String, Origin)>, Failure> {
+    let root = storage::normalize(table.location().trim_end_matches('/'))?;
+    if allowed.check(format!("{root}/{FOLDER}")).is_err() {
+        return Ok(Vec::new());
+    }
+    let own = HashSet::<&str>::from_iter(table.metadata_log().iter().map(|it| name_of(&it.metadata_file)));
+    let mut by_version = BTreeMap::<u64, Vec<String>>::new();
+    for name in storage::all_names(allowed, &root, FOLDER)? {
+        if let Some(version) = catalog_version(&name).filter(|_| !own.contains(name.as_str())) {
+            by_version.entry(version).or_default().push(format!("{root}/{FOLDER}/{name}"));
+        }
+    }
+    // A table's versions have no gaps, so one ends where a version has more files than the next. Its last file may be that of a
+    // commit that failed, so the version before is read too.
+    let count = |version| by_version.get(&version).map_or(0, Vec::len);
+    let is_last = |version| count(version) > count(version + 1);
+    let chosen = by_version.iter().filter(|&(&it, _)| is_last(it) || is_last(it + 1) || is_wanted(it));
+    let locations = Vec::from_iter(chosen.flat_map(|(_, locations)| locations.iter().cloned()));
+    let origins = parallel_map_with(&locations, || (), |location, ()| Origin::read(allowed, location))?;
+    // A file that is not valid was never committed.
+    let files = locations.into_iter().zip(origins);
+    Ok(files.filter_map(|(location, origin)| Some((location, origin.ok()?))).collect())
+}
