@@ -17,6 +17,9 @@ where fixes cost time. A few other cases may miss it, and one sitting could not 
 | `wide` on workers of 64 MiB | 1.03 | **1.07** | Its shuffle is now plain there |
 | A small GROUP BY through Flight SQL; from the command line | **1.10**; 1.05 | 1.14; 1.04 | Not found. It is 3 to 4 ms a query |
 
+Later, `table put` [lost one of its two passes](bugs/2660-a-loaded-table-believed-a-false-footer.md). The small query through Flight SQL was timed again, with 400 turns on a busy machine. Its median was 48 ms in 0.4.0, and 43 and 47 ms
+in two new builds. The gateway took 4.4 ms of processor time and then 4.5, the planner 7.3 in both, and the workers 27.6 beside 23.8 and 28.4. So the 1.10 did not repeat.
+
 These causes come from reading the changes. We took no profile, compared no plans, and timed no commit by itself.
 
 In all, 22 of the 114 cases took over 1.05 times as long, and 21 took under 1/1.05, so a single ratio of this size says little. The other 15 of the 22 are probably noise, but were not timed again:

@@ -52,7 +52,7 @@ pub use parallel::parallel_map_with;
 pub use partition_columns::{HIVE_NULL, encode_partition_values, parse_partition_folder};
 pub use prefetch::prefetch_files;
 pub use read_ahead::ReadAhead;
-pub use read_files::{descriptions_in, has_true_statistics, have_same_written_types};
+pub use read_files::{descriptions_in, have_same_written_types, rows_within_statistics};
 pub use resolve::{columns_of_files, open_files, resolve_table};
 pub use sample::{InputSample, columns_fit_in_memory, sample, sample_until};
 pub use scan::{FooterCache, SplitScan, scan, scan_file};

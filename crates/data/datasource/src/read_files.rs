@@ -151,17 +151,14 @@ pub(crate) fn retry_local<T>(mut attempt: impl FnMut() -> Result<T, TaskError>) 
     }
 }
 
-/// Whether a Parquet file's statistics hold for its rows, which are all read. It is false if they cannot be.
-pub fn has_true_statistics(
+/// Decodes all the rows of a Parquet file, and returns their number. It is `None` if they cannot be read, or its statistics are false.
+pub fn rows_within_statistics(
     file: &InputFile,
     columns: &SchemaRef,
     options: &ReadOptions,
     memory: usize,
     open: &dyn FileOpener,
-) -> bool {
-    let opened = OpenFile::new(file, open, &ReadPool::default());
-    opened.is_ok_and(|file| {
-        tidewater_parquet::has_true_statistics(file, columns, options, &ScanMemory::new(memory))
-            .unwrap_or(false)
-    })
+) -> Option<u64> {
+    let file = OpenFile::new(file, open, &ReadPool::default()).ok()?;
+    tidewater_parquet::rows_within_statistics(file, columns, options, &ScanMemory::new(memory)).ok()?
 }

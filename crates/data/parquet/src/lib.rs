@@ -22,7 +22,7 @@ mod writer;
 
 pub use reader::{
     Annotations, DECLARED_TYPE_KEY, DESCRIPTION_KEY, FileColumn, Footer, MAGIC, PARTITION_TYPE_PREFIX,
-    ParquetSlice, Pruning, digits_of, has_true_statistics, schema_with_description,
+    ParquetSlice, Pruning, digits_of, rows_within_statistics, schema_with_description,
 };
 pub use stored_as::StoredAs;
 pub use types::{ambiguous_name, cast_to_schema, max_value_len};

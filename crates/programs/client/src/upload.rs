@@ -18,8 +18,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
     AllowedPaths, DESCRIPTION_KEY, FileOpener, InputTable, PathOpener, ResultWriter, SCHEMA_PART, TableSpec,
-    build_input, descriptions_in, encode_schema, has_true_statistics, is_exported_file_name, pad_chars, scan,
-    without_null_types,
+    build_input, descriptions_in, encode_schema, is_exported_file_name, pad_chars, rows_within_statistics,
+    scan, without_null_types,
 };
 use tidewater_sql::{declare_char, declare_like};
 use tidewater_sys::{CancellationToken, ScratchFile};
@@ -295,33 +295,32 @@ impl Uploader {
         let whole = match (&split[..], &self.copied_columns) {
             ([slice], Some(columns)) => Some(self.input.files.get(slice.file))
                 .filter(|file| slice.bytes == (0..file.size.0) && !file.is_object_store())
-                .filter(|file| has_true_statistics(file, columns, &self.input.options, memory, &PathOpener)),
+                .and_then(|file| {
+                    let rows =
+                        rows_within_statistics(&file, columns, &self.input.options, memory, &PathOpener)?;
+                    Some((file, rows))
+                }),
             _ => None,
         };
-        let mut rows = 0;
         let mut batches = scan(&self.input, split, self.schema.clone(), memory, Arc::new(PathOpener))
             .with_spill_dir(&temp_dir())
-            .map(|batch| if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { batch })
-            .inspect(|batch| rows += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64));
-        let contents = match whole {
-            Some(file) => {
-                batches.try_for_each(|batch| batch.map(drop))?;
-                let name = file.name();
-                FileContents::Original(
-                    file,
-                    File::open(&name).map_err(|error| Error::local(Path::new(&name), error))?,
-                )
-            }
-            None => {
-                let file =
-                    ScratchFile::create_in(&temp_dir()).map_err(|error| Error::local(&temp_dir(), error))?;
-                let mut writer = ResultWriter::new(file, self.schema.clone(), READER_OR_WRITER_MEMORY)?;
-                batches.try_for_each(|batch| writer.write(&pad_chars(batch?, &self.char_columns)?))?;
-                FileContents::Rewritten(writer.finish()?)
-            }
-        };
-        drop(batches);
-        Ok(ValidatedFile { rows, contents: Arc::new(contents) })
+            .map(|batch| if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { batch });
+        if let Some((file, rows)) = whole {
+            // Its rows have all been decoded, but a scan also checks its footer against the table.
+            batches.next().transpose()?;
+            let name = file.name();
+            let opened = File::open(&name).map_err(|error| Error::local(Path::new(&name), error))?;
+            return Ok(ValidatedFile { rows, contents: Arc::new(FileContents::Original(file, opened)) });
+        }
+        let file = ScratchFile::create_in(&temp_dir()).map_err(|error| Error::local(&temp_dir(), error))?;
+        let mut writer = ResultWriter::new(file, self.schema.clone(), READER_OR_WRITER_MEMORY)?;
+        let mut rows = 0;
+        for batch in batches {
+            let batch = batch?;
+            rows += batch.num_rows() as u64;
+            writer.write(&pad_chars(batch, &self.char_columns)?)?;
+        }
+        Ok(ValidatedFile { rows, contents: Arc::new(FileContents::Rewritten(writer.finish()?)) })
     }
 
     async fn store(&self, checked: &ValidatedFile) -> Result<StoredFile> {

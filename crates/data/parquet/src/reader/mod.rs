@@ -52,7 +52,7 @@ use self::nested::{LeafBuffer, NestedReader, Shape};
 use self::projection::{ProjectedColumn, ProjectedField, project};
 pub use self::pruning::Pruning;
 pub use self::schema::FileColumn;
-pub use self::true_statistics::has_true_statistics;
+pub use self::true_statistics::rows_within_statistics;
 
 /// Reads the row groups of one slice of a file.
 ///

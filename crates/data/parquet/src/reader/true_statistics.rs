@@ -7,18 +7,18 @@ use arrow::compute::kernels::cmp::{gt, lt};
 use arrow::compute::{cast, filter, is_not_null};
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
-use tidewater_fileio::{OpenFile, Result, ScanMemory, SliceReader};
+use tidewater_fileio::{DecodedColumns, OpenFile, Result, ScanMemory, SliceReader};
 use tidewater_types::{ReadOptions, StatisticsPolicy};
 
 use super::{ParquetSlice, Pruning};
 
-/// Returns whether every bound that a scan of these columns could prune by encloses its row group's values.
-pub fn has_true_statistics(
+/// Decodes these columns, and returns the number of rows if every bound that a scan could prune by encloses its row group's values.
+pub fn rows_within_statistics(
     file: OpenFile,
     columns: &SchemaRef,
     options: &ReadOptions,
     budget: &ScanMemory,
-) -> Result<bool> {
+) -> Result<Option<u64>> {
     let claims = RefCell::new(Vec::new());
     let record = |bounds: Vec<Option<ArrayRef>>| {
         claims.borrow_mut().push(bounds);
@@ -29,18 +29,21 @@ pub fn has_true_statistics(
     let mut slice = ParquetSlice::open(file, &whole, columns, options, Some(pruning), budget)?;
     let claims = claims.into_inner();
     if slice.chunks.iter().any(|chunks| chunks.len() != claims.len()) {
-        return Ok(false);
+        return Ok(None);
     }
+    let mut total = 0;
     // A batch stays within its row group.
-    while let (Some(bounds), Some(batch)) = (claims.get(slice.row_group), slice.next(None)?) {
-        let arrays = batch.unfiltered().arrays;
+    while let (bounds, Some(batch)) = (claims.get(slice.row_group), slice.next(None)?) {
+        let Some(bounds) = bounds else { return Ok(None) };
+        let DecodedColumns { rows, arrays } = batch.unfiltered();
+        total += rows as u64;
         let mut claimed =
             bounds.iter().zip(&arrays).filter_map(|(bounds, values)| Some((bounds.as_ref()?, values)));
         if !claimed.all(|(bounds, values)| encloses(bounds, values).unwrap_or(false)) {
-            return Ok(false);
+            return Ok(None);
         }
     }
-    Ok(true)
+    Ok(Some(total))
 }
 
 /// The bounds are as for a [`PruningFn`](tidewater_fileio::PruningFn): the least value, the greatest, and NULL if there may be one.
