@@ -29,15 +29,18 @@ pub(super) fn not_atomic(output: &dyn Display, why: &str) -> Failure {
     ))
 }
 
-/// On a full disk a probe fails whatever the file system can do.
+/// On a full disk, or without the rights, a probe fails whatever the file system can do.
 pub(super) fn failed_probe(output: &Path, conclusion: &str, error: &io::Error) -> Failure {
-    match unusable(output, error) {
-        Failure { kind: FailureKind::Invalid, .. } => {
-            let refusal = not_atomic(&output.display(), &format!("{conclusion} ({error})"));
-            let is_lasting = matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported);
-            if is_lasting { refusal } else { refusal.for_now() }
-        }
-        full => full,
+    let refusal = || not_atomic(&output.display(), &format!("{conclusion} ({error})"));
+    match (unusable(output, error), error.kind()) {
+        (_, ErrorKind::PermissionDenied) => Failure::invalid(format!(
+            "{} cannot be replaced ({error}): this user must be allowed to write to it and to the folder that it is in",
+            output.display()
+        ))
+        .for_now(),
+        (_, ErrorKind::InvalidInput | ErrorKind::Unsupported) => refusal(),
+        (Failure { kind: FailureKind::Invalid, .. }, _) => refusal().for_now(),
+        (full, _) => full,
     }
 }
 
@@ -391,4 +394,14 @@ pub(super) fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf
     let entries = entries_of(folder)?;
     let named = entries.iter().map(|entry| (entry.file_name().to_string_lossy().into_owned(), entry.path()));
     Ok(named.filter(|(name, _)| !name.starts_with(['.', '_'])).collect())
+}
+
+#[test]
+fn a_lack_of_rights_is_not_blamed_on_the_file_system() {
+    let refusal = |kind: ErrorKind| failed_probe(Path::new("out"), "it cannot be moved", &kind.into());
+    let [denied, unsupported] = [ErrorKind::PermissionDenied, ErrorKind::Unsupported].map(refusal);
+    assert!(
+        denied.may_pass() && denied.message.contains("allowed to write") && !denied.message.contains("Delta")
+    );
+    assert!(!unsupported.may_pass() && unsupported.message.contains("Delta"));
 }

@@ -1,0 +1,13 @@
+# A lack of rights was blamed on the file system
+
+A lead of an independent model tester, which the fixing model then reproduced.
+
+**How it showed.** A user who could not write to a partition was told that a reader could see it half replaced, and to write a Delta table.
+
+**Cause.** Every failure of the trial rename but a full disk got the advice for a file system that cannot exchange folders.
+
+**Fix.** A denied rename says which rights are needed.
+
+**Test.** `a_lack_of_rights_is_not_blamed_on_the_file_system` in `crates/programs/client/src/output/partitions.rs`.
+
+**Cost.** None.
