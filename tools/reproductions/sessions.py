@@ -171,5 +171,18 @@ def a_creation_that_failed_leaves_no_schema_in_the_way(folder):
         expect((done := spark(cluster, create.format("1"))).returncode == 0, done.stderr)
 
 
+@case
+def a_save_after_use_does_not_replace_the_default_schemas_table_of_that_name(folder):
+    """`--save` does not follow USE, so it needs its schema if the script means another table by that name."""
+    with local_cluster(folder) as cluster:
+        ok(tidewater("run", "CREATE SCHEMA s; CREATE TABLE z AS SELECT 1 AS n; CREATE TABLE s.z AS SELECT 2 AS n", *cluster))
+        for script in "USE s; SELECT n + 10 AS n FROM z", "USE s; SELECT 12 AS n":
+            done = tidewater("run", script, "--save", "Z", *cluster)
+            expect(done.returncode == 2 and lines(cluster, "SELECT n FROM z") == ["1"], f"exit {done.returncode}: {done.stderr[-200:]}")
+        for name in "public.z", "other", "s.z":
+            ok(tidewater("run", "USE s; SELECT n + 10 AS n FROM z", "--save", name, *cluster))
+            assert lines(cluster, f"SELECT n FROM {name}") == ["12"]
+
+
 if __name__ == "__main__":
     main()

@@ -172,5 +172,34 @@ def sparks_json_functions_wait_for_new_workers_under_their_request_id(folder):
         expect(done.returncode == 0 and answer(cluster, "SELECT a FROM a") == [["x"]], f"on new workers: {done.stderr[-200:]}")
 
 
+@case
+def a_recovered_folders_table_has_the_rules_that_it_had(folder):
+    """Whichever release and dialect has declared it, `definitions.sql` changes none of its answers in either dialect.
+
+    Bug: 4060
+    """
+    tables, wanted = lay_out(folder)
+    parquet(folder / "padded/month=01/f.parquet", n=[1])
+    bare = f"CREATE TABLE bare USING parquet LOCATION '{folder}/a'; CREATE TABLE padded USING parquet LOCATION '{folder}/padded'"
+    queries = [*wanted, "SELECT month FROM padded", *(f"SELECT sum(n) FROM {it}" for it in ("bare", "new_bare", "new_listed"))]
+
+    def answers(cluster):
+        plain = [tidewater("run", query.replace("string(p)", "p"), "--format", "csv", *cluster).stdout for query in queries]
+        return [answer(cluster, query) for query in queries], plain
+
+    with local_cluster(folder, workers=1, binary=released("0.4.0")) as cluster:
+        ok(spark(cluster, f"{tables}; {bare}", binary=released("0.4.0")))
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("cluster", "finalize", *cluster))
+        ok(tidewater("run", f"CREATE TABLE new_bare LOCATION '{folder}/a'; CREATE TABLE new_listed LOCATION '{folder}/a#format=parquet&schema=n:BIGINT'", *cluster))
+        before = answers(cluster)
+    assert before[0][:2] == [None, [[2]]] and before[0][-3:] == [None, [[2]], [[2]]], before
+    ok(tidewater("recover", "--data", *(folder / "cluster/workers").iterdir(), "--output", folder / "rescued", "--not-rolled-back"))
+    (fresh := folder / "fresh").mkdir()
+    with local_cluster(fresh, workers=1) as cluster:
+        ok(tidewater("run", "-f", folder / "rescued/definitions.sql", *cluster))
+        expect((after := answers(cluster)) == before, f"it gave {before}, and after the recovery {after}")
+
+
 if __name__ == "__main__":
     main()

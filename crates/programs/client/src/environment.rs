@@ -114,6 +114,12 @@ impl QueryEnvironment {
         }
     }
 
+    /// What the script's own SQL would mean by the name of `--save`, if that has no schema and USE has chosen one of the cluster's.
+    pub(crate) fn saved_name_after_use(&self) -> Option<String> {
+        let argument = self.save.as_ref().filter(|it| !it.contains('.') && self.current.catalog.is_none())?;
+        Some(format!("{}.{}", self.current.levels.first()?, TableName::from_argument(argument).name))
+    }
+
     /// The name of the session's temporary schema, if it has created one.
     pub(crate) fn session(&self) -> Option<String> {
         self.temporary.as_ref()?.session()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, panic, thread};
 
-use tidewater_sql::{PLANNING_STACK_BYTES, TableName, TableRef, summarize};
+use tidewater_sql::{AS_REMEMBERED, PLANNING_STACK_BYTES, TableName, TableRef, summarize};
 use tidewater_types::{Definition, Namespace, TEMPORARY_PREFIX};
 
 /// A namespace, and a name in lower case.
@@ -82,7 +82,10 @@ fn statement(name: &str, definition: &Definition, schemas: &BTreeSet<String>) ->
     match definition {
         Definition::Schema => format!("CREATE SCHEMA IF NOT EXISTS {}", identifier(name)),
         Definition::Location(path) => {
-            format!("CREATE TABLE IF NOT EXISTS {relation} LOCATION '{}'", path.replace('\'', "''"))
+            format!(
+                "CREATE TABLE IF NOT EXISTS {relation} {AS_REMEMBERED} LOCATION '{}'",
+                path.replace('\'', "''")
+            )
         }
         Definition::Macro { parameters, body } => {
             let parameters = Vec::from_iter(parameters.iter().map(|it| identifier(it))).join(", ");

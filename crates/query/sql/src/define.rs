@@ -137,7 +137,6 @@ impl Reader<'_, '_> {
         let (definition, check) = match kind {
             ObjectKind::Table => {
                 let Some(path) = self.location()? else { return Ok(None) };
-                let path = crate::spark::unambiguous(&path);
                 let check = parse_query(&format!("SELECT 1 FROM {}", ast::Ident::with_quote('\'', &path)))?;
                 (Definition::Location(path), Some(check))
             }

@@ -159,6 +159,7 @@ impl CheckedQuery {
             tables.push(TableName::from_key(to));
         }
         let saved = self.environment.save.iter().flat_map(|name| Resolver::readings_of(name));
+        let saved = saved.chain(self.environment.saved_name_after_use());
         Ok(tables.iter().map(TableName::joined).chain(self.summary.calls.clone()).chain(saved).collect())
     }
 
@@ -286,6 +287,15 @@ impl CheckedQuery {
     fn find_target(&mut self) -> Result<()> {
         self.target = None;
         if let (None, Some(argument)) = (self.kind().target(), &self.environment.save) {
+            if let Some(in_use) = self.environment.saved_name_after_use()
+                && let Some((stored, _)) = self.names.find(&in_use)?
+            {
+                return Err(Failure::invalid(format!(
+                    "--save does not follow USE, and the script's {argument} is \"{stored}\": give --save {stored} or --save public.{argument}"
+                ))
+                .for_now()
+                .into());
+            }
             self.saved_as = Some(self.names.name_for_save(argument)?);
         }
         let Some(given) = self.target_name() else { return Ok(()) };
@@ -404,10 +414,13 @@ impl CheckedQuery {
         {
             *text = listed;
         } else if let NameAction::Define { definition: Definition::Location(path), .. } = &mut change.action
-            && self.do_dialects_differ_on(path).await
+            && !self.sql.contains(tidewater_sql::AS_REMEMBERED)
         {
-            // With any option, it is not taken for a path that the Spark dialect may have remembered.
-            *path += "#format=parquet";
+            *path = tidewater_sql::unambiguous(path);
+            if self.do_dialects_differ_on(path).await {
+                // With any option, it is not taken for a path that the Spark dialect may have remembered.
+                *path += "#format=parquet";
+            }
         }
         names::apply(change, *is_optional, is_temporary, None, &self.names, &self.environment, client)
             .await

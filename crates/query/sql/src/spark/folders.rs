@@ -151,6 +151,10 @@ pub(super) fn of_unknown_rules(path: &str) -> String {
     if path.contains('#') { path.into() } else { format!("{path}#rules=unknown") }
 }
 
+/// With this comment, `CREATE TABLE … LOCATION` brings back a table that a catalog has had. Its path is not respelled, since
+/// the spelling is all that shows whose rules it has.
+pub const AS_REMEMBERED: &str = "/* tidewater: as remembered */";
+
 /// The path that a new table remembers. Its format goes last if [`with_rules_of`] would take it for a table of Spark's.
 pub fn unambiguous(path: &str) -> String {
     let parts = path.split_once('#').and_then(|(folder, options)| Some((folder, options.split_once('&')?)));

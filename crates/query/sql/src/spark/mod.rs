@@ -32,10 +32,9 @@ pub(crate) mod view_columns;
 pub(crate) use self::accepted::check_syntax;
 pub use self::dialect::with_time_zone;
 pub(crate) use self::dialect::{Dialect, IN_DIALECT, QUERY_MARK, time_zone_of_view};
-pub(crate) use self::folders::unambiguous;
 pub use self::folders::{
-    Compression, CsvFormat, CsvSource, Export, PartitionValue, Replaced, TextFormat, read_with_rules_of,
-    with_rules_of,
+    AS_REMEMBERED, Compression, CsvFormat, CsvSource, Export, PartitionValue, Replaced, TextFormat,
+    read_with_rules_of, unambiguous, with_rules_of,
 };
 pub use self::functions::spark_function_names;
 pub use self::lexer::{is_complete_spark_script, spark_statements_of};
