@@ -28,3 +28,6 @@ The expected failure in `tools/reproductions/lake_limits.py` now makes 36 later 
 
 **Cost.** Each look for a new id takes one more call to the catalog and [a listing](2750-second-entries-and-pruned-metadata.md). DROP and RENAME of a table that has ids need the right to set the namespace's properties.
 A note takes two more calls.
+
+A refusal cannot close it either. The notes could show that a predecessor had over 36 requests, but not which, so every request without a cluster would be refused for the successor. A Bloom filter of ids
+in the namespace would move the bound from 36 to thousands. That is a new format, and still has a bound.

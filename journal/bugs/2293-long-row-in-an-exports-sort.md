@@ -12,4 +12,6 @@ Letting the row pass the sort was considered. A stage has one sink, so that woul
 
 **Test.** `an_export_to_many_partitions_takes_a_long_row` in `tools/reproductions/plans.py`.
 
-**Cost.** Such an export scans its input up to twice, and has more files. The cause needs format 15, so it still fails before `cluster finalize`, and so does a detached job, which nobody can start again. Reports call the stage `sort by partition`.
+**Cost.** Such an export scans its input up to twice, and has more files. The cause needs format 15, so it still fails before `cluster finalize`. Reports call the stage `sort by partition`.
+
+**A detached job** was listed as still failing, since nobody can start it again. That was never tried, and is wrong: `--detach` takes no `--output`, so its job has no such sort. The test now also exports a detached job's long row with `job wait`.

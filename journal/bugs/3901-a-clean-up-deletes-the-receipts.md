@@ -19,4 +19,11 @@ With `--cluster` it exits with 4 and writes nothing.
 The first two would break every such reader of every output, to guard against a clean-up that the manual forbids. A named pipe was not built into the product:
 a program that opens every entry hangs on it, some file systems cannot make one, and `rsync -r` skips it.
 
+**No check of what is stored can tell.** We compared the folder after the two requests and the clean-up with one that a single export without an id had made of the second's rows. The paths, the bytes
+and the extended attributes were the same: a file's name has no job in it, and the tally of past partitions counts additions, and no replacements. A first request must replace that second folder's partition.
+So a refusal would also hit the first replacement with an id in every exported folder.
+
+**The fix needs a new format.** An extended attribute of the folder would count its receipts, and be raised before each is made. A request without a cluster that finds fewer would be refused any partition that the folder has had.
+It was not built, since 0.4.1 starts no further change of formats.
+
 **Test.** `a_retry_without_a_cluster_spares_a_correction_after_empty_folders_are_deleted` in `tools/reproductions/retry_limits.py` is expected to fail.

@@ -1370,3 +1370,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 |  | [A save kept two replicas although workers and space were ample](a-save-kept-two-replicas.md) |
 |  | [A scheduler's records of workers took more than was counted](a-schedulers-workers-took-more-than-counted.md) |
 |  | [A job was blamed for a crash that an ended job had caused](blamed-for-the-crash-of-an-ended-job.md) |
+| 4060 | [A recovered table of the Spark dialect got the default dialect's rules](4060-recovery-changed-a-tables-rules.md) |
+|  | [`--save` after USE replaced the default schema's table](save-after-use.md) |
+|  | [A lack of rights was blamed on the file system](wrong-advice-for-a-read-only-partition.md) |
+|  | [Leads in the client that needed no fix](dismissed-leads-in-the-client.md) |

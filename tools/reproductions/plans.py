@@ -83,6 +83,9 @@ def an_export_to_many_partitions_takes_a_long_row(folder):
         expect(rows(f"SELECT count(*) FROM '{folder}/once'", *cluster) == [str(count)], "its retry wrote again")
         done = run(f"INSERT INTO once {words[0]}", *words[1:3], "--table", f"once={folder}/once", "--request-id", "insert", *cluster)
         expect(done.returncode == 0, f"an INSERT exited with {done.returncode}: {message(done)}")
+        job = ok(run(*words[:3], "--detach", *cluster)).stdout.strip()
+        done = tidewater("job", "wait", job, "--output", folder / "detached", "--partition-by", "part", *cluster)
+        expect(done.returncode == 0 and ds.dataset(folder / "detached").count_rows() == count, f"detached, it gave {message(done)}")
     ok(few)
     expect(many.returncode == 0 and ds.dataset(folder / "out300").count_rows() == count, f"it exited with {many.returncode}: {message(many)}")
 
