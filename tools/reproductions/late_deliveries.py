@@ -684,5 +684,46 @@ def a_retry_whose_staged_files_are_gone_spares_a_correction_beside_its_own_file(
         expect(done.returncode == 4 and fix.exists() and fix.read_bytes() == corrected, f"{name}: {said(done)}")
 
 
+@case
+def a_replacement_that_0_4_0_left_half_done_is_not_continued_over_a_correction(folder):
+    """Its record does not say what the partitions held. A new request for all of them takes its place.
+
+    Bug: 4063
+    """
+    flags = "--output", (out := folder / "t"), *PLAIN_BY_DAY, "--workers", 1
+    ok(run(folder, "SELECT range AS day, 'old' AS v FROM range(3)", *flags))
+    night = "SELECT range AS day, 'night' AS v FROM range(3)", *flags, "--request-id"
+    new, options.binary = options.binary, released("0.4.0")
+    try:
+        assert killed_at(folder, "renameat2", 1, *night, "night", path=out / "day=2")
+    finally:
+        options.binary = new
+    parquet(fix := out / "day=2/fix.parquet", v=["fix"])
+    for request in (*night, "night"), ("SELECT 7 AS day, 'next' AS v", *flags, "--request-id", "next"):
+        done = run(folder, *request)
+        expect(done.returncode == 4 and fix.exists() and "0.4.0" in done.stderr, said(done))
+    ok(run(folder, *night, "again"))
+    assert rows(folder, f"SELECT day, v FROM '{out}'") == ["0,night", "1,night", "2,night"]
+
+
+@case
+def an_old_replacement_without_a_receipt_is_not_called_failed(folder):
+    """Release 0.2.0 left no receipt, and 0.2.1 stands in for it. Exit code 1 would say that the request has published nothing.
+
+    Bug: 4062
+    """
+    (folder / "in.csv").write_text("day,v\n1,5\n")
+    request = "run", "SELECT day, sum(v) AS v FROM t GROUP BY day", "--table", f"t={folder}/in.csv", "--output", folder / "out"
+    request += "--partition-by", "day", "--replace-partitions", "--request-id", "night"
+    with local_cluster(folder, binary=released("0.2.1")) as cluster:
+        ok(tidewater(*request, *cluster, binary=released("0.2.1")))
+    for receipt in (folder / "out").glob(".tidewater-written-by-*"):
+        receipt.rmdir()
+    with local_cluster(folder) as cluster:
+        ok(tidewater("cluster", "finalize", *cluster))
+        codes = tidewater(*request, *cluster).returncode, tidewater("job", "wait", "--request-id", "night", *cluster).returncode
+        expect(codes[0] == 4 and codes[1] in (0, 4), f"its retry and `job wait` exited with {codes}")
+
+
 if __name__ == "__main__":
     main()

@@ -45,7 +45,7 @@ pub(super) struct Intent {
     pub staging: OsString,
     /// The new partitions, by their folders relative to the table.
     pub partitions: BTreeMap<PathBuf, PartitionFiles>,
-    /// The names that a stored record has for the old files. One of release 0.4.0 has none.
+    /// The names that a stored record has for the old files. One of release 0.4.0 has none, so its swaps are never continued.
     old_files: BTreeSet<String>,
 }
 
@@ -55,6 +55,8 @@ pub(super) struct Remainder {
     pub partitions: Vec<PathBuf>,
     /// One that another program has changed. If there is none, the new files are lost or damaged.
     pub changed: Option<PathBuf>,
+    /// Whether its record does not say what the partitions held, so that each counts as changed.
+    pub is_of_old_release: bool,
 }
 
 impl Remainder {
@@ -102,7 +104,8 @@ pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Re
     let owner_of = |path: PathBuf| if_found(path.symlink_metadata().map(|it| it.uid()));
     let has_staging = owner_of(intent.table.with_file_name(&intent.staging))?
         == owner_of(intent.table.join(INTENT_RECORD))?;
-    let (mut due, mut swapped, mut left) = (Vec::new(), Vec::new(), Remainder::default());
+    let (mut due, mut swapped) = (Vec::new(), Vec::new());
+    let mut left = Remainder { is_of_old_release: intent.old_files.is_empty(), ..Remainder::default() };
     for (partition, files) in &intent.partitions {
         if has_staging && holds_exactly(&intent.staged().join(partition), files)? {
             due.push(partition.clone());
@@ -195,7 +198,7 @@ impl Intent {
     }
 
     fn has_old_files(&self, partition: &Path) -> io::Result<bool> {
-        Ok(self.old_files.is_empty() || self.old_files.contains(&self.name_of_old_files(partition)?))
+        Ok(self.old_files.contains(&self.name_of_old_files(partition)?))
     }
 
     /// Names the files that a swap would take out of the table. One with a new file's name has that file's rows.

@@ -550,7 +550,8 @@ impl TableSnapshot {
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
         let mut sources = ExportSources::of_snapshot(self).await?;
         sources.is_backup = output.is_backup;
-        output.write(sources, &dispatcher, &progress, self.is_copied_to(&output)).await?;
+        let written = output.write(sources, &dispatcher, &progress, self.is_copied_to(&output)).await;
+        written.map_err(|error| self.in_doubt_if_old(error, &output))?;
         if let Some(job) = self.direct.clone() {
             run_blocking(move || {
                 direct::discard(&job);

@@ -15,7 +15,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_control::protocol::{MAX_FIRST_SEEN_BYTES, ReadTarget};
-use tidewater_types::JobId;
+use tidewater_types::{Cause, Failure, JobId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::baseline::Baseline;
@@ -108,6 +108,23 @@ impl TableSnapshot {
         let baseline =
             record_after(without_record(without_inputs(&self.manifest().schema), MARK), BASELINE_MARK);
         Delivery::Late(baseline.filter(|_| !self.is_copied_to(output)).unwrap_or(Baseline::Unknown))
+    }
+
+    /// A client of release 0.2.0 left no receipt in a plain folder, and told the cluster of no replacement. So a refusal does not show
+    /// that its request has published nothing. Nothing here tells its job from one of 0.3.0.
+    pub(super) fn in_doubt_if_old(&self, error: Error, output: &OutputLocation) -> Error {
+        let is_old_request =
+            self.origin.is_none() && self.logged_job.is_some() && output.record.has_request_id();
+        match error {
+            Error::Failed(refusal @ Failure { cause: Cause::Undeliverable, .. })
+                if is_old_request && output.intended.replaces_partitions && !output.is_delta() =>
+            {
+                Error::AlreadyPublished(format!(
+                    "{refusal}. The older client that began this request may have published it"
+                ))
+            }
+            other => other,
+        }
     }
 
     /// Whether the job's own statement has named another output.

@@ -201,6 +201,11 @@ pub(super) fn check_unchanged(
 /// `partition` is one of those that are `left`.
 pub(super) fn still_half_replaced(table: &Path, left: &Remainder, partition: &Path) -> Failure {
     let cause = match &left.changed {
+        Some(changed) if left.is_of_old_release => format!(
+            "its client was of release 0.4.0, which did not record whether {} has changed since. To replace its partitions \
+             anyway, run that export with a new request id if it has one",
+            changed.display()
+        ),
         Some(changed) => format!(
             "{} has been changed since. To replace that too, run that export with a new request id if it has one",
             changed.display()
