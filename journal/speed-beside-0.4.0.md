@@ -29,6 +29,29 @@ In all, 22 of the 114 cases took over 1.05 times as long, and 21 took under 1/1.
 
 Three DISTINCT columns by one key, the most doubtful change of encoding, took 0.98, 0.83 and 1.04 on the three sizes of worker. Its plan between machines is not timed here.
 
+## A second look at CSV, `audience` and `cube`
+
+**CSV had gained 3.5% more instructions, and has lost them again.** Callgrind counted a `table put` of 300,000 scans, whose client samples and scans the file. The figures are millions of instructions.
+
+| Build | The scan | The sample | In all |
+|---|---|---|---|
+| 0.4.0 | 1,698 | 1,899 | 3,875 |
+| Before this look | 1,777 | 1,955 | 4,009 |
+| Now | 1,710 | 1,836 | 3,829 |
+
+The compiler had stopped inlining Arrow's `append_value`, which with the checks for Spark's tables cost the scan 62. The rest came from counting quotes, and in the sample from a search for the hyphens of each field.
+That search and the two for a timestamp's colons now look at bytes. A builder of our own, which was always inlined, saved the scan only 1% more, and was removed. The other 9% of the first ratio were not reproduced.
+
+**`audience` and `cube` have the plans of 0.4.0,** so the guess about their encoding was wrong: EXPLAIN differs in one estimate of a topology that is not chosen. Their difference was not reproduced either, and nothing was changed for them.
+
+| Processor seconds of the whole local cluster: least, median, most | 0.4.0 | Now | Median of the pairs' ratios |
+|---|---|---|---|
+| From CSV, on 2 workers of 1,800 MiB | 1.89, 2.04, 2.19 | 1.85, 2.02, 2.27 | 1.00 |
+| `audience`, on the same | 3.31, 4.67, 6.21 | 3.20, 4.53, 5.89 | 0.94 |
+| `cube`, on 1 worker of 16 GiB | 5.53, 8.01, 11.79 | 5.49, 8.10, 11.41 | 0.99 |
+
+Each row has 15 alternating pairs on a machine with a load of about 180, so the two shapes could still hide a few percent. Their least times agree within 4%. These runs did not compare their answers.
+
 ## How it was measured
 
 The old build is `e1ae0fae` (0.4.0), and the new one `2c64c1ce`. Later commits are not timed. Both came from `cargo build --release --bin tidewater`, on a fresh VM with 32 AMD EPYC cores, 128 GiB and ext4.
