@@ -94,10 +94,10 @@ def succeeded(fleet: Fleet, stage: str) -> list[tuple[str, str]]:
     return re.findall(rf"an attempt succeeded \S+ attempt=(\S+) stage={number} position=(\d+)", fleet.logs())
 
 
-def lose_saved_runs(fleet: Fleet, job: Rollup, stage: str, share: float) -> Callable[[], set[str]]:
+def lose_saved_runs(fleet: Fleet, job: Rollup, stage: str, share: float) -> tuple[int, Callable[[], set[str]]]:
     """Replaces every elastic worker once the leader knows that a share of a stage is saved.
 
-    Returns a function that gives the saved tasks which have been started and finished again since then.
+    Returns how many tasks were done but not saved, and a function that gives the saved ones which have run again since then.
     """
     def saved() -> set[str]:
         runs = set(re.findall(r"a copy of a run has ended \S+ run=(\S+) has_succeeded=true", fleet.logs()))
@@ -107,8 +107,9 @@ def lose_saved_runs(fleet: Fleet, job: Rollup, stage: str, share: float) -> Call
     eventually(lambda: len(saved()) >= share * job.stage(stage)["tasks"], "the runs were not saved")
     tasks, earlier = saved(), succeeded(fleet, stage)
     fleet.kill(lost := fleet.elastic())
+    unsaved = job.stage(stage)["done"] - len(tasks)
     fleet.add(len(lost))
-    return lambda: {task for _, task in set(succeeded(fleet, stage)) - set(earlier)} & tasks
+    return unsaved, lambda: {task for _, task in set(succeeded(fleet, stage)) - set(earlier)} & tasks
 
 
 @case
@@ -118,10 +119,12 @@ def finished_ranges_outlast_every_elastic_worker(folder: Path) -> None:
         job = Rollup(fleet)
         job.reach("map", 1)
         expect(len(store.manifests()) <= job.stage("distinct")["done"] + 9, "the map's runs were saved on a clean night")
-        redone = lose_saved_runs(fleet, job, "distinct", 0.4)
+        unsaved, redone = lose_saved_runs(fleet, job, "distinct", 0.4)
         job.finish()
         expect(fleet.store_usage()["reads"] > 0, "no saved run was read")
         expect(not redone(), f"the saved ranges {redone()} were redone")
+        count = job.stage("distinct")["redone"]
+        expect(count <= unsaved + 2 * 9, f"{count} ranges were redone, although only {unsaved} were not saved")
         eventually(lambda: not store.names(), "objects outlast their job")
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -11,8 +12,15 @@ from fixtures.changing import Database, database, said
 from fixtures.connecting import rows
 from fixtures.racing import distant, running_jobs, started
 from fixtures.restarting import NIGHT, UPDATE, doomed_update
+from fixtures.retrying import killed_at
 from harness import case, expect, local_cluster, main, ok, options, tidewater, wait
 from steps import machines, start
+
+
+def empty(out):
+    """Does `rm -r out/*`."""
+    for path in out.glob("[!.]*"):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 
 @case
@@ -76,6 +84,45 @@ def a_cancel_stops_more_than_16_attempts(folder):
         assert outcome(15) == (1, ["1"])
         code, rows = outcome(16)
         expect(rows == ["1"], f"after the cancel and a retry's exit 1, the first attempt exited with {code} and made n {rows}")
+
+
+@case
+def a_late_refill_keeps_the_time_of_its_request(folder):
+    """A tiny export that refills its output after 10 minutes writes the partition that it first wrote, or fails.
+
+    Bug: 1115
+    """
+    with database(folder) as db:
+        out = folder / "out"
+        export = "SELECT minute(now()) AS day, 1 AS n", "--output", out, "--partition-by", "day", "--replace-partitions", "--output-format=parquet", *NIGHT
+        db.run(*export)
+        first = [path.name for path in out.glob("day=*")]
+        time.sleep(608)
+        empty(out)
+        done = db.attempt(*export)
+        again = [path.name for path in out.glob("day=*")]
+        expect(done.returncode != 0 or again == first, f"the request wrote {first}, and its retry {again}")
+
+
+@case
+def a_late_refill_does_not_block_a_later_request(folder):
+    """A correction whose client was killed can be delivered after an older tiny export has tried to refill its partition.
+
+    Bug: 1116
+    """
+    with database(folder) as db:
+        to = "--output", folder / "out", "--partition-by", "day", "--replace-partitions", "--output-format=parquet"
+        old = "SELECT 2 AS day, 'old' AS who", *to, *NIGHT
+        db.run(*old)
+        time.sleep(608)
+        empty(folder / "out")
+        assert killed_at(folder, "fsync", 1, "SELECT 2 AS day, 'new' AS who", *to, "--request-id", "fix", *db.flags)
+        assert not list((folder / "out").glob("day=*")), "the correction was delivered before its client was killed"
+        done = db.attempt(*old)
+        expect(done.returncode == 4, f"the old request was not refused: {said(done)}")
+        done = tidewater("job", "wait", "--request-id", "fix", *to, *db.flags)
+        expect(done.returncode == 0, said(done))
+        expect((found := db.rows(f"SELECT who FROM '{folder}/out'")) == ["new"], f"the output has {found}")
 
 
 @case
