@@ -27,7 +27,8 @@ fn check_limits(model: NightModel, min_transfer: ByteCount) {
         + [0, 2, 3, 4].map(|it| clean.repeats(it)).iter().sum::<u32>();
     assert!(repeats < 20, "{:?}", clean.attempts);
     let redone = &clean.report.redone;
-    assert!(redone.tasks + redone.speculative_attempts < 20 + u64::from(max_repeated_merges), "{redone:?}");
+    let repeated_merges = u64::from(clean.repeats(1).min(max_repeated_merges));
+    assert!(redone.tasks + redone.speculative_attempts < 20 + repeated_merges, "{redone:?}");
     assert!(clean.progress_error < 0.2, "{}", clean.progress_error);
     for night in bad.iter().chain([&clean]) {
         assert!(night.seconds < 1.15 * clean.seconds + 5.0, "{} s against {}", night.seconds, clean.seconds);
