@@ -3,6 +3,9 @@
 //! The attempts at a request overlap, and each may pause, die or fail before any step. An operator may cancel the request,
 //! or roll its destination back. The checks are that no request is published twice, that none is both published and reported
 //! as failed, in either order, and that a retry ends each.
+//!
+//! A cluster of format 14 keeps no record of a write. It orders publications only against failures, so there nothing is rolled
+//! back, and a request may be published again.
 
 use std::time::Duration;
 
@@ -17,7 +20,7 @@ use tidewater_types::{Failure, JobId, JobMetadata, JobState, Statement, Statemen
 use crate::clients::Client;
 use crate::destinations::{Destination, Outcome, Staged};
 use crate::executor::Sim;
-use crate::{InjectedBug, Invariant, workload};
+use crate::{InjectedBug, Invariant, Scenario, workload};
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -45,6 +48,7 @@ struct Attempt {
 }
 
 pub async fn run_workload(sim: Sim, until: Duration) {
+    let Scenario { has_frail_requests, has_format_14, .. } = sim.world().scenario;
     while sim.now() < until {
         let first_id = JobId(sim.world().random.random());
         let request = Request { first_id, is_export: sim.chance(0.6) };
@@ -54,12 +58,14 @@ pub async fn run_workload(sim: Sim, until: Duration) {
                 sim.spawn(async move |sim| {
                     sim.sleep_ms(0..3000).await;
                     let attempt = Attempt::new(sim.clone(), request);
-                    if is_operator && sim.chance(0.3) {
+                    let rolls_back = is_operator && !has_format_14 && sim.chance(0.3);
+                    if rolls_back {
                         attempt.at_destination(Destination::roll_back)
-                    } else if is_operator {
-                        attempt.cancel().await
-                    } else {
+                    }
+                    if !is_operator {
                         attempt.run().await
+                    } else if has_frail_requests || !rolls_back {
+                        attempt.cancel().await
                     }
                     sim.world().busy_clients -= 1;
                 });
@@ -69,7 +75,7 @@ pub async fn run_workload(sim: Sim, until: Duration) {
         while retry().at_destination(|it| it.outcome.is_none() && !it.is_given_up) {
             retry().run().await;
         }
-        if sim.chance(0.5) {
+        if !has_format_14 && sim.chance(0.5) {
             retry().at_destination(Destination::roll_back);
         }
         retry().run().await;
@@ -108,7 +114,9 @@ impl Attempt {
     }
 
     async fn publish(&mut self) -> Result<(), Stop> {
+        let has_format_14 = self.scenario().has_format_14;
         match self.request.is_export {
+            _ if has_format_14 => self.publish_in_format_14().await?,
             true => self.export().await?,
             false => self.change_table().await?,
         }
@@ -119,9 +127,28 @@ impl Attempt {
         let statement = self.statement(StatementState::Succeeded);
         self.client.request(ClientRequest::RecordStatement(statement.into())).await;
         let phase = self.state().await.record.map(|it| it.phase);
-        if phase != Some(RequestPhase::Published) && !self.has_bug(InjectedBug::PublicationUnclaimed) {
+        let expected = (!has_format_14).then_some(RequestPhase::Published);
+        if phase != expected && !self.has_bug(InjectedBug::PublicationUnclaimed) {
             self.violate(format!("request {} has succeeded, and its record is {phase:?}", self.id));
         }
+        Ok(())
+    }
+
+    async fn publish_in_format_14(&mut self) -> Result<(), Stop> {
+        let last_step = if self.request.is_export {
+            self.follow_successor().await;
+            self.run_job().await?;
+            ClaimStep::Decide(Decision::Export)
+        } else {
+            self.begin_change().await?;
+            ClaimStep::Commit
+        };
+        self.work("kills before asking").await?;
+        if !self.has_bug(InjectedBug::PublicationUnclaimed) {
+            self.claim(last_step).await.map_err(stop_for)?;
+        }
+        self.work("kills before publishing").await?;
+        self.record(Outcome::Published);
         Ok(())
     }
 
@@ -163,13 +190,17 @@ impl Attempt {
             return Ok(());
         }
         let generation = self.at_destination(|it| it.generation);
-        let begin = ClaimStep::Begin { request: Default::default(), saves_table: true, launched: None };
-        self.claim(begin).await.map_err(stop_for)?;
+        self.begin_change().await?;
         if self.ask_to_publish(generation, None).await? && self.at_destination(|it| it.commit(generation)) {
             self.record(Outcome::Published);
             return Ok(());
         }
         self.confirm_or_refuse().await
+    }
+
+    async fn begin_change(&mut self) -> Result<(), Stop> {
+        let begin = ClaimStep::Begin { request: Default::default(), saves_table: true, launched: None };
+        self.claim(begin).await.map_err(stop_for)
     }
 
     /// Every attempt must learn the same first sight.
@@ -224,6 +255,8 @@ impl Attempt {
             }
             2 => Err(Stop::Fault),
             3 | 4 => Err(Stop::BadData),
+            5 if self.scenario().has_frail_requests => Err(Stop::Fault),
+            6 | 7 if self.scenario().has_frail_requests => Err(Stop::BadData),
             _ => Ok(()),
         }
     }
@@ -345,7 +378,8 @@ impl Attempt {
             "requests reported failed"
         });
         let earlier = self.at_destination(|it| it.outcome.replace(outcome));
-        if let Some(earlier) = earlier.filter(|&it| [it, outcome] != [Outcome::ReportedFailed; 2]) {
+        let may_repeat = outcome == Outcome::ReportedFailed || self.scenario().has_format_14;
+        if let Some(earlier) = earlier.filter(|&it| it != outcome || !may_repeat) {
             self.violate(format!("request {} was {earlier:?}, and then {outcome:?}", self.request.first_id));
         }
     }
@@ -356,6 +390,10 @@ impl Attempt {
 
     fn is_staged(&self, files: u64, state: Staged) -> bool {
         self.at_destination(|it| it.staged.get(&files) == Some(&state))
+    }
+
+    fn scenario(&self) -> Scenario {
+        self.sim.world().scenario
     }
 
     fn has_bug(&self, bug: InjectedBug) -> bool {

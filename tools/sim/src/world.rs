@@ -256,6 +256,9 @@ impl World {
         let peers = (0..listed).filter(|&peer| !self.machines[peer].member.id.is_elastic());
         let peers = peers.map(|peer| peer.to_string()).chain(seed).collect();
         let mut config = ConsensusConfig::new(self.machines[at].member.clone(), peers, pid.incarnation);
+        if self.scenario.has_format_14 {
+            config.build.formats.newest = FormatVersion::V14;
+        }
         config.replaces_lost_disk = !self.scenario.has_wary_operator
             || self.machines[at].is_disk_declared_lost
             || self.has_bug(InjectedBug::EmptyFolderVouches);
