@@ -603,7 +603,7 @@ Still weaker than in 0.3.1: a race decides which of two ways [one test](#a-job-t
 ## Late owners
 
 Clean nights now [repeat some merges on purpose](late-owners.md), so three tests of the timing model asserted what is no longer meant. An independent model reader found four of their first replacements weaker,
-and that the new fault test did not show a fault to overlap a relief. Their author then tightened them as below. A second one checked this version, and found only that repeated fragments were no longer bounded.
+and that the new fault test did not show a fault to overlap a relief. Their author then tightened them as below. A second one checked this version, and found only that repeated fragments were no longer bounded, which [they are again](#all-changes-from-040-to-041).
 
 | Test | Now | What stays weaker, as a cost of the design |
 |---|---|---|
@@ -664,3 +664,58 @@ The case keeps that assertion on members' disks of 55 MiB, in place of 90, which
 
 `a_commit_whose_table_is_moved_just_after_it_is_not_called_unmade` required that the retry leaves no `_delta_log`. [A first write now makes that folder before its data](bugs/3201-an-uncommitted-first-write-was-read.md), so a refused one leaves it empty.
 The case now allows that one empty folder after the retry and nothing else, where it used to allow any data files. An independent model reader checked it, and also found the two cases of a store that never returns as strict as the one that they replace.
+
+## All changes from 0.4.0 to 0.4.1
+
+An independent model reader compared the tests of `32eae42c` with those of `e1ae0fae`, without running any. It left out the sections above on the disk trials, the exclusions,
+the surplus replicas and the folder `revoked`. Another model, which had written none of the changes, restored what it found and ran the result. That showed no bug in the product.
+
+**These were weaker, and are restored.**
+
+| Test | What was lost | What restores it |
+|---|---|---|
+| `finished_ranges_outlast_every_elastic_worker` | No saved range might be redone, but any number of the others | The old bound as well: those that were done but not saved, and 18 more. In three runs none was redone |
+| `a_late_refill_keeps_the_time_of_its_request` (bug 1115) | It was deleted, and no other case retries an emptied export after ten minutes | It is back, unchanged |
+| `a_late_refill_does_not_block_a_later_request` (bug 1116) | It was deleted. Its successor has no wait, and no correction that is pending during the old retry | It is back, with the two changes below |
+| `a_replacement_that_is_interrupted_at_any_step_is_read_whole_or_not_at_all` | A run without a fault met its check that some fault came before the swaps | Some query must find the old days again |
+| `every_request_id_has_one_outcome` | At each step, faults fell from 10% to 5% and bad data from 20% to 10%. Cancels fell from 50% of the requests to 35% | `…although_most_attempts_fail` runs the same seeds and checks at the old rates. The lower rates stay too, since they publish 917 requests and the old ones 636 |
+| The same | It no longer took the steps of format 14, which a client takes until `cluster finalize` | `…before_an_upgrade_is_finalized` takes them on a cluster of that format, with the old seeds, rates and checks. It adds a retry after each outcome |
+| `check_limits` of the timing model | Its allowance of 920 repeated merges, of which 738 are used, let about 200 repeated fragments pass | Only the merges that were repeated are excused. The other repeats are 8 with a reduce-side merge and 6 with a grid, against the old limit of 20 |
+
+Both injected bugs of 0.4.0 must be caught in all three workloads of requests. The two new ones also passed seeds 170,000 to 172,000, once.
+
+Two steps of the case of bug 1116 are outdated by [a deliberate change](late-deliveries.md). The old request cannot refill its output, so it must exit with 4. And the correction can no longer be detached:
+it then has seen nothing of the output, and may not add a partition that the folder has had. With `--detach` the delivery exited with 1 in three runs of three, and also without the wait and the old retry.
+The manual and the changelog say so. The correction now names its output, and its client is killed before it publishes. Its delivery must still succeed, and the case now checks the rows too.
+
+**These were outdated by deliberate changes.** The reader found their replacements as strict.
+
+| Tests | Change, and its reason |
+|---|---|
+| Late results after a rewrite, a delete, a restore, a move or a rollback, in `late_results.py` | A detached job replaces no partition, so they kill a client to get a result that is not delivered. The assertions are the same, and the controls still deliver |
+| `a_late_job_of_the_last_release_spares_newer_rows` | By the same rule, its control can no longer replace old rows |
+| The refills of bugs 935, 1110 and 1500 | A request publishes once. `no_order_of_old_requests_refills_an_emptied_output` requires exit code 4 and unchanged rows. `a_late_delivery_does_not_refill_a_partition_that_has_come_and_gone` has an older request that never published |
+| `a_late_result_reaches_a_table_whose_surroundings_have_changed` | The step that it lost is now refused, which two cases in `late_deliveries.py` require |
+| Three cases of refills in `output.py` | A refill needs a new request id. Their last assertions are the same |
+| `a_slow_clean_up…` and `an_attempt_that_began_before…` in `output.py` | A query now finishes an interrupted replacement, so they look at its marker. Another case still asserts the refusal |
+| All four of `old_formats.py` | The format is one later. They add writes to lake tables, retries and exit code 2 |
+| The cases on an old cluster in `passed_values.py` | 0.3.1 is refused, which `old_formats.py` requires in both directions. On 0.4.0, `a_long_json_number_equals_itself_on_old_workers` cannot show bug 1909, so those refusals are that bug's test |
+| JDBC's instants in `connectors.py` | They are refused by default, which is asserted in two zones. The shift with `allow-times` no longer has an expected failure |
+
+**These are as strict, or stricter.**
+
+| Tests | Change |
+|---|---|
+| `a_job_that_writes_through_maps_nothing_twice` | It waits for the leader's log, in place of manifests and 1 s |
+| Both cases of damaged objects | Reads are held back, so that the job cannot use the objects before the damage |
+| `short_outages_of_the_store_only_pause_the_job` | It still has two outages of 10 s, and both must now be met |
+| The cases of dbt | They run in both dialects. `a_killed_dbt_run_leaves_a_model_under_its_name` got a certain trigger |
+
+### Emptied disks during a promotion
+
+Since [bug 2418](bugs/2418-the-simulator-emptied-half-of-the-voters.md), the simulator's `EmptyDisk` spares victims while they would be half of either set of voters. The model that restored the tests above judged that change, which it had not written.
+
+**The old fault was wrong, and the new one goes to the limit of what can be survived.** A set that has lost half of its disks has no majority, so consensus must stop, and the simulator always meant to exclude that. The new rule
+spares only as many victims as it must, never skips the fault, and draws no random number, so any other simulation is unchanged. It spared nobody in the 2,246 such faults of about 8,000 simulations, of which 445 had several victims.
+
+It does leave out one case that the words of promise 4.1 include: a minority of all members that is half of those from before a join. That gap is in the known issues, and `a_minority_may_be_lost_while_a_worker_joins` is its expected failure.

@@ -8,6 +8,6 @@ Bug 1116, found by an independent model tester of the fixes to request ids.
 
 **Fix.** It is a late delivery, with the log position and the time of its first job.
 
-**Test.** `a_refill_keeps_its_place_among_the_requests` in `crates/programs/cli/tests/commands/refills.rs`.
+**Test.** `a_late_refill_does_not_block_a_later_request` in `tools/reproductions/timed.py`. Since 0.4.1 the refill is [refused](../replaced-tests.md#all-changes-from-040-to-041).
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Bug 1115, found by an independent model tester of the fixes to request ids.
 
 **Fix.** The cluster keeps the statement's `now()` with the job's outcome, and the refill is planned with it. See [the journal](../attempts-and-refills.md).
 
-**Test.** `a_tiny_export_refills_its_output_after_its_result_has_expired` in `crates/programs/cli/tests/commands/refills.rs`.
+**Test.** `a_late_refill_keeps_the_time_of_its_request` in `tools/reproductions/timed.py`. Since 0.4.1 the refill is [refused](../replaced-tests.md#all-changes-from-040-to-041).
 
 **Cost.** 8 bytes for each remembered job. It needs format 13. A request that no cluster remembers still runs anew, with the present time.
