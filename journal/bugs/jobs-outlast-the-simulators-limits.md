@@ -25,5 +25,16 @@ all grow at once, and together overflow the two disks that are left after 105 to
 Runs that have all been merged are now deleted before any pass (`runs_that_have_been_merged_give_way_before_any_pass`). In 900 seeds with these traits, that took the attempts in passes from 13,384 to 10,987, and the late seeds
 from three to two. It costs a whole map if an owner is then lost. Seed 951 of `copies_of_runs_keep_every_promise` was late once. Later commits changed its draws, so it was not traced. The limits are unchanged, so a change of the draws can bring such a seed into either test.
 
+**Before 0.4.1** most of the random tests ran once more with 70,000,000 added to every seed, and without clusters of 400 or more: about 30,000 simulations. None lost data or answered wrongly, and four were late.
+Each was still finishing tasks, and with a higher limit all its jobs succeeded. Two ran in passes, as above. The other two had lost every elastic worker, so that a few members ran jobs of 20 stages or more.
+Those members were busy throughout, and 95% of the attempts of the largest jobs were of different tasks, so they had only too much work for the limit.
+
+| Seed | Test | Workers | Ended after | In passes |
+|---|---|---|---|---|
+| 70000023 | `copies_of_runs_keep_every_promise` | 5 | 402 s | Yes |
+| 70000455 | `elastic_workers_come_and_go_and_break_no_promise` | 5 | 507 s | Yes |
+| 70001190 | The same | 7 | 593 s | No |
+| 70000914 | `a_spill_store_that_fails_and_loses_objects_breaks_no_promise` | 3 | 429 s | No |
+
 **Test.** `expected_failure_graphs_of_stages_end_in_time_on_three_workers_that_lose_one` in `tools/sim/tests/seeds.rs`. A fixed seed would stop showing the bug at the next change of a message.
 So the test fixes the four seeds' common traits, under which 2 of the first 300 seeds were late, and searches up to 10,000. No test shows the pattern of seed 338.
