@@ -1376,3 +1376,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 |  | [`--save` after USE replaced the default schema's table](save-after-use.md) |
 |  | [A lack of rights was blamed on the file system](wrong-advice-for-a-read-only-partition.md) |
 |  | [Leads in the client that needed no fix](dismissed-leads-in-the-client.md) |
+| 4000 | [A spill store that could not read a few objects was never given up](4000-a-store-that-could-not-read-a-few-objects.md) |

@@ -3,8 +3,9 @@
 //! A small check can pass where every part of a run fails. So a check only lets the jobs try again, and the outage goes on until
 //! a request as large as the failed one has succeeded. An outage that lasts makes the worker do without the store, and for longer
 //! each time, so that a store which keeps failing leaves the jobs time to end in passes. So does a store that loses objects
-//! which were written after it had lost others.
+//! which were written after it had lost others, and one that serves most objects but keeps failing one.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -14,12 +15,17 @@ use crate::fault::StoreFault;
 /// How long readers and writers wait for a store that has begun to fail. Its runs are then recomputed.
 pub const MAX_OUTAGE: Duration = Duration::from_secs(30);
 const MAX_REST: Duration = Duration::from_secs(960);
+/// One of these is enough to have the store given up.
+const MAX_FAILING_READS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
     Read,
     Write,
 }
+
+/// A hash of an object's name and an offset in it.
+pub(crate) type ReadId = u64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Health {
@@ -30,6 +36,8 @@ pub(crate) struct Health {
     is_unreadable: bool,
     /// When an object was first found lost. This too is forgotten once no job is left.
     first_loss: Option<Instant>,
+    /// The first and the latest failure of each read that is being repeated.
+    failing_reads: BTreeMap<ReadId, Range<Instant>>,
 }
 
 #[derive(Debug)]
@@ -115,6 +123,25 @@ impl Health {
         }
     }
 
+    pub fn read_answered(&mut self, read: ReadId) {
+        self.failing_reads.remove(&read);
+    }
+
+    /// Gives the store up if this read, which `began` then, has failed for a whole outage. Other reads may have ended many meanwhile.
+    pub fn read_failed(&mut self, read: ReadId, detail: &str, began: Instant, now: Instant) {
+        if self.failing_reads.len() >= MAX_FAILING_READS && !self.failing_reads.contains_key(&read) {
+            return;
+        }
+        let failures = self.failing_reads.entry(read).or_insert(now..now);
+        failures.end = now;
+        let deadline = failures.start + MAX_OUTAGE;
+        if began >= deadline && self.phase(Access::Read) != Some(Phase::GivenUp) {
+            let outage = Outage { deadline, detail: detail.into(), bytes: 0, phase: Phase::Waiting };
+            self.outages[Access::Read as usize] = Some(outage);
+            self.check_failed(Access::Read, began, now);
+        }
+    }
+
     pub fn check_passed(&mut self, access: Access, now: Instant) {
         let outage = &mut self.outages[access as usize];
         if outage.take_if(|outage| outage.phase == Phase::GivenUp).is_some() {
@@ -163,6 +190,7 @@ impl Health {
                 |it| matches!(it.phase, Phase::Trying(since) if !has_jobs || now >= since + MAX_OUTAGE),
             );
         }
+        self.failing_reads.retain(|_, failures| now < failures.end + MAX_OUTAGE);
         self.rest.take_if(|_| !has_jobs);
         self.first_loss.take_if(|at| !has_jobs || now >= *at + MAX_REST);
     }
@@ -223,6 +251,34 @@ mod tests {
         }
         assert_eq!(refusal(&health, Read, at(59)), Some(ErrorKind::Other));
         assert_eq!(refusal(&health, Read, at(60)), None);
+    }
+
+    #[test]
+    fn a_store_is_given_up_for_one_read_that_keeps_failing_and_not_for_many_that_fail_once() {
+        for is_same_read in [false, true] {
+            let (mut health, at) = (Health::default(), clock());
+            let is_given_up = |&second: &u64| {
+                let now = at(second);
+                health.read_failed(0, "500", now, now);
+                health.failed(Read, PART, "500", now..now, now);
+                health.check_passed(Read, now);
+                health.read_answered(is_same_read.into());
+                health.succeeded(Read, PART);
+                health.tick(true, [true; 2], now);
+                refusal(&health, Read, now) == Some(ErrorKind::Other)
+            };
+            assert_eq!((0..100).find(is_given_up), is_same_read.then_some(30));
+        }
+    }
+
+    #[test]
+    fn a_read_that_fails_in_two_short_outages_does_not_have_the_store_given_up() {
+        let (mut health, at) = (Health::default(), clock());
+        for second in [0, 40] {
+            health.tick(true, [true; 2], at(second));
+            health.read_failed(0, "500", at(second), at(second));
+        }
+        assert!(health.is_usable(at(40)));
     }
 
     #[test]

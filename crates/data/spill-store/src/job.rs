@@ -122,9 +122,10 @@ impl JobFolder {
     }
 
     pub(crate) fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.store.request(Access::Read, buffer.len(), |patience| {
-            self.location.join(name).read(offset, buffer, patience)
-        })?;
+        let count =
+            self.store.read(xxh3_64_with_seed(name.as_bytes(), offset), buffer.len(), |patience| {
+                self.location.join(name).read(offset, buffer, patience)
+            })?;
         self.reads.add(count);
         Ok(count)
     }

@@ -15,7 +15,7 @@ use tidewater_types::{ClusterId, Failure, FailureKind, JobId};
 use crate::blob::UploadBuffers;
 use crate::cleanup::{Cleanup, Sweep};
 use crate::fault::StoreFault;
-use crate::health::{Access, Health, MAX_OUTAGE, Phase};
+use crate::health::{Access, Health, MAX_OUTAGE, Phase, ReadId};
 use crate::job::JobFolder;
 use crate::location::{READ_TIMEOUT, RequestError, StoreLocation, WRITE_TIMEOUT, within};
 use crate::read_ahead::ReadAhead;
@@ -202,6 +202,24 @@ impl SpillStore {
                 Err(StoreFault::error(ErrorKind::ResourceBusy, format!("is failing: {detail}")))
             }
         }
+    }
+
+    /// Like [`Self::request`], for a read that its caller repeats while the store is failing.
+    pub(crate) fn read(
+        &self,
+        read: ReadId,
+        bytes: usize,
+        request: impl FnOnce(Patience) -> Result<usize, RequestError>,
+    ) -> io::Result<usize> {
+        self.request(Access::Read, bytes, |patience| {
+            let began = Instant::now();
+            let outcome = request(patience);
+            match &outcome {
+                Ok(_) | Err(RequestError::Absent(_)) => self.health.lock().read_answered(read),
+                Err(error) => self.health.lock().read_failed(read, &error.to_string(), began, Instant::now()),
+            }
+            outcome
+        })
     }
 
     pub(crate) fn is_writing(&self) -> bool {
