@@ -348,9 +348,11 @@ def ordinary_prices_and_gaps_are_not_refused(folder):
     expect_rows(text(folder, "t.csv", "n,p\n1,12.5\n2,12.50\n"), ("SELECT count(p), max(p::DECIMAL(4, 2)) FROM t WHERE p > 3", ["2,12.50"]),
                 ("SELECT * FROM t ORDER BY p, n", ["1,12.5", "2,12.5"]), ("SELECT max(p) FROM t", ["12.5"]))
     expect_rows(text(folder, "t.csv", "n,p\n1,12.5\n2,12.50\n3,3.00\n"), ("SELECT max(p) FROM t", ["12.5"]))
-    gaps = [{"tags": [1], "o": {"to": {"n": 2}}, "m": {"a": 1}}, {"tags": "", "o": {"to": "N/A"}, "m": "{x} hi"}]
-    expect_rows(text(folder, "t.json", "\n".join(map(json.dumps, gaps))),
-                ("SELECT count(tags), count(o.to), count(o), sum(m.a) FROM t", ["1,1,2,1"]))
+    for gap in ["", "N/A"]:
+        gaps = [{"tags": [1], "o": {"to": {"n": 2}}, "m": {"a": 1}}, {"tags": gap, "o": {"to": gap}, "m": "{x} hi"}]
+        expect_rows(text(folder, "t.json", "\n".join(map(json.dumps, gaps)), f"#null={gap}"),
+                    ("SELECT count(tags), count(o.to), count(o), sum(m.a) FROM t", ["1,1,2,1"]))
+        expect_rows(text(folder, "t.json", "\n".join(map(json.dumps, gaps))), ("SELECT count(o), sum(m.a) FROM t", ["2,1"]))
     expect_rows(text(folder, "t.json", '{"m": {"NA": 1, "NO": "NA"}}', "#null=NA&types=m:MAP<STRING,INT>"), ("SELECT m['NA'], m['NO'] FROM t", ["1,"]))
 
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
+use tidewater_nested::listing_fields;
 use tidewater_parquet::parts::{inner_parts, is_within, parts, replace_parts};
 use tidewater_parquet::{Annotations, DECLARED_TYPE_KEY, Footer, StoredAs, ambiguous_name, digits_of};
 use tidewater_types::{Failure, FailureKind, FileList, InputFile, InputFormat, ReadOptions, ValueOptions};
@@ -83,14 +84,14 @@ pub fn open_files(
             let only_columns = declared.clone().filter(|_| !are_values_listed);
             let inference = TextInference::new(format, &mut spec, &mut stated, declared, &sampled, open)?;
             spec.finish(&format!("{format} files"))?;
-            let (mut fields, options, checks) = inference.infer(&sampled, &stated, open)?;
+            let (mut fields, options, checks, nested) = inference.infer(&sampled, &stated, open)?;
             if let Some(columns) = only_columns {
                 // Spark finds a struct's field only under its exact name.
                 let parts = inner_parts(&columns);
                 fields.retain(|field| !follows_spark || parts.iter().any(|it| it.name() == field.name()));
                 fields = in_order_of(columns, fields);
             }
-            InferredSchema { fields, options, checks, ..InferredSchema::default() }
+            InferredSchema { fields, options, checks, nested, ..InferredSchema::default() }
         }
     };
     if follows_spark {
@@ -129,7 +130,10 @@ pub fn open_files(
     inferred.checks.guessed_partitions.retain(|name| !is_stated(name));
     inferred.apply_stated_types(stated, format, has_unseen_files, &spec)?;
 
-    let mut table = InputTable::new(format, files, Arc::new(Schema::new(inferred.fields)));
+    let is_nested =
+        |name: &str| inferred.nested.contains(name) && !partition_names.iter().any(|it| it == name);
+    let fields = listing_fields(inferred.fields, is_nested);
+    let mut table = InputTable::new(format, files, Arc::new(Schema::new(fields)));
     table.partition_columns.names = partition_names;
     table.partition_columns.are_listed = are_values_listed;
     table.options = inferred.options;
@@ -146,10 +150,12 @@ pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
     let mut merger = SchemaMerger::new();
     let mut declared_types = DeclaredTypes::default();
     let mut partition_types = BTreeMap::new();
+    let mut dotted_names = DottedNames::default();
     for batch in files.chunks(FILES_PER_BATCH) {
         let read = |_: &InputFile, file, budget: &ScanMemory| footer_columns(file, &HashSet::new(), budget);
         for columns in read_footers(batch, &PathOpener, read, |it| Ok(it.ok()))?.iter().flatten() {
             merger.add("", &columns.types);
+            dotted_names.add("", columns);
             stored_types.add(columns);
             declared_types.add(&columns.annotations.declared_types);
             partition_types.extend(columns.annotations.partition_types.iter().cloned());
@@ -166,7 +172,10 @@ pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
     let partition = |(name, declared): (String, String)| {
         Field::new(name, DataType::Utf8, true).with_metadata([(DECLARED_TYPE_KEY, declared.to_uppercase())])
     };
-    Ok(merger.finish().0.into_iter().map(field).chain(partition_types.into_iter().map(partition)).collect())
+    let stored = merger.finish().0.into_iter().map(field).collect();
+    let mut columns = listing_fields(stored, |name| dotted_names.is_field(name));
+    columns.extend(partition_types.into_iter().map(partition));
+    Ok(columns)
 }
 
 /// Returns the declared columns, whether or not the files have them, and then the fields that were found in them.
@@ -202,6 +211,8 @@ struct InferredSchema {
     fields: Vec<Field>,
     options: ReadOptions,
     checks: DeferredChecks,
+    /// The columns that the files have only inside others.
+    nested: HashSet<String>,
     /// The columns for which Spark has recorded a [type](crate::DECLARED_TYPE). As in Spark, the first file decides.
     spark_types: Vec<(String, String)>,
     partition_types: DeclaredTypes,
@@ -468,6 +479,8 @@ fn merge_footers(
     // What remains is inside arrays and maps.
     inferred.checks.conflicts.extend(collations);
     inferred.options = name_matching(&columns, ignores_case);
+    inferred.nested =
+        columns.iter().map(|it| &it.name).filter(|it| dotted_names.is_field(it)).cloned().collect();
     columns.into_iter().for_each(|column| inferred.add(column));
     inferred.checks.has_identical_files =
         schema_changes == 0 && disputed.is_empty() && inferred.checks.conflicts.is_empty();
@@ -552,6 +565,10 @@ impl DottedNames {
             let files = self.0.entry(name.to_lowercase()).or_default();
             files[usize::from(is_field)].get_or_insert_with(|| file.into());
         }
+    }
+
+    fn is_field(&self, name: &str) -> bool {
+        matches!(self.0.get(&name.to_lowercase()), Some([None, Some(_)]))
     }
 
     fn conflict(&self, name: &str) -> Option<Failure> {

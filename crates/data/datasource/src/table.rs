@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use tidewater_fileio::FileOpener;
-use tidewater_nested::{canonical, is_field, top_level};
+use tidewater_nested::{canonical, is_field_of_struct, top_level};
 use tidewater_parquet::StoredAs;
 use tidewater_parquet::parts::{inner_parts, is_within};
 use tidewater_types::{
@@ -444,7 +444,7 @@ impl InputTable {
         let is_kept = |field: &&FieldRef| {
             let name = field.name().to_lowercase();
             let is_inside = |outer: &String| format!(".{name}").contains(&format!(".{outer}."));
-            !names.iter().any(is_inside) || !is_field(&self.schema, field.name())
+            !names.iter().any(is_inside) || !is_field_of_struct(&self.schema, field.name())
         };
         let kept = Vec::from_iter(self.schema.fields().iter().filter(is_kept).cloned());
         if self.format != InputFormat::Parquet {

@@ -17,6 +17,7 @@ pub use arrays::{Lists, convert, fields_of, leaf_arrays, with_canonical_floats};
 pub use packing::{pack, unpack};
 pub use sizes::{bytes_of, row_offsets};
 pub use types::{
-    MAX_DEPTH, canonical, children, combine, depth, fits, is_field, leaves, list_of, listing_no_fields,
-    map_leaves, map_of, struct_of, top_level, try_map_leaves, unsupported, with_children,
+    MAX_DEPTH, canonical, children, combine, depth, fits, is_field, is_field_of_struct, leaves, list_of,
+    listing_fields, listing_no_fields, map_leaves, map_of, struct_of, top_level, try_map_leaves, unsupported,
+    with_children,
 };

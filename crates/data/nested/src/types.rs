@@ -9,6 +9,8 @@ pub const MAX_DEPTH: usize = 24;
 
 /// This key is in the metadata of a column that is named like a field, but has values of its own.
 const OWN_COLUMN: &str = "tidewater.own_column";
+/// Marks a [field](is_field) that the type of the column around it does not show.
+const LISTED_FIELD: &str = "tidewater.listed_field";
 
 pub fn list_of(element: DataType) -> DataType {
     DataType::new_list(element, true)
@@ -114,16 +116,38 @@ pub fn fits(from: &DataType, to: &DataType, test: &dyn Fn(&DataType, &DataType) 
         && children(from).iter().zip(children(to)).all(child_fits)
 }
 
-/// Whether a table's column of this name only repeats a field of a struct, as `address.city` does. A table lists those so that
+/// Whether a table's column of this name only repeats a part of another, as `address.city` does. A table lists those so that
 /// a scan can read and prune them alone.
 pub fn is_field(table: &Schema, name: &str) -> bool {
+    let is_around =
+        |it: &FieldRef| name.to_lowercase().starts_with(&format!("{}.", it.name().to_lowercase()));
+    let is_listed = || is_marked(table, name, LISTED_FIELD) && table.fields().iter().any(is_around);
+    is_field_of_struct(table, name)
+        || name.contains('.') && is_listed() && !is_marked(table, name, OWN_COLUMN)
+}
+
+/// Whether it is a [field](is_field) that the type of the column around it has too.
+pub fn is_field_of_struct(table: &Schema, name: &str) -> bool {
     let has_it = |(dot, _): (usize, &str)| {
         let parent = table.fields().find(&name[..dot]).map(|(_, parent)| parent.data_type());
         let is_it = |field: &FieldRef| field.name().to_lowercase() == name[dot + 1..].to_lowercase();
         matches!(parent, Some(DataType::Struct(fields)) if fields.iter().any(is_it))
     };
-    let is_own = || table.fields().find(name).is_some_and(|(_, it)| it.metadata().contains_key(OWN_COLUMN));
-    name.match_indices('.').any(has_it) && !is_own()
+    name.match_indices('.').any(has_it) && !is_marked(table, name, OWN_COLUMN)
+}
+
+fn is_marked(table: &Schema, name: &str, key: &str) -> bool {
+    table.fields().find(name).is_some_and(|(_, it)| it.metadata().contains_key(key))
+}
+
+/// Marks the columns that the files have only inside others. Each is then a [field](is_field) also where the column around it
+/// is read as text, or is spelled in another case.
+pub fn listing_fields(mut columns: Vec<Field>, is_nested: impl Fn(&str) -> bool) -> Vec<Field> {
+    let table = Schema::new(columns.clone());
+    for column in columns.iter_mut().filter(|it| is_nested(it.name()) && !is_field(&table, it.name())) {
+        column.metadata_mut().insert(LISTED_FIELD, "");
+    }
+    columns
 }
 
 /// The schema of a table that lists no [fields](is_field), as a cluster table does. A column that is named like one says so.

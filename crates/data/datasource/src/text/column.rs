@@ -271,7 +271,10 @@ impl ColumnParser {
             }
             parser.parse(&texts.finish(), options).map_err(Misfit)
         };
-        let means_null = |text: &str| is_missing(text.trim_ascii(), options);
+        let means_null = |text: &str| match self.is_json && !options.follows_spark {
+            true => options.null.as_deref() == Some(text.trim_ascii()),
+            false => is_missing(text.trim_ascii(), options),
+        };
         let values = fields
             .iter()
             .map(|field| field.filter(|it| !str::from_utf8(it).is_ok_and(means_null)))

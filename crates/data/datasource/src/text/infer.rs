@@ -100,13 +100,13 @@ impl TextInference {
         Ok(inference)
     }
 
-    /// Returns the table's columns, how to read them, and what a query must be checked against.
+    /// Returns the table's columns, how to read them, what a query must be checked against, and the columns that are keys of nested objects.
     pub fn infer(
         &self,
         files: &[InputFile],
         stated: &[Field],
         open: &dyn FileOpener,
-    ) -> Result<(Vec<Field>, ReadOptions, DeferredChecks), Failure> {
+    ) -> Result<(Vec<Field>, ReadOptions, DeferredChecks, HashSet<String>), Failure> {
         let mut checks = DeferredChecks::default();
         let (mut columns, mut options) = self.merge_samples(files, stated, &mut checks, open)?;
         let stated = [stated, &inner_parts(stated)].concat();
@@ -146,7 +146,8 @@ impl TextInference {
         };
         let fields = columns.iter().map(field).collect();
         options.values = typer.values;
-        Ok((fields, options, typer.checks))
+        let nested = columns.into_iter().filter(|it| it.column_type.is_field()).map(|it| it.name);
+        Ok((fields, options, typer.checks, nested.collect()))
     }
 
     fn merge_samples(
@@ -280,7 +281,7 @@ impl Typer {
 
     /// A field that the table lists as a column is typed as that column, whose type later replaces the one here.
     fn nested_type(&mut self, path: &str, evidence: &ColumnEvidence, is_in_array: bool) -> Option<DataType> {
-        let nested = evidence.containers.as_ref().filter(|_| evidence.values() == 0)?;
+        let nested = evidence.containers.as_ref().filter(|_| evidence.values() == 0 && !evidence.has_gaps)?;
         nested.data_type(|step, part| {
             let path = format!("{path}.{step}");
             if self.listed.contains(&path.to_lowercase()) {

@@ -58,10 +58,17 @@ impl Conventions {
                 "column \"{name}\" {problem}. To read it as text, give PATH#types={name}:VARCHAR"
             ),
         };
+        let gaps = || {
+            let marker = NULL_MARKERS.get(column.null_markers.trailing_zeros() as usize).unwrap_or(&"");
+            format!(
+                "has the string \"{marker}\" among values of another type. If it means NULL, give PATH#null={marker}"
+            )
+        };
         if column.containers.is_some() {
             let problem =
                 "has JSON arrays or objects of no one type, which a query can return but cannot compute with";
-            return Err(doubt(DoubtKind::Nested, problem.into()));
+            let has_only_gaps = column.has_gaps && column.values() == 0;
+            return Err(doubt(DoubtKind::Nested, if has_only_gaps { gaps() } else { problem.into() }));
         }
         if column.spellings.has_unlikely_years && column.is_typed() {
             let problem = "seems to have dates, but some years are unlikely. If they are dates, give the option date_format";
@@ -71,11 +78,7 @@ impl Conventions {
         match notation.and_then(|it| Some((column.type_in(it)?, it))) {
             Some((DataType::Boolean, _)) if !column.has_bare_values => {}
             Some(_) if self.delimiter.is_none() && column.has_gaps => {
-                let marker = NULL_MARKERS.get(column.null_markers.trailing_zeros() as usize).unwrap_or(&"");
-                let problem = format!(
-                    "has the string \"{marker}\" among values of another type. If it means NULL, give PATH#null={marker}"
-                );
-                return Err(doubt(DoubtKind::Unreadable, problem));
+                return Err(doubt(DoubtKind::Unreadable, gaps()));
             }
             // Whole numbers are quoted because JavaScript would round them. But "1.10" may be a version.
             Some(_) if !column.has_bare_values && column.has_fractions => {

@@ -21,8 +21,10 @@ pub struct OutputColumn {
     pub char_length: Option<usize>,
     /// The type of the table's column that it passes on. The binder does not know the type of a computed column.
     pub data_type: Option<DataType>,
-    /// Whether it only repeats [a field of a struct](tidewater_nested::is_field). No name finds it but through that struct.
+    /// Whether it only repeats [a field of a struct](tidewater_nested::is_field_of_struct). No name finds it but through that struct.
     pub is_field: bool,
+    /// Whether it repeats a part of a column that is no such struct, as JSON text is. Its own name finds it, but `*` does not.
+    pub is_hidden: bool,
 }
 
 #[derive(Clone)]
@@ -84,7 +86,7 @@ impl Scope {
                 None => ast::Expr::Identifier(quoted(&column.id)),
             },
             is_merged: false,
-            is_hidden: column.name == crate::functions::spark::FILE_NAME_COLUMN,
+            is_hidden: column.is_hidden || column.name == crate::functions::spark::FILE_NAME_COLUMN,
             is_named_by_call: column.is_named_by_call,
             data_type: column.data_type.clone(),
             is_field: column.is_field,
