@@ -719,3 +719,8 @@ Since [bug 2418](bugs/2418-the-simulator-emptied-half-of-the-voters.md), the sim
 spares only as many victims as it must, never skips the fault, and draws no random number, so any other simulation is unchanged. It spared nobody in the 2,246 such faults of about 8,000 simulations, of which 445 had several victims.
 
 It does leave out one case that the words of promise 4.1 include: a minority of all members that is half of those from before a join. That gap is in the known issues, and `a_minority_may_be_lost_while_a_worker_joins` is its expected failure.
+
+## Markers in the place of JSON arrays
+
+`ordinary_prices_and_gaps_are_not_refused` expected `""` and `"N/A"` beside arrays and objects to be NULL without an option, which is [bug 4033](bugs/4033-a-string-beside-arrays-was-null.md).
+It now expects the same counts for each marker under `null=`, and the sum without it. `mixed_shapes.py` checks that the strings are otherwise kept.
