@@ -67,22 +67,52 @@
 {# The comment tells it from any `now()` of the snapshot's own query. #}
 {% macro tidewater__snapshot_get_time() %}{{ return('now() /* of the snapshot */') }}{% endmacro %}
 
+{# dbt finds the version to close by its id, a hash of the key's parts as text between bars. Keys that share that text get other ids:
+   those with a bar in a part, an empty part beside a NULL, or an instant whose local time the clocks repeat. #}
+{% macro tidewater_separate_keys(strategy, query) %}
+  {% set keys, marks = [strategy.unique_key] if strategy.unique_key is string else strategy.unique_key, [] %}
+  {% for key in keys %}
+    {% set text, type = 'CAST(' ~ key ~ ' AS STRING)', adapter.type_of(key, query) or '' %}
+    {% if type.startswith('TIMESTAMPTZ') %}
+      {% do marks.append('if(CAST(CAST(' ~ key ~ ' AS ' ~ type.replace('TZ', '_NTZ') ~ ') AS ' ~ type ~ ') < (' ~ key ~ '), 0, NULL)') %}
+    {% elif type == 'STRING' %}
+      {% do marks.append('if(' ~ text ~ " = ''" ~ (' OR contains(' ~ text ~ ", '|')" if keys | length > 1 else '') ~ ', length(' ~ text ~ '), NULL)') %}
+    {% endif %}
+  {% endfor %}
+  {% if marks %}
+    {% set marked = snapshot_hash_arguments([strategy.scd_id] + marks) %}
+    {% do strategy.update({'scd_id': 'if(' ~ marks | join(' IS NULL AND ') ~ ' IS NULL, ' ~ strategy.scd_id ~ ', ' ~ marked ~ ')'}) %}
+  {% endif %}
+{% endmacro %}
+
+{% macro tidewater_is_current(valid_to) %}
+  {% set current = config.get('dbt_valid_to_current') %}
+  {{ return('(' ~ valid_to ~ ' IS NULL' ~ (' OR ' ~ equals(valid_to, current) if current else '') ~ ')') }}
+{% endmacro %}
+
 {# Returns the rows that a snapshot inserts, updates and deletes. #}
-{% macro tidewater_snapshot_changes(strategy) %}
+{% macro tidewater_snapshot_changes(strategy, names) %}
   {% set fitted = adapter.plan_increment(this, sql, 'append_new_columns') %}
   {% set query = 'SELECT * FROM ' ~ fitted.source(fitted.written_names) %}
-  {% set time_type = adapter.type_of(strategy.updated_at, query) %}
-  {# A version's id is a hash of its local time, which two instants share when the clocks go back. #}
-  {% if time_type.startswith('TIMESTAMPTZ') %}
-    {% set earliest = 'CAST(CAST(' ~ strategy.updated_at ~ ' AS ' ~ time_type.replace('TZ', '_NTZ') ~ ') AS ' ~ time_type ~ ')' %}
-    {% do strategy.update({'scd_id': 'if(' ~ earliest ~ ' < ' ~ strategy.updated_at ~ ', md5(' ~ strategy.scd_id ~ '), ' ~ strategy.scd_id ~ ')'}) %}
-  {% endif %}
+  {% do tidewater_separate_keys(strategy, query) %}
   {% set changes = snapshot_staging_table(strategy, query, this) %}
-  {% if strategy.hard_deletes not in ['invalidate', 'new_record'] %}
-    {{ return(changes) }}
+  {% if strategy.hard_deletes in ['invalidate', 'new_record'] %}
+    {# In a union with the time of the deletions, dates and local times would become instants. #}
+    {% set changes = changes.replace(snapshot_get_time(), 'CAST(now() AS ' ~ adapter.type_of(strategy.updated_at, query) ~ ')') %}
   {% endif %}
-  {# In a union with the time of the deletions, dates and local times would become instants. #}
-  {{ return(changes.replace(snapshot_get_time(), 'CAST(now() AS ' ~ time_type ~ ')')) }}
+  {# The MERGE inserts no row whose id the table has, and a row may return or change with the same `updated_at`. So the id of a version
+     that has ended, or ends now, is not used again. That of one which stays is, or else each run would repeat the rows whose key has a NULL. #}
+  {% set id = names.dbt_scd_id %}
+  WITH __dbt_changes AS ({{ changes }}
+  ), __dbt_ended AS (
+    SELECT {{ id }} AS __dbt_id FROM {{ this }} WHERE {{ tidewater_is_current(names.dbt_valid_to) }} IS NOT TRUE
+    UNION ALL SELECT {{ id }} FROM __dbt_changes WHERE dbt_change_type <> 'insert'
+  )
+  SELECT * EXCEPT ({{ id }}),
+    if(dbt_change_type = 'insert' AND {{ id }} IN (SELECT __dbt_id FROM __dbt_ended), {{ snapshot_hash_arguments([id, 'now()']) }}, {{ id }}) AS {{ id }}
+  FROM __dbt_changes
+  WHERE assert_true(dbt_change_type = 'insert' OR {{ names.dbt_valid_to }} IS NOT NULL,
+    'The updated_at of a changed row is NULL, so its last version would never end. Give it a value, as with coalesce.') IS NULL
 {% endmacro %}
 
 {# dbt's own goes through a temporary table, which would not outlast its statement. A MERGE computes its source once. #}
@@ -95,19 +125,19 @@
   {{ tidewater_begin(request) }}
   {% set strategy = strategy_dispatch(config.get('strategy'))(model, "snapshotted_data", "source_data", model['config'], existing is not none) %}
   {% if not existing %}
+    {% do tidewater_separate_keys(strategy, sql) %}
     {{ tidewater_build('table', build_snapshot_table(strategy, sql), false, request) }}
     {{ return(tidewater_end('table', request)) }}
   {% endif %}
   {% call tidewater_write(request) %}
     {% set names = config.get('snapshot_table_column_names') or get_snapshot_table_column_names() %}
     {% do adapter.assert_valid_snapshot_target_given_strategy(this, names, strategy) %}
-    {% set increment = adapter.plan_increment(this, tidewater_snapshot_changes(strategy), 'append_new_columns', ['dbt_change_type'], 'dbt_unique_key(_[0-9]+)?') %}
+    {% set increment = adapter.plan_increment(this, tidewater_snapshot_changes(strategy, names), 'append_new_columns', ['dbt_change_type'], 'dbt_unique_key(_[0-9]+)?') %}
     {% if increment.changes_columns %}
-      {% set valid_to, current = 'DBT_INTERNAL_DEST.' ~ names.dbt_valid_to, config.get('dbt_valid_to_current') %}
       {{ tidewater_rewrite(increment.merged(
         'DBT_INTERNAL_SOURCE.' ~ names.dbt_scd_id ~ ' = DBT_INTERNAL_DEST.' ~ names.dbt_scd_id,
         [names.dbt_valid_to],
-        '(' ~ valid_to ~ ' IS NULL' ~ (' OR ' ~ equals(valid_to, current) if current else '') ~ ") AND DBT_INTERNAL_SOURCE.dbt_change_type IN ('update', 'delete')",
+        tidewater_is_current('DBT_INTERNAL_DEST.' ~ names.dbt_valid_to) ~ " AND DBT_INTERNAL_SOURCE.dbt_change_type IN ('update', 'delete')",
         "DBT_INTERNAL_SOURCE.dbt_change_type = 'insert'")) }}
     {% else %}
       {{ snapshot_merge_sql(this, increment.source(), increment.quoted_names) }}
