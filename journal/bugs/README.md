@@ -1281,6 +1281,8 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 |  | [In the Spark dialect, a model could not change between a table and a view](dbt-macros-in-the-spark-dialect.md) |
 |  | [A model that changed between a view and a lake table left stale rows behind](dbt-relation-left-behind.md) |
 |  | [Snapshots mishandled dates and local times](dbt-snapshot-times.md) |
+| 4030 | [A snapshot left a live row without a current version](4030-dbt-snapshot-without-a-current-version.md) |
+|  | [A dbt macro that cast a column to its own type cut its nanoseconds](dbt-described-types-cut-nanoseconds.md) |
 |  | [The stand-in for the next release stopped its leader](greeting-before-the-leader-is-finalized.md) |
 |  | [Two join keys that both overflowed did not match](join-keys-that-both-overflow.md) |
 |  | [After a RESTORE, a night skipped its refund and its merge](night-after-a-restore.md) |

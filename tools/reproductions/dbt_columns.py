@@ -178,6 +178,26 @@ def dbt_adds_a_column_of_any_type_that_a_first_run_takes(folder):
 
 @in_both_dialects
 @case
+def a_cast_to_a_columns_own_type_keeps_its_nanoseconds(folder):
+    """Macros such as `dbt_utils.union_relations` make that cast. It is refused for a TIME, which no cast gives nanoseconds."""
+    def recast(names):
+        return "{{ config(materialized='table') }} SELECT 1 AS id {% for it in adapter.get_columns_in_relation(this.replace_path(identifier='source'))" \
+               f" if it.name in {names} %}}, CAST({{{{ it.quoted }}}} AS {{{{ it.data_type }}}}) AS {{{{ it.quoted }}}} {{% endfor %}} FROM db.source"
+
+    time, local = 1805005800123456789, pa.timestamp("ns")
+    columns = {"wall": pa.array([time], local), "instant": pa.array([time], pa.timestamp("ns", "UTC")), "micros": pa.array([time // 1000], pa.timestamp("us")),
+               "parts": pa.array([[{"seen": time}]], pa.list_(pa.struct([("seen", local)])))}
+    pq.write_table(pa.table(columns | {"clock": pa.array([123456789], pa.time64("ns"))}), folder / "source.parquet")
+    with projects(folder, "cluster") as [project]:
+        project.build({"other": "SELECT 1 AS n"})
+        project.rows(f"CREATE TABLE source LOCATION '{folder}/source.parquet'")
+        said = project.build({"m": recast(list(columns)), "clocks": recast(["clock"])}, failing=None)
+        project.expect_rows(f"SELECT {', '.join(f'CAST(m.{name} AS STRING) = CAST(source.{name} AS STRING)' for name in columns)} FROM m, source", "true,true,true,true")
+        expect("TIME(9)" in said["clocks"], said["clocks"])
+
+
+@in_both_dialects
+@case
 def dbt_loses_nothing_to_a_change_just_before_its_write(folder):
     """A source whose type changes after dbt has looked is not rounded, and a column that the table gains then is not dropped.
 

@@ -17,12 +17,13 @@ from dbt_common.exceptions import DbtDatabaseError, DbtRuntimeError
 
 from . import seeds, settings
 from .connections import TidewaterConnections
-from .dialect import DEFAULT_DIALECT, Dialect
+from .dialect import DEFAULT_DIALECT, Dialect, has_nanoseconds
 from .increments import Increment, plan_columns
 from .requests import Request, Requests
 
 CLUSTER_CATALOG = "tidewater"
 DEFAULT_SCHEMA = "public"
+TIME_TYPE = re.compile(r"\bTIME(STAMPTZ|STAMP_NTZ)?\b(?!:)")
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -172,6 +173,18 @@ class TidewaterAdapter(SQLAdapter):
         return False
 
     @available
+    def describe(self, relation: BaseRelation | str) -> list[tuple[str, str]]:
+        """Each column's name and type. DESCRIBE omits the unit of a time, and a macro that casts to its types would cut nanoseconds."""
+        types = dict(self.rows_of(f"DESCRIBE {relation}"))
+        if times := [name for name, text in types.items() if TIME_TYPE.search(text)]:
+            fields = self.schema_of(f"SELECT {', '.join(map(self.quote, times))} FROM {relation}")
+            for name, field in zip(times, fields, strict=True):
+                if has_nanoseconds(field.type):
+                    # No cast gives a TIME nanoseconds, so one to TIME(9) is refused.
+                    types[name] = self.dialect.type_name(field.type) or TIME_TYPE.sub(r"\g<0>(9)", types[name])
+        return list(types.items())
+
+    @available
     def read_seed(self, load: Callable[[], agate.Table]) -> agate.Table:
         """agate rounds each number to the precision of the decimal context, which is 28 digits by default."""
         with decimal.localcontext(decimal.Context(prec=decimal.MAX_PREC)):
@@ -188,7 +201,7 @@ class TidewaterAdapter(SQLAdapter):
         stored: dict[str, str] = {}
         if not is_in_lake and self.look_up(target)[1]:
             # A remembered table was defined elsewhere, so it keeps its types.
-            stored = {column.name.lower(): column.dtype for column in self.get_columns_in_relation(target)}
+            stored = {name.lower(): data_type for name, data_type in self.rows_of(f"DESCRIBE {target}")}
             publication = f"INSERT OVERWRITE {table_name} ({', '.join(names)})"
         texts, blank_lines = seeds.read_texts(table.original_abspath, table.column_names, config.get("delimiter", ","))
         definitions, columns = [], []

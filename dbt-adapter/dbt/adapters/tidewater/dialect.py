@@ -65,4 +65,8 @@ def parts_of(nested: pa.DataType) -> list[pa.Field]:
     return [nested.field(position) for position in range(nested.num_fields)]
 
 
+def has_nanoseconds(data_type: pa.DataType) -> bool:
+    return getattr(data_type, "unit", None) == "ns" or any(has_nanoseconds(part.type) for part in parts_of(data_type))
+
+
 DEFAULT_DIALECT = Dialect("tidewater")

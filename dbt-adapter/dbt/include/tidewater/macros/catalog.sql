@@ -2,7 +2,7 @@
   {% if relation is not string and adapter.is_missing(relation) %}
     {{ return([]) }}
   {% endif %}
-  {{ return(sql_convert_columns_in_relation(run_query("DESCRIBE " ~ relation))) }}
+  {{ return(sql_convert_columns_in_relation(adapter.describe(relation))) }}
 {% endmacro %}
 
 {% macro tidewater__get_catalog(information_schema, schemas) %}
