@@ -11,6 +11,9 @@ Parquet files that spell a struct `address` and `Address` gave it `Address.zip`,
 
 **What failed.** Treating them like a struct's fields in every way broke `err.code`, since those are reached through their struct, and text has no fields.
 
-**Cost.** Such a key no longer passes through a subquery's or a view's `*`. Name it there.
+An independent model tester of this fix found that `v.to.a` stopped at the struct `v` when `v.to` was text (4161). The listed key now wins. That tester also set a hidden key against a real column of its name: NATURAL JOIN
+matched it from one side only, and USING hid the real one (4162). A key that `types` names stayed hidden too (4163). All three are fixed, and `a_key_does_not_hide_a_column_of_its_name` shows them.
 
-**Test.** `objects_that_are_read_as_text_add_no_columns` and `a_struct_in_two_spellings_adds_no_column` in `tools/reproductions/mixed_shapes.py`.
+**Cost.** Such a key no longer passes through a subquery's or a view's `*` (4160). Name it there, or use `->>`, as the error says. Passing it on unseen would have shifted the columns of a UNION.
+
+**Test.** `objects_that_are_read_as_text_add_no_columns`, `a_key_beside_a_string_is_found_inside_a_struct_too` and `a_struct_in_two_spellings_adds_no_column` in `tools/reproductions/mixed_shapes.py`.

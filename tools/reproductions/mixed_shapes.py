@@ -41,11 +41,14 @@ def a_string_beside_arrays_or_objects_is_not_null(folder):
 def a_late_string_beside_arrays_is_refused(folder):
     """After the sample, or against a stated type, such a string fails the job, and the error names the option.
 
-    Bug: 4033
+    Bug: 4033, 4164
     """
     for values, option in [([["x" * 60]] * 150_000 + ["NA"], ""), ([["x"], "NA"], "#types=v:ARRAY<STRING>")]:
         done = run("SELECT count(v) FROM t", lines(folder, values, option))
         expect(done.returncode == 1 and "null=NA" in done.stderr, said(done))
+    for word in ["null", '["y"]']:
+        done = run("SELECT count(v) FROM t", lines(folder, [["x" * 60]] * 150_000 + [word]))
+        expect(done.returncode == 1 and "types=v:VARCHAR" in done.stderr, said(done))
 
 
 @case
@@ -68,6 +71,33 @@ def objects_that_are_read_as_text_add_no_columns(folder):
     expect(found == ["5,Oslo,6"], f"the keys gave {found}")
     ok(run("SELECT *, v.code AS code FROM t", table, "--output", folder / "out"))
     expect_columns(folder / "out", "id,v,code")
+
+
+@case
+def a_key_beside_a_string_is_found_inside_a_struct_too(folder):
+    """Behind a subquery's `*`, which has only the text, the error says how to read the key.
+
+    Bug: 4160, 4161
+    """
+    expect_rows("SELECT sum(v.to.a) AS a FROM t", lines(folder, [{"to": {"a": 1}}, {"to": "N/A"}]), [{"a": 1}])
+    table = lines(folder, [{"a": 1}, "timeout"])
+    done = run("SELECT v.a FROM (SELECT * FROM t)", table)
+    expect(done.returncode == 2 and "->> 'a'" in done.stderr, said(done))
+    expect_rows("SELECT v ->> 'a' AS a FROM (SELECT * FROM t) WHERE id = 0", f"{table}#types=v:VARCHAR", [{"a": "1"}])
+
+
+@case
+def a_key_does_not_hide_a_column_of_its_name(folder):
+    """Such a column is joined on only by name, and stays in `*`, as does a key that `types` names.
+
+    Bug: 4162, 4163
+    """
+    table, codes = lines(folder, ["timeout", {"code": 5}]), '(SELECT 6 AS "v.code", 7 AS k)'
+    for left, right in [("t", codes), (codes, "t")]:
+        expect_rows(f"SELECT count(*) AS n FROM {left} NATURAL JOIN {right}", table, [{"n": 2}])
+    joined = json.loads(ok(run(f'SELECT * FROM t FULL JOIN {codes} USING ("v.code") WHERE k = 7', table)).stdout)
+    expect(joined[0].get("v.code") == 6, f"USING gave {joined}")
+    expect_columns(f"{table}#types=v.code:INT", "id,v,v.code")
 
 
 @case

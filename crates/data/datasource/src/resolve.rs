@@ -128,6 +128,8 @@ pub fn open_files(
     inferred.declare_partitions(&files, is_stated, &spec);
     inferred.spark_types.retain(|(name, _)| !is_stated(name));
     inferred.checks.guessed_partitions.retain(|name| !is_stated(name));
+    // A key that `types` or a declaration names is a column.
+    inferred.nested.retain(|name| format != InputFormat::Json || !is_stated(name));
     inferred.apply_stated_types(stated, format, has_unseen_files, &spec)?;
 
     let is_nested =

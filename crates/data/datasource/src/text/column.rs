@@ -96,6 +96,11 @@ impl ColumnParser {
         Self { is_json: format == InputFormat::Json, leaves, ..self }
     }
 
+    /// Whether inference has found only arrays or objects in it. A later string such as `"[2]"` or `"null"` is then neither.
+    pub fn takes_no_strings(&self) -> bool {
+        self.is_json && !self.is_stated && !self.is_lenient && self.field.data_type().is_nested()
+    }
+
     /// About what a field takes once it is parsed. A struct has all its fields, however few of them the text names.
     pub fn parsed_bytes(&self, field: &[u8]) -> usize {
         let objects =

@@ -158,6 +158,15 @@ impl TextSlice {
         Err(self.rows.stream().with_line_number(self.rows.row_start(), error))
     }
 
+    fn check_not_a_string(&self, column: usize, field: &[u8]) -> Result<()> {
+        let is_null = self.options.null.as_ref().is_some_and(|null| null.as_bytes() == field.trim_ascii());
+        if is_null || self.rows.syntax(column) != evidence::Syntax::JsonString {
+            return Ok(());
+        }
+        let error = self.parsers[column].refuse(field, &self.options);
+        Err(self.rows.stream().with_line_number(self.rows.row_start(), error))
+    }
+
     fn read_batch(&mut self) -> Result<Option<DecodedColumns>> {
         let mut texts = Vec::from_iter(self.parsers.iter().map(|_| BinaryBuilder::with_capacity(0, 0)));
         let mut is_missing = vec![Vec::new(); texts.len()];
@@ -170,6 +179,8 @@ impl TextSlice {
                     self.rows.field(column).filter(|it| !(it.is_empty() && self.is_empty_null[column]));
                 if let Some(field) = field.filter(|_| self.options.follows_spark) {
                     self.check_as_spark(column, field)?;
+                } else if let Some(field) = field.filter(|_| self.parsers[column].takes_no_strings()) {
+                    self.check_not_a_string(column, field)?;
                 }
                 text.append_option(field);
                 bytes += self.parsers[column].parsed_bytes(field.unwrap_or_default());

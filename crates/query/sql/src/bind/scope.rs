@@ -150,7 +150,7 @@ impl Scope {
         for length in 1..=parts.len() {
             let Some(position) = self.position(qualifier, &dotted(&parts[..length]))? else { continue };
             let column = &self.columns[position];
-            // Without quotes, a field wins over a column that is named like it.
+            // Without quotes, a field wins over a column that is named like it, unless that column is the field.
             match found.map(|(shorter, fields)| (&shorter.data_type, &fields[0].value)) {
                 Some((None, field)) => {
                     return plan_err!(
@@ -159,7 +159,7 @@ impl Scope {
                         column.name
                     );
                 }
-                Some((Some(whole), field)) if field_named(whole, field).is_some() => {}
+                Some((Some(whole), field)) if field_named(whole, field).is_some() && !column.is_hidden => {}
                 _ => found = Some((column, &parts[length..])),
             }
         }

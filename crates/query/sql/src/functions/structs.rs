@@ -112,6 +112,9 @@ pub(super) fn subscript(call: Call) -> Result<TypedExpr> {
             ),
         },
         (DataType::Struct(_), None) => plan_err!("the name of a struct's field must be a constant string"),
+        (DataType::Utf8, Some(key)) => plan_err!(
+            "STRING has no fields or elements. If it is JSON text, as a column of mixed values is, read it as VARCHAR and write ->> '{key}'"
+        ),
         (other, _) => plan_err!("{} has no fields or elements", sql_type_name(other)),
     }
 }
