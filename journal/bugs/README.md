@@ -1364,7 +1364,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 2210, 2345 | [A healthy spill store did not count as room](2210-a-healthy-store-did-not-count-as-room.md) |
 | 3301 | [A job waited for the space of a table that only it pinned](3301-a-job-waited-for-a-table-that-it-pinned.md) |
 | 3362 | [A missed hot partition with a few long rows crawled, or ran out of memory](../missed-hot-keys.md#long-rows) |
-| 4031, 4032 | [The Spark dialect typed VALUES, and named CSV columns, otherwise than Spark](4031-inline-tables-and-csv-headers.md) |
+| 4031, 4032, 4100 to 4103 | [The Spark dialect typed VALUES, and named CSV columns, otherwise than Spark](4031-inline-tables-and-csv-headers.md) |
 | 3333, 3361 | [A part of a JSON column lost its values along with its type](3333-a-part-lost-its-type-and-its-values.md) |
 |  | [A small query left objects in the spill store](a-small-query-left-its-objects.md) |
 |  | [A join on a boolean was taken for a selective one](a-boolean-key-was-joined-first.md) |

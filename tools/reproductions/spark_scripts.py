@@ -193,5 +193,67 @@ def csv_files_are_read_as_in_spark_or_refused(folder):
         expect((found := read(["x,y\n"], "(a STRING, _corrupt_record STRING)", "", "*")) is None, f"_corrupt_record gave {found}")
 
 
+@case
+def an_empty_array_or_map_is_inserted_into_any_such_column(folder):
+    """A part without a type takes that of its column, although all the rows of VALUES lack one.
+
+    Bug: 4100
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        refused = []
+        for n, (kind, value) in enumerate([("ARRAY<STRUCT<a:INT>>", "array()"), ("ARRAY<DATE>", "array()"), ("MAP<STRING,BOOLEAN>", "map()"),
+                                           ("MAP<STRING,ARRAY<STRING>>", "map()"), ("STRUCT<a:TIMESTAMP>", "named_struct('a', NULL)")]):
+            ok(spark(cluster, f"CREATE TABLE t{n} (i INT, x {kind}) USING parquet; INSERT INTO t{n} SELECT 0, {value}"))
+            if (done := spark(cluster, f"INSERT INTO t{n} VALUES (1, {value})")).returncode:
+                refused.append(f"{value} into {kind}: {done.stderr[-70:]}")
+            ok(spark(cluster, f"INSERT OVERWRITE t{n} VALUES (1, {value}), (2, NULL)"))
+        expect(not refused, refused)
+
+
+@case
+def a_default_view_over_values_is_read_in_the_spark_dialect(folder):
+    """Spark's rules for a list of VALUES apply to the lists that are written in its dialect.
+
+    Bug: 4101
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        ok(tidewater("run", "CREATE VIEW holidays AS SELECT * FROM (VALUES (DATE '2027-01-01'), ('2027-12-25')) h(day)", *cluster))
+        ok(tidewater("run", "SELECT * FROM holidays", *cluster))
+        done = spark(cluster, "SELECT * FROM holidays")
+        expect(done.returncode == 0, done.stderr)
+
+
+@case
+def a_readme_beside_undeclared_csv_is_skipped(folder):
+    """The files that a scan skips have no say in the names of the columns.
+
+    Bug: 4102
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        (path := folder / "in").mkdir()
+        (path / "2027-01-01.csv").write_text("a,b\n1,2\n")
+        sql = f"CREATE TEMPORARY VIEW v USING csv OPTIONS (path '{path}', header true); SELECT * FROM v"
+        control(answer(cluster, sql), [["1", "2"]])
+        for name, text in ("README.md", "The daily export\n"), ("2027-01-02.csv._COPYING_", "a"), ("2027-01-03.csv", "  \n"):
+            (path / name).write_text(text)
+            done = spark(cluster, sql)
+            expect(done.returncode == 0, done.stderr)
+            (path / name).unlink()
+
+
+@case
+def a_float_beside_an_integer_stays_a_float(folder):
+    """An inline table widens its values as Spark does without ANSI mode.
+
+    Bug: 4103
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        found = answer(cluster, "CREATE TABLE t (x STRING) USING parquet; INSERT INTO t VALUES (0.1F), (1); SELECT min(x) FROM t")
+        expect(found == [["0.1"]], f"Spark stores 0.1, and this {found}")
+        ok(spark(cluster, "CREATE VIEW v AS SELECT string(x) AS x FROM VALUES (0.1F), (1) AS listed(x)"))
+        found = rows(tidewater("run", "SELECT min(x) FROM v", "--format", "json", *cluster))
+        expect(found == [["0.1"]], f"the default dialect reads the view as {found}")
+
+
 if __name__ == "__main__":
     main()

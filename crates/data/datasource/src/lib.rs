@@ -43,7 +43,7 @@ pub use deletes::{EqualityDeletes, RowDeletes};
 pub use file_stamp::add_digests;
 pub use listing::{
     INTENT_RECORD, RECEIPT_PREFIX, RULES_DIFFER, SCHEMA_PART, STARTED_MARKER, SUCCESS_MARKER,
-    finish_replacements_with, is_catalog_data_file, is_exported_file_name, is_exported_path,
+    finish_replacements_with, is_catalog_data_file, is_exported_file_name, is_exported_path, is_left_out,
     is_table_format_folder, recorded_paths, retain_committed_in, table_format_above, table_format_at,
 };
 pub use logged_statistics::{FileFilter, FileStatistics, LoggedStatistics};

@@ -30,6 +30,7 @@ use crate::bind::OUTER_AGGREGATE;
 use crate::deferred::{DeferredFunctions, Role};
 use crate::functions::ScalarFunction;
 use crate::functions::lambdas::LAMBDA;
+use crate::functions::spark::INLINE_VALUE;
 use crate::names::with_id;
 use crate::spark::{Dialect, IN_DIALECT};
 use crate::statement::TableInfo;
@@ -122,7 +123,7 @@ pub struct Context {
     pub alias_names: RefCell<std::collections::BTreeSet<String>>,
     /// The dialect in which the plan is translated. A scalar operation of another one says so.
     pub dialect: Dialect,
-    /// Whether a list of VALUES is Spark's, whose rows get a common type even if an INSERT stores them.
+    /// Whether an INSERT's own list of VALUES is Spark's, whose rows have a common type before any is sorted or dropped.
     pub has_inline_tables: bool,
     pub noting: std::cell::Cell<crate::column_uses::notes::Noting>,
 }
@@ -224,6 +225,13 @@ impl Context {
         let template = self.planner().sql_to_expr(operation, &schema, &mut PlannerContext::new())?;
         let template = self.in_dialect(template.unalias_nested().data);
         Ok(self.deferred.borrow_mut().intern(template, role).into())
+    }
+
+    /// The name of the deferred function that marks its argument as an [`INLINE_VALUE`].
+    pub fn inline_value(&self) -> String {
+        let marker = self.get_function_meta(INLINE_VALUE).expect("it is listed");
+        let template = marker.call(vec![Expr::Column(datafusion_common::Column::new_unqualified("0"))]);
+        self.deferred.borrow_mut().intern(template, Role::Plain).into()
     }
 
     /// Makes an operation keep the dialect in which it is bound. Later steps find some calls by their names.

@@ -68,12 +68,11 @@ pub fn conform(
         return plan_err!("INSERT needs {} columns, but its query has {}", targets.len(), sources.len());
     }
     let columns = Vec::from_iter(targets.iter().map(|&target| table.field(target)));
-    if !context.has_inline_tables {
-        if let LogicalPlan::Values(list) = &mut query {
-            list.values = cast_each_value(std::mem::take(&mut list.values), &columns);
-        } else if let Some((list, is_sorted)) = list_of_values(&mut query) {
-            sources = cast_remaining_values(list, &columns, is_sorted)?;
-        }
+    if let LogicalPlan::Values(list) = &mut query {
+        list.values = cast_each_value(std::mem::take(&mut list.values), &columns);
+    } else if let Some((list, is_sorted)) = list_of_values(&mut query).filter(|_| !context.has_inline_tables)
+    {
+        sources = cast_remaining_values(list, &columns, is_sorted)?;
     }
     let mut values = vec![None; table.fields().len()];
     for (target, source) in targets.into_iter().zip(sources) {

@@ -31,7 +31,7 @@ pub(crate) use self::names::WILDCARDS;
 pub use self::names::{SCHEMA_PART, STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
 pub use self::objects::table_format_above;
 pub use self::replacements::{INTENT_RECORD, RECEIPT_PREFIX, finish_replacements_with, recorded_paths};
-pub use self::spark::RULES_DIFFER;
+pub use self::spark::{RULES_DIFFER, is_left_out};
 pub use self::table_format::{is_catalog_data_file, is_table_format_folder, table_format_at};
 use crate::AllowedPaths;
 use crate::partition_types::{FolderColumn, folder_columns, folder_columns_of_spark};

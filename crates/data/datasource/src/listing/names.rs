@@ -134,7 +134,7 @@ pub(super) fn format_of_upload(path: &str, size: u64) -> Result<Option<(InputFor
 }
 
 /// Succeeds if a file of no known format can be left out of a table without losing rows.
-fn check_skippable(path: &str, size: u64) -> Result<(), Failure> {
+pub(super) fn check_skippable(path: &str, size: u64) -> Result<(), Failure> {
     let name = lowercase_name(path);
     let stem = [".md", ".txt", ".rst"].iter().find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(&name);
     if size == 0 || matches!(stem, "readme" | "license" | "notice" | "changelog") {

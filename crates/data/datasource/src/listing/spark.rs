@@ -13,6 +13,11 @@ use crate::spec::TableSpec;
 /// Hadoop gives an upload this suffix until it has finished.
 const UPLOADING: &str = "._COPYING_";
 
+/// Whether a table leaves out this file of its folder, although it is not hidden.
+pub fn is_left_out(path: &str, size: u64) -> bool {
+    path.ends_with(UPLOADING) || super::names::check_skippable(path, size).is_ok()
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Rules {
     Spark,

@@ -28,6 +28,8 @@ pub const AVERAGE: &str = "of_spark.average";
 /// Takes the number of rows of a cell of PIVOT, its aggregate, and then all the aggregates.
 pub const PIVOTED: &str = "of_spark.pivoted";
 
+/// Marks each value of a list of VALUES that is written in this dialect. It is taken off when the list is translated.
+pub const INLINE_VALUE: &str = "of_spark.inline_value";
 /// Evaluates its argument in ANSI mode, in which Spark always converts what it stores.
 pub const STRICTLY: &str = "in_ansi_mode";
 /// Gives what a column of text would store, which for a field of CSV or JSON is no cast of its value. dbt's adapter writes it.
@@ -58,6 +60,7 @@ pub const FUNCTIONS: &[ScalarFunction] = &[
     unlisted(&[NUMBER]).taking(&[Number]).lowered(number),
     unlisted(&[NUMBER_OR_TIME]).lowered(number_or_time),
     unlisted(&[WITH_HOURS]).lowered(with_hours),
+    unlisted(&[INLINE_VALUE]).lowered(|call| call.mismatch()),
     unlisted(&[STRICTLY]).lowered(|call| call.mismatch()),
     unlisted(&[STORED_AS_TEXT]).lowered(|call| call.mismatch()),
     unlisted(&[NAMES_ZONE]).lowered(names_zone),

@@ -9,6 +9,7 @@ mod file_texts;
 mod frames;
 mod generators;
 mod guards;
+mod inline_tables;
 mod joins;
 mod modes;
 mod ordered;

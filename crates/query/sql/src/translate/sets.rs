@@ -1,13 +1,9 @@
 //! Translates VALUES, set operations and DISTINCT.
 
-use std::collections::HashSet;
-
-use arrow::datatypes::DataType;
-use datafusion_common::{Result, ScalarValue, plan_err};
+use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::{Distinct, LogicalPlan};
 use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::JoinType;
-use tidewater_nested::children;
 
 use super::expressions::{by_length, readable, storable, tagged};
 use super::{Rows, Translator, Value, no_columns};
@@ -19,6 +15,9 @@ use crate::{coerce, rules, time_zone};
 impl Translator<'_> {
     /// Each row is a branch of a union, which gathers the constant ones.
     pub(super) fn literal_rows(&mut self, list: &datafusion_expr::Values) -> Result<Rows> {
+        if super::inline_tables::is_inline_table(list) {
+            return self.inline_table(list);
+        }
         let scope = no_columns();
         let mut branches = Vec::new();
         for exprs in &list.values {
@@ -28,10 +27,6 @@ impl Translator<'_> {
                     .push(Value { name: field.name().clone(), ..self.value(&mut row.rel, &scope, expr)? });
             }
             branches.push(row);
-        }
-        if self.context.has_inline_tables {
-            (0..list.schema.fields().len())
-                .try_for_each(|position| check_inline_column(&branches, position))?;
         }
         self.union(branches)
     }
@@ -162,23 +157,6 @@ impl Translator<'_> {
 
 fn unify_column(inputs: &mut [Rows], position: usize) -> Result<()> {
     unify(inputs.iter_mut().map(|input| &mut input.values[position]).collect())
-}
-
-/// Unlike a union, Spark's inline table converts no string, which could lose its leading zeros or its time.
-fn check_inline_column(rows: &[Rows], position: usize) -> Result<()> {
-    fn is_string_beside_other(own: &DataType, other: &DataType) -> bool {
-        let mut parts = children(own).iter().zip(children(other));
-        own.is_string() && !other.is_string() && !other.is_null()
-            || parts.any(|(own, other)| is_string_beside_other(own.data_type(), other.data_type()))
-    }
-    let types = HashSet::<_>::from_iter(rows.iter().map(|row| &row.values[position].typed.nominal));
-    match types.iter().any(|own| types.iter().any(|other| is_string_beside_other(own, other))) {
-        true => plan_err!(
-            "column {} of VALUES has strings beside values of another type, which Spark refuses: cast them to one type",
-            position + 1
-        ),
-        false => Ok(()),
-    }
 }
 
 /// Converts the values that go to one column to a common type, in which they can be stored.

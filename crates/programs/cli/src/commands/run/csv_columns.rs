@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::error::Error;
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use tidewater_client::CsvSource;
@@ -26,13 +26,23 @@ pub fn of(source: &CsvSource) -> Result<Vec<(String, String)>, Failure> {
 fn infer(source: &CsvSource) -> Result<Vec<(String, String)>, Box<dyn Error>> {
     let mut columns: Vec<(String, BTreeSet<&str>)> = Vec::new();
     for path in files_in(Path::new(&source.location))? {
+        if tidewater_datasource::is_left_out(&path.to_string_lossy(), path.metadata()?.len())
+            && path != Path::new(&source.location)
+        {
+            continue;
+        }
         let file: Box<dyn Read> = match path.extension().is_some_and(|it| it == "gz") {
             true => Box::new(flate2::read::MultiGzDecoder::new(File::open(&path)?)),
             false => Box::new(File::open(&path)?),
         };
+        // Spark starts at the first line that is not blank.
+        let (mut file, mut line) = (BufReader::new(file), Vec::new());
+        while file.read_until(b'\n', &mut line)? > 0 && line.trim_ascii().is_empty() {
+            line.clear();
+        }
         let mut builder = csv::ReaderBuilder::new();
         builder.delimiter(source.delimiter as u8).escape(Some(b'\\')).has_headers(source.has_header);
-        let mut reader = builder.from_reader(file);
+        let mut reader = builder.from_reader(line.as_slice().chain(file));
         let name = |(at, name): (usize, &str)| {
             if source.has_header && !name.is_empty() { name.into() } else { format!("_c{at}") }
         };
