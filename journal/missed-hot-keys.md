@@ -70,5 +70,8 @@ The record names no key, so a long row of another key in the range counts too. T
 
 The tests are `a_missed_partition_of_strings_is_divided_unless_its_carries_would_be_too_long` in `tools/reproductions/hot_rows.py`, and the first report's case in `slow_windows.py`.
 
+That caution has a cost, which an independent model tester measured (4105). One row of 1 MB among four million keeps a missed key on one worker of 64 MiB, which then receives 92% of the shuffle in place of 34%, as in 0.4.0.
+It stays, because any row can be the one that a fragment copies for every segment.
+
 **Rows of 2 MB** with five calls are at the limit of a worker of 64 MiB, whether or not the partition is cut. The new build passed three runs of three, in 48 to 141 s on a busy machine. 0.4.0 passed one, in 144 s, and ran out of memory in two.
 A key that the planner's sample finds is still cut by the mean length of its rows, as in 0.4.0.

@@ -22,3 +22,8 @@ Such a line is now skipped only if it has no quotes, and either has a byte order
 That also holds without a header, where the line had been a row. The first version of this fix did not tell the sample about the first line, so it refused a repeat in wider files too, for its number of fields.
 
 The test is `a_row_that_looks_like_a_separator_line_is_kept_or_refused`.
+
+## Bug 4104
+
+An independent model tester of that fix joined two files of two columns, of which only the second had the line. It was a row again, as in 0.4.0. A copy of the header right below such a row now refuses the file. Skipping the line would need to look
+beyond the end of a task's slice, so a slice that ends with such a row refuses it too, unless the file ends there. The test is `a_separator_line_that_only_a_later_file_has_is_no_row`.

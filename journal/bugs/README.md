@@ -1298,7 +1298,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3164 | [A retry undid a correction that had kept its file](3164-correction-beside-a-swapped-file.md) |
 | 3232 | [A sampled inner table hid an outer table's late key](3232-inner-table-hid-a-late-key.md) |
 | 3233 | [Spark skipped the NaNs of a file that Tidewater wrote](3233-spark-skipped-nan-by-our-bounds.md) |
-| 3236, 3360 | [A repeated `sep=;` was a row, and names that look alike were two columns](3236-separator-lines-and-lookalike-names.md) |
+| 3236, 3360, 4104 | [A repeated `sep=;` was a row, and names that look alike were two columns](3236-separator-lines-and-lookalike-names.md) |
 | 1922 | [Merges of a compact shuffle ran out of memory](compact-merges-out-of-memory.md) |
 | 2005 | [The default plan of 800 small workers merged a compact shuffle](compact-shuffle-merged-by-default.md) |
 | 2342 | [A few hundred wide tables filled the catalog](2342-wide-tables-filled-the-catalog.md) |

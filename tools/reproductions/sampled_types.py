@@ -935,5 +935,17 @@ def a_row_that_looks_like_a_separator_line_is_kept_or_refused(folder):
     expect((found := rows("SELECT count(*) FROM t", text(folder, "t.csv", "sep=;\nA;1\n" * 2) + "#header=false")) == REFUSED, found)
 
 
+@case
+def a_separator_line_that_only_a_later_file_has_is_no_row(folder):
+    """Above a copy of the header, `sep=;` is refused, also after the sample. As the last line, it is a row.
+
+    Bug: 4104
+    """
+    for options in "", "#sample_rows=2":
+        done = tidewater("run", "SELECT count(*) FROM t", text(folder, "t.csv", "name;n\n" + "A;1\n" * 9 + "sep=;\nname;n\nB;2\n", options))
+        expect(done.returncode in (1, 2) and "sep= line" in done.stderr, done.stdout + done.stderr)
+    expect((found := rows("SELECT count(*) FROM t", text(folder, "t.csv", "name;n\nA;1\nsep=;\n"))) == ["2"], found)
+
+
 if __name__ == "__main__":
     main()

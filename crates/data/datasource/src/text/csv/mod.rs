@@ -39,6 +39,9 @@ const SEEMS_A_TOTAL: &str =
 const MAY_BE_A_TOTAL: &str = "it may be the total of a group, or a row whose name has such a word. Give \
                               PATH#totals=keep, and leave out the totals with WHERE";
 
+const MAY_BE_A_SEPARATOR_LINE: &str =
+    "it may be a row, or the sep= line of another file. Delete the line, or put its first field in quotes";
+
 /// Returns a file's column names, and leaves `records` before the first row. An empty file has no columns.
 fn read_names(records: &mut RecordReader, options: &CsvOptions) -> Result<Vec<String>> {
     if !options.has_header {
@@ -93,6 +96,9 @@ pub(super) struct CsvRows {
     later_row: Option<u64>,
     /// The start of the first row, if it is a total. That is an error once a second row follows.
     first_total: Option<u64>,
+    /// The start of the current row, if it is like Excel's `sep=;`. That is an error if the header follows it, or may.
+    separator_like_row: Option<u64>,
+    ends_file: bool,
 }
 
 impl CsvRows {
@@ -135,7 +141,8 @@ impl CsvRows {
         let mut rows =
             Self::new(records, header, names.len(), columns.iter().map(find).collect(), csv, &options.values);
         rows.has_rows = slice.start > header_end + "\r\n".len() as u64;
-        if slice.end >= file.size && csv.totals != RowPolicy::Keep {
+        rows.ends_file = slice.end >= file.size;
+        if rows.ends_file && csv.totals != RowPolicy::Keep {
             let options = CsvOptions { column_names: Vec::new(), ..*csv };
             rows.whole_file = Some(WholeFile { file: file.clone(), options, budget: budget.clone() });
         }
@@ -169,6 +176,8 @@ impl CsvRows {
             last_row_check: None,
             later_row: None,
             first_total: None,
+            separator_like_row: None,
+            ends_file: true,
         }
     }
 
@@ -259,20 +268,26 @@ impl CsvRows {
             && is_first(self.records.field(0))
     }
 
-    /// They also repeat Excel's `sep=;`. Only a byte order mark or the file's first line shows that it is such a line.
+    /// They also repeat Excel's `sep=;`. A byte order mark or the file's first line shows that it is such a line.
     fn is_separator_line_again(&self) -> Result<bool> {
+        match self.is_like_separator_line() {
+            true if self.records.field(0).starts_with("\u{FEFF}".as_bytes()) => Ok(true),
+            true if self.records.has_separator_line && self.width == 2 => {
+                Err(ScanError::Ambiguous(MAY_BE_A_SEPARATOR_LINE.into()))
+            }
+            is_alike => Ok(is_alike && self.records.has_separator_line),
+        }
+    }
+
+    fn is_like_separator_line(&self) -> bool {
         let records = &self.records;
-        if !records.field(1).is_empty() || records.quotes.opening > 0 || self.of_spark.is_some() {
-            return Ok(false);
-        }
-        let marked = records.field(0).strip_prefix("\u{FEFF}".as_bytes());
-        match marked.unwrap_or(records.field(0)).eq_ignore_ascii_case(b"sep=") {
-            true if marked.is_some() => Ok(true),
-            true if records.has_separator_line && self.width == 2 => Err(ScanError::Ambiguous(
-                "it may be a row, or the sep= line of another file. Delete the line, or put its first field in quotes".into(),
-            )),
-            is_alike => Ok(is_alike && records.has_separator_line),
-        }
+        let is_named =
+            |it: &[u8]| it.strip_prefix("\u{FEFF}".as_bytes()).unwrap_or(it).eq_ignore_ascii_case(b"sep=");
+        records.fields == 2
+            && records.field(1).is_empty()
+            && records.quotes.opening == 0
+            && self.of_spark.is_none()
+            && is_named(records.field(0))
     }
 
     fn refuse(&self, start: u64, message: &str) -> ScanError {
@@ -307,8 +322,17 @@ impl TextRows for CsvRows {
                 self.first_total =
                     (is_checked && self.label() == Some(Label::Total)).then_some(self.records.start);
                 self.later_row = std::mem::replace(&mut self.has_rows, true).then_some(self.records.start);
+                self.separator_like_row = self.is_like_separator_line().then_some(self.records.start);
                 return Ok(true);
+            } else if let Some(start) = self.separator_like_row
+                && self.records.fields == self.width
+                && self.is_header_again()
+            {
+                return Err(self.refuse(start, MAY_BE_A_SEPARATOR_LINE));
             }
+        }
+        if let Some(start) = self.separator_like_row.filter(|_| !self.ends_file && !self.header.is_empty()) {
+            return Err(self.refuse(start, MAY_BE_A_SEPARATOR_LINE));
         }
         let Some((start, slice)) = self.later_row.zip(self.whole_file.take()) else { return Ok(false) };
         if label_column(&self.records).is_some() {
