@@ -26,3 +26,10 @@ writes, and if there are fewer, all files are searched.
 The tests are `empty_strings_are_kept_under_another_name` and `a_column_that_one_scan_takes_for_a_number_keeps_its_text_in_another`.
 
 **Cost.** A statement that uses an empty column as a number, and reads its table a second time without that column, now makes the client read all of the table's files once.
+These are median processor seconds of three runs on a busy machine, before and after. The files have 201 columns, of which 101 are empty.
+
+| Statement | CSV, 95 MiB | JSON, 71 MiB |
+|---|---|---|
+| A sum of a column with values | 2.24, 2.04 | 3.15, 2.66 |
+| A union of one empty column with a struct, for which the first fix would search | 2.41, 2.43 | 3.14, 3.13 |
+| An empty column as a number, beside a second scan | 2.32, 2.83 | 3.98, 4.17 |
