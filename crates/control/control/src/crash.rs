@@ -76,7 +76,7 @@ impl CrashReport {
 pub(crate) struct CrashNote {
     pub incarnation: u64,
     pub running: Vec<Suspect>,
-    /// Whether the cluster has several jobs that are open or have only just ended, any of which may send this worker requests.
+    /// Whether the cluster has several jobs that are open or have only just failed, any of which may send this worker requests.
     pub has_several_jobs: bool,
     /// Earlier crashes that are not known to be in the log yet.
     pub unreported: Vec<CrashReport>,

@@ -13,7 +13,7 @@ use crate::message::WorkerEvent;
 
 /// A worker that keeps crashing before its reports reach the log keeps only this many of the latest reports.
 const MAX_UNREPORTED: usize = 4;
-/// A job's tasks may still send requests for this long after its end. Their workers have then heard of it, or been declared dead.
+/// A failed job's tasks may still send requests for this long. Their workers have then heard of its end, or been declared dead.
 const TIME_TO_STOP_TASKS: Duration = Duration::from_secs(7);
 
 pub(super) struct CrashReporter {
@@ -21,7 +21,7 @@ pub(super) struct CrashReporter {
     has_changed: bool,
     /// The log knows nothing of an unlogged job, so each report is sent at least once.
     has_had_session: bool,
-    ended_jobs_stop_at: Duration,
+    failed_jobs_stop_at: Duration,
 }
 
 impl CrashReporter {
@@ -30,7 +30,7 @@ impl CrashReporter {
             note: CrashNote { incarnation, ..CrashNote::default() },
             has_changed: false,
             has_had_session: false,
-            ended_jobs_stop_at: Duration::ZERO,
+            failed_jobs_stop_at: Duration::ZERO,
         }
     }
 
@@ -62,10 +62,10 @@ impl CrashReporter {
         self.has_changed = true;
     }
 
-    /// The ends that a restarted worker replays do not count, or no crash that soon follows a restart would be conclusive.
-    pub fn job_ended(&mut self, now: Duration) {
+    /// The failures that a restarted worker replays do not count, or no crash that soon follows a restart would be conclusive.
+    pub fn job_failed(&mut self, now: Duration) {
         if self.has_had_session {
-            self.ended_jobs_stop_at = now + TIME_TO_STOP_TASKS;
+            self.failed_jobs_stop_at = now + TIME_TO_STOP_TASKS;
         }
     }
 
@@ -75,7 +75,7 @@ impl CrashReporter {
         let unreported = note.unreported.len();
         note.unreported.retain(|report| !self.has_had_session || !report.is_logged(&cx.catalog));
         let has_several_jobs =
-            !running.is_empty() && (cx.known_jobs().count() > 1 || cx.now < self.ended_jobs_stop_at);
+            !running.is_empty() && (cx.known_jobs().count() > 1 || cx.now < self.failed_jobs_stop_at);
         let has_changed = std::mem::take(&mut self.has_changed)
             || note.unreported.len() != unreported
             || (&note.running, note.has_several_jobs) != (&running, has_several_jobs);

@@ -202,7 +202,6 @@ impl Worker {
                 }
                 WorkerCommand::JobEnded(ended) => {
                     cx.job_copies.retain(|job| job != ended);
-                    self.crashes.job_ended(cx.now);
                     self.attempts.drop_ended_jobs(cx);
                 }
             }
@@ -335,8 +334,10 @@ impl Worker {
                 self.plans.answer_early_requests(cx);
                 update_queries(cx);
             }
-            CatalogChange::JobEnded(_) => {
-                self.crashes.job_ended(cx.now);
+            CatalogChange::JobEnded(job) => {
+                if cx.catalog.jobs.outcome(*job).is_some_and(|outcome| outcome.is_err()) {
+                    self.crashes.job_failed(cx.now);
+                }
                 self.attempts.drop_ended_jobs(cx);
                 update_queries(cx);
             }
