@@ -13,3 +13,8 @@ Bug 832, found by an independent model tester of the known issues.
 **Cost.** A job whose later passes would have been wider may fail although it could just have ended in time.
 
 **What failed.** The first try used the shortest pass, and waited for twice the limit. The job then ran until a fourth exchange had gone into passes, which took over three minutes on a busy machine.
+
+**It was still late on a starved machine,** which CI showed once at a load of nearly 200, as did three of four runs on eight overloaded cores, with the builds of two commits. The product counted only exchanges that were already in passes.
+With three of them and 3 s for a pass, it stayed just under the limit. The fourth was projected at twice the whole space, but began its passes only after about 50 of the first, which took 180 s or more.
+An exchange now counts once it is projected at 1.5 times all the space, unless a spill store takes the excess (`passes_that_cannot_end_are_refused_before_the_last_exchange_has_filled_its_share`).
+The cost is that a refusal can rest on the sizes of one pass, where it rested on two. The case also checks a time, and was missing from `demands.rs`. Its limit is unchanged.

@@ -50,6 +50,7 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("reproductions retries ctrl_c_", Demand::Own(3)),
     ("reproductions retries a_paused_", Demand::Own(3)),
     ("reproductions limits a_long_task_ends_", Demand::Own(3)),
+    ("reproductions limits consecutive_shuffles_", Demand::Own(4)),
     ("reproductions pauses ", Demand::Own(6)),
     ("reproductions spill_store damaged_", Demand::Own(3)),
     ("reproductions spill_store finished_ranges_", Demand::Own(3)),

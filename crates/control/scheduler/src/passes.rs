@@ -42,6 +42,8 @@ const MAX_DISKS_FILLED_BY_TASK: usize = 4;
 const MIN_AWAITED_SHARE: f64 = 0.1;
 /// The time of a pass is projected from the median of at least this many, so that one fault does not decide it.
 const MIN_TIMED_PASSES: usize = 3;
+/// An exchange that is projected to take this many times all the space counts as in passes before it has filled any.
+const CERTAIN_OVERFLOW: f64 = 1.5;
 /// A stage's files are projected before any disk is full from the smallest of at least this many tasks.
 const MIN_TASKS_TO_PROJECT_FILES: u32 = 16;
 
@@ -231,22 +233,31 @@ impl DiskSpace {
 
     /// Fails if the passes that are left cannot end within `bound`. Each pass of an exchange repeats all the passes of those
     /// before it, so their numbers multiply.
-    pub fn check_time_of_passes(&self, graph: &TaskGraph, bound: Duration) -> Result<(), Failure> {
+    pub fn check_time_of_passes(&self, execution: &Execution, bound: Duration) -> Result<(), Failure> {
+        let graph = &execution.graph;
         for (&reducer, times) in self.pass_times.iter().filter(|(_, times)| times.len() >= MIN_TIMED_PASSES) {
-            let later =
-                later_reducers(graph, reducer).filter(|&it| graph[it].pass.is_some() && is_wanted(graph, it));
-            let chain = Vec::from_iter([reducer].into_iter().chain(later));
-            let [.., _, last] = chain[..] else { continue };
-            let last = &graph[last];
-            // The last exchange's present pass may be nearly over.
-            let deferred =
-                last.tasks().filter(|&task| last.is_deferred(task) && last.state(task).is_wanted());
-            let share_left = deferred.count() as f64 / f64::from(last.shape().ranges);
             // Other exchanges and other jobs may have much of the space now, and leave it to these when they end.
             let sizes = ExchangeSize::all(graph, &self.transient);
             let space = self.offered.max(self.max_space).unwrap_or_default();
+            let will_be_divided = |it: usize| {
+                sizes[it].whole > CERTAIN_OVERFLOW * space.0 as f64 && !overflows_to_store(execution)
+            };
+            let later = later_reducers(graph, reducer)
+                .filter(|&it| (graph[it].pass.is_some() || will_be_divided(it)) && is_wanted(graph, it));
+            let chain = Vec::from_iter([reducer].into_iter().chain(later));
+            let [.., _, last] = chain[..] else { continue };
             let allotment = TARGET_FILL * space.0 as f64 / chain.len() as f64;
-            let best_share = |it: &usize| self.pass_shares[it].max(allotment / sizes[*it].whole).min(1.0);
+            let best_share = |it: &usize| {
+                let present = graph[*it].pass.as_ref().map_or(0.0, |_| self.pass_shares[it]);
+                present.max(allotment / sizes[*it].whole).min(1.0)
+            };
+            // The last exchange's present pass may be nearly over, or its first may keep all that fits.
+            let stage = &graph[last];
+            let deferred = stage.tasks().filter(|&it| stage.is_deferred(it) && stage.state(it).is_wanted());
+            let share_left = match stage.pass {
+                Some(_) => deferred.count() as f64 / f64::from(stage.shape().ranges),
+                None => 1.0 - space.0 as f64 / sizes[last].whole,
+            };
             let passes = share_left / chain.iter().map(best_share).product::<f64>();
             let seconds = passes * times[(times.len() - 1) / 2].as_secs_f64();
             if seconds > bound.as_secs_f64() {

@@ -508,7 +508,7 @@ impl JobScheduler {
         if !deleted.is_empty() {
             self.copier.runs_deleted(&deleted);
             self.faults.disks_freed(now);
-            if let Err(failure) = self.space.check_time_of_passes(&self.execution.graph, self.job.timeout) {
+            if let Err(failure) = self.space.check_time_of_passes(&self.execution, self.job.timeout) {
                 self.fail(failure);
             }
         }

@@ -94,6 +94,17 @@ fn two_exchanges_that_are_both_too_large_share_the_space() {
 }
 
 #[test]
+fn passes_that_cannot_end_are_refused_before_the_last_exchange_has_filled_its_share() {
+    let members = Vec::from_iter((0..8).map(|id| member(id, id, 1)));
+    let mut plan = plan(external_table(&members, 200), vec![exchange(200, &[]); 3]);
+    plan.time_limit_s = Some(400);
+    let mut cluster = SimCluster::new(1, &members, plan);
+    (cluster.offered_space, cluster.has_oversize_tasks) = (Some(ByteCount::mib(100)), false);
+    assert!(cluster.run().unwrap_err().message.contains("cannot end within its bound"));
+    assert_eq!(passes_of(&cluster.scheduler.report())[2..], [1, 0]);
+}
+
+#[test]
 fn disks_that_fill_although_they_seemed_large_enough_lead_to_passes() {
     let (cluster, report) = run(vec![exchange(64, &[])], 1000, 150, &[]);
     assert!(cluster.full_disk_errors > 0 && report.stages[1].passes <= 6, "{:?}", passes_of(&report));
