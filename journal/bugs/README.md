@@ -1381,3 +1381,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 4000 | [A spill store that could not read a few objects was never given up](4000-a-store-that-could-not-read-a-few-objects.md) |
 | 4033, 4164 | [JSON's `"NA"` became NULL beside arrays or objects](4033-a-string-beside-arrays-was-null.md) |
 | 4034, 4035, 4160 to 4163 | [`SELECT *` had columns that no file has](4034-keys-became-columns.md) |
+| 4165 | [Flight SQL's catalog listed a struct's fields as columns](4165-flight-listed-fields.md) |

@@ -2,8 +2,8 @@
 
 import json
 
-from fixtures.services import ONE_WORKER, parquet, said
-from harness import case, expect, main, ok, tidewater
+from fixtures.services import ONE_WORKER, gateway, parquet, said
+from harness import case, expect, local_cluster, main, ok, tidewater
 
 
 def lines(folder, values, option=""):
@@ -117,6 +117,18 @@ def a_struct_in_two_spellings_adds_no_column(folder):
 
     parquet(folder / "overridden/s=1/1.parquet", id=[1], s=[{"a": 1}])
     expect_columns(folder / "overridden", "id,s")
+
+
+@case
+def flight_lists_no_field_as_a_column(folder):
+    """Its catalog has the columns of `SELECT *`.
+
+    Bug: 4165
+    """
+    table = "--table", f"t={parquet(folder / 't.parquet', id=[1], s=[{'a': 1}])}"
+    with local_cluster(folder, workers=1) as cluster, gateway(folder, *cluster, *table) as connection:
+        names = connection.adbc_get_table_schema("t").names
+    expect(names == ["id", "s"], f"GetTables gives {names}")
 
 
 if __name__ == "__main__":

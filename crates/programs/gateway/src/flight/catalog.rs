@@ -93,7 +93,7 @@ async fn tables(
         {
             let planner = gateway.planners.planner();
             match environment.table_schema(&gateway.client, &relation.name, &planner).await {
-                Ok(schema) => entry.columns = schema,
+                Ok(schema) => entry.columns = tidewater_nested::top_level(&schema),
                 // A table that was just dropped, or whose files are missing, must not hide the others.
                 Err(Error::Failed(failure)) => {
                     tracing::warn!(table = relation.name, %failure, "left out of the list of tables");
