@@ -11,3 +11,6 @@ Bug 4060, found by an independent model tester of upgrades.
 **Test.** `a_recovered_folders_table_has_the_rules_that_it_had` in `tools/reproductions/spark_upgrades.py`.
 
 **Cost.** None. A script that 0.4.0's `recover` wrote has no such comment, so run the new `recover` on that output first.
+
+**Also in `recover`.** The model that checked the manual found that a table whose own name is `public.t` was to be loaded without quotes, which `table put` refuses. It now has them, and a quoted dot gets no warning.
+The test is `a_name_gets_quotes_if_its_dot_would_be_misread` in `crates/programs/recovery/src/definitions.rs`.

@@ -94,7 +94,8 @@ pub(crate) enum Place {
 impl Place {
     pub fn open(area: &StagingArea, allowed: &AllowedPaths) -> Result<Self, TaskError> {
         let unusable = || {
-            let message = "the output folder is not mounted there, or is not under --allow-path";
+            let message =
+                "the output folder is not mounted there, is not under --allow-path, or has just been removed";
             TaskError::UnsuitableWorker(Failure::data(message))
         };
         let allowed_folder = |url: &str| {

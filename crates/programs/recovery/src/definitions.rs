@@ -18,10 +18,13 @@ pub(crate) fn schemas_in(definitions: &[(String, Definition)]) -> BTreeSet<Strin
     definitions.iter().filter(|it| it.1 == Definition::Schema).map(|(name, _)| name.clone()).collect()
 }
 
-/// `table put a.b` would create the schema `a`.
+/// `table put a.b` would create the schema `a`, and `table put public.b` would mean `b`.
 pub(crate) fn put_as(name: &str, schemas: &BTreeSet<String>) -> String {
+    let loses_prefix =
+        || TableName::from_argument(name).joined().split('.').count() < name.split('.').count();
     match TableName::schema_in(name) {
         Some(schema) if !schemas.contains(&schema) => identifier(name),
+        _ if loses_prefix() => identifier(name),
         _ => name.into(),
     }
 }
@@ -97,4 +100,11 @@ fn statement(name: &str, definition: &Definition, schemas: &BTreeSet<String>) ->
 
 fn identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+#[test]
+fn a_name_gets_quotes_if_its_dot_would_be_misread() {
+    let schemas = BTreeSet::from(["s".into()]);
+    let names = ["t", "s.t", "scans.2026", "a.b", "public.t", "tidewater.s.t"].map(|it| put_as(it, &schemas));
+    assert_eq!(names, ["t", "s.t", "scans.2026", "\"a.b\"", "\"public.t\"", "\"tidewater.s.t\""]);
 }

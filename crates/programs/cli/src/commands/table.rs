@@ -24,7 +24,11 @@ pub async fn execute(command: TableCommand) -> Result<()> {
                 bar.inc(size.0);
             };
             let destination = client.destination(&name, replicas.replicas).await?;
-            if let (NameScope::DefaultSchema, Some((prefix, _))) = (destination.scope, name.split_once('.')) {
+            // Whoever quotes the dot means it so.
+            let unquoted = destination.table.as_deref().filter(|stored| *stored == name);
+            if let (NameScope::DefaultSchema, Some((prefix, _))) =
+                (destination.scope, unquoted.and_then(|it| it.split_once('.')))
+            {
                 note(format!("warning: there is no schema {prefix}, so the dot is part of a name in public"));
             }
             // The table matters more than its request ids, so it is loaded in any case.

@@ -329,8 +329,14 @@ pub(super) fn check_replaceable(partition: &Path, replacement: &Path) -> Result<
             "{folder} is a mount point, and replacing its partition would delete its files"
         )));
     }
-    check_movable(partition, replacement)
-        .map_err(|error| failed_probe(partition, "that folder cannot be moved", &error))
+    check_movable(partition, replacement).map_err(|error| match error.kind() {
+        ErrorKind::NotFound if !replacement.exists() => Failure::invalid(format!(
+            "the new files for {} have gone, as when another attempt at this request has taken over ({error})",
+            partition.display()
+        ))
+        .for_now(),
+        _ => failed_probe(partition, "that folder cannot be moved", &error),
+    })
 }
 
 /// Tries a rename that cannot succeed, because its target is a folder with files. The kernel first checks all else that
@@ -404,4 +410,12 @@ fn a_lack_of_rights_is_not_blamed_on_the_file_system() {
         denied.may_pass() && denied.message.contains("allowed to write") && !denied.message.contains("Delta")
     );
     assert!(!unsupported.may_pass() && unsupported.message.contains("Delta"));
+}
+
+#[test]
+fn staged_files_that_have_gone_are_not_blamed_on_the_file_system() {
+    let table = tempfile::tempdir().unwrap();
+    let refusal =
+        check_replaceable(&table.path().join("day=1"), &table.path().join("gone/day=1")).unwrap_err();
+    assert!(refusal.may_pass() && refusal.message.contains("another attempt"), "{refusal}");
 }
