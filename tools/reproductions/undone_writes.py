@@ -132,6 +132,28 @@ def a_retry_does_not_change_an_iceberg_table_whose_old_metadata_was_registered_a
 
 
 @case
+def a_retry_finds_an_abandoned_iceberg_commit_without_files_or_in_another_folder(folder):
+    """TRUNCATE adds no file, and `write.metadata.path` moves the metadata.
+
+    Bug: 4130
+    """
+    with killing(folder) as (cluster, kill_once), rest_catalog(folder) as (url, catalog):
+        lake = "--catalog", f"lake={url}"
+        for table, sql in ("db.emptied", "TRUNCATE lake.db.emptied"), ("db.moved", "INSERT OVERWRITE lake.db.moved SELECT 1"):
+            ok(run(cluster, f"CREATE TABLE lake.{table} AS SELECT 0 AS n", *lake))
+            if table == "db.moved":
+                catalog.load_table(table).transaction().set_properties({"write.metadata.path": f"{folder}/elsewhere"}).commit_transaction()
+            old, request = catalog.load_table(table).metadata_location, (sql, *lake, "--request-id", table)
+            kill_once(lambda table=table, old=old: catalog.load_table(table).metadata_location != old, *request)
+            catalog.drop_table(table)
+            catalog.register_table(table, old)
+            ok(run(cluster, f"INSERT INTO lake.{table} SELECT 2", *lake))
+            done = run(cluster, *request)
+            found = done.returncode, rows(cluster, f"SELECT n FROM lake.{table}", *lake)
+            expect(found == (4, ["0", "2"]), f"the retry of {sql} gave {found}: {message(done)}")
+
+
+@case
 def a_retry_commits_to_an_iceberg_table_that_its_first_try_never_reached(folder):
     """The table's folder has the abandoned commit of another request.
 

@@ -3,7 +3,7 @@
 //! Such a file is left by a dropped table, by a commit that has failed inside the catalog, and by one that has succeeded if an older
 //! file is then registered again. Nothing tells the last two apart, so a request that has such a file does not commit again.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use iceberg::spec::TableMetadata;
@@ -12,7 +12,7 @@ use tidewater_datasource::{AllowedPaths, parallel_map_with};
 use tidewater_types::Failure;
 
 use super::current_version::catalog_version;
-use super::metadata_file::{FOLDER, Origin, name_of};
+use super::metadata_file::{Origin, name_of};
 use super::write::{IcebergWriter, digest_in_list};
 use crate::commit::TableHistory;
 use crate::storage;
@@ -28,7 +28,14 @@ impl IcebergWriter {
         let logged = table.metadata_log().iter().filter_map(|it| catalog_version(name_of(&it.metadata_file)));
         let logged = HashSet::<u64>::from_iter(logged);
         let own_id = Some(json!(table.uuid()).to_string());
-        let files = last_unlogged_files(table, |version| logged.contains(&version), &self.allowed)?;
+        // A property can move the metadata, and may have been changed since.
+        let earlier = table.metadata_log().iter().filter_map(|it| Some(it.metadata_file.rsplit_once('/')?.0));
+        let present = self.location_of("metadata");
+        let folders = earlier.chain([present.as_str()]).filter_map(|it| storage::normalize(it).ok());
+        let mut files = Vec::new();
+        for folder in BTreeSet::from_iter(folders) {
+            files.extend(last_unlogged_files(table, &folder, |it| logged.contains(&it), &self.allowed)?);
+        }
         let has_id =
             |file: &Origin| file.requests.as_ref().is_some_and(|list| digest_in_list(list, id).is_some());
         let Some((location, _)) = files.into_iter().find(|(_, file)| file.table_id == own_id && has_id(file))
@@ -46,22 +53,23 @@ impl IcebergWriter {
     }
 }
 
-/// Of the files that the table's log does not list, reads those that end a line of commits, and all of the versions that `is_wanted`
+/// Of the files in a folder that the table's log does not list, reads those that end a line of commits, and all of the versions that `is_wanted`
 /// selects. Each comes with its location.
 pub(super) fn last_unlogged_files(
     table: &TableMetadata,
+    folder: &str,
     is_wanted: impl Fn(u64) -> bool,
     allowed: &AllowedPaths,
 ) -> Result<Vec<(String, Origin)>, Failure> {
-    let root = storage::normalize(table.location().trim_end_matches('/'))?;
-    if allowed.check(format!("{root}/{FOLDER}")).is_err() {
+    let Some((parent, folder_name)) = folder.rsplit_once('/').filter(|_| allowed.check(folder).is_ok())
+    else {
         return Ok(Vec::new());
-    }
+    };
     let own = HashSet::<&str>::from_iter(table.metadata_log().iter().map(|it| name_of(&it.metadata_file)));
     let mut by_version = BTreeMap::<u64, Vec<String>>::new();
-    for name in storage::all_names(allowed, &root, FOLDER)? {
+    for name in storage::all_names(allowed, parent, folder_name)? {
         if let Some(version) = catalog_version(&name).filter(|_| !own.contains(name.as_str())) {
-            by_version.entry(version).or_default().push(format!("{root}/{FOLDER}/{name}"));
+            by_version.entry(version).or_default().push(format!("{folder}/{name}"));
         }
     }
     // A table's versions have no gaps, so one ends where a version has more files than the next. Its last file may be that of a

@@ -13,7 +13,9 @@ use tidewater_types::{Cause, Failure};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::abandoned_files::last_unlogged_files;
+use super::metadata_file::FOLDER;
 use super::write::{COMMITS_KEY, IcebergWriter, MAX_REMEMBERED_REQUESTS, digest_in_list};
+use crate::storage;
 
 /// A JDBC catalog keeps 1,000 characters of a property's value, and a record has up to 70.
 const RECORDS_PER_PROPERTY: usize = 14;
@@ -104,7 +106,8 @@ impl IcebergWriter {
     fn lists_in_folder(&self) -> Result<Vec<String>, Failure> {
         let Some(table) = self.current.as_ref().or(self.staged.as_ref()) else { return Ok(Vec::new()) };
         let own_id = Some(json!(table.uuid()).to_string());
-        let files = last_unlogged_files(table, |_| false, &self.allowed)?.into_iter();
+        let folder = format!("{}/{FOLDER}", storage::normalize(table.location().trim_end_matches('/'))?);
+        let files = last_unlogged_files(table, &folder, |_| false, &self.allowed)?.into_iter();
         Ok(files.filter(|(_, it)| it.table_id != own_id).filter_map(|(_, it)| it.requests).collect())
     }
 }

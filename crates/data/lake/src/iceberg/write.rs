@@ -234,7 +234,7 @@ impl IcebergWriter {
         OwnFiles::new(self.metadata().uuid().to_string(), data, Some(manifests))
     }
 
-    fn location_of(&self, kind: &str) -> String {
+    pub(super) fn location_of(&self, kind: &str) -> String {
         let table = self.metadata();
         match table.properties().get(&format!("write.{kind}.path")) {
             Some(location) => location.trim_end_matches('/').into(),

@@ -206,6 +206,10 @@ impl LakeTarget {
         .await
     }
 
+    pub fn keeps_abandoned_commits(&self) -> bool {
+        matches!(self.writer, LakeWriter::Iceberg(_))
+    }
+
     /// Refuses a request that has [an abandoned commit](LakeWriter::abandoned_commit).
     pub async fn check_not_rolled_back(&self, written: &WrittenSwap) -> Result<()> {
         let (writer, swap) = (self.writer.clone(), written.swap.clone());

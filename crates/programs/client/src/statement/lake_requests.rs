@@ -121,10 +121,13 @@ impl CheckedQuery {
     /// may be its commit, as when the table's folder has been restored from a backup.
     async fn ask_to_change(&self, start: &[u8], target: &LakeTarget, written: &WrittenSwap) -> Result<()> {
         let Some(claim) = &self.claim else { return Ok(()) };
-        let looks_for_commit = self.identity.repeatable && !self.has_sent_commit;
-        // A cluster that was started for this command knows of no earlier attempt.
-        if looks_for_commit && self.environment.has_no_standing_cluster {
-            target.check_not_rolled_back(written).await?;
+        if self.identity.repeatable && !self.has_sent_commit && target.keeps_abandoned_commits() {
+            // Only the record of a standing cluster can show that no earlier attempt has committed.
+            let is_first = !self.environment.has_no_standing_cluster
+                && claim.recorded().await?.is_some_and(|record| record.phase == RequestPhase::Open);
+            if !is_first {
+                target.check_not_rolled_back(written).await?;
+            }
         }
         let own = [start, &written.trace()?].concat();
         let mut replaced = None;
@@ -134,9 +137,6 @@ impl CheckedQuery {
             match earlier.as_ref().and_then(|it| it.strip_prefix(start)) {
                 Some(trace) if !written.finds_removed(trace).await? => replaced = earlier,
                 _ => return Err(taken_by_earlier_attempt()),
-            }
-            if looks_for_commit {
-                target.check_not_rolled_back(written).await?;
             }
         }
         Ok(())
