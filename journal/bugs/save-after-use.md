@@ -12,3 +12,6 @@ Without such a table the name still means the default schema's, as in 0.4.0.
 **Test.** `a_save_after_use_does_not_replace_the_default_schemas_table_of_that_name` in `tools/reproductions/sessions.py`.
 
 **Cost.** A script that copies `s.z` to `public.z` in this way must say `--save public.z`.
+
+**Bug 4131.** An independent model tester found that a quoted name with a dot was taken for one with a schema, and so passed. It is now refused too. That tester also showed `USE lake.db` with `--save z`, which
+replaces the cluster's `z`. That stays: `--save` only ever writes a table of the cluster, so the name has one meaning there, and this is how a script copies a lake's table into the cluster.

@@ -179,6 +179,9 @@ def a_save_after_use_does_not_replace_the_default_schemas_table_of_that_name(fol
         for script in "USE s; SELECT n + 10 AS n FROM z", "USE s; SELECT 12 AS n":
             done = tidewater("run", script, "--save", "Z", *cluster)
             expect(done.returncode == 2 and lines(cluster, "SELECT n FROM z") == ["1"], f"exit {done.returncode}: {done.stderr[-200:]}")
+        ok(tidewater("run", 'CREATE TABLE "v1.2" AS SELECT 1 AS n; CREATE TABLE s."v1.2" AS SELECT 2 AS n', *cluster))
+        done = tidewater("run", 'USE s; SELECT n FROM "v1.2"', "--save", '"v1.2"', *cluster)
+        expect(done.returncode == 2 and lines(cluster, 'SELECT n FROM "v1.2"') == ["1"], f"with quotes, exit {done.returncode}")
         for name in "public.z", "other", "s.z":
             ok(tidewater("run", "USE s; SELECT n + 10 AS n FROM z", "--save", name, *cluster))
             assert lines(cluster, f"SELECT n FROM {name}") == ["12"]

@@ -116,8 +116,10 @@ impl QueryEnvironment {
 
     /// What the script's own SQL would mean by the name of `--save`, if that has no schema and USE has chosen one of the cluster's.
     pub(crate) fn saved_name_after_use(&self) -> Option<String> {
-        let argument = self.save.as_ref().filter(|it| !it.contains('.') && self.current.catalog.is_none())?;
-        Some(format!("{}.{}", self.current.levels.first()?, TableName::from_argument(argument).name))
+        let argument = self.save.as_ref().filter(|_| self.current.catalog.is_none())?;
+        let (schema, name) = (self.current.levels.first()?, TableName::from_argument(argument).name);
+        // A dot in quotes is a part of the name.
+        (name.matches('.').count() == argument.matches('.').count()).then(|| format!("{schema}.{name}"))
     }
 
     /// The name of the session's temporary schema, if it has created one.
