@@ -10,4 +10,6 @@ Bug 4063, found by an independent model tester of upgrades.
 
 **Test.** `a_replacement_that_0_4_0_left_half_done_is_not_continued_over_a_correction` in `tools/reproductions/late_deliveries.py`.
 
-**Cost.** Such a folder is refused until that export is run with a new request id, or an old client finishes it, or its record is removed. The error says so.
+**Cost.** Such a folder is refused until that export is run with a new request id, or an old client finishes it, or its record is removed. A writer's error says so.
+But a retry with `--cluster` gets the general refusal of a request that has begun to publish, and a query only says to run the export again. If 0.4.0 was killed before its first swap into an empty folder,
+that looks like a folder that was emptied since. The record is then withdrawn, and the retry exits with 4.
