@@ -1322,7 +1322,6 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 3300 | [Stand-ins stayed for ever on a cluster of few failure domains](3300-stand-ins-stayed-on-few-domains.md) |
 | 3302 | [A worker that was drained while it was being filled never exited](3302-drained-while-being-filled.md) |
 | 3262 | [Spark's JSON functions failed with an internal error on workers of 0.4.0](3262-new-functions-on-old-workers.md) |
-| 3201 | [A Delta table's first write was read before its commit](3201-an-uncommitted-first-write-was-read.md) |
 | 3201, 3332 | [A Delta table's first write was read before its commit](3201-an-uncommitted-first-write-was-read.md) |
 | 3202 | [A retry gave a LOCATION its name again](3202-a-retry-gave-a-name-again.md) |
 | 3203 | [A statement's retry changed a Delta table that was restored from a backup](3203-a-retry-changed-a-restored-table.md) |
