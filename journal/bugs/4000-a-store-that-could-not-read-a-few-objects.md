@@ -13,4 +13,7 @@ Calling only that run lost was considered and not built. A reader finds such obj
 **Cost.** One bad object has all of that worker's runs in the store recomputed, if they are needed during its rest. Each worker still takes its own 30 s to find out, and tries the store again afterwards.
 In single runs on a busy machine, the job took 54 s with one bad object in 10, 65 and 93 s with one in 20, and 164 s with one in 40.
 
+**What is left.** A second independent model tester reset 30 to 80% of all reads at random, and the store was rightly kept. At 90% the job crawls, since a read seldom fails for a whole 30 s. It took 401 s before this fix,
+and passed limits of 200 and 420 s after it. Those are too few runs to show a difference.
+
 **Test.** `a_store_is_given_up_for_one_read_that_keeps_failing_and_not_for_many_that_fail_once` in `crates/data/spill-store/src/health.rs`, and `tools/reproductions/slow_stores.py`.

@@ -1370,7 +1370,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 |  | [The Spark dialect refused `grouping_id()` in ORDER BY](grouping-id-in-order-by.md) |
 |  | [A save kept two replicas although workers and space were ample](a-save-kept-two-replicas.md) |
 |  | [A scheduler's records of workers took more than was counted](a-schedulers-workers-took-more-than-counted.md) |
-|  | [A job was blamed for a crash that an ended job had caused](blamed-for-the-crash-of-an-ended-job.md) |
+| 4132 | [A job was blamed for a crash that an ended job had caused](blamed-for-the-crash-of-an-ended-job.md), and its first fix let a task go on crashing workers |
 | 4060 | [A recovered table of the Spark dialect got the default dialect's rules](4060-recovery-changed-a-tables-rules.md) |
 | 4062 | [A replacement that 0.2.0 had published was called failed](4062-an-old-replacement-was-called-failed.md) |
 | 4063 | [A replacement that 0.4.0 had left half done was finished over a correction](4063-an-old-record-was-continued-unchecked.md) |
