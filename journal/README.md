@@ -190,6 +190,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [A plan for the tail](plan-for-the-tail.md) | Redo late parts, connect early, and fit parts to disks. Balance alone would leave 43 s | `e1ae0fae` |
 | [Towards twice the limit on 800 workers](twice-the-limit.md) | The worst bad night takes 46 s against 66, and a clean one 35 against 55. Processor time and the leader's loss are what is left | `2c64c1ce` |
 | [The night of 0.4.1 on 800 workers](the-night-of-0.4.1.md) | On slower machines, the worst bad night takes 57 s against 95, and a clean one 53 against 69. Late verdicts on slow sources are what is left |
+| [What the fixes of 0.4.1 cost](speed-of-0.4.1.md) | No suite is over 4% slower than in 0.4.0. `table put` and one short rollup are slower |
 | [Where the time goes on 800 workers](where-the-time-goes.md) | 62 s against a limit of 18, mostly in the merge and behind slow machines. A merged shuffle stays plain, and a job runs the splits that were planned | `30cd7ae8` |
 | [Workers over their cap after a restart of 800 members](memory-on-800-workers.md) | Shrink the queues of a follower, and trim the heap before a task | |
 | [Owners that fall behind](owners-that-fall-behind.md) | An owner that advances at under 0.4 of the median loses its part, and the others merge it again. **Superseded** by [late-owners.md](late-owners.md) | |

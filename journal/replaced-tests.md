@@ -724,3 +724,6 @@ It does leave out one case that the words of promise 4.1 include: a minority of 
 
 `ordinary_prices_and_gaps_are_not_refused` expected `""` and `"N/A"` beside arrays and objects to be NULL without an option, which is [bug 4033](bugs/4033-a-string-beside-arrays-was-null.md).
 It now expects the same counts for each marker under `null=`, and the sum without it. `mixed_shapes.py` checks that the strings are otherwise kept.
+
+An independent model tester read it, and found it acceptable but narrower: the old file had two markers, which no option now reads as NULL together. The case now asserts that refusal too.
+The same tester read the restored case of bug 1116 in `timed.py`, and found it as strict.

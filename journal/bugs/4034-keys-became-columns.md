@@ -19,3 +19,5 @@ matched it from one side only, and USING hid the real one (4162). A key that `ty
 **Test.** `objects_that_are_read_as_text_add_no_columns`, `a_key_beside_a_string_is_found_inside_a_struct_too` and `a_struct_in_two_spellings_adds_no_column` in `tools/reproductions/mixed_shapes.py`.
 
 **An upgrade step (4166).** A table that 0.4.0 made with `SELECT *` has the extra columns, and a later `INSERT … BY NAME SELECT *` leaves them NULL. The changelog says to name them.
+
+**Two of those fixes met (4203).** A later independent model tester found that `v.to.a` was refused again once `types` named it, since the listed key won only while it was hidden. It now wins whenever the path crosses text.

@@ -1380,5 +1380,6 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 |  | [Leads in the client that needed no fix](dismissed-leads-in-the-client.md) |
 | 4000 | [A spill store that could not read a few objects was never given up](4000-a-store-that-could-not-read-a-few-objects.md) |
 | 4033, 4164 | [JSON's `"NA"` became NULL beside arrays or objects](4033-a-string-beside-arrays-was-null.md) |
-| 4034, 4035, 4160 to 4163 | [`SELECT *` had columns that no file has](4034-keys-became-columns.md) |
+| 4034, 4035, 4160 to 4163, 4166, 4203 | [`SELECT *` had columns that no file has](4034-keys-became-columns.md) |
 | 4165 | [Flight SQL's catalog listed a struct's fields as columns](4165-flight-listed-fields.md) |
+| 4200 to 4202 | [A snapshot repeated a row whose key has a NULL](4200-a-null-key-was-repeated.md) |

@@ -292,5 +292,23 @@ def a_groups_key_is_not_stored_as_text_if_its_file_writes_it_otherwise(folder):
             expect(done.returncode == wanted and ("types=code:VARCHAR" in done.stderr) == bool(wanted), f"{codes} gave: {done.stderr}")
 
 
+@case
+def a_unit_test_may_mock_a_source_with_a_time_of_nanoseconds(folder):
+    """Neither the model nor the test names that column.
+
+    Bug: 4201
+    """
+    settings = """
+sources: [{name: raw, schema: db, tables: [{name: source}]}]
+unit_tests: [{name: t, model: m, given: [{input: "source('raw', 'source')", rows: [{id: 1}]}], expect: {rows: [{id: 1}]}}]
+"""
+    pq.write_table(pa.table({"id": [1], "opens": pa.array([10**12], pa.time64("ns"))}), folder / "source.parquet")
+    with projects(folder, "cluster") as [project]:
+        project.build({"other": "SELECT 1 AS n"})
+        project.rows(f"CREATE TABLE source LOCATION '{folder}/source.parquet'")
+        said = project.build({"m": "SELECT id FROM {{ source('raw', 'source') }}"}, failing=None, files={"models/settings.yml": settings})
+        expect("Error" not in str(said["t"]), said)
+
+
 if __name__ == "__main__":
     main()

@@ -7,6 +7,7 @@ from harness import case, main
 DAY = "DATE '2024-01-01'"
 BY_TIME, BY_CHECK = "strategy='timestamp', updated_at='u'", "strategy='check', check_cols=['v'], updated_at='u'"
 FOREVER = "DATE '9999-12-31'"
+NULLS_ARE_EQUAL = {"dbt_project.yml": "name: p\nprofile: p\nflags: {send_anonymous_usage_stats: false, enable_truthy_nulls_equals_macro: true}\n"}
 
 
 def keyed(name, key, sql, settings):
@@ -94,6 +95,38 @@ def a_snapshot_leaves_no_row_with_two_current_versions(folder):
         assert "updated_at of a changed row is NULL" in said["undated"], said
         for name, wanted in ("kept", 2), ("swept", 2), ("undated", 1):
             project.expect_rows(f"SELECT count(*) FROM {name} WHERE dbt_valid_to IS NULL", str(wanted))
+
+
+@case
+def an_unchanged_row_whose_key_starts_with_null_is_not_repeated(folder):
+    """The row changes once, on the second night, with the same `updated_at`. The control has the NULL last.
+
+    Bug: 4200
+    """
+    with projects(folder, "cluster") as [project]:
+        for night in range(4):
+            sql = values(f"(1, CAST(NULL AS STRING), {min(night, 1)}, DATE '2024-01-01')", "id, region, v, u")
+            project.build({name: snapshot(name, sql, "strategy='check', check_cols=['v'], updated_at='u'").replace("unique_key='id'", f"unique_key={key}")
+                           for name, key in (("control", ["id", "region"]), ("leading_null", ["region", "id"]))}, files=NULLS_ARE_EQUAL)
+        for name in "control", "leading_null":
+            project.expect_rows(f"SELECT v, dbt_valid_to IS NULL FROM {name}", "0,false", "1,true")
+
+
+@case
+def a_snapshot_with_the_earlier_ids_repeats_no_row(folder):
+    """The tables are as the adapter of 0.4.0 made them. A key has a NULL, beside a plain text, an empty one or one with a bar.
+
+    Bug: 4202
+    """
+    sources = {name: f"SELECT '{text}' AS a, CAST(NULL AS STRING) AS b, DATE '2024-01-01' AS u" for name, text in (("control", "x"), ("blank", ""), ("bar", "x|y"))}
+    with projects(folder, "cluster") as [project]:
+        project.build({"other": "SELECT 1 AS n"})
+        for name, sql in sources.items():
+            project.rows(f"CREATE TABLE {name} AS SELECT *, md5(a || '||2024-01-01') AS dbt_scd_id, u AS dbt_updated_at, u AS dbt_valid_from,"
+                         f" CAST(NULL AS DATE) AS dbt_valid_to FROM ({sql})")
+        project.build({name: snapshot(name, sql, "strategy='timestamp', updated_at='u'").replace("unique_key='id'", "unique_key=['a', 'b']") for name, sql in sources.items()})
+        for name in sources:
+            project.expect_rows(f"SELECT count(*) FROM {name} WHERE dbt_valid_to IS NULL", "1")
 
 
 if __name__ == "__main__":

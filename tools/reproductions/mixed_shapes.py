@@ -77,9 +77,10 @@ def objects_that_are_read_as_text_add_no_columns(folder):
 def a_key_beside_a_string_is_found_inside_a_struct_too(folder):
     """Behind a subquery's `*`, which has only the text, the error says how to read the key.
 
-    Bug: 4160, 4161
+    Bug: 4160, 4161, 4203
     """
-    expect_rows("SELECT sum(v.to.a) AS a FROM t", lines(folder, [{"to": {"a": 1}}, {"to": "N/A"}]), [{"a": 1}])
+    for option in ["", "#types=v.to.a:INT"]:
+        expect_rows("SELECT sum(v.to.a) AS a FROM t", lines(folder, [{"to": {"a": 1}}, {"to": "N/A"}], option), [{"a": 1}])
     table = lines(folder, [{"a": 1}, "timeout"])
     done = run("SELECT v.a FROM (SELECT * FROM t)", table)
     expect(done.returncode == 2 and "->> 'a'" in done.stderr, said(done))

@@ -353,6 +353,8 @@ def ordinary_prices_and_gaps_are_not_refused(folder):
         expect_rows(text(folder, "t.json", "\n".join(map(json.dumps, gaps)), f"#null={gap}"),
                     ("SELECT count(tags), count(o.to), count(o), sum(m.a) FROM t", ["1,1,2,1"]))
         expect_rows(text(folder, "t.json", "\n".join(map(json.dumps, gaps))), ("SELECT sum(m.a) FROM t", ["1"]))
+    two_gaps = text(folder, "t.json", '{"tags": [1]}\n{"tags": ""}\n{"tags": "N/A"}', "#null=N/A")
+    expect_rows(two_gaps, ("SELECT count(tags) FROM t", REFUSED))
     expect_rows(text(folder, "t.json", '{"m": {"NA": 1, "NO": "NA"}}', "#null=NA&types=m:MAP<STRING,INT>"), ("SELECT m['NA'], m['NO'] FROM t", ["1,"]))
 
 

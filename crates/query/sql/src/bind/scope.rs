@@ -150,7 +150,15 @@ impl Scope {
         for length in 1..=parts.len() {
             let Some(position) = self.position(qualifier, &dotted(&parts[..length]))? else { continue };
             let column = &self.columns[position];
-            // Without quotes, a field wins over a column that is named like it, unless that column is the field.
+            // Without quotes, a field wins over a column that is named like it. Only such a column reaches a key inside JSON text.
+            let is_in_text = |whole: &DataType| {
+                let start = found.map_or(0, |(_, fields)| parts.len() - fields.len());
+                let step = |parent: &mut &DataType, field: &Ident| {
+                    *parent = field_named(parent, &field.value)?.1.data_type();
+                    Some(parent.is_string())
+                };
+                parts[start..length - 1].iter().scan(whole, step).any(|is_text| is_text)
+            };
             match found.map(|(shorter, fields)| (&shorter.data_type, &fields[0].value)) {
                 Some((None, field)) => {
                     return plan_err!(
@@ -159,7 +167,7 @@ impl Scope {
                         column.name
                     );
                 }
-                Some((Some(whole), field)) if field_named(whole, field).is_some() && !column.is_hidden => {}
+                Some((Some(whole), field)) if field_named(whole, field).is_some() && !is_in_text(whole) => {}
                 _ => found = Some((column, &parts[length..])),
             }
         }

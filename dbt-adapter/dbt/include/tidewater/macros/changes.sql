@@ -101,16 +101,22 @@
     {% set changes = changes.replace(snapshot_get_time(), 'CAST(now() AS ' ~ adapter.type_of(strategy.updated_at, query) ~ ')') %}
   {% endif %}
   {# The MERGE inserts no row whose id the table has, and a row may return or change with the same `updated_at`. So the id of a version
-     that has ended, or ends now, is not used again. That of one which stays is, or else each run would repeat the rows whose key has a NULL. #}
-  {% set id = names.dbt_scd_id %}
+     that has ended, or ends now, is not used again. dbt takes a row whose key has a NULL for a new one in each run, so such a row is
+     left out if its version stays, whatever id that has. #}
+  {% set id, time = names.dbt_scd_id, names.dbt_updated_at %}
+  {% set keys = [strategy.unique_key] if strategy.unique_key is string else strategy.unique_key %}
   WITH __dbt_changes AS ({{ changes }}
   ), __dbt_ended AS (
     SELECT {{ id }} AS __dbt_id FROM {{ this }} WHERE {{ tidewater_is_current(names.dbt_valid_to) }} IS NOT TRUE
     UNION ALL SELECT {{ id }} FROM __dbt_changes WHERE dbt_change_type <> 'insert'
+  ), __dbt_staying AS (
+    SELECT {% for key in keys %}{{ key }} AS __dbt_key_{{ loop.index }}, {% endfor %}{{ time }} AS __dbt_time FROM {{ this }}
+    WHERE ({% for key in keys %}({{ key }}) IS NULL{{ ' OR ' if not loop.last }}{% endfor %}) AND {{ id }} NOT IN (SELECT __dbt_id FROM __dbt_ended)
   )
   SELECT * EXCEPT ({{ id }}),
     if(dbt_change_type = 'insert' AND {{ id }} IN (SELECT __dbt_id FROM __dbt_ended), {{ snapshot_hash_arguments([id, 'now()']) }}, {{ id }}) AS {{ id }}
-  FROM __dbt_changes
+  FROM __dbt_changes LEFT ANTI JOIN __dbt_staying ON dbt_change_type = 'insert' AND ({{ time }} IS NOT DISTINCT FROM __dbt_time)
+    {% for key in keys %}AND (dbt_unique_key{{ '' if strategy.unique_key is string else '_' ~ loop.index }} IS NOT DISTINCT FROM __dbt_key_{{ loop.index }}) {% endfor %}
   WHERE assert_true(dbt_change_type = 'insert' OR {{ names.dbt_valid_to }} IS NOT NULL,
     'The updated_at of a changed row is NULL, so its last version would never end. Give it a value, as with coalesce.') IS NULL
 {% endmacro %}

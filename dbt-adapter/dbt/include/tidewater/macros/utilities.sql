@@ -91,7 +91,8 @@
   CAST(floor(CAST({{ begun }} + {{ elapsed }} AS DECIMAL(20, 0)) / {{ micros }}) AS BIGINT)
 {% endmacro %}
 
-{% macro tidewater__safe_cast(field, type) %} TRY_CAST({{ field }} AS {{ type }}) {% endmacro %}
+{# A unit test casts NULL to the type of each column that it leaves out, and that cuts no nanoseconds. #}
+{% macro tidewater__safe_cast(field, type) %} TRY_CAST({{ field }} AS {{ type | replace('TIME(9)', 'TIME') if field == 'null' else type }}) {% endmacro %}
 
 {% macro tidewater__date(year, month, day) %} DATE '{{ modules.datetime.date(year, month, day) }}' {% endmacro %}
 
