@@ -1,9 +1,11 @@
 """A client is killed at the worst moment of a write to a lake table, and an operator acts before the retry."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
+from pathlib import Path
 
 from fixtures.racing import message, rows, run, started, watched
 from fixtures.services import Proxy, s3
@@ -178,6 +180,27 @@ def a_retry_commits_to_an_iceberg_table_that_its_first_try_never_reached(folder)
         assert rows(cluster, query := "SELECT n FROM lake.db.t", *lake) == ["0"]
         ok(run(cluster, *request))
         assert rows(cluster, query, *lake) == ["0", "1"]
+
+
+@case
+def a_request_changes_an_iceberg_table_whose_former_bucket_is_gone(folder):
+    """The table's log of metadata files still names that bucket. An edited log stands in for the move.
+
+    Bug: 4231
+    """
+    with s3(folder), rest_catalog(folder) as (url, catalog):
+        local = "--workers", "1", "--cores", "1", "--memory", "128MiB", "--catalog", f"lake={url}"
+        ok(run(local, "CREATE TABLE lake.db.t AS SELECT 0 AS n; INSERT INTO lake.db.t SELECT 1"))
+        file = Path(catalog.load_table("db.t").metadata_location.removeprefix("file:"))
+        metadata = json.loads(file.read_text())
+        for entry in metadata["metadata-log"]:
+            entry["metadata-file"] = f"s3://gone/t/metadata/{Path(entry['metadata-file']).name}"
+        file.write_text(json.dumps(metadata))
+        file.with_name(f".{file.name}.crc").unlink(missing_ok=True)
+        catalog.drop_table("db.t")
+        catalog.register_table("db.t", str(file))
+        done = run(local, "INSERT INTO lake.db.t SELECT 2", "--request-id", "new")
+        expect(done.returncode == 0 and rows(local, "SELECT n FROM lake.db.t") == ["0", "1", "2"], message(done))
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use iceberg::spec::TableMetadata;
 use serde_json::json;
 use tidewater_datasource::{AllowedPaths, parallel_map_with};
+use tidewater_s3::{S3ErrorKind, S3Url};
 use tidewater_types::Failure;
 
 use super::current_version::catalog_version;
@@ -34,7 +35,10 @@ impl IcebergWriter {
         let folders = earlier.chain([present.as_str()]).filter_map(|it| storage::normalize(it).ok());
         let mut files = Vec::new();
         for folder in BTreeSet::from_iter(folders) {
-            files.extend(last_unlogged_files(table, &folder, |it| logged.contains(&it), &self.allowed)?);
+            match last_unlogged_files(table, &folder, |it| logged.contains(&it), &self.allowed) {
+                Err(_) if is_in_missing_bucket(&folder) => {}
+                found => files.extend(found?),
+            }
         }
         let has_id =
             |file: &Origin| file.requests.as_ref().is_some_and(|list| digest_in_list(list, id).is_some());
@@ -51,6 +55,12 @@ impl IcebergWriter {
         }
         Ok(Some(location))
     }
+}
+
+/// A table's log may name the bucket that it was moved from. One that is gone has no files, unlike one that refuses the listing.
+fn is_in_missing_bucket(folder: &str) -> bool {
+    let url = S3Url::parse(folder).ok().flatten();
+    url.is_some_and(|url| url.list().is_err_and(|error| error.kind == S3ErrorKind::NotFound))
 }
 
 /// Of the files in a folder that the table's log does not list, reads those that end a line of commits, and all of the versions that `is_wanted`
