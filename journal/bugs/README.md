@@ -1375,6 +1375,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 4062 | [A replacement that 0.2.0 had published was called failed](4062-an-old-replacement-was-called-failed.md) |
 | 4063 | [A replacement that 0.4.0 had left half done was finished over a correction](4063-an-old-record-was-continued-unchecked.md) |
 | 4130 | [A retry missed an abandoned Iceberg commit that had added no file](4130-abandoned-commits-that-were-missed.md) |
+| 4230 | [A retry misses an abandoned Iceberg commit in a folder that the table has forgotten](4230-an-abandoned-commit-in-a-forgotten-folder.md) |
 | 4231 | [A request failed on an Iceberg table whose former bucket was gone](4231-a-former-bucket-refused-a-request.md) |
 |  | [`--save` after USE replaced the default schema's table](save-after-use.md) |
 |  | [A lack of rights was blamed on the file system](wrong-advice-for-a-read-only-partition.md) |

@@ -10,7 +10,7 @@ from pathlib import Path
 from fixtures.racing import message, rows, run, started, watched
 from fixtures.services import Proxy, s3
 from fixtures.sharing import rest_catalog
-from harness import case, expect, local_cluster, main, ok
+from harness import case, expect, local_cluster, main, ok, open_bug
 from steps import machines, start
 
 
@@ -201,6 +201,28 @@ def a_request_changes_an_iceberg_table_whose_former_bucket_is_gone(folder):
         catalog.register_table("db.t", str(file))
         done = run(local, "INSERT INTO lake.db.t SELECT 2", "--request-id", "new")
         expect(done.returncode == 0 and rows(local, "SELECT n FROM lake.db.t") == ["0", "1", "2"], message(done))
+
+
+@open_bug
+def a_retry_finds_its_iceberg_commit_although_the_move_of_the_metadata_was_undone_too(folder):
+    """The metadata that is registered again is older than `write.metadata.path`.
+
+    Bug: 4230
+    Cause: Nothing in the table or in the request's record names the folder that has the abandoned commit.
+    Fix: See journal/bugs/4230-an-abandoned-commit-in-a-forgotten-folder.md.
+    """
+    with killing(folder) as (cluster, kill_once), rest_catalog(folder) as (url, catalog):
+        lake = "--catalog", f"lake={url}"
+        ok(run(cluster, "CREATE TABLE lake.db.t AS SELECT 0 AS n", *lake))
+        old = catalog.load_table("db.t").metadata_location
+        catalog.load_table("db.t").transaction().set_properties({"write.metadata.path": f"{folder}/elsewhere"}).commit_transaction()
+        moved, request = catalog.load_table("db.t").metadata_location, ("INSERT OVERWRITE lake.db.t SELECT 1", *lake, "--request-id", "a")
+        kill_once(lambda: catalog.load_table("db.t").metadata_location != moved, *request)
+        catalog.drop_table("db.t")
+        catalog.register_table("db.t", old)
+        ok(run(cluster, "INSERT INTO lake.db.t SELECT 2", *lake))
+        run(cluster, *request)
+        expect((found := rows(cluster, "SELECT n FROM lake.db.t", *lake)) == ["0", "2"], f"the retry left {found}")
 
 
 if __name__ == "__main__":
