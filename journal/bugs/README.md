@@ -1377,6 +1377,7 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 4130 | [A retry missed an abandoned Iceberg commit that had added no file](4130-abandoned-commits-that-were-missed.md) |
 | 4230 | [A retry misses an abandoned Iceberg commit in a folder that the table has forgotten](4230-an-abandoned-commit-in-a-forgotten-folder.md) |
 | 4231 | [A request failed on an Iceberg table whose former bucket was gone](4231-a-former-bucket-refused-a-request.md) |
+| 4232 | [`job cancel` calls a request failed while another attempt commits it](4232-a-cancel-called-a-committing-request-failed.md) |
 |  | [`--save` after USE replaced the default schema's table](save-after-use.md) |
 |  | [A lack of rights was blamed on the file system](wrong-advice-for-a-read-only-partition.md) |
 |  | [Leads in the client that needed no fix](dismissed-leads-in-the-client.md) |
