@@ -30,3 +30,5 @@ The test is `a_retry_does_not_change_an_iceberg_table_whose_old_metadata_was_reg
 An Iceberg change with a request id and without `--cluster` lists the metadata folder once more.
 
 **What remains.** A restore that leaves no trace is still noticed only by the cluster that had the first attempt. That is a restored folder, or a registration whose later metadata files were deleted. A retry on another standing cluster does not look.
+
+**The refusal was later narrowed,** since it [also met clients that had only lost a race](a-lost-race-refused-its-retry.md). A table with later commits is no longer protected.

@@ -11,3 +11,5 @@ Bug 4130, found by an independent model tester of [the fix of bug 3203](3203-a-r
 **Test.** `a_retry_finds_an_abandoned_iceberg_commit_without_files_or_in_another_folder` in `tools/reproductions/undone_writes.py`.
 
 **Cost.** One more read of the catalog for an Iceberg change with a request id. Before `cluster finalize` there is no record, so each such change lists the folder.
+
+**The refusal was later narrowed,** since it [also met clients that had only lost a race](a-lost-race-refused-its-retry.md). A table with later commits is no longer protected.

@@ -1386,3 +1386,4 @@ Numbers from 2600 were found while the others were being fixed. An entry also na
 | 4034, 4035, 4160 to 4163, 4166, 4203 | [`SELECT *` had columns that no file has](4034-keys-became-columns.md) |
 | 4165 | [Flight SQL's catalog listed a struct's fields as columns](4165-flight-listed-fields.md) |
 | 4200 to 4202 | [A snapshot repeated a row whose key has a NULL](4200-a-null-key-was-repeated.md) |
+|  | [A client that lost a race in an Iceberg catalog, and was killed, could never retry](a-lost-race-refused-its-retry.md) |

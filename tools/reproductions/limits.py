@@ -48,8 +48,10 @@ def consecutive_shuffles_in_passes_end_or_are_refused_within_minutes(folder):
         ok(cluster.call("run", f"SELECT max(n) FROM ({sql})", *table))
         for _ in range(3):
             sql = f"SELECT k // 3 + n AS k, count(*) AS n FROM ({sql}) GROUP BY 1"
-        done = cluster.call("run", f"SELECT max(n) FROM ({sql})", *table, timeout=180)
+        # The job needs about as long as its default limit, under which it may rightly go on. This limit outlasts the wait, so only a projection can end it.
+        done = cluster.call("run", f"SELECT max(n) FROM ({sql})", *table, "--time-limit", "200s", timeout=180)
         expect(done.returncode is not None, f"expected one row or a refusal, but after 180 s it still ran: {done.stderr.strip()[-150:]!r}")
+        expect(done.returncode == 0 or "cannot end within its bound" in done.stderr, f"it failed otherwise: {done.stderr.strip()[-150:]!r}")
 
 
 @case

@@ -1,7 +1,8 @@
 //! The metadata files in an Iceberg table's folder that its current version does not lead to, and the requests that they record.
 //!
 //! Such a file is left by a dropped table, by a commit that has failed inside the catalog, and by one that has succeeded if an older
-//! file is then registered again. Nothing tells the last two apart, so a request that has such a file does not commit again.
+//! file is then registered again. Nothing tells the last two apart. So a request that has such a file does not commit again, unless the table
+//! has a rival of that version, as it has after every lost race.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
@@ -26,8 +27,6 @@ impl IcebergWriter {
     /// See [`LakeWriter::abandoned_commit`](crate::LakeWriter::abandoned_commit).
     pub(crate) fn abandoned_commit(&self, id: &str) -> Result<Option<String>, Failure> {
         let Some(table) = &self.current else { return Ok(None) };
-        let logged = table.metadata_log().iter().filter_map(|it| catalog_version(name_of(&it.metadata_file)));
-        let logged = HashSet::<u64>::from_iter(logged);
         let own_id = Some(json!(table.uuid()).to_string());
         // A property can move the metadata, and may have been changed since.
         let earlier = table.metadata_log().iter().filter_map(|it| Some(it.metadata_file.rsplit_once('/')?.0));
@@ -35,20 +34,27 @@ impl IcebergWriter {
         let folders = earlier.chain([present.as_str()]).filter_map(|it| storage::normalize(it).ok());
         let mut files = Vec::new();
         for folder in BTreeSet::from_iter(folders) {
-            match last_unlogged_files(table, &folder, |it| logged.contains(&it), &self.allowed) {
+            match last_unlogged_files(table, &folder, &self.allowed) {
                 Err(_) if is_in_missing_bucket(&folder) => {}
                 found => files.extend(found?),
             }
         }
         let has_id =
             |file: &Origin| file.requests.as_ref().is_some_and(|list| digest_in_list(list, id).is_some());
-        let Some((location, _)) = files.into_iter().find(|(_, file)| file.table_id == own_id && has_id(file))
-        else {
-            return Ok(None);
+        let version = |location: &str| catalog_version(name_of(location));
+        let own = files.into_iter().filter(|(_, file)| file.table_id == own_id && has_id(file));
+        let Some((location, _)) = own.max_by_key(|(location, _)| version(location)) else { return Ok(None) };
+        // A commit that has lost a race has the version of the winner, which is one more than the last in the winner's log.
+        let may_have_lost = |table: &TableMetadata| {
+            let logged = table.metadata_log().iter().filter_map(|it| version(&it.metadata_file));
+            logged.max().map(|last| last + 1) >= version(&location)
         };
         let started = Instant::now();
         while started.elapsed() < MAX_COMMIT_WAIT {
-            if TableHistory::recorded(&self.reopened()?, id)?.is_some() {
+            let now = self.reopened()?;
+            if TableHistory::recorded(&now, id)?.is_some()
+                || now.current.as_deref().is_some_and(may_have_lost)
+            {
                 return Ok(None);
             }
             std::thread::sleep(COMMIT_POLL_INTERVAL);
@@ -63,12 +69,11 @@ fn is_in_missing_bucket(folder: &str) -> bool {
     url.is_some_and(|url| url.list().is_err_and(|error| error.kind == S3ErrorKind::NotFound))
 }
 
-/// Of the files in a folder that the table's log does not list, reads those that end a line of commits, and all of the versions that `is_wanted`
-/// selects. Each comes with its location.
+/// Of the files in a folder that the table's log does not list, reads those that end a line of commits.
+/// Each comes with its location.
 pub(super) fn last_unlogged_files(
     table: &TableMetadata,
     folder: &str,
-    is_wanted: impl Fn(u64) -> bool,
     allowed: &AllowedPaths,
 ) -> Result<Vec<(String, Origin)>, Failure> {
     let Some((parent, folder_name)) = folder.rsplit_once('/').filter(|_| allowed.check(folder).is_ok())
@@ -86,7 +91,7 @@ pub(super) fn last_unlogged_files(
     // commit that failed, so the version before is read too.
     let count = |version| by_version.get(&version).map_or(0, Vec::len);
     let is_last = |version| count(version) > count(version + 1);
-    let chosen = by_version.iter().filter(|&(&it, _)| is_last(it) || is_last(it + 1) || is_wanted(it));
+    let chosen = by_version.iter().filter(|&(&it, _)| is_last(it) || is_last(it + 1));
     let locations = Vec::from_iter(chosen.flat_map(|(_, locations)| locations.iter().cloned()));
     let origins = parallel_map_with(&locations, || (), |location, ()| Origin::read(allowed, location))?;
     // A file that is not valid was never committed.

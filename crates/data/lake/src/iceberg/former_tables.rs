@@ -107,7 +107,7 @@ impl IcebergWriter {
         let Some(table) = self.current.as_ref().or(self.staged.as_ref()) else { return Ok(Vec::new()) };
         let own_id = Some(json!(table.uuid()).to_string());
         let folder = format!("{}/{FOLDER}", storage::normalize(table.location().trim_end_matches('/'))?);
-        let files = last_unlogged_files(table, &folder, |_| false, &self.allowed)?.into_iter();
+        let files = last_unlogged_files(table, &folder, &self.allowed)?.into_iter();
         Ok(files.filter(|(_, it)| it.table_id != own_id).filter_map(|(_, it)| it.requests).collect())
     }
 }
