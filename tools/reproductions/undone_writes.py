@@ -132,22 +132,22 @@ def retry_after_registering(folder, *variants):
 
 @case
 def a_retry_does_not_change_an_iceberg_table_whose_old_metadata_was_registered_again(folder):
-    """The first try had committed.
+    """The first try had committed. In one variant, others have built on that commit, and have committed after the registration too.
 
     Bug: 3203
     """
-    retry_after_registering(folder, ("idle", 0, True), ("local", 0, False))
+    retry_after_registering(folder, ("idle", 0, True), ("busy", 3, True), ("local", 0, False))
 
 
 @open_bug
 def a_retry_does_not_undo_the_commits_that_followed_the_registration(folder):
-    """Others have committed after the first try, and after the registration.
+    """Nothing was built on the first try's commit, and another has committed after the registration.
 
     Bug: 3203, 4130
     Cause: The first try's metadata file then has a rival of its version, just as if it had lost a race.
     Fix: See journal/bugs/a-lost-race-refused-its-retry.md.
     """
-    retry_after_registering(folder, ("busy", 3, True), ("local", 1, False))
+    retry_after_registering(folder, ("local", 1, False))
 
 
 @case

@@ -2,7 +2,7 @@
 //!
 //! Such a file is left by a dropped table, by a commit that has failed inside the catalog, and by one that has succeeded if an older
 //! file is then registered again. Nothing tells the last two apart. So a request that has such a file does not commit again, unless the table
-//! has a rival of that version, as it has after every lost race.
+//! has a rival of that version, as it has after every lost race, and no commit was built on that file.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
@@ -42,12 +42,17 @@ impl IcebergWriter {
         let has_id =
             |file: &Origin| file.requests.as_ref().is_some_and(|list| digest_in_list(list, id).is_some());
         let version = |location: &str| catalog_version(name_of(location));
-        let own = files.into_iter().filter(|(_, file)| file.table_id == own_id && has_id(file));
-        let Some((location, _)) = own.max_by_key(|(location, _)| version(location)) else { return Ok(None) };
+        files.retain(|(_, file)| file.table_id == own_id && has_id(file));
+        // A catalog builds only on a file that it has committed.
+        let is_built_on =
+            |location: &str| files.iter().any(|(_, it)| it.previous.as_deref() == Some(name_of(location)));
+        let has_won = files.iter().any(|(location, _)| is_built_on(location));
+        let last = files.into_iter().max_by_key(|(location, _)| version(location));
+        let Some((location, _)) = last else { return Ok(None) };
         // A commit that has lost a race has the version of the winner, which is one more than the last in the winner's log.
         let may_have_lost = |table: &TableMetadata| {
             let logged = table.metadata_log().iter().filter_map(|it| version(&it.metadata_file));
-            logged.max().map(|last| last + 1) >= version(&location)
+            !has_won && logged.max().map(|last| last + 1) >= version(&location)
         };
         let started = Instant::now();
         while started.elapsed() < MAX_COMMIT_WAIT {
